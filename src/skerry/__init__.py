@@ -1,0 +1,1 @@
+"""Skerry: warehouse robots that split transport jobs among themselves, with no central server."""

@@ -1,0 +1,132 @@
+"""The floor: which cells are free, where the stations stand, and how far it is to drive.
+
+A cell is one integer, `y * width + x`. A *field* holds every cell's distance, in steps, to one goal.
+The induct stations' fields are made once, since every bid reads them; others are made on demand.
+"""
+
+from collections.abc import Sequence
+from functools import lru_cache
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skerry.hub.errors import BadInput
+from skerry.hub.names import Kind, NodeId, kind_of, number_of
+
+Cell = int
+Field = NDArray[np.uint16]
+
+UNREACHABLE = 0xFFFF
+_FIELD_CACHE_BYTES = 1 << 30
+_HEADER_LINES = 4
+
+
+class Floor:
+    def __init__(
+        self, free: NDArray[np.bool_], inducts: Sequence[Cell], ejects: Sequence[Cell], cell_m: float = 1.0
+    ) -> None:
+        self.free = free
+        self.height: int = free.shape[0]
+        self.width: int = free.shape[1]
+        self.inducts = tuple(inducts)
+        self.ejects = tuple(ejects)
+        self.cell_m = cell_m
+        self.field = lru_cache(maxsize=max(1, _FIELD_CACHE_BYTES // (2 * free.size)))(self._flood)
+        # One row a cell, so that a bidder reads its distance to every station from one cache line or two.
+        self.to_inducts: Field = np.stack([self.field(cell) for cell in self.inducts], axis=1)
+
+    def cell_of(self, station: NodeId) -> Cell:
+        cells = self.inducts if kind_of(station) is Kind.INDUCT else self.ejects
+        return cells[number_of(station)]
+
+    def xy(self, cell: Cell) -> tuple[int, int]:
+        return cell % self.width, cell // self.width
+
+    def induct_m(self, cell: Cell, induct: NodeId) -> float:
+        """The driving distance between a cell and an induct station."""
+        return self.cell_m * int(self.to_inducts[cell, induct - Kind.INDUCT])
+
+    def _flood(self, goal: Cell) -> Field:
+        """Breadth first from the goal, a whole frontier at a time, on a grid with a rim of shelving."""
+        stride = self.width + 2
+        unseen = np.pad(self.free, 1).ravel()
+        steps = np.full(unseen.size, UNREACHABLE, np.uint16)
+        x, y = self.xy(goal)
+        frontier = np.array([(y + 1) * stride + x + 1])
+        unseen[frontier] = False
+        distance = 0
+        while frontier.size:
+            steps[frontier] = distance
+            distance += 1
+            reached = []
+            for move in (-stride, -1, 1, stride):
+                cells = frontier + move
+                cells = cells[unseen[cells]]
+                unseen[cells] = False
+                reached.append(cells)
+            frontier = np.concatenate(reached)
+        return steps.reshape(-1, stride)[1:-1, 1:-1].ravel()
+
+
+def read_floor(
+    path: Path, cell_m: float = 1.0, tile: tuple[int, int] = (1, 1), inducts: int = 0, ejects: int = 0
+) -> Floor:
+    try:
+        text = path.read_text(encoding="ascii")
+    except (OSError, UnicodeDecodeError) as error:
+        raise BadInput(f"{path}: can't read the map: {error}") from None
+    return parse_floor(text, str(path), cell_m, tile, inducts, ejects)
+
+
+def parse_floor(
+    text: str,
+    source: str = "map",
+    cell_m: float = 1.0,
+    tile: tuple[int, int] = (1, 1),
+    inducts: int = 0,
+    ejects: int = 0,
+) -> Floor:
+    """Reads a MovingAI grid. `inducts` and `ejects` keep that many of the map's stations; 0 keeps all."""
+    grid = _grid(text, source)
+    for letter, keep, key in ((b"E", inducts, "inducts"), (b"S", ejects, "ejects")):
+        cells = np.flatnonzero(grid == letter)
+        if not cells.size:
+            raise BadInput(f"{source}: has no {key}: expected at least one {letter.decode()!r}")
+        if keep > cells.size:
+            raise BadInput(f"{source}: {key} = {keep}, but the map has only {cells.size}")
+        if keep:
+            grid.flat[cells] = b"."
+            grid.flat[cells[np.arange(keep) * cells.size // keep]] = letter
+    grid = np.tile(grid, (tile[1], tile[0]))
+    floor = Floor(
+        (grid != b"@") & (grid != b"T"),
+        np.flatnonzero(grid == b"E").tolist(),
+        np.flatnonzero(grid == b"S").tolist(),
+        cell_m,
+    )
+    for kind, stations in (("induct", floor.inducts), ("eject", floor.ejects)):
+        for number, cell in enumerate(stations):
+            if floor.to_inducts[cell, 0] == UNREACHABLE:
+                x, y = floor.xy(cell)
+                raise BadInput(f"{source}: {kind}-{number} at x={x}, y={y} can't be reached from induct-0")
+    return floor
+
+
+def _grid(text: str, source: str) -> NDArray[np.bytes_]:
+    lines = text.rstrip().splitlines()
+    header = {words[0]: words[1:] for words in map(str.split, lines[:_HEADER_LINES]) if words}
+    try:
+        height, width = int(header["height"][0]), int(header["width"][0])
+    except (KeyError, IndexError, ValueError):
+        raise BadInput(f"{source}:1: expected the lines 'type', 'height N', 'width N' and 'map'") from None
+    rows = lines[_HEADER_LINES:]
+    if len(rows) != height or not rows:
+        raise BadInput(f"{source}: has {len(rows)} rows, expected {height} and at least one")
+    for line, row in enumerate(rows, _HEADER_LINES + 1):
+        if len(row) != width:
+            raise BadInput(f"{source}:{line}: has {len(row)} cells, expected {width}")
+        if odd := set(row) - set(".@TES"):
+            column = min(map(row.index, odd))
+            raise BadInput(f"{source}:{line}:{column + 1}: {row[column]!r}: expected one of . @ T E S")
+    return np.array([list(row) for row in rows], dtype="S1")

@@ -1,0 +1,55 @@
+"""What a client can ask of an induct station, and what it can be told. The HTTP API is a thin coat on it."""
+
+from enum import IntEnum, StrEnum
+
+from msgspec import Struct
+
+from skerry.hub.floor import Cell
+from skerry.hub.names import NodeId
+
+
+class State(StrEnum):
+    WAITING = "waiting"
+    CLAIMED = "claimed"
+    PICKED_UP = "picked_up"
+    DELIVERED = "delivered"
+    UNDELIVERABLE = "undeliverable"
+    CANCELLED = "cancelled"
+
+
+OUTCOMES = frozenset({State.DELIVERED, State.UNDELIVERABLE, State.CANCELLED})
+
+
+class Order(Struct, frozen=True):
+    task: str  # the barcode: at most 64 printable ASCII characters
+    eject: NodeId
+    cutoff: float | None = None  # Unix time
+    priority: int = 0  # 0 to 9; higher goes first
+
+
+class TaskStatus(Struct, frozen=True):
+    order: Order
+    induct: NodeId
+    state: State
+    robot: NodeId | None = None
+    overdue: bool = False
+    last_seen: Cell | None = None  # where the carrier was last known to be
+    reason: str | None = None
+
+
+class Verdict(IntEnum):
+    """The values are HTTP's."""
+
+    OK = 200
+    SAVED = 201
+    NOT_FOUND = 404
+    CONFLICT = 409
+    INVALID = 422
+    FULL = 429
+    UNAVAILABLE = 503
+
+
+class Answer(Struct, frozen=True):
+    verdict: Verdict
+    status: TaskStatus | None = None
+    detail: str = ""

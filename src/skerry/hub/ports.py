@@ -1,0 +1,151 @@
+"""Everything that a node's logic can touch, as ports that hardware could fill.
+
+Node logic is pure: it opens no socket, reads no clock and starts no thread. A driver hands it bytes and
+the time, and it acts through these ports. `now` is always the node's own monotonic clock, in seconds from
+an arbitrary start. It runs on through a pause, starts anew after a crash, and may drift.
+
+All links carry datagrams that may be lost, repeated, reordered or forged.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from random import Random
+from typing import Protocol
+
+from msgspec import Struct
+
+from skerry.hub.floor import Cell, Floor
+from skerry.hub.names import NodeId
+
+LEASE_S = 10.0
+"""A claim that its robot stops renewing is gone after this long."""
+
+RADIO_GAP_S = 0.010
+"""After a step that had frames, a driver lets further frames gather for this long before the next."""
+
+WIRE_MTU = 1200
+"""The longest dock or wire message, in bytes."""
+
+
+class Node(Protocol):
+    """A robot, an induct station or an eject station. The driver calls `step` after every other call."""
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        """Takes the radio frames heard since the last step, does what is due, and says when to wake next."""
+
+    def on_dock(self, message: bytes, now: float) -> None: ...
+
+    def on_wire(self, message: bytes, now: float) -> None: ...
+
+
+class Radio(Protocol):
+    @property
+    def mtu(self) -> int: ...
+
+    @property
+    def kbit_s(self) -> float:
+        """From the radio's data sheet: frames are lost while a node hears more than this."""
+
+    def send(self, frame: bytes) -> None: ...
+
+
+class Line(Protocol):
+    """The dock link (between a station and the robots on its cell) or the wire (between stations)."""
+
+    def send(self, to: NodeId, message: bytes) -> None: ...
+
+
+class Label(Struct, frozen=True):
+    """What is printed on a parcel."""
+
+    task: str
+    induct: NodeId
+    eject: NodeId
+
+
+class VehicleState(Struct, frozen=True):
+    """A vehicle's report: at start, at every change, and twice a second while it moves."""
+
+    cell: Cell
+    goal: Cell | None  # None while it stands where it was last sent
+    to_go_m: float
+    speed_m_s: float  # what it makes when it drives
+    deck: Label | None
+    handling: bool  # loading or unloading; it drives on by itself afterwards if it has a goal
+    halted: bool  # an emergency stop is in force: it can't drive
+
+
+class Vehicle(Protocol):
+    def drive(self, goal: Cell) -> None:
+        """Replaces the goal. A crash or a pause of the robot stops the vehicle and clears its goal."""
+
+    def reject(self, task: str) -> None:
+        """Unloads into the reject lane of the eject station's cell on which it stands."""
+
+
+class Belt(Protocol):
+    """An induct station's belt. Calls take effect before they return."""
+
+    def admit(self, label: Label) -> None:
+        """Lets a parcel onto the belt. Nothing happens if it is there already, or has been handed over."""
+
+    def divert(self, task: str) -> None:
+        """Takes a parcel off the belt for a person to deal with."""
+
+    def scan(self) -> Sequence[Label]: ...
+
+    def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
+        """Starts loading. False if the dock is in use, or the robot is not standing there empty."""
+
+
+class Chute(Protocol):
+    """An eject station's chute. Calls take effect before they return."""
+
+    def take(self, task: str, robot: NodeId) -> bool:
+        """Consents, and unloading starts. False if the dock is in use, or robot and parcel aren't there."""
+
+
+class DiskError(Exception):
+    """The disk is full or failing. The commit may or may not have been written."""
+
+
+class Disk(Protocol):
+    """A table that survives a crash, unless the disk comes back old or empty."""
+
+    def load(self) -> Mapping[str, bytes]: ...
+
+    def commit(self, changes: Mapping[str, bytes | None]) -> None:
+        """Writes all or nothing (None deletes), and syncs before it returns."""
+
+
+class Recorder(Protocol):
+    """Where a node says what it did. Nothing is ever read back from it."""
+
+    def view(self, lot: int, claimant: NodeId) -> None:
+        """This node now names that claimant, or NOBODY, for a lot: a strategy's 64-bit name for a task."""
+
+    def lot(self, lot: int, task: str) -> None:
+        """A station says which task a lot stands for, before any node can hear of the lot."""
+
+    def event(self, ev: str, **fields: object) -> None: ...
+
+    def count(self, counter: str, by: int = 1) -> None:
+        """For metrics, and for tests to prove that a rare branch was reached. Cheap."""
+
+
+class WallClock(Protocol):
+    def __call__(self) -> float:
+        """Unix time as this node believes it: skewed, and it may jump. For showing, not for deciding."""
+
+
+@dataclass(frozen=True, slots=True)
+class Setting:
+    """What every node is given at its start."""
+
+    me: NodeId
+    floor: Floor
+    handling_s: float
+    site_key: bytes
+    random: Random  # differs at every start; the system's own generator on a real site
+    wall: WallClock
+    recorder: Recorder

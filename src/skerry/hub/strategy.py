@@ -1,0 +1,80 @@
+"""The seam between carrying parcels, which is always the same, and deciding who fetches which.
+
+A strategy is a `Bidder` in each robot and a `Desk` in each induct station. They own the radio and the
+node's view. Safety does not rest on them: whatever they decide, the station's ledger gives one token.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+from msgspec import Struct
+
+from skerry.hub.floor import Cell
+from skerry.hub.names import NodeId
+from skerry.hub.ports import Radio, Setting
+
+NOTE_BYTES = 900
+"""The most that a strategy may add to a dock message."""
+
+
+class Outlook(Struct, frozen=True):
+    """When and where a robot can next take a parcel."""
+
+    cell: Cell
+    speed_m_s: float
+    free_cell: Cell  # the eject station's cell while it carries a parcel, else `cell`
+    free_in_s: float  # 0 with an empty deck
+    halted: bool
+    available: bool  # False while it is drained, or waits at an eject station that doesn't answer
+
+
+class Party(Protocol):
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        """As `Node.step`. The node calls it after every other call."""
+
+    def note(self, now: float) -> bytes:
+        """What to tell the other end of the dock link, which radio faults don't touch. May be empty."""
+
+    def on_note(self, note: bytes, now: float) -> None:
+        """The other end's note, already authenticated."""
+
+
+class Bidder(Party, Protocol):
+    @property
+    def goal(self) -> NodeId | None:
+        """The induct station to drive to once the deck is empty; None to stay."""
+
+    def on_outlook(self, outlook: Outlook, now: float) -> None:
+        """Called with every vehicle report."""
+
+    def on_silent_dock(self, induct: NodeId, now: float) -> None:
+        """The robot has stood at this station for some seconds and it doesn't answer, or is drained."""
+
+
+class Desk(Party, Protocol):
+    def open(self, epoch: int, now: float) -> None:
+        """The ledger has caught up, in an epoch above all earlier ones. Until then a desk only relays."""
+
+    def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
+        """A saved parcel waits on the belt. Parcels go in the order of `rank_s`, a time on this node's
+        clock: the arrival, brought forward for a priority or a near cutoff. Offering again changes the
+        rank. `fresh` is true for a new arrival, which counts as demand."""
+
+    def close(self, task: str, now: float) -> None:
+        """The parcel has left the belt, or may not be fetched any more. Unknown tasks are ignored."""
+
+    def claimant(self, task: str) -> NodeId | None: ...
+
+    def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
+        """The dock is free, and these robots stand on it empty (longest first), which is a bid for any
+        parcel. Picks a parcel and a robot. The view then names that robot until the station calls `close`
+        or, if the handover failed, `offer`: one of them within a second. To save radio traffic, a station
+        tries this between `offer` and the next `step`."""
+
+
+@dataclass(frozen=True, slots=True)
+class Strategy:
+    name: str
+    bidder: Callable[[Setting, Radio], Bidder]
+    desk: Callable[[Setting, Radio], Desk]
