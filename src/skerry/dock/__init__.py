@@ -1,0 +1,1 @@
+"""The short link between a station and the robots on its cell."""

@@ -1,0 +1,65 @@
+"""What an induct station tells its clients and operators, beyond `hub.orders`."""
+
+from collections.abc import Callable
+from enum import StrEnum
+
+from msgspec import Struct
+
+from skerry.hub.names import NodeId
+from skerry.hub.orders import Answer, State, TaskStatus, Verdict
+
+Reply = Callable[[Answer], None]
+"""Called exactly once, at once or within `InductRules.answer_s`, unless the station crashes."""
+
+PAGE_MAX = 500
+
+
+class Query(Struct, frozen=True, kw_only=True):
+    """Tasks in the order of their ids. A filter that is None lets everything pass."""
+
+    induct: NodeId | None = None  # whose tasks; by default the station's own
+    state: State | None = None
+    eject: NodeId | None = None
+    robot: NodeId | None = None
+    overdue: bool | None = None
+    after: str = ""  # the previous page's `next`
+    limit: int = 100
+
+
+class Page(Struct, frozen=True):
+    verdict: Verdict
+    tasks: tuple[TaskStatus, ...] = ()
+    next: str | None = None
+    detail: str = ""
+
+
+class Outcome(Struct, frozen=True):
+    cursor: int
+    status: TaskStatus
+
+
+class Outcomes(Struct, frozen=True):
+    """Outcomes by rising cursor. None is missed within the retention time; a restart may repeat some."""
+
+    verdict: Verdict
+    outcomes: tuple[Outcome, ...] = ()
+    detail: str = ""
+
+
+class Protection(StrEnum):
+    FULL = "full"  # two mirrors: tasks are taken while either is down
+    ONE_MIRROR = "one_mirror"  # a lost disk is survived, but no task is taken while the mirror is down
+    NONE = "none"  # no mirror: a lost disk loses the ledger
+
+
+class Health(Struct, frozen=True, kw_only=True):
+    ready: bool  # it can save a task now, if it has room
+    phase: str  # catching_up, serving, retired or lost
+    detail: str  # why it isn't ready, and what protection it lacks, in words
+    protection: Protection
+    drained: bool
+    epoch: int
+    waiting: int
+    carried: int
+    overdue: int
+    mirrors_in_step: int
