@@ -1,0 +1,95 @@
+"""The disk port on SQLite: one table, a write-ahead log, and a sync before every commit returns.
+
+The file is locked for as long as the node runs, so a second copy of the node can't start on it. A file that
+is corrupt is set aside and the node starts empty: the stations' protocol survives an empty disk, but could
+not survive one that is half believed.
+"""
+
+import logging
+import sqlite3
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from skerry.hub.errors import BadInput
+from skerry.hub.ports import DiskError
+
+log = logging.getLogger(__name__)
+
+_CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+_SETUP = """
+PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA cache_size = -256;
+PRAGMA wal_autocheckpoint = 256;
+CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+"""
+
+
+class _Corrupt(Exception):
+    pass
+
+
+class SqliteDisk:
+    def __init__(self, path: Path) -> None:
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            try:
+                self._db = _open(path)
+            except _Corrupt as damage:
+                aside = _set_aside(path)
+                log.error("disk_corrupt", extra={"why": str(damage), "set_aside": str(aside)})
+                self._db = _open(path)
+        except (OSError, sqlite3.Error, _Corrupt) as error:
+            hint = " (is this node running already?)" if "locked" in str(error) else ""
+            raise BadInput(f"{path}: can't open the node's disk: {error}{hint}") from None
+
+    def load(self) -> Mapping[str, bytes]:
+        try:
+            return dict(self._db.execute("SELECT key, value FROM entries"))
+        except sqlite3.Error as error:
+            raise DiskError(str(error)) from error
+
+    def commit(self, changes: Mapping[str, bytes | None]) -> None:
+        db = self._db
+        try:
+            db.execute("BEGIN IMMEDIATE")
+            for key, value in changes.items():
+                if value is None:
+                    db.execute("DELETE FROM entries WHERE key = ?", (key,))
+                else:
+                    db.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
+            db.execute("COMMIT")
+        except sqlite3.Error as error:
+            with suppress(sqlite3.Error):
+                db.rollback()
+            raise DiskError(str(error)) from error
+
+    def close(self) -> None:
+        self._db.close()
+
+
+def _open(path: Path) -> sqlite3.Connection:
+    db = sqlite3.connect(path, isolation_level=None, timeout=1.0)
+    try:
+        db.executescript(_SETUP)
+        (verdict,) = db.execute("PRAGMA integrity_check(1)").fetchone()
+    except sqlite3.Error as error:
+        db.close()
+        if error.sqlite_errorcode & 0xFF in _CORRUPT:
+            raise _Corrupt(str(error)) from error
+        raise
+    if verdict != "ok":
+        db.close()
+        raise _Corrupt(verdict)
+    return db
+
+
+def _set_aside(path: Path) -> Path:
+    aside = path.with_name(f"{path.name}.corrupt-{time.time_ns()}")
+    # The log goes first: left beside a new file, it would be replayed into it.
+    with suppress(FileNotFoundError):
+        Path(f"{path}-wal").rename(f"{aside}-wal")
+    return path.rename(aside)

@@ -1,0 +1,32 @@
+"""A driver is a port of the hub that can also be listened to.
+
+The shell waits until a driver's file descriptor is readable, then drains it. Drivers may share a
+descriptor: all of them are then drained, the vehicle before the dock. The belt and the chute only answer
+calls, so their ports need nothing more.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Protocol, TypeVar
+
+from skerry.hub.ports import Line, Radio, Vehicle, VehicleState
+
+_T_co = TypeVar("_T_co", covariant=True)
+
+Clock = Callable[[], float]
+"""The node's monotonic clock, in seconds."""
+
+
+class Inbox(Protocol[_T_co]):
+    def fileno(self) -> int: ...
+
+    def drain(self) -> Sequence[_T_co]:
+        """What has arrived since the last call, oldest first. Never blocks, and may be empty."""
+
+
+class RadioDriver(Radio, Inbox[bytes], Protocol): ...
+
+
+class LineDriver(Line, Inbox[bytes], Protocol): ...
+
+
+class VehicleDriver(Vehicle, Inbox[VehicleState], Protocol): ...

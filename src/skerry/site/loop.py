@@ -1,0 +1,65 @@
+"""The loop of a robot or an eject station: wait, hand over what came, step.
+
+A frame wakes a quiet node at once. After a step that had frames the radio is left out of the wait for
+`RADIO_GAP_S`, so in a storm a node steps 100 times a second, not once for each frame. Hundreds of these
+loops may share a machine, which is why this is a bare `poll` and not asyncio.
+"""
+
+import select
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple, NoReturn
+
+from skerry.hub.ports import RADIO_GAP_S, Node
+from skerry.site.drivers import Clock, Inbox
+
+_LONGEST_WAIT_S = 60.0
+_NO_FRAMES: Sequence[bytes] = ()
+
+
+class Feed(NamedTuple):
+    """An inbox, and the node's method that takes each of its items with the time."""
+
+    inbox: Inbox[Any]
+    take: Callable[[Any, float], None]
+
+
+def run_loop(node: Node, radio: Inbox[bytes] | None, feeds: Sequence[Feed], clock: Clock) -> NoReturn:
+    listening, resting = select.poll(), select.poll()
+    feeds_of: dict[int, list[Feed]] = {}
+    for feed in feeds:
+        feeds_of.setdefault(feed.inbox.fileno(), []).append(feed)
+        listening.register(feed.inbox.fileno(), select.POLLIN)
+        resting.register(feed.inbox.fileno(), select.POLLIN)
+    radio_fd = -1
+    if radio is not None:
+        radio_fd = radio.fileno()
+        listening.register(radio_fd, select.POLLIN)
+    hear = tuple if radio is None else radio.drain
+    step = node.step
+
+    rest_until = 0.0
+    rests = False
+    wake = step(clock(), _NO_FRAMES)
+    while True:
+        wait_s = (rest_until if rests and rest_until < wake else wake) - clock()
+        wait_ms = 0.0 if wait_s < 0 else 1000 * (wait_s if wait_s < _LONGEST_WAIT_S else _LONGEST_WAIT_S)
+        ready = (resting if rests else listening).poll(wait_ms)
+        frames = _NO_FRAMES
+        fed = False
+        for fd, _ in ready:
+            if fd == radio_fd and not rests:
+                frames = hear()
+            if fd in feeds_of:
+                for inbox, take in feeds_of[fd]:
+                    for item in inbox.drain():
+                        take(item, clock())
+                        fed = True
+        now = clock()
+        if rests and now >= rest_until:
+            # Where there were frames a moment ago there are likely more, so don't spend a poll on asking.
+            rests = False
+            frames = hear()
+        if frames:
+            rests, rest_until = True, now + RADIO_GAP_S
+        if frames or fed or now >= wake:
+            wake = step(now, frames)
