@@ -1,0 +1,279 @@
+"""Everything that a history can hold, but for views and counters, which are too many to be objects.
+
+`t` is on the harness's true clock, from any origin: the reader counts from `Start`. A writer stamps an
+event that has no time of its own. Amounts (`Usage`, `Traffic`, `Lag`, `Driven`) cover the stretch since the
+same writer's last such event, so any number of processes may record them, as often as they like.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+from typing import Any, Literal, Self
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import ArrayLike, NDArray
+
+from skerry.hub.floor import Cell, Floor
+from skerry.hub.names import NodeId
+
+
+class Event(Struct, kw_only=True, tag_field="ev", tag=str.lower):
+    t: float = math.nan
+
+
+# The harness.
+
+
+class Start(Event):
+    """The scenario's second 0."""
+
+    warmup_s: float
+    duration_s: float
+    lease_s: float
+    handling_s: float
+    queue: int
+
+
+class Setup(Event):
+    """What was run, so that a history explains itself."""
+
+    name: str
+    seed: int
+    strategy: str
+    driver: str  # "run", "sim" or "up"
+    robots: int
+    rows: list[str]  # from `rows_of`
+    cell_m: float = 1.0
+    radio: bool = True  # False under a central dispatcher, where only stations have views
+    scenario: dict[str, Any] = {}
+
+
+def rows_of(floor: Floor) -> list[str]:
+    """The map as it was run: tiled, and with only the stations that were kept."""
+    grid = np.where(floor.free, ".", "@")
+    grid.flat[list(floor.inducts)] = "E"
+    grid.flat[list(floor.ejects)] = "S"
+    return ["".join(row) for row in grid.tolist()]
+
+
+class End(Event):
+    drained: bool  # False if `--drain` or an interrupt cut the run short; True if `drain_s` ran out
+
+
+class Freeze(Event):
+    on: bool
+
+
+class Down(Event):
+    """Recorded once the signal has been sent. Also for a node that died by itself."""
+
+    node: NodeId
+    kind: Literal["crash", "pause"]
+    disk: str = "kept"  # what it comes back with
+
+
+class Up(Event):
+    node: NodeId
+
+
+class Fault(Event):
+    """A fault of any kind begins. It fell short if it hit fewer nodes than it wanted."""
+
+    number: int  # one for each time that a fault strikes
+    kind: str
+    nodes: Sequence[NodeId] = ()  # for a split, the island
+    wanted: int = 0
+
+
+class Mend(Event):
+    """The fault of that number ends."""
+
+    number: int
+
+
+class Retire(Event):
+    """An operator asks for a station that never returned to be retired."""
+
+    node: NodeId
+
+
+class Drain(Event):
+    """An operator takes a node out of service, or puts it back."""
+
+    node: NodeId
+    on: bool
+
+
+class Clock(Event):
+    """True time is this folder's time plus `offset_s`. Between two measurements it is interpolated."""
+
+    offset_s: float
+    error_s: float
+
+
+# The client.
+
+
+class Submit(Event):
+    """The first attempt only."""
+
+    task: str
+    induct: NodeId
+    eject: NodeId
+    cutoff_s: float | None = None  # from now
+
+
+class Ack(Event):
+    task: str
+
+
+class Refuse(Event):
+    task: str
+    status: int  # the final answer; 0 if none came
+    retry_after: bool = True  # whether a 429 had its header
+
+
+class Cancel(Event):
+    """Recorded before the request is sent."""
+
+    task: str
+
+
+class Outcome(Event):
+    """As read from the API. Reading a task again later, whatever it then says, is what tests finality."""
+
+    task: str
+    state: str  # a `State`, or "missing" for a 404
+    reason: str | None = None
+
+
+# The world and the emulator.
+
+
+class Admit(Event):
+    """A parcel has come onto a belt."""
+
+    task: str
+    induct: NodeId
+
+
+class Divert(Event):
+    """A parcel has been taken off a belt for a person to deal with."""
+
+    task: str
+    induct: NodeId
+
+
+class Handover(Event):
+    task: str
+    robot: NodeId
+    token: str
+
+
+class Drop(Event):
+    task: str
+    robot: NodeId
+    at: NodeId | None  # an eject station; None for a reject lane
+
+
+class Groups(Event):
+    """Every running radio on the floor, and its group. Members of one group have equal labels."""
+
+    nodes: bytes
+    labels: bytes
+
+    @classmethod
+    def labelled(cls, nodes: ArrayLike, labels: ArrayLike, t: float = math.nan) -> Self:
+        return cls(_packed(nodes, "<u2"), _packed(labels, "<u2"), t=t)
+
+    @classmethod
+    def of(cls, groups: Iterable[Iterable[NodeId]], t: float = math.nan) -> Self:
+        pairs = [(node, label) for label, group in enumerate(groups) for node in group]
+        return cls.labelled([node for node, _ in pairs], [label for _, label in pairs], t)
+
+    def arrays(self) -> tuple[NDArray[np.uint16], NDArray[np.uint16]]:
+        return np.frombuffer(self.nodes, "<u2"), np.frombuffer(self.labels, "<u2")
+
+    def lists(self) -> list[list[NodeId]]:
+        members: dict[int, list[NodeId]] = {}
+        for node, label in zip(*(array.tolist() for array in self.arrays()), strict=True):
+            members.setdefault(label, []).append(node)
+        return sorted(map(sorted, members.values()))
+
+
+class Positions(Event):
+    """Where some or all of the robots are, about once a second, for the live floor and its replay."""
+
+    robots: bytes
+    cells: bytes
+    loaded: bytes
+
+    @classmethod
+    def of(cls, robots: ArrayLike, cells: Sequence[Cell] | ArrayLike, loaded: ArrayLike) -> Self:
+        return cls(_packed(robots, "<u2"), _packed(cells, "<u4"), _packed(loaded, "?"))
+
+    def arrays(self) -> tuple[NDArray[np.uint16], NDArray[np.uint32], NDArray[np.bool_]]:
+        return (
+            np.frombuffer(self.robots, "<u2"),
+            np.frombuffer(self.cells, "<u4"),
+            np.frombuffer(self.loaded, "?"),
+        )
+
+
+class Driven(Event):
+    over_s: float
+    empty_m: float
+    loaded_m: float
+
+
+class Traffic(Event):
+    over_s: float
+    robot_tx_bytes: int = 0  # by all robots together
+    station_tx_bytes: int = 0
+    frames_sent: int = 0
+    frames_heard: int = 0  # one for each receiver
+    lost_to_airtime: int = 0  # likewise
+
+
+class Lag(Event):
+    """A histogram of how late the emulator passed frames on: `counts[i]` were up to `ms[i]` late."""
+
+    ms: Sequence[float]
+    counts: Sequence[int]
+
+
+class Usage(Event):
+    """What all of one machine's processes of one kind cost together."""
+
+    over_s: float
+    kind: str  # "robot", "induct", "eject", "emulator", "world", "harness", ...
+    processes: int
+    cpu_s: float
+    pss_mb: float | None = None  # None where it wasn't sampled
+
+
+# The nodes.
+
+
+class Life(Event):
+    """A node's recorder was made: what it says from here on is a new life's."""
+
+    node: NodeId
+
+
+class Lot(Event):
+    node: NodeId
+    lot: int
+    task: str
+
+
+class Note(Event):
+    """Whatever else a node has to say. It explains a run, and no promise is judged by it."""
+
+    node: NodeId
+    what: str
+    fields: dict[str, Any]
+
+
+def _packed(values: ArrayLike, dtype: str) -> bytes:
+    return np.asarray(values, dtype).tobytes()
