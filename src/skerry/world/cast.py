@@ -1,0 +1,43 @@
+"""Who is in a run: the nodes, where each robot starts, how fast it drives, and how wrong each clock is."""
+
+import numpy as np
+from msgspec import Struct
+
+from skerry.hub.floor import UNREACHABLE, Cell, Floor
+from skerry.hub.names import Kind, NodeId
+from skerry.world.scenario import Scenario
+
+
+class Clock(Struct, frozen=True):
+    """At true time t, the wall clock reads `start + skew_s + rate * t`, plus any jumps in force."""
+
+    skew_s: float
+    rate: float
+
+
+class Cast:
+    def __init__(self, scenario: Scenario, floor: Floor) -> None:
+        self.scenario = scenario
+        self.floor = floor
+        self.robots = range(scenario.fleet.robots)
+        self.inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
+        self.ejects = range(Kind.EJECT, Kind.EJECT + len(floor.ejects))
+        self.radios: tuple[NodeId, ...] = (*self.robots, *self.inducts)
+        self.nodes: tuple[NodeId, ...] = (*self.radios, *self.ejects)
+        self.place = {node: place for place, node in enumerate(self.nodes)}
+        """Each node's place in `nodes`, and so in `radios`: the index of every array in the world."""
+
+        self.start_cells = self._draw_cells()
+        dice = scenario.dice("speeds")
+        self.speeds_m_s = [dice.uniform(*scenario.fleet.speed_m_s) for _ in self.robots]
+        dice, clocks = scenario.dice("clocks"), scenario.clocks
+        self.clocks = {
+            node: Clock(dice.uniform(-1, 1) * clocks.skew_s, 1 + dice.uniform(-1, 1) * clocks.drift_ppm / 1e6)
+            for node in self.nodes
+        }
+
+    def _draw_cells(self) -> list[Cell]:
+        # A free cell that shelving walls in is no place to start from.
+        cells: list[Cell] = np.flatnonzero(self.floor.to_inducts[:, 0] != UNREACHABLE).tolist()
+        dice, robots = self.scenario.dice("cells"), len(self.robots)
+        return dice.sample(cells, robots) if robots <= len(cells) else dice.choices(cells, k=robots)

@@ -1,0 +1,67 @@
+"""Everything that happens in the world, as plain records that can be sent to other processes and machines.
+
+Each fact has one author: the machine of the robot that drives, of the station whose belt moves, or of the
+fault schedule. Everyone else applies it. One author's facts must be applied in the order in which it made
+them; between authors the order doesn't matter. `t` is the true time.
+"""
+
+from msgspec import Struct
+
+from skerry.hub.floor import Cell
+from skerry.hub.names import NodeId
+from skerry.hub.ports import Label
+from skerry.world.scenario import DiskFate, FaultKind
+
+
+class _Fact(Struct, frozen=True, array_like=True, tag=True):
+    t: float
+
+
+class Trip(_Fact, frozen=True):
+    """A robot's position from now on: at `t`, which may lie ahead, it is `done` steps along its way."""
+
+    robot: NodeId
+    origin: Cell
+    moves: bytes = b""  # one of `motion.MOVES` a step
+    done: float = 0.0
+    steps_s: float = 0.0  # 0: it stands still
+
+
+class Admitted(_Fact, frozen=True):
+    label: Label
+
+
+class Diverted(_Fact, frozen=True):
+    label: Label
+
+
+class Handover(_Fact, frozen=True):
+    """Loading starts."""
+
+    label: Label
+    robot: NodeId
+    token: str
+
+
+class Drop(_Fact, frozen=True):
+    """Unloading starts, into the chute of the eject station `at` or into its reject lane."""
+
+    label: Label
+    robot: NodeId
+    at: NodeId
+    rejected: bool
+
+
+class Hit(_Fact, frozen=True):
+    """A fault starts (`on`) or ends. The two facts differ only in `t` and `on`."""
+
+    serial: int  # the schedule counts from 0; a driver that has faults of its own numbers them below 0
+    kind: FaultKind
+    nodes: tuple[NodeId, ...]  # of a split: the island
+    on: bool = True
+    endless: bool = False
+    disk: DiskFate = "kept"
+    by_s: float = 0.0
+
+
+Fact = Trip | Admitted | Diverted | Handover | Drop | Hit

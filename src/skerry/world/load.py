@@ -1,0 +1,104 @@
+"""The load: every task's arrival, drawn from the seed before the run starts.
+
+Nothing that happens in a run can change the plan, so both drivers and every strategy meet the same arrivals.
+Stations are ranked once for all loads and bursts, and again at each reshuffle.
+"""
+
+from collections.abc import Iterator
+from random import Random
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from skerry.hub.errors import BadInput
+from skerry.hub.names import Kind, NodeId, name_of
+from skerry.world.cast import Cast
+from skerry.world.scenario import LoadSpec, Mix
+
+Shares = NDArray[np.float64]
+
+
+class Arrival(Struct, frozen=True):
+    at_s: float
+    task: str
+    induct: NodeId
+    eject: NodeId
+    cutoff_s: float  # from the submission
+
+
+class Load:
+    def __init__(self, cast: Cast) -> None:
+        self._cast = cast
+        self._scenario = cast.scenario
+        self._flows: dict[tuple[Mix, int], Shares] = {}
+        self.arrivals = [
+            Arrival(at_s, f"P{number:06}", induct, eject, cutoff_s)
+            for number, (at_s, induct, eject, cutoff_s) in enumerate(sorted(self._draw(), key=lambda a: a[0]))
+        ]
+
+    def busiest(self, kind: Kind, now: float) -> list[NodeId]:
+        """The stations of a kind, highest arrival rate first. While no load runs, by tasks planned in all."""
+        cast = self._cast
+        rates = np.zeros((len(cast.inducts), len(cast.ejects)))
+        for load in self._scenario.load:
+            if load.from_s <= now < self._scenario.end_of(load):
+                rates += load.per_hour * self._flow(load, _shuffle(load, now))
+        if not rates.any():
+            for arrival in self.arrivals:
+                rates[arrival.induct - Kind.INDUCT, arrival.eject - Kind.EJECT] += 1
+        totals = rates.sum(axis=1 if kind is Kind.INDUCT else 0).round(9)
+        return [kind + int(number) for number in np.argsort(-totals, kind="stable")]
+
+    def _draw(self) -> Iterator[tuple[float, NodeId, NodeId, float]]:
+        scenario = self._scenario
+        for number, load in enumerate(scenario.load):
+            dice, at_s = scenario.dice(f"load/{number}"), load.from_s
+            while load.per_hour and (at_s := at_s + dice.expovariate(load.per_hour / 3600)) < scenario.end_of(
+                load
+            ):
+                yield at_s, *self._task(load, _shuffle(load, at_s), dice)
+        for number, burst in enumerate(scenario.burst):
+            dice = scenario.dice(f"burst/{number}")
+            for _ in range(burst.tasks if burst.at_s <= scenario.duration_s else 0):
+                yield burst.at_s, *self._task(burst, 0, dice)
+
+    def _task(self, mix: Mix, shuffle: int, dice: Random) -> tuple[NodeId, NodeId, float]:
+        flow = self._flow(mix, shuffle)
+        induct = _pick(flow.sum(axis=1), dice)
+        return Kind.INDUCT + induct, Kind.EJECT + _pick(flow[induct], dice), dice.uniform(*mix.cutoff_s)
+
+    def _flow(self, mix: Mix, shuffle: int) -> Shares:
+        """The share of tasks that go from each induct station (rows) to each eject station."""
+        if (mix, shuffle) not in self._flows:
+            floor = self._cast.floor
+            steps = floor.to_inducts[list(floor.ejects)].T
+            ejects = (steps * floor.cell_m <= (mix.reach_m or np.inf)) * self._shares(
+                Kind.EJECT, mix.eject_zipf, shuffle
+            )
+            for number in np.flatnonzero(~ejects.any(axis=1)):
+                raise BadInput(
+                    f"scenario {self._scenario.name}: reach_m: expected at least "
+                    f"{steps[number].min() * floor.cell_m:g}, the way from "
+                    f"{name_of(Kind.INDUCT + int(number))} to its nearest eject station"
+                )
+            inducts = self._shares(Kind.INDUCT, mix.induct_zipf, shuffle)
+            # Time runs one way, so the flows of earlier shuffles are seldom asked for again.
+            self._flows.pop((mix, shuffle - 1), None)
+            self._flows[mix, shuffle] = ejects * (inducts / ejects.sum(axis=1))[:, None]
+        return self._flows[mix, shuffle]
+
+    def _shares(self, kind: Kind, zipf: float, shuffle: int) -> Shares:
+        stations = len(self._cast.inducts if kind is Kind.INDUCT else self._cast.ejects)
+        ranks = self._scenario.dice(f"ranks/{kind.name}/{shuffle}").sample(range(1, stations + 1), stations)
+        weights: Shares = np.array(ranks, float) ** -zipf
+        return weights / float(weights.sum())
+
+
+def _shuffle(load: LoadSpec, at_s: float) -> int:
+    return int((at_s - load.from_s) // load.reshuffle_s) if load.reshuffle_s else 0
+
+
+def _pick(shares: Shares, dice: Random) -> int:
+    totals = shares.cumsum()
+    return int(totals.searchsorted(dice.random() * totals[-1], side="right"))
