@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, NoReturn
 from skerry.hub.ports import RADIO_GAP_S, Node
 from skerry.site.drivers import Clock, Inbox
 
-_LONGEST_WAIT_S = 60.0
+LONGEST_WAIT_S = 60.0
 _NO_FRAMES: Sequence[bytes] = ()
 
 
@@ -23,13 +23,19 @@ class Feed(NamedTuple):
     take: Callable[[Any, float], None]
 
 
+def by_descriptor(feeds: Sequence[Feed]) -> dict[int, list[Feed]]:
+    sharing: dict[int, list[Feed]] = {}
+    for feed in feeds:
+        sharing.setdefault(feed.inbox.fileno(), []).append(feed)
+    return sharing
+
+
 def run_loop(node: Node, radio: Inbox[bytes] | None, feeds: Sequence[Feed], clock: Clock) -> NoReturn:
     listening, resting = select.poll(), select.poll()
-    feeds_of: dict[int, list[Feed]] = {}
-    for feed in feeds:
-        feeds_of.setdefault(feed.inbox.fileno(), []).append(feed)
-        listening.register(feed.inbox.fileno(), select.POLLIN)
-        resting.register(feed.inbox.fileno(), select.POLLIN)
+    feeds_of = by_descriptor(feeds)
+    for fd in feeds_of:
+        listening.register(fd, select.POLLIN)
+        resting.register(fd, select.POLLIN)
     radio_fd = -1
     if radio is not None:
         radio_fd = radio.fileno()
@@ -42,7 +48,7 @@ def run_loop(node: Node, radio: Inbox[bytes] | None, feeds: Sequence[Feed], cloc
     wake = step(clock(), _NO_FRAMES)
     while True:
         wait_s = (rest_until if rests and rest_until < wake else wake) - clock()
-        wait_ms = 0.0 if wait_s < 0 else 1000 * (wait_s if wait_s < _LONGEST_WAIT_S else _LONGEST_WAIT_S)
+        wait_ms = 0.0 if wait_s < 0 else 1000 * (wait_s if wait_s < LONGEST_WAIT_S else LONGEST_WAIT_S)
         ready = (resting if rests else listening).poll(wait_ms)
         frames = _NO_FRAMES
         fed = False

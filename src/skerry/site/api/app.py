@@ -1,0 +1,44 @@
+"""Puts the routes together behind the gate, and completes the generated OpenAPI document."""
+
+from fastapi import APIRouter, FastAPI
+from fastapi.exceptions import RequestValidationError
+from starlette.exceptions import HTTPException
+
+from skerry.hub.ports import Setting
+from skerry.induct import InductRules
+from skerry.site.api.gate import OPEN_PATHS, Gate
+from skerry.site.api.metrics import Metrics
+from skerry.site.api.outcomes import add_outcome_routes
+from skerry.site.api.problems import Problem, documented, on_bad_input, on_refusal
+from skerry.site.api.station import add_probe_routes, add_station_routes
+from skerry.site.api.tasks import add_task_routes
+from skerry.site.clerk import Clerk
+
+
+def build_app(clerk: Clerk, setting: Setting, rules: InductRules, metrics: Metrics, token: str) -> FastAPI:
+    app = FastAPI(
+        title="Skerry induct station",
+        version="1",
+        description="Submit parcels to the station on whose belt they lie, and follow them to their outcome.",
+        docs_url=None,  # both viewers load from a CDN
+        redoc_url=None,
+        redirect_slashes=False,
+        generate_unique_id_function=lambda route: route.name,
+        exception_handlers={HTTPException: on_refusal, RequestValidationError: on_bad_input},
+    )
+    v1 = APIRouter(prefix="/v1", responses=documented(401, 413, 422, 503))
+    add_task_routes(v1, clerk, setting, rules)
+    add_outcome_routes(v1, clerk, setting.floor)
+    add_station_routes(v1, clerk, setting, rules)
+    app.include_router(v1)
+    add_probe_routes(app.router, clerk, metrics)
+    app.add_middleware(Gate, token=token, metrics=metrics)
+
+    # Generated now, because later it would stall the station's logic for as long as it takes.
+    document = app.openapi()
+    document["components"]["schemas"]["Problem"] = Problem.model_json_schema()
+    document["components"]["securitySchemes"] = {"token": {"type": "http", "scheme": "bearer"}}
+    for path, operations in document["paths"].items():
+        for operation in operations.values():
+            operation["security"] = [] if path in OPEN_PATHS else [{"token": []}]
+    return app

@@ -1,0 +1,128 @@
+"""What requests and answers look like in JSON. The OpenAPI document is generated from these."""
+
+import re
+from datetime import UTC, datetime
+from typing import Annotated, Self
+
+from pydantic import AfterValidator, AwareDatetime, BaseModel, BeforeValidator, ConfigDict, Field
+
+from skerry.hub.errors import BadInput
+from skerry.hub.floor import Floor
+from skerry.hub.names import id_of, name_of
+from skerry.hub.orders import Order, State, TaskStatus
+from skerry.induct import Protection
+
+_NUMBER = "-(0|[1-9][0-9]{0,4})$"
+_RFC_3339 = re.compile(r"\d{4}-\d\d-\d\d[Tt ]\d\d:\d\d:\d\d(\.\d+)?([Zz]|[+-]\d\d:\d\d)", re.ASCII)
+
+
+def _named(name: str) -> str:
+    try:
+        id_of(name)
+    except BadInput as error:
+        raise ValueError(str(error)) from None
+    return name
+
+
+def _rfc_3339(value: object) -> object:
+    if not (isinstance(value, str) and _RFC_3339.fullmatch(value)):
+        raise ValueError("expected an RFC 3339 time, such as 2030-01-31T17:00:00Z")
+    if not 1970 <= int(value[:4]) < 9999:
+        raise ValueError("expected a year from 1970 to 9998")
+    return value
+
+
+TaskId = Annotated[str, Field(min_length=1, max_length=64, pattern="^[ -~]+$", examples=["PARCEL-0001"])]
+Priority = Annotated[int, Field(ge=0, le=9, strict=True, description="Higher goes first.")]
+EjectName = Annotated[str, Field(pattern="^eject" + _NUMBER, examples=["eject-0"]), AfterValidator(_named)]
+InductName = Annotated[str, Field(pattern="^induct" + _NUMBER, examples=["induct-0"]), AfterValidator(_named)]
+RobotName = Annotated[str, Field(pattern="^robot" + _NUMBER, examples=["robot-0"]), AfterValidator(_named)]
+DrainableName = Annotated[
+    str, Field(pattern="^(robot|induct)" + _NUMBER, examples=["robot-0"]), AfterValidator(_named)
+]
+
+
+class NewTask(BaseModel):
+    model_config = ConfigDict(extra="forbid")
+
+    id: TaskId = Field(description="The parcel's barcode.")
+    eject: EjectName
+    cutoff: Annotated[AwareDatetime, BeforeValidator(_rfc_3339)] | None = Field(
+        None, description="The shipping cutoff. Parcels near theirs go first."
+    )
+    priority: Priority = 0
+
+    def order(self) -> Order:
+        cutoff = None if self.cutoff is None else self.cutoff.timestamp()
+        return Order(self.id, id_of(self.eject), cutoff, self.priority)
+
+
+class NewPriority(BaseModel):
+    model_config = ConfigDict(extra="forbid")
+
+    priority: Priority
+
+
+class Place(BaseModel):
+    """A cell of the map, counted from its top left corner."""
+
+    x: int
+    y: int
+
+
+class Task(BaseModel):
+    id: str
+    induct: str
+    eject: str
+    cutoff: datetime | None
+    priority: int
+    state: State
+    robot: str | None = Field(description="The claimant, or from the pickup on the carrier.")
+    overdue: bool = Field(description="The carrier has been silent for too long.")
+    last_seen: Place | None = Field(description="Where the carrier was last known to be.")
+    reason: str | None = Field(description="Why it is undeliverable. Only `unconfirmed` may be corrected.")
+
+    @classmethod
+    def of(cls, status: TaskStatus, floor: Floor) -> Self:
+        order = status.order
+        last_seen = None
+        if status.last_seen is not None:
+            x, y = floor.xy(status.last_seen)
+            last_seen = Place(x=x, y=y)
+        return cls(
+            id=order.task,
+            induct=name_of(status.induct),
+            eject=name_of(order.eject),
+            cutoff=None if order.cutoff is None else datetime.fromtimestamp(order.cutoff, UTC),
+            priority=order.priority,
+            state=status.state,
+            robot=None if status.robot is None else name_of(status.robot),
+            overdue=status.overdue,
+            last_seen=last_seen,
+            reason=status.reason,
+        )
+
+
+class TaskPage(BaseModel):
+    tasks: list[Task]
+    next: str | None = Field(description="Pass it as `after` for the next page. Null on the last.")
+
+
+class Station(BaseModel):
+    name: str
+    ready: bool = Field(description="It can save a task now, if it has room.")
+    phase: str
+    detail: str = Field(description="Why it isn't ready, and what protection it lacks.")
+    protection: Protection
+    drained: bool
+    epoch: int
+    queue: int = Field(description="How many waiting parcels it holds before it refuses.")
+    waiting: int
+    carried: int
+    overdue: int
+    mirrors: list[str] = Field(description="The stations that answer for this one while it is down.")
+    mirrors_in_step: int
+
+
+class Done(BaseModel):
+    detail: str

@@ -1,0 +1,136 @@
+"""Uvicorn, fitted to a node: it shares the clerk's thread, leaves signals alone, and bounds what a client
+can hold: the number of connections, and the length of a request's head and the time taken to send it."""
+
+import asyncio
+import socket
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from http import HTTPStatus
+from pathlib import Path
+
+import uvicorn
+from starlette.types import ASGIApp, Message
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
+
+from skerry.site.api.problems import problem
+
+HEAD_BYTES = 16_384
+_CONNECTIONS = 512
+_REQUEST_S = 10.0
+_KEEP_ALIVE_S = 75  # longer than clients' pools keep a connection, so that it is they who close it
+
+
+@dataclass(frozen=True, slots=True)
+class Api:
+    listener: socket.socket  # bound
+    token: str
+    certificate: Path | None = None  # with `private_key`, both PEM: TLS
+    private_key: Path | None = None
+
+
+async def serve(app: ASGIApp, api: Api, plugged: Callable[[], bool]) -> None:
+    class Connection(_Connection):
+        def data_received(self, data: bytes | memoryview) -> None:
+            if plugged():
+                super().data_received(data)
+            else:
+                self.transport.abort()
+
+    class Server(uvicorn.Server):
+        @contextmanager
+        def capture_signals(self) -> Iterator[None]:
+            yield
+
+        async def on_tick(self, counter: int) -> bool:
+            if not plugged():
+                for connection in list(self.server_state.connections):
+                    connection.transport.abort()
+            return await super().on_tick(counter)
+
+    config = uvicorn.Config(
+        app,
+        http=Connection,
+        ws="none",
+        lifespan="off",
+        log_config=None,
+        access_log=False,
+        proxy_headers=False,
+        server_header=False,
+        timeout_keep_alive=_KEEP_ALIVE_S,
+        ssl_certfile=api.certificate,
+        ssl_keyfile=api.private_key,
+    )
+    await _warm_up(app, api.token)
+    await Server(config).serve([api.listener])
+
+
+class _Connection(HttpToolsProtocol):
+    _head_bytes: int | None = 0  # None while a body is being read
+    _patience: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+        super().connection_made(transport)
+        # asyncio does this only for sockets made with IPPROTO_TCP. Without it an answer's body waits 40 ms.
+        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if len(self.connections) > _CONNECTIONS:
+            self._refuse(503, "the station has too many connections")
+        else:
+            self._await_request()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._stop_waiting()
+        super().connection_lost(exc)
+
+    def data_received(self, data: bytes | memoryview) -> None:
+        self._await_request()
+        head, rest = data[:HEAD_BYTES], data[HEAD_BYTES:]
+        if self._head_bytes is not None:
+            self._head_bytes += len(head)
+        super().data_received(head)
+        if (self._head_bytes or 0) >= HEAD_BYTES:
+            self._refuse(431, f"a request's head may have {HEAD_BYTES} bytes at most")
+        elif rest and not self.transport.is_closing():
+            self.data_received(rest)
+
+    def on_headers_complete(self) -> None:
+        self._head_bytes = None
+        super().on_headers_complete()
+
+    def on_message_complete(self) -> None:
+        self._head_bytes = 0
+        self._stop_waiting()
+        super().on_message_complete()
+
+    def send_400_response(self, msg: str) -> None:
+        self._refuse(400, msg)
+
+    def _await_request(self) -> None:
+        self._patience = self._patience or self.loop.call_later(_REQUEST_S, self.transport.abort)
+
+    def _stop_waiting(self) -> None:
+        if self._patience:
+            self._patience.cancel()
+            self._patience = None
+
+    def _refuse(self, status: int, detail: str) -> None:
+        answer = problem(status, detail, {"Connection": "close"})
+        lines = [f"HTTP/1.1 {status} {HTTPStatus(status).phrase}".encode()]
+        lines += [b": ".join(header) for header in answer.raw_headers]
+        self.transport.write(b"\r\n".join([*lines, b"", answer.body]))
+        self.transport.close()
+
+
+async def _warm_up(app: ASGIApp, token: str) -> None:
+    """The framework builds much on first use. Two requests that change nothing pay for that now."""
+
+    async def receive() -> Message:
+        return {"type": "http.request", "body": b"{}"}
+
+    async def send(_: Message) -> None:
+        pass
+
+    headers = [(b"authorization", f"Bearer {token}".encode())]
+    for method, path in (("POST", "/v1/tasks"), ("GET", "/v1/station")):
+        scope = {"type": "http", "method": method, "path": path, "query_string": b"", "headers": headers}
+        await app(scope, receive, send)

@@ -1,0 +1,76 @@
+"""The operator's routes: health, metrics, draining, and retiring a station that is gone."""
+
+from functools import partial
+
+from fastapi import APIRouter, Response
+from fastapi.responses import PlainTextResponse
+from msgspec.structs import asdict
+
+from skerry.hub.names import Kind, id_of, kind_of, name_of
+from skerry.hub.orders import Answer, Verdict
+from skerry.hub.ports import Setting
+from skerry.induct import InductRules
+from skerry.site.api.bodies import Done, DrainableName, InductName, Station
+from skerry.site.api.metrics import MEDIA_TYPE, Metrics
+from skerry.site.api.problems import documented, require
+from skerry.site.clerk import Clerk
+
+
+def add_station_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: InductRules) -> None:
+    station = clerk.station
+
+    def done(answer: Answer, what: str) -> Done:
+        require(answer.verdict, answer.detail)
+        return Done(detail=answer.detail or what)
+
+    async def set_drained(name: str, on: bool) -> Answer:
+        node = id_of(name)
+        if kind_of(node) is Kind.ROBOT:
+            return await clerk.ask(partial(station.drain_robot, node, on))
+        if node != setting.me:
+            return Answer(Verdict.INVALID, detail=f"this is {name_of(setting.me)}: ask {name} itself")
+        return await clerk.ask(partial(station.drain, on))
+
+    @router.get("/station")
+    async def read_station() -> Station:
+        """How this station is doing."""
+        health = asdict(station.health(clerk.clock()))
+        mirrors = [name_of(mirror) for mirror in rules.mirrors[setting.me]]
+        return Station(name=name_of(setting.me), queue=rules.queue, mirrors=mirrors, **health)
+
+    @router.put("/nodes/{name}/drain")
+    async def drain_node(name: DrainableName) -> Done:
+        """Takes this station, or any robot, out of service. It finishes what it has and takes no more."""
+        return done(await set_drained(name, True), f"{name} is drained")
+
+    @router.delete("/nodes/{name}/drain")
+    async def put_node_back(name: DrainableName) -> Done:
+        """Puts a drained robot or station back in service."""
+        return done(await set_drained(name, False), f"{name} is back in service")
+
+    @router.post("/nodes/{name}/retire", responses=documented(409))
+    async def retire_station(name: InductName) -> Done:
+        """Ask a mirror of a station that will never return. Its tasks get their outcomes. 409: it's alive."""
+        return done(await clerk.ask(partial(station.retire, id_of(name))), f"{name} is retired")
+
+
+def add_probe_routes(router: APIRouter, clerk: Clerk, metrics: Metrics) -> None:
+    """These need no token, and so name no parcel."""
+
+    @router.get("/healthz")
+    async def check_health() -> Done:
+        """The process runs. Restart it only if this fails."""
+        return Done(detail="alive")
+
+    @router.get("/readyz", responses=documented(503))
+    async def check_readiness() -> Done:
+        """The station can save a task now, if it has room."""
+        health = clerk.station.health(clerk.clock())
+        require(Verdict.OK if health.ready else Verdict.UNAVAILABLE, health.detail)
+        return Done(detail=health.detail or "ready")
+
+    @router.get("/metrics", response_class=PlainTextResponse)
+    async def read_metrics() -> Response:
+        """In Prometheus's text format."""
+        page = metrics.page(clerk.station.health(clerk.clock()), clerk.station.tables())
+        return Response(page, media_type=MEDIA_TYPE)
