@@ -104,6 +104,13 @@ class Drain(Event):
     on: bool
 
 
+class Unwitnessed(Event):
+    """What these nodes recorded from `t` on went down with their machine, so their views can't be judged."""
+
+    nodes: Sequence[NodeId]
+    for_s: float
+
+
 class Clock(Event):
     """True time is this folder's time plus `offset_s`. Between two measurements it is interpolated."""
 
