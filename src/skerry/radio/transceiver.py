@@ -1,0 +1,93 @@
+"""Lets through only frames that are authentic, recent and not heard before.
+
+A frame is recent if its beat is within FRESH_S of the hearer's, and the heads of recent frames are
+remembered, so a replay is either stale or a repeat. A node that has just started has no beat worth
+trusting: it sends greetings with a random nonce, and believes nothing until a neighbour has echoed it.
+"""
+
+from collections.abc import Sequence
+
+from skerry.hub.names import NodeId
+from skerry.hub.ports import Radio, Setting
+from skerry.radio.beat import Beat
+from skerry.radio.seal import OVERHEAD_BYTES, SERIAL_BITS, seal_for
+
+FRESH_S = 1.0
+_GREETING_GAP_S = 0.02
+_NONCE_BYTES = 8
+_NO_NONCE = bytes(_NONCE_BYTES)
+
+
+class Transceiver:
+    def __init__(self, setting: Setting, radio: Radio) -> None:
+        self.beat = Beat()
+        self.payload_bytes = radio.mtu - OVERHEAD_BYTES
+        self._me = setting.me
+        self._radio = radio
+        self._mtu = radio.mtu
+        self._count = setting.recorder.count
+        self._seal = seal_for(setting.site_key)
+        self._stamp = 0
+        self._nonce: bytes | None = setting.random.randbytes(_NONCE_BYTES)
+        self._to_echo: dict[bytes, None] = {}
+        self._greet_after = float("-inf")
+        self._heads: set[int] = set()
+        self._older_heads: set[int] = set()
+        self._forget_at_s = 0.0
+
+    def send(self, payload: bytes, now: float) -> None:
+        """Until a neighbour has answered, a greeting goes out in the payload's place."""
+        if self._nonce is None:
+            self._transmit(payload, now, greeting=False)
+        else:
+            self._greet(now)
+
+    def hear(self, frames: Sequence[bytes], now: float) -> list[tuple[NodeId, bytes]]:
+        heard = []
+        beat_s = self.beat.at(now)
+        if beat_s >= self._forget_at_s:
+            self._older_heads, self._heads = self._heads, set()
+            self._forget_at_s = beat_s + FRESH_S
+        for frame in frames:
+            opened = self._seal.open(frame) if len(frame) <= self._mtu else None
+            if opened is None:
+                self._count("radio_oversized" if len(frame) > self._mtu else "radio_forged")
+                continue
+            head, sender, sent_s, greeting, payload = opened
+            if sender == self._me:
+                continue
+            if sent_s > beat_s:
+                self.beat.catch_up(sent_s, now)
+                beat_s = sent_s
+            if greeting:
+                self._on_greeting(payload)
+            elif self._nonce is not None:
+                self._count("radio_before_greeting")
+            elif sent_s <= beat_s - FRESH_S:
+                self._count("radio_stale")
+            elif head in self._heads or head in self._older_heads:
+                self._count("radio_replayed")
+            else:
+                self._heads.add(head)
+                heard.append((sender, payload))
+        if self._to_echo:
+            self._greet(now)
+        return heard
+
+    def _on_greeting(self, payload: bytes) -> None:
+        nonces = [payload[at : at + _NONCE_BYTES] for at in range(0, len(payload), _NONCE_BYTES)]
+        if self._nonce in nonces[1:]:
+            self._nonce = None
+        room = self.payload_bytes // _NONCE_BYTES - 1
+        if len(payload) >= _NONCE_BYTES and nonces[0] != _NO_NONCE and len(self._to_echo) < room:
+            self._to_echo[nonces[0]] = None
+
+    def _greet(self, now: float) -> None:
+        if now >= self._greet_after:
+            self._greet_after = now + _GREETING_GAP_S
+            self._transmit((self._nonce or _NO_NONCE) + b"".join(self._to_echo), now, greeting=True)
+            self._to_echo.clear()
+
+    def _transmit(self, payload: bytes, now: float, *, greeting: bool) -> None:
+        self._stamp = max(self._stamp + 1, int(self.beat.at(now) * 1000) << SERIAL_BITS)
+        self._radio.send(self._seal.close(self._me, self._stamp, payload, greeting=greeting))
