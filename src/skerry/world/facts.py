@@ -2,7 +2,7 @@
 
 Each fact has one author: the machine of the robot that drives, of the station whose belt moves, or of the
 fault schedule. Everyone else applies it. One author's facts must be applied in the order in which it made
-them; between authors the order doesn't matter. `t` is the true time.
+them; between authors the order doesn't matter, and nor does a repeat. `t` is the true time.
 """
 
 from msgspec import Struct
@@ -22,7 +22,7 @@ class Trip(_Fact, frozen=True):
 
     robot: NodeId
     origin: Cell
-    moves: bytes = b""  # one of `motion.MOVES` a step
+    moves: bytes = b""  # a step each: 0 north, 1 west, 2 east, 3 south
     done: float = 0.0
     steps_s: float = 0.0  # 0: it stands still
 
@@ -62,6 +62,7 @@ class Hit(_Fact, frozen=True):
     endless: bool = False
     disk: DiskFate = "kept"
     by_s: float = 0.0
+    short: int = 0  # how many more nodes it would have hit, had more matched
 
 
 Fact = Trip | Admitted | Diverted | Handover | Drop | Hit

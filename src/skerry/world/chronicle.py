@@ -1,0 +1,92 @@
+"""What the world writes into the history. Each fact is recorded by its author only."""
+
+import msgspec
+import numpy as np
+
+from skerry.history import Writer, events
+from skerry.hub.ports import LEASE_S
+from skerry.world.cast import Cast
+from skerry.world.facts import Admitted, Diverted, Drop, Fact, Handover, Hit
+from skerry.world.links import Mesh
+from skerry.world.physics import Physics
+
+
+class Chronicle:
+    """Events bear the writer's time, so a driver calls it as things happen."""
+
+    def __init__(self, cast: Cast, writer: Writer) -> None:
+        self._cast = cast
+        self._write = writer.write
+        self._radios = np.array(cast.radios)
+        self._groups = b""
+        self._freezes = 0
+        self._driven = (0.0, 0.0, 0.0)
+
+    def start(self, strategy: str, driver: str) -> None:
+        scenario, floor = self._cast.scenario, self._cast.floor
+        fleet = scenario.fleet
+        self._write(
+            events.Start(
+                scenario.warmup_s, scenario.duration_s, LEASE_S, fleet.handling_s, scenario.stations.queue
+            )
+        )
+        self._write(
+            events.Setup(
+                scenario.name,
+                scenario.seed,
+                strategy,
+                driver,
+                fleet.robots,
+                events.rows_of(floor),
+                floor.cell_m,
+                radio=strategy != "central",
+                scenario=_portable(msgspec.to_builtins(scenario)),
+            )
+        )
+
+    def fact(self, fact: Fact) -> None:
+        match fact:
+            case Admitted(label=label):
+                self._write(events.Admit(label.task, label.induct))
+            case Diverted(label=label):
+                self._write(events.Divert(label.task, label.induct))
+            case Handover():
+                self._write(events.Handover(fact.label.task, fact.robot, fact.token))
+            case Drop():
+                self._write(events.Drop(fact.label.task, fact.robot, None if fact.rejected else fact.at))
+            case Hit():
+                self._hit(fact)
+
+    def groups(self, mesh: Mesh) -> None:
+        """Records them if they have changed."""
+        groups = mesh.groups()
+        if groups.tobytes() != self._groups:
+            self._groups = groups.tobytes()
+            self._write(events.Groups.labelled(self._radios[mesh.running], groups[mesh.running]))
+
+    def positions(self, physics: Physics, now: float) -> None:
+        robots = self._cast.robots
+        loaded = [physics.parcels.deck(robot) is not None for robot in robots]
+        self._write(events.Positions.of(robots, physics.motion.positions(now)[1], loaded))
+
+    def driven(self, physics: Physics, now: float) -> None:
+        since_s, empty_m, loaded_m = self._driven
+        self._driven = now, physics.empty_m, physics.loaded_m
+        self._write(events.Driven(now - since_s, physics.empty_m - empty_m, physics.loaded_m - loaded_m))
+
+    def _hit(self, hit: Hit) -> None:
+        """`Down` and `Up` are the driver's to record: it alone knows when a node stopped and started."""
+        wanted = len(hit.nodes) + hit.short
+        self._write(
+            events.Fault(hit.serial, hit.kind, hit.nodes, wanted) if hit.on else events.Mend(hit.serial)
+        )
+        if hit.kind == "freeze":
+            self._freezes += 1 if hit.on else -1
+            if self._freezes == int(hit.on):
+                self._write(events.Freeze(hit.on))
+
+
+def _portable(scenario: dict[str, dict[str, str]]) -> dict[str, dict[str, str]]:
+    """A history must not depend on the folder in which the scenario lay."""
+    scenario["floor"]["map"] = scenario["floor"]["map"].rpartition("/")[2]
+    return scenario

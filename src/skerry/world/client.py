@@ -1,0 +1,221 @@
+"""The load's client, and the operator who retires dead stations, as one pure state machine.
+
+It says which requests to send; the driver carries each to a station and calls `on_answer` exactly once for
+it, with None if the connection failed or nothing came within `ANSWER_S`. A task goes through:
+
+    submitting   the same request, again and again for up to 30 s, while there is no answer or a 503
+    reading      every few seconds until it has an outcome: at its station or, if that is silent, a mirror
+    last reading once the run has drained, to test that the outcome was final
+
+A task whose submission was never answered may have been saved all the same, so it is read too.
+"""
+
+import heapq
+import itertools
+import math
+from dataclasses import dataclass
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from skerry.history import Writer, events
+from skerry.hub.names import NodeId
+from skerry.hub.orders import OUTCOMES, Answer, TaskStatus, Verdict
+from skerry.wire import Mirrors
+from skerry.world.facts import Hit
+from skerry.world.faults import Faults
+from skerry.world.load import Arrival, Load
+from skerry.world.physics import Physics
+
+ANSWER_S = 3.0
+REPEAT_FOR_S = 30.0
+_REPEAT_GAP_S = 0.25
+_LAST_READINGS_S = 1000  # a second, so that the end of a big run is no flood
+
+
+class ClientRules(Struct, frozen=True, kw_only=True):
+    read_every_s: float = 5.0
+    retire_after_s: float = 300.0
+    reread_every_s: float = math.inf  # how often a task that has its outcome is read again
+    retention_s: float = 1800.0  # stations may forget a finished task after this, so it isn't asked for
+
+
+class Request(Struct, frozen=True):
+    verb: Literal["submit", "read", "cancel", "retire"]
+    to: NodeId  # the station to ask
+    induct: NodeId  # the station whose task it is, or which is to be retired
+    arrival: Arrival | None = None  # None for "retire"
+    last: bool = False
+
+
+@dataclass(slots=True)
+class _Task:
+    saved: bool = False  # acknowledged, or seen in a ledger
+    acked: bool = False
+    told: tuple[str, str | None] | None = None  # the state and reason last recorded
+    finished_s: float = math.inf
+    hearsay: TaskStatus | None = None  # what a mirror said in this reading, short of an outcome
+
+
+class Client:
+    def __init__(
+        self, load: Load, mirrors: Mirrors, writer: Writer, rules: ClientRules | None = None
+    ) -> None:
+        self._mirrors = mirrors
+        self._write = writer.write
+        self._rules = rules or ClientRules()
+        self._arrivals = load.arrivals
+        self._tasks: dict[str, _Task] = {}
+        self._unsettled = {arrival.task for arrival in load.arrivals}
+        self._retiring: set[NodeId] = set()
+        self._last_readings: int | None = None  # how many are still out
+        self._order = itertools.count()
+        self._agenda: list[tuple[float, int, Request]] = []
+        for arrival in load.arrivals:
+            self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
+
+    @property
+    def next_s(self) -> float:
+        return self._agenda[0][0] if self._agenda else math.inf
+
+    @property
+    def settled(self) -> bool:
+        """Every task has been submitted, and every saved one has an outcome."""
+        return not self._unsettled
+
+    @property
+    def finished(self) -> bool:
+        """The last reading is over."""
+        return self._last_readings == 0
+
+    def due(self, now: float) -> list[Request]:
+        requests = []
+        while self._agenda and self._agenda[0][0] <= now:
+            request = heapq.heappop(self._agenda)[2]
+            requests.append(request)
+            if (arrival := request.arrival) and arrival.task not in self._tasks:
+                self._tasks[arrival.task] = _Task()
+                self._write(events.Submit(arrival.task, arrival.induct, arrival.eject, arrival.cutoff_s))
+            elif request.verb == "retire" and request.induct not in self._retiring:
+                self._retiring.add(request.induct)
+                self._write(events.Retire(request.induct))
+        return requests
+
+    def apply(self, hit: Hit) -> None:
+        if hit.on and hit.endless and hit.kind in ("crash", "pause", "wire_cut"):
+            for node in hit.nodes:
+                if mirrors := self._mirrors.get(node):
+                    self._plan(hit.t + self._rules.retire_after_s, Request("retire", mirrors[0], node))
+
+    def cancel(self, arrival: Arrival, now: float) -> None:
+        """Asks once for a task that has been submitted to be cancelled."""
+        if arrival.task in self._tasks and self._last_readings is None:
+            self._write(events.Cancel(arrival.task))
+            self._plan(now, Request("cancel", arrival.induct, arrival.induct, arrival))
+
+    def read_all(self, now: float) -> None:
+        """Drops whatever else it meant to do, and starts the last reading."""
+        self._agenda.clear()
+        arrivals = [
+            arrival
+            for arrival in self._arrivals
+            if (task := self._tasks.get(arrival.task)) and task.saved and self._retained(task, now)
+        ]
+        for number, arrival in enumerate(arrivals):
+            request = Request("read", arrival.induct, arrival.induct, arrival, last=True)
+            self._plan(now + number / _LAST_READINGS_S, request)
+        self._last_readings = len(arrivals)
+
+    def on_answer(
+        self, request: Request, answer: Answer | None, now: float, retry_after: bool = True
+    ) -> None:
+        """`retry_after`: whether a 429 came with its header."""
+        if request.arrival is None:
+            if answer is None or answer.verdict is not Verdict.OK:
+                mirrors = self._mirrors[request.induct]
+                self._plan(now + 1.0, replace(request, to=mirrors[mirrors.index(request.to) - 1]))
+        elif request.verb == "submit":
+            self._submitted(request, request.arrival, answer, now, retry_after)
+        elif request.verb == "read":
+            self._read(request, request.arrival, answer, now)
+        elif answer and answer.verdict is Verdict.OK and answer.status:
+            self._learn(request.arrival.task, answer.status, now)
+
+    def _submitted(
+        self, request: Request, arrival: Arrival, answer: Answer | None, now: float, retry_after: bool
+    ) -> None:
+        task = self._tasks[arrival.task]
+        verdict = answer.verdict if answer else 0
+        unknown = verdict in (0, Verdict.UNAVAILABLE)
+        if unknown and now + _REPEAT_GAP_S <= arrival.at_s + REPEAT_FOR_S:
+            self._plan(now + _REPEAT_GAP_S, request)
+            return
+        if verdict in (Verdict.SAVED, Verdict.OK):
+            task.saved = task.acked = True
+            self._write(events.Ack(arrival.task))
+        else:
+            self._write(events.Refuse(arrival.task, int(verdict), retry_after))
+            if not task.saved:
+                self._unsettled.discard(arrival.task)
+        if task.saved or unknown:
+            self._plan(now + self._rules.read_every_s, replace(request, verb="read"))
+
+    def _read(self, request: Request, arrival: Arrival, answer: Answer | None, now: float) -> None:
+        task = self._tasks[arrival.task]
+        status = answer.status if answer and answer.verdict is Verdict.OK else None
+        at_home = request.to == request.induct
+        if at_home:
+            task.hearsay = None
+        if at_home and answer and answer.verdict is Verdict.NOT_FOUND:
+            if task.acked and self._retained(task, now):
+                self._tell(arrival.task, "missing", None, request.last)
+        elif status and (at_home or status.state in OUTCOMES):
+            self._learn(arrival.task, status, now, request.last)
+        else:
+            # A task is safe on one mirror of two, so the other may lag or not know it.
+            task.hearsay = status or task.hearsay
+            sources = (request.induct, *self._mirrors[request.induct])
+            if request.to != sources[-1]:
+                self._plan(now, replace(request, to=sources[sources.index(request.to) + 1]))
+                return
+            if task.hearsay and request.last:
+                self._learn(arrival.task, task.hearsay, now, request.last)
+        if request.last and self._last_readings:
+            self._last_readings -= 1
+        elif self._retained(task, now):
+            final = task.finished_s <= now and task.told != ("undeliverable", "unconfirmed")
+            gap_s = self._rules.reread_every_s if final else self._rules.read_every_s
+            self._plan(now + gap_s, replace(request, to=request.induct))
+
+    def _learn(self, name: str, status: TaskStatus, now: float, last: bool = False) -> None:
+        task = self._tasks[name]
+        task.saved = True
+        if status.state in OUTCOMES:
+            task.finished_s = min(task.finished_s, now)
+            self._unsettled.discard(name)
+        elif task.finished_s > now:
+            self._unsettled.add(name)
+        if last or task.finished_s <= now:
+            self._tell(name, status.state.value, status.reason, last)
+
+    def _tell(self, name: str, state: str, reason: str | None, last: bool) -> None:
+        task = self._tasks[name]
+        if last or task.told != (state, reason):
+            task.told = state, reason
+            self._write(events.Outcome(name, state, reason))
+
+    def _retained(self, task: _Task, now: float) -> bool:
+        # The client learns of an outcome later than the station does, hence the margin.
+        return now < task.finished_s + self._rules.retention_s / 2
+
+    def _plan(self, at_s: float, request: Request) -> None:
+        if at_s < math.inf and (request.last or self._last_readings is None):
+            heapq.heappush(self._agenda, (at_s, next(self._order), request))
+
+
+def drained(now: float, client: Client, faults: Faults, physics: Physics) -> bool:
+    """The rule by which a run ends before `drain_s` is up."""
+    return (
+        now >= physics.cast.scenario.duration_s and client.settled and faults.over and not physics.carriers()
+    )

@@ -1,0 +1,116 @@
+"""The fault schedule: when each fault strikes, whom it hits, and when it ends.
+
+Each strike shuffles all nodes of its target by the seed alone and takes the first that match. So two runs
+of one seed hit the same nodes wherever their states allow it, whatever the driver or the strategy.
+"""
+
+import heapq
+import math
+from collections.abc import Callable, Iterator
+
+import numpy as np
+from msgspec.structs import replace
+
+from skerry.hub.names import Kind, NodeId
+from skerry.world.cast import Cast
+from skerry.world.facts import Hit
+from skerry.world.load import Load
+from skerry.world.physics import Physics
+from skerry.world.scenario import FaultSpec, target_of
+
+OLD_DISK_S = 60.0
+"""An old disk is as it was this long before the crash."""
+
+Claiming = Callable[[NodeId], bool]
+"""Whether a robot claims a task. Only the driver can know, from the views that are recorded."""
+
+
+class Faults:
+    def __init__(self, cast: Cast, load: Load) -> None:
+        self._cast = cast
+        self._load = load
+        self._scenario = cast.scenario
+        self._serial = 0
+        self._strikes = [  # when, which fault, and how often it has struck before
+            (fault.at_s, number, 0)
+            for number, fault in enumerate(self._scenario.fault)
+            if fault.at_s <= self._scenario.duration_s
+        ]
+        heapq.heapify(self._strikes)
+        self._ends: list[tuple[float, int, Hit]] = []
+
+    @property
+    def next_s(self) -> float:
+        return min((heap[0][0] for heap in (self._strikes, self._ends) if heap), default=math.inf)
+
+    @property
+    def over(self) -> bool:
+        """Every fault with an end has ended."""
+        return not self._strikes and not self._ends
+
+    def due(self, now: float, physics: Physics, claiming: Claiming) -> Iterator[Hit]:
+        """Apply each hit to `physics` before taking the next, whose victims depend on it."""
+        while (next_s := self.next_s) <= now:
+            if self._ends and self._ends[0][0] == next_s:
+                yield replace(heapq.heappop(self._ends)[2], t=now, on=False)
+                continue
+            at_s, number, struck = heapq.heappop(self._strikes)
+            fault = self._scenario.fault[number]
+            again_s = fault.at_s + (struck + 1) * fault.every_s
+            until_s = math.inf if fault.until_s is None else fault.until_s
+            if fault.every_s and again_s <= min(until_s, self._scenario.duration_s):
+                heapq.heappush(self._strikes, (again_s, number, struck + 1))
+            if fault.kind == "split":
+                nodes, short = self._island(fault.count, physics, now)
+            else:
+                line = self._line_up(fault, f"{number}/{struck}", at_s)
+                nodes = [node for node in line if _matches(fault, node, physics, claiming, now)][
+                    : fault.count
+                ]
+                short = 0 if fault.kind == "freeze" else fault.count - len(nodes)
+            yield self.strike(fault, nodes, now, short, since_s=at_s)
+
+    def strike(
+        self, fault: FaultSpec, nodes: list[NodeId], now: float, short: int = 0, since_s: float | None = None
+    ) -> Hit:
+        """Starts a fault on these nodes, and schedules its end. A driver may add its own this way."""
+        endless = fault.for_s is None
+        hit = Hit(
+            now, self._serial, fault.kind, tuple(nodes), True, endless, fault.disk, fault.by_s or 0.0, short
+        )
+        self._serial += 1
+        if fault.for_s is not None:
+            heapq.heappush(self._ends, ((now if since_s is None else since_s) + fault.for_s, hit.serial, hit))
+        return hit
+
+    def _line_up(self, fault: FaultSpec, strike: str, at_s: float) -> list[NodeId]:
+        if fault.kind == "freeze":
+            return []
+        cast, kind = self._cast, Kind[target_of(fault).upper()]
+        if fault.when == "busiest":
+            return self._load.busiest(kind, at_s)
+        nodes = {Kind.ROBOT: cast.robots, Kind.INDUCT: cast.inducts, Kind.EJECT: cast.ejects}[kind]
+        return self._scenario.dice(f"victims/{strike}").sample(nodes, len(nodes))
+
+    def _island(self, count: int, physics: Physics, now: float) -> tuple[list[NodeId], int]:
+        """Robots that are down don't count, but like stations they belong to the side on which they stand."""
+        cast, health = self._cast, physics.health
+        xs = physics.motion.positions(now)[0][0]
+        robots = [robot for robot in np.argsort(xs, kind="stable").tolist() if health.running(robot)][:count]
+        edge = xs[robots[-1]] if robots else -math.inf
+        down = [robot for robot in cast.robots if not health.running(robot) and xs[robot] < edge]
+        stations = [induct for induct in cast.inducts if cast.floor.xy(cast.floor.cell_of(induct))[0] < edge]
+        return sorted(robots + down + stations), count - len(robots)
+
+
+def _matches(fault: FaultSpec, node: NodeId, physics: Physics, claiming: Claiming, now: float) -> bool:
+    if not physics.health.running(node):
+        return False
+    match fault.when:
+        case "claiming":
+            return claiming(node)
+        case "carrying":
+            return physics.parcels.deck(node) is not None
+        case "docked":
+            return physics.handling(node, now)
+    return True

@@ -1,0 +1,131 @@
+"""Who can hear whom, at one instant.
+
+The answer depends only on the scenario, the trips and hits applied so far, and the time. So any number of
+emulator shards can each keep their own `Links` and agree. Radios go by their place in `Cast.radios`.
+"""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial import cKDTree
+
+from skerry.hub.names import NodeId
+from skerry.world.cast import Cast
+from skerry.world.facts import Fact, Hit, Trip
+from skerry.world.fades import TICK_S, Fades
+from skerry.world.health import Health
+from skerry.world.motion import Motion
+from skerry.world.shelving import Shelving
+
+__all__ = ["TICK_S", "Links", "Mesh"]
+
+Places = NDArray[np.intp]
+Flags = NDArray[np.bool_]
+Shares = NDArray[np.float64]
+
+_FEW_PAIRS = 150  # below this, SciPy's overhead costs more than a loop
+_SLACK_M = 1e-4  # so that rounding decides nothing at the very edge of the range
+
+
+@dataclass(frozen=True)
+class Mesh:
+    """Each pair `a`, `b` has a link, once; a radio that doesn't `hear` has only the outward half of it."""
+
+    a: Places
+    b: Places
+    loss: Shares
+    hears: Flags
+    running: Flags
+
+    @cached_property
+    def by_sender(self) -> tuple[Places, Places, Shares]:
+        """`starts, receivers, loss`: a sender's links run from `starts[sender]` to `starts[sender + 1]`."""
+        senders, receivers = np.concatenate((self.a, self.b)), np.concatenate((self.b, self.a))
+        # Deaf receivers sort to the end. NumPy's stable sort of 16-bit keys is a radix sort.
+        radios = self.running.size
+        keys = np.where(self.hears[receivers], senders, radios).astype(np.uint16)
+        order = keys.argsort(kind="stable")
+        starts = keys[order].searchsorted(np.arange(radios + 1, dtype=np.uint16))
+        order = order[: starts[-1]]
+        return starts, receivers[order], np.concatenate((self.loss, self.loss))[order]
+
+    def groups(self) -> NDArray[np.int32]:
+        """For each radio, the lowest place in its group; -1 if it isn't running."""
+        two_way = self.hears[self.a] & self.hears[self.b]
+        a, b, radios = self.a[two_way], self.b[two_way], self.running.size
+        lowest = _few_groups(a, b, radios) if a.size < _FEW_PAIRS else _many_groups(a, b, radios)
+        return np.where(self.running, lowest, -1).astype(np.int32)
+
+
+class Links:
+    def __init__(self, cast: Cast) -> None:
+        self.motion = Motion(cast)
+        self.health = Health()
+        self._cast = cast
+        self._radio = cast.scenario.radio
+        self._fades = Fades(cast)
+        self._shelving = Shelving(cast.floor, self._radio.range_m)
+        self._induct_cells = np.array(cast.floor.inducts, np.int32)
+        self._induct_xy = np.array([cast.floor.xy(cell) for cell in cast.floor.inducts], float).T
+        self._take_stock()
+
+    def apply(self, fact: Fact) -> None:
+        """Takes any fact; only trips and hits matter."""
+        if isinstance(fact, Trip):
+            self.motion.apply(fact)
+        elif isinstance(fact, Hit) and self.health.apply(fact):
+            self._take_stock()
+
+    def at(self, now: float) -> Mesh:
+        radio = self._radio
+        robot_xy, robot_cells = self.motion.positions(now)
+        xy_m = np.concatenate((robot_xy, self._induct_xy), axis=1) * self._cast.floor.cell_m
+        cells = np.concatenate((robot_cells, self._induct_cells))
+        tree = cKDTree(xy_m.T, balanced_tree=False, compact_nodes=False)
+        a, b = tree.query_pairs(radio.range_m + _SLACK_M, output_type="ndarray").T
+        kept = (self._sides[a] == self._sides[b]) & self._fades.clear(a, b, self.health.fade_time_s(now))
+        a, b = a[kept], b[kept]
+        x_m, y_m = xy_m
+        used_m = np.sqrt((x_m[a] - x_m[b]) ** 2 + (y_m[a] - y_m[b]) ** 2)
+        used_m += radio.shelf_cost_m * self._shelving.between_m(cells[a], cells[b])
+        kept = used_m <= radio.range_m + _SLACK_M
+        loss = radio.loss + (radio.edge_loss - radio.loss) * (used_m[kept] / radio.range_m) ** 2
+        return Mesh(a[kept], b[kept], loss, self._hears, self._running)
+
+    def _take_stock(self) -> None:
+        """Links stay within a side. A radio that is down or mute is a side of its own."""
+        health = self.health
+        self._running = ~self._flags(health.down)
+        self._hears = ~self._flags(health.suffering("deaf"))
+        sides = np.zeros(self._running.size, np.intp)
+        for split in health.in_force("split"):
+            sides = np.unique(2 * sides + self._flags(set(split.nodes)), return_inverse=True)[1]
+        silent = ~self._running | self._flags(health.suffering("mute"))
+        self._sides = np.where(silent, -1 - np.arange(sides.size), sides)
+
+    def _flags(self, nodes: set[NodeId]) -> Flags:
+        return np.array([node in nodes for node in self._cast.radios])
+
+
+def _few_groups(a: Places, b: Places, radios: int) -> Places:
+    lower = list(range(radios))
+    for one, other in zip(a.tolist(), b.tolist(), strict=True):
+        while one != lower[one]:
+            one = lower[one]
+        while other != lower[other]:
+            other = lower[other]
+        lower[max(one, other)] = min(one, other)
+    for place in range(radios):
+        lower[place] = lower[lower[place]]
+    return np.array(lower)
+
+
+def _many_groups(a: Places, b: Places, radios: int) -> Places:
+    graph = csr_array((np.ones(a.size), (a, b)), shape=(radios, radios))
+    labels = connected_components(graph, directed=False)[1]
+    lowest: Places = np.unique(labels, return_index=True)[1][labels]
+    return lowest
