@@ -1,0 +1,121 @@
+"""An induct station's part: list the waiting parcels, relay like any neighbour, and never bid.
+
+A page has room for about thirty lots. If more parcels wait, the most urgent are listed. The list is
+renewed every few seconds even if it is the same, which tells robots that the station can be heard.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from math import inf
+
+from msgspec import Raw
+
+from skerry.cbba.book import Book, lot_id
+from skerry.cbba.page import UNCLAIMED, Lot, encode, most_lots
+from skerry.cbba.peer import Peer
+from skerry.hub.names import NOBODY, NodeId, number_of
+from skerry.hub.ports import Radio, Setting
+from skerry.hub.strategy import NOTE_BYTES
+
+_RELIST_S = 5.0
+_LONGEST_WAIT_S = 0xFFFF
+
+
+@dataclass(slots=True)
+class _Parcel:
+    serial: int
+    eject: NodeId
+    rank_s: float
+    awarded_to: NodeId | None = None
+
+
+class CbbaDesk:
+    def __init__(self, setting: Setting, radio: Radio) -> None:
+        self._setting = setting
+        self.peer = Peer(setting, radio)
+        self._page_bytes = min(self.peer.page_bytes, NOTE_BYTES - 1)
+        self._book: Book | None = None
+        self._parcels: dict[str, _Parcel] = {}
+        self._serial = 0
+        self._relist_at = inf
+
+    def open(self, epoch: int, now: float) -> None:
+        for task in list(self._parcels):
+            self.close(task, now)
+        self._book = self.peer.book(number_of(self._setting.me), now)
+        self._book.relist(epoch, 1, (), now)
+        self._relist_at = now
+
+    def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
+        parcel = self._parcels.get(task)
+        if parcel is not None and parcel.awarded_to is None:
+            parcel.rank_s = rank_s
+        else:
+            self.close(task, now)
+            self._serial += 1
+            parcel = self._parcels[task] = _Parcel(self._serial, eject, rank_s)
+            self._setting.recorder.lot(self._lot_id(parcel), task)
+        self._relist_at = now
+
+    def close(self, task: str, now: float) -> None:
+        parcel = self._parcels.pop(task, None)
+        if parcel is None:
+            return
+        if parcel.awarded_to is None:
+            self._relist_at = now
+        else:
+            self._setting.recorder.view(self._lot_id(parcel), NOBODY)
+
+    def claimant(self, task: str) -> NodeId | None:
+        parcel = self._parcels.get(task)
+        if parcel is None or self._book is None:
+            return None
+        if parcel.awarded_to is not None:
+            return parcel.awarded_to
+        robot = self._book.claims.get(parcel.serial, UNCLAIMED).robot
+        return None if robot == NOBODY else robot
+
+    def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
+        """A robot gets the parcel that it won. If no winner has come, the most urgent parcel goes."""
+        waiting = self._waiting()
+        if not ready or not waiting:
+            return None
+        won = ((task, robot) for task in waiting if (robot := self.claimant(task)) in ready)
+        task, robot = next(won, (waiting[0], ready[0]))
+        assert robot is not None
+        parcel = self._parcels[task]
+        parcel.awarded_to = robot
+        if self._book is not None and parcel.serial in self._book.claims:
+            self._relist(self._book, now)  # off the list first, so that no late bid changes the view
+        self._setting.recorder.view(self._lot_id(parcel), robot)
+        return task, robot
+
+    def note(self, now: float) -> bytes:
+        """This station's page, so that a robot with a dead radio doesn't wait for a parcel that has gone."""
+        return b"" if self._book is None else encode([Raw(self._book.page(self._page_bytes, now))])
+
+    def on_note(self, note: bytes, now: float) -> None:
+        """Standing at the dock is bid enough."""
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        self.peer.hear(frames, now)
+        if self._book is not None and now >= self._relist_at:
+            self._relist(self._book, now)
+        return self.peer.speak(now)
+
+    def _waiting(self) -> list[str]:
+        tasks = (task for task, parcel in self._parcels.items() if parcel.awarded_to is None)
+        return sorted(tasks, key=lambda task: self._parcels[task].rank_s)
+
+    def _relist(self, book: Book, now: float) -> None:
+        parcels = (self._parcels[task] for task in self._waiting()[: most_lots(self._page_bytes)])
+        lots = tuple(
+            Lot(p.serial, number_of(p.eject), int(min(max(now - p.rank_s, 0), _LONGEST_WAIT_S)))
+            for p in parcels
+        )
+        book.relist(book.epoch, book.version + 1, lots, now)
+        self._relist_at = now + _RELIST_S
+
+    def _lot_id(self, parcel: _Parcel) -> int:
+        assert self._book is not None, "a desk is opened before it is offered parcels"
+        return lot_id(self._book.induct, self._book.epoch, parcel.serial)

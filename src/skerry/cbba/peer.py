@@ -1,0 +1,103 @@
+"""The consensus phase, which robots and induct stations run alike: hear pages, and say one's own.
+
+There are no rounds. A node says every page once a BEAT_S, which repairs lost frames and renews leases, and
+says a page at once when its list or a winner has changed. When there is more to say than its share of the
+air allows, pages queue: the longest unsaid goes first, and news gets a head start.
+"""
+
+from collections.abc import Sequence
+
+from msgspec import DecodeError, Raw
+
+from skerry.cbba.book import Book
+from skerry.cbba.page import Page, decode_pages, encode
+from skerry.hub.names import NOBODY, NodeId
+from skerry.hub.ports import RADIO_GAP_S, Radio, Setting
+from skerry.radio import Transceiver
+
+BEAT_S = 0.1
+"""Twenty tries in the 2 s that a group has to agree: enough for a dozen lossy hops."""
+
+FRAME_S = 0.05
+"""The mean time between frames, at least. Thirty such neighbours fill a 6 Mbit/s radio."""
+
+_BURST_S = 3 * FRAME_S
+_HEAD_START_S = 0.5
+_LIST_BYTES = 3
+
+
+class Peer:
+    def __init__(self, setting: Setting, radio: Radio) -> None:
+        self._setting = setting
+        self._transceiver = Transceiver(setting, radio)
+        self.page_bytes = self._transceiver.payload_bytes - _LIST_BYTES
+        self.books: dict[int, Book] = {}  # by the station's number; only those that have been heard of
+        self._beat_at = float("-inf")
+        self._air_spent_until = float("-inf")
+        self._quiet_until = float("-inf")
+
+    def book(self, induct: int, now: float) -> Book:
+        if induct not in self.books:
+            self.books[induct] = Book(self._setting, induct, now)
+        return self.books[induct]
+
+    def hear(self, frames: Sequence[bytes], now: float) -> None:
+        for book in self.books.values():
+            book.expire(now)
+        for sender, payload in self._transceiver.hear(frames, now):
+            self.read(sender, payload, now)
+
+    def read(self, sender: NodeId, payload: bytes, now: float) -> None:
+        try:
+            pages = decode_pages(payload)
+        except DecodeError:
+            self._setting.recorder.count("cbba_bad_page")
+            return
+        for page in pages:
+            if self._makes_sense(page):
+                self.book(page.induct, now).hear(sender, page, now)
+            else:
+                self._setting.recorder.count("cbba_bad_page")
+
+    def may_speak(self, now: float) -> bool:
+        return now >= self._quiet_until
+
+    def speak(self, now: float) -> float:
+        """Sends one frame if one is due and the air allows it. Says when to call again."""
+        if self.may_speak(now) and (now >= self._beat_at or self._has_news()):
+            self._beat_at = now + BEAT_S
+            self._send_frame(now)  # even with no pages: the transceiver must greet before it can hear
+        return self._quiet_until if self._has_news() else max(self._beat_at, self._quiet_until)
+
+    def _has_news(self) -> bool:
+        return any(book.news for book in self.books.values())
+
+    def _send_frame(self, now: float) -> None:
+        pages: list[Raw] = []
+        room = self.page_bytes
+        for book in sorted(self.books.values(), key=lambda book: book.spoken_at - book.news * _HEAD_START_S):
+            page = book.page(self.page_bytes, now)
+            room -= len(page)
+            if room < 0:
+                self._beat_at = min(self._beat_at, max(now, book.spoken_at + BEAT_S))
+                break
+            pages.append(Raw(page))
+            book.spoken_at, book.news = now, False
+        self._transceiver.send(encode(pages), now)
+        self._air_spent_until = max(self._air_spent_until, now) + FRAME_S
+        self._quiet_until = max(now + RADIO_GAP_S, self._air_spent_until - _BURST_S)
+
+    def _makes_sense(self, page: Page) -> bool:
+        """Frames are authentic, so this only fails for a node with another map or another strategy."""
+        floor = self._setting.floor
+        if not 0 <= page.induct < len(floor.inducts) or len(page.claims) != len(page.lots):
+            return False
+        if not page.lots:
+            return True
+        book = self.books.get(page.induct)
+        if book and page.lots == book.lots and page.claims == list(book.claims.values()):
+            return True
+        stamped = {stamp.robot for stamp in page.stamps if stamp.count > 0}
+        return all(0 <= lot.eject < len(floor.ejects) for lot in page.lots) and all(
+            claim.robot == NOBODY or claim.robot in stamped for claim in page.claims
+        )

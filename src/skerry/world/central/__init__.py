@@ -1,0 +1,23 @@
+"""`--strategy central`: an all-knowing dispatcher, as a yardstick. No site could run it.
+
+Robots and induct stations report to the one `Dispatcher` over a perfect link, which stands in for their
+radios (`link`). It learns each station's rate from the arrivals so far (`demand`), and twice a second
+matches all robots, loaded ones included, to the parcels that wait and those that may come (`matching`).
+
+Robots are sent to stations, not to parcels, so no node names a claimant before a robot is at the dock.
+Belt wait and throughput compare with other strategies'; allocation time and claims kept mean nothing here.
+"""
+
+from skerry.hub.strategy import Strategy
+from skerry.strategies import STRATEGIES, strategy_named
+from skerry.world.central.dispatcher import Dispatcher
+from skerry.world.central.link import CentralBidder, CentralDesk
+
+__all__ = ["STRATEGY", "Dispatcher", "any_strategy"]
+
+STRATEGY = Strategy("central", CentralBidder, CentralDesk)
+
+
+def any_strategy(name: str) -> Strategy:
+    """A strategy that a site can run, or this one."""
+    return strategy_named(name, {**STRATEGIES, STRATEGY.name: STRATEGY})

@@ -1,0 +1,110 @@
+"""Which robot goes to which station: an optimal assignment of robots to *turns* at the docks.
+
+A station's k-th turn loads its k-th parcel, which may be waiting or yet to come. A robot that can take that
+turn from time `a` on is worth the waiting that it prevents:
+
+    worth(a) = the integral from a on of  weight(t) x E[pain of the k-th parcel at t]  dt
+
+A parcel's pain is 0 until it arrives, and then grows with its wait, because the tail is what counts. The
+weight fades with t, because a shortage that is far off can still be mended by a later plan, with robots that
+are not free yet. For parcels to come, the expectation is over the arrivals and over the station's rate.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.optimize import linear_sum_assignment
+from scipy.special import gammainc
+
+from skerry.world.central.demand import Floats
+
+FORESIGHT_S = 40.0
+"""The weight of waiting falls by a factor of e over this long."""
+
+DOUBLE_PAIN_S = 20.0
+"""After this long, a parcel's every further second hurts twice as much as its first."""
+
+DRIVING = 0.02
+"""The cost of a second of driving empty, where a second of a new parcel's wait costs 1."""
+
+LOYALTY = 0.02
+"""What a robot must gain to change its goal."""
+
+POOL_S = 90.0
+"""Robots that will not be free for this long are left out."""
+
+_HORIZON_S = 300
+_MOST_CALLS = 48
+_SPARE_TURNS = 1.4
+
+
+class Robots(NamedTuple):
+    free_in_s: Floats
+    drive_s: Floats  # robots x stations, from where each will be free
+    goals: NDArray[np.int64]  # the number of the station that each is bound for, or -1
+
+
+class Queue(NamedTuple):
+    waited_s: Sequence[float]
+    busy_s: float
+
+
+class Matcher:
+    def __init__(self, rates: Floats, handling_s: float) -> None:
+        self._handling_s = handling_s
+        self._times_s = np.arange(_HORIZON_S) + 0.5
+        weight = np.exp(-self._times_s / FORESIGHT_S)
+        self._per_pain = _from_then_on(weight)
+        self._of_ageing = _from_then_on(weight * self._times_s / DOUBLE_PAIN_S)
+        has_come = gammainc(np.arange(1, _MOST_CALLS + 1)[:, None], rates[:, None, None] * self._times_s)
+        pain = has_come + has_come.cumsum(axis=2) / DOUBLE_PAIN_S
+        self._of_calls = _from_then_on(weight * pain)  # rates x turns x times
+
+    def match(self, robots: Robots, queues: Sequence[Queue | None], beliefs: Floats) -> NDArray[np.int64]:
+        """Each robot's station, or -1 if it gets no turn. A station with no queue is out of service."""
+        goals = np.full(len(robots.goals), -1)
+        pool = np.flatnonzero(robots.free_in_s < POOL_S)
+        stations, worth = self._turns(queues, beliefs, len(pool))
+        if not len(pool) or not len(stations):
+            return goals
+        drive_s = robots.drive_s[pool]
+        arrival_s = np.minimum(robots.free_in_s[pool, None] + drive_s, _HORIZON_S - 2)
+        second = arrival_s.astype(np.intp)
+        trouble = DRIVING * drive_s + LOYALTY * (robots.goals[pool, None] != np.arange(len(queues)))
+        places = second[:, stations] + _HORIZON_S * np.arange(len(stations))
+        before, after = worth.take(places), worth.take(places + 1)
+        cost = trouble[:, stations] - before - (after - before) * (arrival_s - second)[:, stations]
+        matched, turns = linear_sum_assignment(cost)
+        goals[pool[matched]] = stations[turns]
+        return goals
+
+    def _turns(
+        self, queues: Sequence[Queue | None], beliefs: Floats, robots: int
+    ) -> tuple[NDArray[np.intp], Floats]:
+        """Each turn's station, and its worth for each second of arrival. Unlikely calls are left out."""
+        calls = np.tensordot(beliefs, self._of_calls, axes=1)
+        in_service = np.array([queue is not None for queue in queues])
+        promise = calls[in_service, :, 0].ravel()
+        wanted = min(promise.size, int(_SPARE_TURNS * robots) + len(queues))
+        least = np.sort(promise)[-wanted] if wanted else 0.0
+        stations: list[int] = []
+        rows = [np.empty((0, _HORIZON_S))]
+        seconds = np.arange(_HORIZON_S)
+        for station, queue in enumerate(queues):
+            if queue is None:
+                continue
+            pains = 1 + np.array(queue.waited_s).reshape(-1, 1) / DOUBLE_PAIN_S
+            parcels = pains * self._per_pain + self._of_ageing
+            turns = np.vstack([parcels, calls[station, calls[station, :, 0] >= least]])
+            # It is no use to be there before the dock can have served the earlier turns.
+            opens_s = (queue.busy_s + self._handling_s * np.arange(len(turns))).astype(np.intp)
+            useful_from = np.clip(seconds, opens_s[:, None], None).clip(max=_HORIZON_S - 1)
+            rows.append(np.take_along_axis(turns, useful_from, axis=1))
+            stations += [station] * len(turns)
+        return np.array(stations, np.intp), np.vstack(rows)
+
+
+def _from_then_on(each_second: Floats) -> Floats:
+    return np.flip(np.flip(each_second, -1).cumsum(axis=-1), -1)

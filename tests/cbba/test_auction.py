@@ -1,0 +1,278 @@
+"""Robots that stand in one corridor, and a station at each end: whole stories, with explicit time."""
+
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from random import Random
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from skerry.cbba.bidder import CbbaBidder
+from skerry.cbba.bundle import Bundle
+from skerry.cbba.desk import CbbaDesk
+from skerry.cbba.page import Claim, Lot, Page, encode
+from skerry.hub.floor import parse_floor
+from skerry.hub.names import NOBODY, Kind, NodeId
+from skerry.hub.ports import LEASE_S, Setting
+from skerry.hub.strategy import NOTE_BYTES, Outlook
+
+FLOOR = parse_floor("type octile\nheight 1\nwidth 101\nmap\nES" + "." * 48 + "S" + "." * 48 + "SE")
+WEST, EAST = Kind.INDUCT + 0, Kind.INDUCT + 1
+BY_WEST, MIDDLE, BY_EAST = Kind.EJECT + 0, Kind.EJECT + 1, Kind.EJECT + 2
+TICK_S = 0.02
+
+
+@dataclass
+class Ports:
+    """One node's radio and recorder."""
+
+    tasks: dict[int, str]
+    counts: Counter[str]
+    mtu: int = 1200
+    kbit_s: float = 6000
+    sent: list[bytes] = field(default_factory=list)
+    names: dict[int, NodeId] = field(default_factory=dict)
+
+    def send(self, frame: bytes) -> None:
+        assert len(frame) <= self.mtu
+        self.sent.append(frame)
+
+    def view(self, lot: int, claimant: NodeId) -> None:
+        self.names[lot] = claimant
+
+    def lot(self, lot: int, task: str) -> None:
+        self.tasks[lot] = task
+
+    def event(self, ev: str, **fields: object) -> None:
+        pass
+
+    def count(self, counter: str, by: int = 1) -> None:
+        self.counts[counter] += by
+
+
+class Corridor:
+    """Each node hears the next one on either side. Every clock is different."""
+
+    def __init__(self, cells: Iterable[int], loss: float = 0.0, seed: int = 1, mtu: int = 1200) -> None:
+        self.now, self.loss, self.mtu, self.random = 0.0, loss, mtu, Random(seed)
+        self.cells = dict(enumerate(cells))
+        self.order = [WEST, *self.cells, EAST]
+        self.cut_after: NodeId | None = None
+        self.counts: Counter[str] = Counter()
+        self.tasks: dict[int, str] = {}
+        self.ports: dict[NodeId, Ports] = {}
+        self.settings: dict[NodeId, Setting] = {}
+        self.origins: dict[NodeId, float] = {}
+        self.robots: dict[NodeId, CbbaBidder] = {}
+        self.desks: dict[NodeId, CbbaDesk] = {}
+        for node in self.order:
+            self.start(node)
+        self.run(1)
+
+    def start(self, node: NodeId, epoch: int = 1) -> None:
+        ports = self.ports[node] = Ports(self.tasks, self.counts, self.mtu)
+        skew_s = self.origins[node] = self.random.uniform(0, 7200)
+        setting = Setting(node, FLOOR, 3.0, b"k" * 32, Random(skew_s), lambda: self.now + skew_s, ports)
+        self.settings[node] = setting
+        if node in self.cells:
+            self.robots[node] = CbbaBidder(setting, ports)
+            self.move(node, self.cells[node])
+        else:
+            self.desks[node] = CbbaDesk(setting, ports)
+            self.desks[node].open(epoch, self.clock(node))
+
+    def clock(self, node: NodeId) -> float:
+        return self.now + self.origins[node]
+
+    def move(self, robot: NodeId, cell: int, available: bool = True) -> None:
+        self.robots[robot].on_outlook(Outlook(cell, 1.0, cell, 0.0, False, available), self.clock(robot))
+
+    def offer(self, task: str, induct: NodeId = WEST, eject: NodeId = MIDDLE) -> None:
+        self.desks[induct].offer(task, eject, self.clock(induct), self.clock(induct), fresh=True)
+
+    def run(self, seconds: float) -> None:
+        for _ in range(round(seconds / TICK_S)):
+            self.now += TICK_S
+            heard: dict[NodeId, list[bytes]] = {node: [] for node in self.order}
+            for west, east in zip(self.order, self.order[1:], strict=False):
+                for sender, receiver in () if west == self.cut_after else ((west, east), (east, west)):
+                    heard[receiver] += [
+                        f for f in self.ports[sender].sent if self.random.random() >= self.loss
+                    ]
+            for node in self.order:
+                self.ports[node].sent.clear()
+                (self.robots.get(node) or self.desks[node]).step(self.clock(node), heard[node])
+
+    def view(self, node: NodeId) -> dict[str, NodeId]:
+        return {self.tasks[lot]: robot for lot, robot in self.ports[node].names.items() if robot != NOBODY}
+
+    def agreed(self) -> dict[str, NodeId]:
+        views = [self.view(node) for node in self.order]
+        assert all(view == views[0] for view in views), views
+        return views[0]
+
+
+def test_the_nearest_robot_wins_and_drives_there() -> None:
+    hall = Corridor([10, 40, 95])
+    hall.offer("a", WEST)
+    hall.offer("b", EAST)
+    hall.run(1)
+    assert hall.agreed() == {"a": 0, "b": 2}
+    assert (hall.robots[0].goal, hall.robots[2].goal) == (WEST, EAST)
+    assert hall.desks[EAST].claimant("b") == 2
+
+
+def test_equation_6_an_outbid_robot_releases_every_task_that_it_added_later() -> None:
+    hall = Corridor([30, 60])
+    hall.robots[1].bundle = Bundle(hall.settings[1], length=1)
+    hall.move(1, 60, available=False)
+    hall.offer("first", WEST, BY_EAST)
+    hall.offer("second", EAST)
+    hall.run(1)
+    assert hall.agreed() == {"first": 0, "second": 0}
+    assert not hall.counts["cbba_released"]
+    hall.move(1, 5)
+    hall.run(1)
+    assert hall.counts["cbba_released"]
+    assert hall.agreed() == {"first": 1, "second": 0}
+
+
+def test_a_task_is_inserted_at_its_best_place_in_the_path_and_its_bid_is_warped() -> None:
+    hall = Corridor([95])
+    hall.offer("far", WEST)
+    hall.run(1)
+    hall.offer("near", EAST, BY_EAST)
+    hall.run(1)
+    bundle = hall.robots[0].bundle
+    assert [stop.book.induct for stop in bundle.added] == [0, 1]
+    assert [stop.book.induct for stop in bundle.path] == [1, 0]
+    assert bundle.added[1].claim == bundle.added[0].claim  # it costs 21 s against 95 s, but may bid no more
+
+
+def test_islands_work_alone_and_the_merge_keeps_the_better_claim() -> None:
+    hall = Corridor([10, 20, 30, 40])
+    hall.offer("a")
+    hall.run(1)
+    hall.cut_after = 1
+    hall.run(LEASE_S + 1)
+    assert (hall.view(1), hall.view(3)) == ({"a": 0}, {"a": 2})
+    hall.cut_after = None
+    hall.run(1)
+    assert hall.agreed() == {"a": 0}
+
+
+def test_a_crashed_robots_claim_ends_with_its_lease_despite_the_echo() -> None:
+    hall = Corridor([10, 20, 30])
+    hall.offer("a")
+    hall.run(1)
+    hall.order.remove(0)
+    hall.run(LEASE_S - 1)
+    assert hall.agreed() == {"a": 0}
+    hall.run(2)
+    assert hall.agreed() == {"a": 1}
+
+
+def test_a_restarted_robot_disowns_its_old_claims_without_waiting_for_the_lease() -> None:
+    hall = Corridor([10, 20])
+    hall.offer("a")
+    hall.run(3)
+    hall.cells[0] = 90
+    hall.start(0)
+    hall.run(2)
+    assert hall.agreed() == {"a": 1}
+    assert hall.counts["cbba_count_resumed"]
+
+
+def test_a_restarted_stations_list_replaces_its_old_one() -> None:
+    hall = Corridor([10, 20])
+    hall.offer("gone")
+    hall.run(1)
+    hall.start(WEST, epoch=2)
+    hall.offer("kept")
+    hall.run(2)
+    assert hall.agreed() == {"kept": 0}
+
+
+def test_an_awarded_parcel_stays_with_the_robot_at_the_dock_whoever_bids() -> None:
+    hall = Corridor([10, 20])
+    hall.offer("a")
+    hall.run(1)
+    assert hall.desks[WEST].award([1], hall.clock(WEST)) == ("a", 1)
+    hall.run(0.5)
+    assert (hall.view(WEST), hall.view(0)) == ({"a": 1}, {})
+    hall.offer("a")  # the handover failed
+    hall.run(1)
+    assert hall.agreed() == {"a": 0}
+
+
+def test_a_robot_with_no_radio_learns_at_the_dock_that_its_parcel_has_gone() -> None:
+    hall = Corridor([0])
+    hall.offer("a")
+    hall.run(1)
+    hall.cut_after = WEST
+    hall.desks[WEST].close("a", hall.clock(WEST))
+    hall.run(1)
+    assert hall.view(0) == {"a": 0}
+    hall.robots[0].on_note(hall.desks[WEST].note(hall.clock(WEST)), hall.clock(0))
+    assert hall.view(0) == {}
+
+
+def test_an_idle_robot_visits_a_station_that_nobody_hears() -> None:
+    hall = Corridor([0])
+    hall.cut_after = 0
+    assert hall.robots[0].goal == WEST
+    hall.run(65)
+    assert hall.robots[0].goal == EAST
+
+
+def test_a_robot_leaves_a_silent_dock() -> None:
+    hall = Corridor([0])
+    hall.offer("a")
+    hall.run(1)
+    hall.robots[0].on_silent_dock(WEST, hall.clock(0))
+    hall.run(1)
+    assert (hall.agreed(), hall.robots[0].goal) == ({}, EAST)
+
+
+def test_a_long_queue_is_cut_to_the_mtu_with_the_oldest_parcels_first() -> None:
+    hall = Corridor(range(5, 100, 3), mtu=300)
+    for robot, cell in hall.cells.items():
+        hall.move(robot, cell, available=False)
+    for number in range(100):
+        hall.offer(f"p{number}")
+    hall.run(2)
+    for robot, cell in hall.cells.items():  # all bid at once, so there are more timestamps than fit
+        hall.move(robot, cell)
+    hall.run(4)
+    assert {"p0", "p1", "p2"} <= set(hall.agreed()) and "p99" not in hall.agreed()
+    assert hall.counts["cbba_page_cut"]
+    assert len(hall.desks[WEST].note(hall.clock(WEST))) <= NOTE_BYTES
+
+
+def test_a_page_that_makes_no_sense_is_counted_and_dropped() -> None:
+    hall = Corridor([10])
+    lots = (Lot(1, 0, 0),)
+    for note in (
+        b"\xc1",
+        encode([Page(7, 9, 1, (), [], [])]),
+        encode([Page(0, 9, 1, lots, [], [])]),
+        encode([Page(0, 9, 1, lots, [Claim(5, 3)], [])]),
+    ):
+        hall.robots[0].on_note(note, hall.clock(0))
+    assert hall.counts["cbba_bad_page"] == 4
+
+
+@settings(max_examples=15, deadline=None, derandomize=True)
+@given(st.lists(st.integers(0, 100), min_size=2, max_size=6), st.integers(1, 12), st.integers())
+def test_theorem_1_it_converges_to_a_conflict_free_assignment(
+    cells: list[int], tasks: int, seed: int
+) -> None:
+    hall = Corridor(cells, loss=0.3, seed=seed)
+    for number in range(tasks):
+        hall.offer(f"p{number}", hall.random.choice([WEST, EAST]), Kind.EJECT + hall.random.randrange(3))
+    hall.run(6)
+    settled, bids = hall.agreed(), hall.counts["cbba_bid"]
+    assert len(settled) == min(tasks, 3 * len(cells))
+    hall.run(3)
+    assert (hall.agreed(), hall.counts["cbba_bid"]) == (settled, bids)
