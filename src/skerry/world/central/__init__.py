@@ -1,7 +1,7 @@
 """`--strategy central`: an all-knowing dispatcher, as a yardstick. No site could run it.
 
 Robots and induct stations report to the one `Dispatcher` over a perfect link, which stands in for their
-radios (`link`). It learns each station's rate from the arrivals so far (`demand`), and twice a second
+radios (`link`). It learns each station's rate from the arrivals so far (`demand`), and once a second
 matches all robots, loaded ones included, to the parcels that wait and those that may come (`matching`).
 
 Robots are sent to stations, not to parcels, so no node names a claimant before a robot is at the dock.

@@ -15,7 +15,7 @@ from skerry.world.central.demand import Demand
 from skerry.world.central.link import BEAT_S, RobotReport, StationReport, decode_report, encode
 from skerry.world.central.matching import Matcher, Queue, Robots
 
-PLAN_S = 0.5
+PLAN_S = 1.0
 ROBOT_SILENCE_S = 1.5 * BEAT_S
 STATION_SILENCE_S = 20.0
 """A station that restarts within this long finds its robots still there."""

@@ -1,0 +1,133 @@
+"""The dispatcher, with its thin bidders and desks, in one corridor with a station at each end."""
+
+from random import Random
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from skerry.hub.errors import BadInput
+from skerry.hub.floor import parse_floor
+from skerry.hub.names import NOBODY, Kind, NodeId
+from skerry.hub.ports import Setting
+from skerry.hub.strategy import Outlook, Party
+from skerry.world.central import STRATEGY, Dispatcher, any_strategy
+from skerry.world.central.demand import Demand
+
+FLOOR = parse_floor("type octile\nheight 1\nwidth 61\nmap\nE" + "." * 29 + "S" + "." * 29 + "E")
+WEST, EAST = Kind.INDUCT + 0, Kind.INDUCT + 1
+
+
+class Corridor:
+    """Robots stay where they are put: only their goals are looked at."""
+
+    def __init__(self, cells: list[int]) -> None:
+        self.now = 0.0
+        self.up: list[bytes] = []
+        self.down: dict[NodeId, list[bytes]] = {}
+        self.recorder = Mock()
+        self.dispatcher = Dispatcher(FLOOR, 3.0, self)
+        radio = Mock(send=self.up.append)
+        self.robots = [STRATEGY.bidder(self.setting(robot), radio) for robot in range(len(cells))]
+        self.desks = {induct: STRATEGY.desk(self.setting(induct), radio) for induct in (WEST, EAST)}
+        self.running: dict[NodeId, Party] = {**dict(enumerate(self.robots)), **self.desks}
+        for robot, cell in enumerate(cells):
+            self.put(robot, cell)
+        for desk in self.desks.values():
+            desk.open(1, self.now)
+
+    def setting(self, me: NodeId) -> Setting:
+        return Setting(me, FLOOR, 3.0, b"", Random(me), lambda: 0.0, self.recorder)
+
+    def send(self, to: NodeId, message: bytes) -> None:
+        self.down.setdefault(to, []).append(message)
+
+    def put(self, robot: NodeId, cell: int, free_in_s: float = 0.0) -> None:
+        self.robots[robot].on_outlook(Outlook(cell, 1.0, cell, free_in_s, False, True), self.now)
+
+    def offer(self, task: str, induct: NodeId, waited_s: float = 0.0) -> None:
+        self.desks[induct].offer(task, Kind.EJECT, self.now - waited_s, self.now, fresh=True)
+
+    def goals_after(self, seconds: float) -> list[NodeId | None]:
+        for _ in range(round(seconds * 10)):
+            self.now += 0.1
+            for node, party in self.running.items():
+                party.step(self.now, self.down.pop(node, []))
+            self.dispatcher.step(self.now, self.up)
+            self.up.clear()
+        return [robot.goal for robot in self.robots]
+
+
+def test_the_matching_is_optimal_where_nearest_first_is_not() -> None:
+    hall = Corridor([5, 20])
+    hall.offer("a", WEST)
+    hall.offer("b", EAST)
+    assert hall.goals_after(2) == [WEST, EAST]  # both robots are nearer to WEST
+
+
+def test_robots_are_staged_where_parcels_have_been_arriving() -> None:
+    hall = Corridor([30] * 8)
+    for number in range(30):
+        hall.offer(f"p{number}", EAST)
+        hall.desks[EAST].close(f"p{number}", hall.now)
+        goals = hall.goals_after(5)
+    assert goals.count(EAST) >= 6
+    assert WEST in goals  # but a quiet station is not given up
+
+
+def test_a_loaded_robot_that_will_be_free_nearby_is_counted_on() -> None:
+    hall = Corridor([25, 2])
+    hall.put(1, 2, free_in_s=8)
+    hall.offer("a", WEST)
+    assert hall.goals_after(2) == [EAST, WEST]
+
+
+def test_an_old_parcel_goes_before_a_nearer_new_one() -> None:
+    hall = Corridor([20])
+    hall.offer("new", WEST)
+    hall.offer("old", EAST, waited_s=120)
+    assert hall.goals_after(2) == [EAST]
+
+
+def test_a_silent_robot_is_replaced_within_two_seconds() -> None:
+    hall = Corridor([5, 35])
+    hall.offer("a", WEST, waited_s=10)
+    assert hall.goals_after(2) == [WEST, EAST]
+    del hall.running[0]
+    assert hall.goals_after(2)[1] == WEST
+
+
+def test_robots_leave_a_station_that_stays_silent() -> None:
+    hall = Corridor([0])
+    assert hall.goals_after(2) == [WEST]
+    del hall.running[WEST]
+    assert hall.goals_after(10) == [WEST]
+    assert hall.goals_after(15) == [EAST]
+
+
+def test_a_desk_names_the_robot_at_the_dock_for_its_most_urgent_parcel() -> None:
+    hall = Corridor([0])
+    desk = hall.desks[WEST]
+    hall.offer("later", WEST)
+    hall.offer("urgent", WEST, waited_s=5)
+    assert desk.award([7, 8], hall.now) == ("urgent", 7)
+    assert (desk.claimant("urgent"), desk.claimant("later")) == (7, None)
+    lot = hall.recorder.lot.call_args.args[0]
+    desk.close("urgent", hall.now)
+    assert [call.args for call in hall.recorder.view.call_args_list] == [(lot, 7), (lot, NOBODY)]
+
+
+def test_a_rate_is_learnt_and_learnt_again_when_it_changes() -> None:
+    demand, dice = Demand(20, top_rate=0.5), np.random.default_rng(1)
+    rates = np.array([0.25] + [0.07] * 19)
+    for seconds in (600, 150):
+        for _ in range(seconds):
+            demand.observe(dice.poisson(rates).astype(float), 1.0)
+        assert demand.beliefs() @ demand.rates == pytest.approx(rates, rel=0.6)
+        rates = rates[::-1]
+
+
+def test_an_unknown_strategy_is_bad_input_that_lists_the_known_ones() -> None:
+    assert any_strategy("central") is STRATEGY
+    with pytest.raises(BadInput, match=r"cbba, central"):
+        any_strategy("oracle")
