@@ -33,7 +33,8 @@ class Fades:
         """For each pair of radios, by their places, whether it is not faded."""
         tick = np.uint64(max(fade_time_s / TICK_S + 1e-6, 0))
         places = ((self._keys[a] * self._keys[b] >> self._shift) + tick) & self._mask
-        return self._clear.take(places.view(np.int64))
+        clear: NDArray[np.bool_] = self._clear[places.view(np.int64)]
+        return clear
 
 
 def _tape(ticks: int, share: float, fade_ticks: float, dice: np.random.Generator) -> NDArray[np.bool_]:

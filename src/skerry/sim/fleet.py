@@ -1,0 +1,146 @@
+"""Builds each life of each node on its host, and stops and starts hosts as the faults say."""
+
+from collections.abc import Callable, Mapping
+from functools import partial
+from types import SimpleNamespace
+from typing import Any
+
+from msgspec import Struct
+
+from skerry.eject import Eject, EjectRules
+from skerry.history import Writer, events
+from skerry.hub.names import Kind, NodeId, kind_of
+from skerry.hub.ports import Setting
+from skerry.hub.strategy import Strategy
+from skerry.induct import Induct, InductRules
+from skerry.robot import Robot, RobotRules
+from skerry.sim.disk import MemoryDisk
+from skerry.sim.exchange import START_UNIX_S
+from skerry.sim.hazards import Hazards, Port
+from skerry.sim.host import Host, Steps
+from skerry.sim.network import Network
+from skerry.sim.ports import Machinery, SimLine, SimRadio, Witness
+from skerry.sim.timeline import Timeline
+from skerry.wire import plan_mirrors
+from skerry.world import central
+from skerry.world.client import ClientRules
+from skerry.world.facts import Hit
+from skerry.world.physics import Physics
+
+_LATEST_CLOCK_START_S = 1e6
+
+
+class Rules(Struct, frozen=True, kw_only=True):
+    """Settings that are to differ from their defaults, by the field names of each node's rules."""
+
+    robot: Mapping[str, Any] = {}
+    induct: Mapping[str, Any] = {}
+    eject: Mapping[str, Any] = {}
+    client: ClientRules = ClientRules()
+
+
+class Fleet:
+    def __init__(
+        self,
+        physics: Physics,
+        network: Network,
+        timeline: Timeline,
+        writer: Writer,
+        strategy: Strategy,
+        rules: Rules,
+        hazards: Hazards,
+    ) -> None:
+        self._cast = cast = physics.cast
+        self._physics = physics
+        self._network = network
+        self._timeline = timeline
+        self._writer = writer
+        self._strategy = strategy
+        self._hazards = hazards
+        self.mirrors = plan_mirrors({induct: induct for induct in cast.inducts})
+        self._robot_rules = RobotRules(**rules.robot)
+        self._induct_rules = InductRules(mirrors=self.mirrors, queue=cast.scenario.stations.queue, **rules.induct)
+        self._eject_rules = EjectRules(mirrors=self.mirrors, **rules.eject)
+        self._site_key = cast.scenario.dice("site key").randbytes(32)
+        self._disks = {node: MemoryDisk(node, timeline, hazards) for node in cast.nodes}
+        self._lives = dict.fromkeys(cast.nodes, 0)
+        self._witnesses: dict[NodeId, Witness] = {}
+        self._dispatcher = self._start_dispatcher() if strategy.name == central.STRATEGY.name else None
+
+    def boot(self, node: NodeId) -> None:
+        self._lives[node] += 1
+        dice = self._cast.scenario.dice(f"life/{node}/{self._lives[node]}")
+        self._witnesses[node] = witness = Witness(node, self._writer)
+        cast = self._cast
+        setting = Setting(
+            node, cast.floor, cast.scenario.fleet.handling_s, self._site_key, dice, self._wall(node), witness
+        )
+        self._network.hosts[node].boot(partial(self._build, setting), dice.uniform(0, _LATEST_CLOCK_START_S))
+
+    def stop(self, hit: Hit) -> None:
+        for node in hit.nodes:
+            host = self._network.hosts[node]
+            if hit.kind == "pause":
+                host.paused = True
+                self._writer.write(events.Down(node, "pause"))
+            else:
+                fate = self._hazards.disk_after(node, hit)
+                host.crash()
+                self._disks[node].suffer(fate)
+                self._writer.write(events.Down(node, "crash", fate))
+
+    def start(self, hit: Hit) -> None:
+        for node in hit.nodes:
+            self._writer.write(events.Up(node))
+            if hit.kind == "pause":
+                self._network.hosts[node].resume()
+            else:
+                self.boot(node)
+
+    def claiming(self, robot: NodeId) -> bool:
+        # Under the dispatcher only stations have views.
+        viewers = self._cast.inducts if self._dispatcher else (robot,)
+        return any(robot in self._witnesses[node].claimants.values() for node in viewers)
+
+    def _build(self, setting: Setting) -> Steps:
+        me, disk = setting.me, self._disks[setting.me]
+        dock = SimLine(me, "dock", self._hazards, self._network.dock)
+        wire = SimLine(me, "wire", self._hazards, self._network.wire)
+        match kind_of(me):
+            case Kind.ROBOT:
+                bidder = self._strategy.bidder(setting, self._radio(me))
+                return Robot(setting, bidder, self._machinery(me, "vehicle"), dock, disk, self._robot_rules)
+            case Kind.INDUCT:
+                desk = self._strategy.desk(setting, self._radio(me))
+                return Induct(setting, desk, self._machinery(me, "belt"), dock, wire, disk, self._induct_rules)
+            case Kind.EJECT:
+                return Eject(setting, self._machinery(me, "chute"), dock, wire, disk, self._eject_rules)
+
+    def _machinery(self, node: NodeId, port: Port) -> Machinery:
+        return Machinery(node, port, self._physics, self._timeline, self._hazards)
+
+    def _radio(self, node: NodeId) -> SimRadio:
+        network, touch, spec = self._network, self._hazards.touch, self._cast.scenario.radio
+        carry = partial(network.beam, self._dispatcher) if self._dispatcher else partial(network.broadcast, node)
+
+        def send(frame: bytes) -> None:
+            touch(node, "radio")
+            carry(frame)
+
+        return SimRadio(spec.mtu, spec.kbit_s, send)
+
+    def _wall(self, node: NodeId) -> Callable[[], float]:
+        clock, health, timeline = self._cast.clocks[node], self._physics.health, self._timeline
+        return lambda: START_UNIX_S + clock.skew_s + clock.rate * timeline.now + health.jump_s(node)
+
+    def _start_dispatcher(self) -> Host:
+        network, health = self._network, self._physics.health
+
+        def send(to: NodeId, frame: bytes) -> None:
+            if health.running(to):
+                network.beam(network.hosts[to], frame)
+
+        host = Host("the dispatcher", 1.0, self._timeline, network.wakes, lambda cut: None)
+        line = SimpleNamespace(send=send)
+        host.boot(partial(central.Dispatcher, self._cast.floor, self._cast.scenario.fleet.handling_s, line), 0.0)
+        return host

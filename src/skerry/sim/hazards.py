@@ -1,0 +1,32 @@
+"""Mischief below the level of a scenario's faults. This class makes none; the fuzzer's makes plenty."""
+
+from collections.abc import Sequence
+from typing import Literal
+
+from skerry.hub.names import NodeId
+from skerry.world.facts import Hit
+from skerry.world.scenario import DiskFate, FaultSpec
+
+Port = Literal["radio", "dock", "wire", "vehicle", "belt", "chute", "disk", "client"]
+
+
+class PowerCut(BaseException):
+    """Ends a node's life in the middle of a call. It is no `Exception`, so that no handler can outlive it."""
+
+    def __init__(self, fault: FaultSpec) -> None:
+        self.fault = fault
+
+
+class Hazards:
+    def touch(self, node: NodeId, port: Port) -> None:
+        """Called before and after each effect that a node has on the world. May raise `PowerCut`."""
+
+    def delays_ms(self, port: Port) -> Sequence[int]:
+        """For a dock or wire message, one delay for each copy that arrives."""
+        return (1,)
+
+    def commit(self, node: NodeId) -> Literal["written", "failed", "failed but written"]:
+        return "written"
+
+    def disk_after(self, node: NodeId, crash: Hit) -> DiskFate:
+        return crash.disk

@@ -1,0 +1,104 @@
+"""Everything that travels between hosts: radio frames, dock messages and wire messages.
+
+Every receiver of a frame is handed the same `bytes` object, which lets nodes share the work of decoding it.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from skerry.history import events
+from skerry.hub.names import Kind, NodeId, name_of
+from skerry.hub.ports import WIRE_MTU
+from skerry.sim.hazards import Hazards, PowerCut
+from skerry.sim.host import Host
+from skerry.sim.timeline import Agenda, Timeline
+from skerry.world.air import Air
+from skerry.world.physics import Physics
+
+
+class Network:
+    def __init__(
+        self,
+        physics: Physics,
+        timeline: Timeline,
+        hazards: Hazards,
+        on_power_cut: Callable[[NodeId, PowerCut], None],
+    ) -> None:
+        cast = physics.cast
+        self.air = Air(cast, cast.scenario.dice("air"))
+        self.wakes: Agenda[Host] = Agenda(timeline)
+        self.hosts = {
+            node: Host(name_of(node), cast.clocks[node].rate, timeline, self.wakes, partial(on_power_cut, node))
+            for node in cast.nodes
+        }
+        self._radios = [self.hosts[node] for node in cast.radios]
+        self._place = cast.place
+        self._physics = physics
+        self._timeline = timeline
+        self._hazards = hazards
+        self._frames: Agenda[tuple[Host, bytes]] = Agenda(timeline)
+        self._traffic = events.Traffic(0.0)
+        self._traffic_since_s = 0.0
+
+    def broadcast(self, sender: NodeId, frame: bytes) -> None:
+        frames, radios, timeline, traffic = self._frames, self._radios, self._timeline, self._traffic
+        deliveries = self.air.carry(self._place[sender], len(frame), timeline.now)
+        ms = timeline.ms
+        for receiver, delay_s in deliveries:
+            frames[ms + (int(delay_s * 1000.0 + 0.5) or 1)].append((radios[receiver], frame))
+        traffic.frames_sent += 1
+        traffic.frames_heard += len(deliveries)
+        if sender < Kind.INDUCT:
+            traffic.robot_tx_bytes += len(frame)
+        else:
+            traffic.station_tx_bytes += len(frame)
+
+    def beam(self, to: Host, frame: bytes) -> None:
+        """The perfect link between a node and the central dispatcher."""
+        self._frames[self._timeline.ms + 1].append((to, frame))
+
+    def dock(self, sender: NodeId, to: NodeId, message: bytes) -> None:
+        _check_length(message)
+        if self._physics.docked(min(sender, to), max(sender, to), self._timeline.now):
+            deliver = partial(self.hosts[to].call, lambda node, now: node.on_dock(message, now))
+            for delay_ms in self._hazards.delays_ms("dock"):
+                self._timeline.after(delay_ms, deliver)
+
+    def wire(self, sender: NodeId, to: NodeId, message: bytes) -> None:
+        _check_length(message)
+        if to < Kind.INDUCT or to not in self.hosts:
+            raise ValueError(f"{name_of(to)} is not on the wire")
+        health = self._physics.health
+
+        def deliver() -> None:
+            if health.wired(to):
+                self.hosts[to].call(lambda node, now: node.on_wire(message, now))
+
+        if health.wired(sender):
+            for delay_ms in self._hazards.delays_ms("wire"):
+                self._timeline.after(delay_ms, deliver)
+
+    def run(self, ms: int) -> None:
+        """Delivers this millisecond's frames, and steps the hosts that they or their timers wake."""
+        wakes = self.wakes
+        woken = wakes.pop(ms, None) or []
+        for host, frame in self._frames.pop(ms, ()):
+            inbox = host.inbox
+            if not inbox:
+                (woken if host.rest_ms <= ms else wakes[host.rest_ms]).append(host)
+            inbox.append(frame)
+        for host in woken:
+            if host.timer_ms <= ms or (host.inbox and host.rest_ms <= ms):
+                host.step()
+
+    def traffic(self) -> events.Traffic:
+        """Since the last call."""
+        traffic, self._traffic = self._traffic, events.Traffic(0.0)
+        traffic.over_s, self._traffic_since_s = self._timeline.now - self._traffic_since_s, self._timeline.now
+        traffic.lost_to_airtime, self.air.lost_to_airtime = self.air.lost_to_airtime, 0
+        return traffic
+
+
+def _check_length(message: bytes) -> None:
+    if len(message) > WIRE_MTU:
+        raise ValueError(f"a message of {len(message)} bytes, with an MTU of {WIRE_MTU}")
