@@ -14,7 +14,13 @@ START_UNIX_S = 1_800_000_000.0
 
 class Exchange:
     def __init__(
-        self, request: Request, client: Client, host: Host, health: Health, timeline: Timeline, hazards: Hazards
+        self,
+        request: Request,
+        client: Client,
+        host: Host,
+        health: Health,
+        timeline: Timeline,
+        hazards: Hazards,
     ) -> None:
         self._request = request
         self._client = client

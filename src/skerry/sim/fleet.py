@@ -59,7 +59,9 @@ class Fleet:
         self._hazards = hazards
         self.mirrors = plan_mirrors({induct: induct for induct in cast.inducts})
         self._robot_rules = RobotRules(**rules.robot)
-        self._induct_rules = InductRules(mirrors=self.mirrors, queue=cast.scenario.stations.queue, **rules.induct)
+        self._induct_rules = InductRules(
+            mirrors=self.mirrors, queue=cast.scenario.stations.queue, **rules.induct
+        )
         self._eject_rules = EjectRules(mirrors=self.mirrors, **rules.eject)
         self._site_key = cast.scenario.dice("site key").randbytes(32)
         self._disks = {node: MemoryDisk(node, timeline, hazards) for node in cast.nodes}
@@ -112,7 +114,9 @@ class Fleet:
                 return Robot(setting, bidder, self._machinery(me, "vehicle"), dock, disk, self._robot_rules)
             case Kind.INDUCT:
                 desk = self._strategy.desk(setting, self._radio(me))
-                return Induct(setting, desk, self._machinery(me, "belt"), dock, wire, disk, self._induct_rules)
+                return Induct(
+                    setting, desk, self._machinery(me, "belt"), dock, wire, disk, self._induct_rules
+                )
             case Kind.EJECT:
                 return Eject(setting, self._machinery(me, "chute"), dock, wire, disk, self._eject_rules)
 
@@ -121,7 +125,9 @@ class Fleet:
 
     def _radio(self, node: NodeId) -> SimRadio:
         network, touch, spec = self._network, self._hazards.touch, self._cast.scenario.radio
-        carry = partial(network.beam, self._dispatcher) if self._dispatcher else partial(network.broadcast, node)
+        carry = (
+            partial(network.beam, self._dispatcher) if self._dispatcher else partial(network.broadcast, node)
+        )
 
         def send(frame: bytes) -> None:
             touch(node, "radio")
@@ -142,5 +148,7 @@ class Fleet:
 
         host = Host("the dispatcher", 1.0, self._timeline, network.wakes, lambda cut: None)
         line = SimpleNamespace(send=send)
-        host.boot(partial(central.Dispatcher, self._cast.floor, self._cast.scenario.fleet.handling_s, line), 0.0)
+        host.boot(
+            partial(central.Dispatcher, self._cast.floor, self._cast.scenario.fleet.handling_s, line), 0.0
+        )
         return host

@@ -28,7 +28,9 @@ class Network:
         self.air = Air(cast, cast.scenario.dice("air"))
         self.wakes: Agenda[Host] = Agenda(timeline)
         self.hosts = {
-            node: Host(name_of(node), cast.clocks[node].rate, timeline, self.wakes, partial(on_power_cut, node))
+            node: Host(
+                name_of(node), cast.clocks[node].rate, timeline, self.wakes, partial(on_power_cut, node)
+            )
             for node in cast.nodes
         }
         self._radios = [self.hosts[node] for node in cast.radios]

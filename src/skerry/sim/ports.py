@@ -36,7 +36,9 @@ class SimLine:
 class Machinery:
     """A robot's vehicle, an induct station's belt or an eject station's chute."""
 
-    def __init__(self, me: NodeId, port: Port, physics: Physics, timeline: Timeline, hazards: Hazards) -> None:
+    def __init__(
+        self, me: NodeId, port: Port, physics: Physics, timeline: Timeline, hazards: Hazards
+    ) -> None:
         self._me = me
         self._physics = physics
         self._timeline = timeline

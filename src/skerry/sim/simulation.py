@@ -56,7 +56,9 @@ class Simulation:
         self._links = Links(cast)
         self._network = Network(self.physics, self.timeline, self._hazards, self._cut_power)
         self.hosts = self._network.hosts
-        self.fleet = Fleet(self.physics, self._network, self.timeline, self.writer, strategy, rules, self._hazards)
+        self.fleet = Fleet(
+            self.physics, self._network, self.timeline, self.writer, strategy, rules, self._hazards
+        )
         self.client = Client(self.load, self.fleet.mirrors, self.writer, rules.client)
 
     def run(self, drain_s: float | None = None, each_second: Callable[[int], None] | None = None) -> None:
@@ -104,7 +106,9 @@ class Simulation:
                 call()
             if request_s <= now:
                 for request in client.due(now):
-                    Exchange(request, client, self.hosts[request.to], physics.health, timeline, self._hazards).start()
+                    Exchange(
+                        request, client, self.hosts[request.to], physics.health, timeline, self._hazards
+                    ).start()
             run_network(ms)
 
     def strike(self, fault: FaultSpec, nodes: list[NodeId]) -> None:
