@@ -1,0 +1,95 @@
+"""The load's client against stations that answer by a script."""
+
+import pytest
+
+from skerry.history import MemoryWriter, events
+from skerry.hub.orders import Answer, Order, State, TaskStatus, Verdict
+from skerry.wire import plan_mirrors
+from skerry.world.client import Client
+from skerry.world.facts import Hit
+from skerry.world.load import Load
+from tests.world.floors import cast_of
+
+
+class Run:
+    """One task, submitted at 10 s."""
+
+    def __init__(self):
+        cast = cast_of(["EEES"], "[[burst]]\ntasks = 1", [(0, 0)])
+        load, mirrors = Load(cast), plan_mirrors({induct: induct for induct in cast.inducts})
+        self.now, self.asked = 0.0, []
+        self.home = load.arrivals[0].induct
+        self.mirrors = mirrors[self.home]
+        self.writer = MemoryWriter(lambda: self.now)
+        self.client = Client(load, mirrors, self.writer)
+
+    def until(self, until_s, script):
+        while self.client.next_s <= until_s:
+            self.now = self.client.next_s
+            for request in self.client.due(self.now):
+                self.asked.append((self.now, request.verb, request.to))
+                self.client.on_answer(request, script(request), self.now)
+        self.now = until_s
+
+    def told(self, kind):
+        return [event for event in self.writer.events if isinstance(event, kind)]
+
+
+def status(state, reason=None):
+    return Answer(Verdict.OK, TaskStatus(Order("P", 0), 0, state, reason=reason))
+
+
+@pytest.fixture
+def saved():
+    run = Run()
+    run.until(10, lambda request: Answer(Verdict.SAVED))
+    return run
+
+
+@pytest.mark.parametrize(("answer", "final"), [(None, 0), (Answer(Verdict.UNAVAILABLE), 503)])
+def test_it_repeats_for_30_s_and_then_still_looks_whether_the_task_was_saved(answer, final):
+    run = Run()
+    run.until(60, lambda request: answer)
+    assert [(event.t, event.status) for event in run.told(events.Refuse)] == [(40, final)]
+    assert len(run.told(events.Submit)) == 1 and run.client.settled
+    run.until(70, lambda request: status(State.PICKED_UP))
+    assert not run.client.settled
+
+
+def test_a_429_is_final():
+    run = Run()
+    run.until(1000, lambda request: Answer(Verdict.FULL))
+    assert len(run.asked) == 1 and run.client.settled
+
+
+def test_mirrors_are_asked_in_turn_while_the_station_is_silent(saved):
+    answers = {saved.mirrors[0]: Answer(Verdict.NOT_FOUND), saved.mirrors[1]: status(State.DELIVERED)}
+    saved.until(100, lambda request: answers.get(request.to))
+    assert [to for _, verb, to in saved.asked if verb == "read"] == [saved.home, *saved.mirrors]
+    assert [event.state for event in saved.told(events.Outcome)] == ["delivered"]
+    assert saved.client.settled
+
+
+def test_a_saved_task_that_its_station_has_lost_is_recorded(saved):
+    saved.until(100, lambda request: Answer(Verdict.NOT_FOUND))
+    assert [event.state for event in saved.told(events.Outcome)] == ["missing"]
+    assert not saved.client.settled
+
+
+def test_unconfirmed_is_read_on_and_the_last_reading_records_whatever_is_said(saved):
+    saved.until(30, lambda request: status(State.UNDELIVERABLE, "unconfirmed"))
+    saved.until(60, lambda request: status(State.DELIVERED))
+    saved.client.read_all(60)
+    assert not saved.client.finished
+    saved.until(61, lambda request: status(State.WAITING))
+    assert [event.state for event in saved.told(events.Outcome)] == ["undeliverable", "delivered", "waiting"]
+    assert saved.client.finished
+
+
+def test_only_a_station_that_never_returns_is_retired_after_five_minutes(saved):
+    saved.client.apply(Hit(20.0, 0, "crash", (saved.mirrors[0],)))
+    saved.client.apply(Hit(20.0, 1, "crash", (saved.home,), endless=True))
+    saved.until(400, lambda request: Answer(Verdict.OK) if request.to == saved.mirrors[1] else None)
+    retires = [(at_s, to) for at_s, verb, to in saved.asked if verb == "retire"]
+    assert retires == [(320, saved.mirrors[0]), (321, saved.mirrors[1])]
+    assert [event.node for event in saved.told(events.Retire)] == [saved.home]
