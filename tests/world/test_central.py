@@ -35,6 +35,7 @@ class Corridor:
             self.put(robot, cell)
         for desk in self.desks.values():
             desk.open(1, self.now)
+        self.goals_after(120)  # until it has learnt that the hall is quiet, it expects many parcels
 
     def setting(self, me: NodeId) -> Setting:
         return Setting(me, FLOOR, 3.0, b"", Random(me), lambda: 0.0, self.recorder)
@@ -45,8 +46,8 @@ class Corridor:
     def put(self, robot: NodeId, cell: int, free_in_s: float = 0.0) -> None:
         self.robots[robot].on_outlook(Outlook(cell, 1.0, cell, free_in_s, False, True), self.now)
 
-    def offer(self, task: str, induct: NodeId, waited_s: float = 0.0) -> None:
-        self.desks[induct].offer(task, Kind.EJECT, self.now - waited_s, self.now, fresh=True)
+    def offer(self, task: str, induct: NodeId, waited_s: float = 0.0, fresh: bool = False) -> None:
+        self.desks[induct].offer(task, Kind.EJECT, self.now - waited_s, self.now, fresh=fresh)
 
     def goals_after(self, seconds: float) -> list[NodeId | None]:
         for _ in range(round(seconds * 10)):
@@ -66,18 +67,19 @@ def test_the_matching_is_optimal_where_nearest_first_is_not() -> None:
 
 
 def test_robots_are_staged_where_parcels_have_been_arriving() -> None:
-    hall = Corridor([30] * 8)
+    hall = Corridor([30] * 24)
     for number in range(30):
-        hall.offer(f"p{number}", EAST)
+        hall.offer(f"p{number}", EAST, fresh=True)
         hall.desks[EAST].close(f"p{number}", hall.now)
         goals = hall.goals_after(5)
-    assert goals.count(EAST) >= 6
+    assert goals.count(EAST) >= 18
     assert WEST in goals  # but a quiet station is not given up
 
 
 def test_a_loaded_robot_that_will_be_free_nearby_is_counted_on() -> None:
     hall = Corridor([25, 2])
     hall.put(1, 2, free_in_s=8)
+    hall.offer("b", EAST)
     hall.offer("a", WEST)
     assert hall.goals_after(2) == [EAST, WEST]
 

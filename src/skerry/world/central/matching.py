@@ -26,6 +26,9 @@ FORESIGHT_S = 40.0
 DOUBLE_PAIN_S = 20.0
 """After this long, a parcel's every further second hurts twice as much as its first."""
 
+SENIORITY = 0.5
+"""What each second waited adds to a parcel's worth however far off the robot is, so that none starves."""
+
 DRIVING = 0.02
 """The cost of a second of driving empty, where a second of a new parcel's wait costs 1."""
 
@@ -95,8 +98,8 @@ class Matcher:
         for station, queue in enumerate(queues):
             if queue is None:
                 continue
-            pains = 1 + np.array(queue.waited_s).reshape(-1, 1) / DOUBLE_PAIN_S
-            parcels = pains * self._per_pain + self._of_ageing
+            waited_s = np.array(queue.waited_s).reshape(-1, 1)
+            parcels = (1 + waited_s / DOUBLE_PAIN_S) * self._per_pain + self._of_ageing + SENIORITY * waited_s
             turns = np.vstack([parcels, calls[station, calls[station, :, 0] >= least]])
             # It is no use to be there before the dock can have served the earlier turns.
             opens_s = (queue.busy_s + self._handling_s * np.arange(len(turns))).astype(np.intp)
