@@ -1,0 +1,229 @@
+"""A robot's ordered bundle of parcels, built greedily from the book.
+
+A bid is the time that the robot needs to reach the dock, after everything earlier in its bundle. So later
+bids are always dearer than earlier ones, which is the condition under which CBBA converges. Losing a
+parcel releases nothing: those after it have only come nearer, and are priced anew.
+
+A herd is avoided by knowing whose turn it is. A station's line is common knowledge nearby, so the k-th
+robot in it bids at once for the k-th unclaimed parcel. Everyone else waits, the dearer the longer, and
+mostly hears a better bid first.
+
+While the robot is halted nothing here depends on the time, so a fleet that stands still comes to rest.
+"""
+
+from collections.abc import Callable, Collection
+from random import Random
+from typing import NamedTuple
+
+from skerry.auction.book import NEVER, Book
+from skerry.auction.entry import TENTHS, Entry, Place, worth_of
+from skerry.auction.notices import Notices
+from skerry.auction.trips import Trips
+from skerry.auction.tuning import Tuning
+from skerry.hub.names import NOBODY, NodeId
+from skerry.hub.ports import LEASE_S
+
+_APPROACH_MARGIN_S = 2.0
+_HALF_BACKOFF_COST_S = 60.0
+_RESTART_GRACE_S = 2.0
+"""When a halt ends it ends for many, so a halted claim gets this long to say that it moves again."""
+
+
+class Choice(NamedTuple):
+    entry: Entry
+    cost_s: float
+    ripe_s: float
+    """The beat from which to bid."""
+
+
+class Bundle:
+    def __init__(
+        self,
+        me: NodeId,
+        book: Book,
+        notices: Notices,
+        publish: Callable[[Entry, float], None],
+        tuning: Tuning,
+        random: Random,
+    ) -> None:
+        self.places: list[Place] = []
+        self._me = me
+        self._book = book
+        self._notices = notices
+        self._publish = publish
+        self._tuning = tuning
+        self._random = random
+        self._beat_s = 0.0
+        self._halted = False
+        self._halted_s = 0.0
+        self._legs: list[Trips] = []
+        self._first_cost_s = 0.0
+
+    def entries(self) -> list[Entry]:
+        parcels = map(self._book.parcel, self.places)
+        return [entry for entry in parcels if entry is not None and entry.robot == self._me]
+
+    def on_news(self, entry: Entry, beat_s: float) -> float:
+        """Says by when to revise the bundle because of a change in the book. Called for every change."""
+        if (entry.robot == self._me) != (entry.key in self.places):
+            if entry.robot == self._me:
+                self.places.append(entry.key)  # claimed before a restart
+            return beat_s
+        if entry.eject == NOBODY or entry.robot == self._me or not self._legs:
+            return NEVER
+        # A parcel could replace the first in the bundle, or go on its end; a full revision sees the rest.
+        cost_s = self._legs[0].cost_s(entry.induct)
+        if self.places and cost_s >= self._first_cost_s:
+            if len(self.places) >= self._tuning.bundle:
+                return NEVER
+            cost_s = self._legs[-1].cost_s(entry.induct)
+        if entry.robot != NOBODY:
+            return beat_s + self._tuning.settle_s if cost_s + self._tuning.margin_s < entry.cost_s else NEVER
+        in_line = not self.places and self._me in self._notices.lines.get(entry.induct, ())
+        return beat_s if in_line else beat_s + self._backoff_s(cost_s)
+
+    def revise(self, trips: Trips, shunned: Collection[NodeId], beat_s: float, *, halted: bool) -> float:
+        """Renews, reprices, trades and bids. Says when to be called again."""
+        self._beat_s = beat_s
+        if halted or self._halted:
+            self._halted_s = beat_s
+        self._halted = halted
+        held = self._still_held(shunned)
+        again_s = NEVER
+        self.places, self._legs = [], [trips]
+        while len(self.places) < self._tuning.bundle:
+            mine = held.pop(0) if held else None
+            if mine is not None and trips.cost_s(mine.induct) > mine.cost_s + self._margin_s(mine.cost_s):
+                self._withdraw(mine)  # the robot's plans have changed; others should have a fair go
+                continue
+            choice = self._choose(trips, mine, shunned)
+            if choice is not None and choice.ripe_s <= beat_s:
+                if mine is not None:
+                    self._withdraw(mine)
+                mine = choice.entry
+            elif choice is not None:
+                again_s = min(again_s, choice.ripe_s)
+            if mine is None:
+                break
+            if not self.places:
+                self._first_cost_s = trips.cost_s(mine.induct)
+            self.places.append(mine.key)
+            again_s = min(again_s, self._state(mine, trips.cost_s(mine.induct)))
+            trips = trips.after(mine)
+            self._legs.append(trips)
+        for entry in held:
+            self._withdraw(entry)
+        return again_s
+
+    def give_up(self, beat_s: float) -> None:
+        self._beat_s = beat_s
+        for entry in self.entries():
+            self._withdraw(entry)
+        self.places, self._legs = [], []
+
+    def _still_held(self, shunned: Collection[NodeId]) -> list[Entry]:
+        held = []
+        for position, entry in enumerate(self.entries()):
+            orphaned = self._tuning.release_tail and self.places[position] != entry.key
+            if entry.induct in shunned or orphaned:
+                self._withdraw(entry)
+            else:
+                held.append(entry)
+        return held
+
+    def _state(self, entry: Entry, cost_s: float) -> float:
+        """Makes or renews a claim if that is due, and says when it next will be."""
+        renew_s = entry.expiry / TENTHS - LEASE_S + self._tuning.renew_s
+        restate = entry.halted != self._halted or cost_s < self._remaining_s(entry) - self._tuning.margin_s
+        if entry.robot == self._me and self._beat_s < renew_s and not restate:
+            return renew_s
+        worth = worth_of(cost_s, halted=self._halted)
+        self._publish(entry.claimed(self._me, worth, self._expiry()), self._beat_s)
+        return self._beat_s + self._tuning.renew_s
+
+    def _withdraw(self, entry: Entry) -> None:
+        self._publish(entry.claimed(NOBODY, 0, self._expiry()), self._beat_s)
+
+    def _expiry(self) -> int:
+        return int((self._beat_s + LEASE_S) * TENTHS)
+
+    def _choose(self, trips: Trips, mine: Entry | None, shunned: Collection[NodeId]) -> Choice | None:
+        """The best parcel that can be won at this position of the bundle, if it is better than `mine`."""
+        aging = 0.0 if self._halted else self._tuning.aging / TENTHS
+        best, best_score = None, NEVER
+        if mine is not None:
+            cost_s = trips.cost_s(mine.induct)
+            oldest = min(entry.rank for entry in self._book.parcels[mine.induct].values())
+            best_score = cost_s + aging * oldest - self._margin_s(cost_s)
+        for induct, parcels in self._book.parcels.items():
+            if induct in shunned:
+                continue
+            cost_s = trips.cost_s(induct)
+            if not self.places and cost_s <= self._tuning.approach_s and not self._halted:
+                if (earlier := self._earlier(induct, cost_s, mine)) is not None:
+                    return Choice(earlier, cost_s, self._beat_s)
+            score = cost_s + aging * min(entry.rank for entry in parcels.values())
+            if score < best_score and (choice := self._winnable(induct, parcels, cost_s)) is not None:
+                best, best_score = choice, score
+        return best
+
+    def _earlier(self, induct: NodeId, cost_s: float, mine: Entry | None) -> Entry | None:
+        """The dock goes to whoever comes first, so a robot about to arrive names the parcel it will get."""
+        if self._me not in self._notices.lines.get(induct, ()) or (mine and mine.induct != induct):
+            return None
+        for entry in sorted(self._book.parcels[induct].values(), key=order_of):
+            if entry.robot == self._me or (entry.robot == NOBODY and mine is None):
+                return None
+            if entry.robot == NOBODY or self._remaining_s(entry) > cost_s + _APPROACH_MARGIN_S:
+                settled = self._beat_s >= self._book.named_s[entry.key] + self._tuning.settle_s
+                return entry if settled else None
+        return None
+
+    def _winnable(self, induct: NodeId, parcels: dict[Place, Entry], cost_s: float) -> Choice | None:
+        unclaimed = [entry for entry in parcels.values() if entry.robot == NOBODY]
+        if unclaimed:
+            return self._in_turn(induct, sorted(unclaimed, key=order_of), cost_s)
+        weakest = min(parcels.values(), key=lambda entry: (entry.robot == self._me, entry.worth))
+        if weakest.robot == self._me or (self._halted and not weakest.halted):
+            return None
+        stuck = weakest.halted and self._beat_s > self._halted_s + _RESTART_GRACE_S
+        theirs_s = self._remaining_s(weakest)
+        if not stuck and cost_s + self._margin_s(theirs_s) >= theirs_s:
+            return None
+        named_s = self._book.named_s[weakest.key]
+        return Choice(weakest, cost_s, named_s + self._tuning.settle_s + self._backoff_s(cost_s))
+
+    def _in_turn(self, induct: NodeId, unclaimed: list[Entry], cost_s: float) -> Choice:
+        line = self._notices.lines.get(induct, {})
+        served = {entry.robot for entry in self._book.parcels[induct].values()}
+        free = sorted((eta_s, robot) for robot, eta_s in line.items() if robot not in served)
+        robots = [robot for _, robot in free]
+        in_line = not self.places and self._me in robots
+        ahead = robots.index(self._me) if in_line else len(robots)
+        if ahead >= len(unclaimed):
+            entry, wait_s = (
+                unclaimed[ahead % len(unclaimed)],
+                self._tuning.patience_s + self._backoff_s(cost_s),
+            )
+        elif in_line:
+            entry, wait_s = unclaimed[ahead], 0.0
+        else:
+            entry, wait_s = self._random.choice(unclaimed[ahead:]), self._backoff_s(cost_s)
+        return Choice(entry, cost_s, self._book.named_s[entry.key] + wait_s)
+
+    def _remaining_s(self, entry: Entry) -> float:
+        """How far its claimant should be from the dock by now."""
+        if entry.halted:
+            return entry.cost_s
+        return max(0.0, entry.cost_s - (self._beat_s + LEASE_S - entry.expiry / TENTHS))
+
+    def _margin_s(self, cost_s: float) -> float:
+        return max(self._tuning.margin_s, self._tuning.margin_share * cost_s)
+
+    def _backoff_s(self, cost_s: float) -> float:
+        return self._tuning.backoff_s * cost_s / (cost_s + _HALF_BACKOFF_COST_S)
+
+
+def order_of(entry: Entry) -> tuple[int, int]:
+    """The order in which a station's parcels leave."""
+    return entry.rank, entry.place

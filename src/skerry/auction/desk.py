@@ -1,0 +1,160 @@
+"""An induct station's part in the auction: it lists its parcels, says what it expects, and relays.
+
+A parcel that finds a robot ready at a free dock is never listed: it is gone before the hall could hear of
+it. Every other gets the lowest free place, until it leaves. Only the station raises a place's turn. If it
+hears of a turn that it didn't make, that is from before a restart, and it lists everything in a new epoch.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from skerry.auction.book import NEVER
+from skerry.auction.demand import Demand
+from skerry.auction.entry import LAST_COUNT, PLACES, TENTHS, Entry
+from skerry.auction.gossip import Gossip
+from skerry.auction.note import read_note, write_note
+from skerry.auction.notices import RENEW_S, expecting
+from skerry.auction.trips import nearest
+from skerry.auction.tuning import Tuning
+from skerry.hub.names import NOBODY, NodeId
+from skerry.hub.ports import Radio, Setting
+
+_UNLISTED = 1 << 56
+"""Marks the lots of parcels that are handed over: only the station itself ever names those."""
+_RATE_NEWS_GAP_S = 2.0
+
+
+@dataclass(slots=True)
+class _Parcel:
+    eject: NodeId
+    rank_s: float
+    listed: Entry | None = None
+
+
+class AuctionDesk:
+    def __init__(self, setting: Setting, radio: Radio, tuning: Tuning) -> None:
+        self._me = setting.me
+        self._recorder = setting.recorder
+        self._tuning = tuning
+        self._gossip = Gossip(setting, radio, tuning, setting.recorder.view)
+        self._gossip.near = frozenset(nearest(setting.floor, setting.floor.cell_of(setting.me), tuning.reach))
+        self._demand: Demand | None = None
+        self._epoch = 0
+        self._places: list[Entry] = []
+        """What this station last wrote in each place."""
+        self._parcels: dict[str, _Parcel] = {}
+        self._unlisted = False
+        self._awarded: dict[str, tuple[int, NodeId]] = {}
+        self._awards = setting.random.getrandbits(32)
+        self._posted = -NEVER
+        self._post_at = NEVER
+
+    def open(self, epoch: int, now: float) -> None:
+        self._demand = self._demand or Demand(self._tuning.memory_s, now)
+        self._post_at = now
+        self._begin_epoch(min(epoch, LAST_COUNT // 2), self._gossip.beat.at(now))
+
+    def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
+        parcel = self._parcels.get(task)
+        if parcel is None or parcel.rank_s != rank_s:
+            self.close(task, now)
+            self._parcels[task] = _Parcel(eject, rank_s)
+            self._unlisted = True
+        if fresh and self._demand is not None:
+            self._demand.arrive(now)
+            self._post_at = min(self._post_at, self._posted + _RATE_NEWS_GAP_S)
+
+    def close(self, task: str, now: float) -> None:
+        if (awarded := self._awarded.pop(task, None)) is not None:
+            self._recorder.view(awarded[0], NOBODY)
+        parcel = self._parcels.pop(task, None)
+        if parcel is not None and parcel.listed is not None:
+            self._write(Entry(*parcel.listed[:3], parcel.listed.turn + 1), self._gossip.beat.at(now))
+            self._unlisted = any(other.listed is None for other in self._parcels.values())
+
+    def claimant(self, task: str) -> NodeId | None:
+        if task in self._awarded:
+            return self._awarded[task][1]
+        parcel = self._parcels.get(task)
+        entry = parcel and parcel.listed and self._gossip.book.parcel(parcel.listed.key)
+        return entry.robot if entry and entry.robot != NOBODY else None
+
+    def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
+        """The first parcel in order goes: to its claimant if that is here, else to a robot that has no
+        parcel of its own here. If all that are here have, the first of their parcels goes."""
+        if not ready or not self._parcels:
+            return None
+        tasks = sorted(self._parcels, key=lambda task: self._parcels[task].rank_s)
+        named = {task: self.claimant(task) for task in tasks}
+        spare = next((robot for robot in ready if robot not in named.values()), None)
+        for task, claimant in named.items():
+            robot = claimant if claimant in ready else spare
+            if robot is not None:
+                self.close(task, now)
+                self._awards += 1
+                lot = _UNLISTED | self._me << 40 | self._awards
+                self._recorder.lot(lot, task)
+                self._recorder.view(lot, robot)
+                self._awarded[task] = lot, robot
+                return task, robot
+        return None
+
+    def note(self, now: float) -> bytes:
+        book = self._gossip.book
+        entries = [book.packed[entry.key] for entry in self._places if entry.key in book.packed]
+        return write_note(self._gossip, self._me, entries, now)
+
+    def on_note(self, note: bytes, now: float) -> None:
+        read_note(self._gossip, note, now)
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        gossip = self._gossip
+        beat_s = gossip.hear(frames, now)
+        if self._demand is not None:
+            if any(entry.induct == self._me and self._is_foreign(entry) for entry in gossip.book.news):
+                self._recorder.count("auction_epoch_overtaken")
+                self._begin_epoch(0, beat_s)
+            if self._unlisted:
+                self._list(now, beat_s)
+            if now >= self._post_at:
+                stamp = gossip.notices.next_stamp(self._me, beat_s)
+                gossip.post(expecting(self._me, stamp, self._demand.rate(now)), beat_s)
+                self._posted, self._post_at = now, now + RENEW_S
+        gossip.book.news.clear()
+        return min(self._post_at, now + gossip.speak(now, beat_s) - beat_s + 1e-6)
+
+    def _is_foreign(self, entry: Entry) -> bool:
+        if entry.epoch != self._epoch or entry.place >= len(self._places):
+            return entry.epoch >= self._epoch
+        mine = self._places[entry.place]
+        return entry.turn >= mine.turn and entry.unclaimed() != mine
+
+    def _begin_epoch(self, at_least: int, beat_s: float) -> None:
+        self._epoch = min(LAST_COUNT, max(at_least, self._gossip.book.epochs.get(self._me, 0) + 1))
+        self._places = []
+        for parcel in self._parcels.values():
+            parcel.listed = None
+        self._unlisted = True
+        # Even with nothing to list, the hall has to hear that the last epoch is over.
+        self._write(Entry(self._me, 0, self._epoch, 0), beat_s)
+
+    def _list(self, now: float, beat_s: float) -> None:
+        if any(entry.turn >= LAST_COUNT - 2 for entry in self._places):
+            self._begin_epoch(0, beat_s)
+        free = [entry for entry in self._places if entry.eject == NOBODY]
+        free += [Entry(self._me, place, self._epoch, 0) for place in range(len(self._places), PLACES)][
+            : len(self._parcels)
+        ]
+        waiting = [item for item in self._parcels.items() if item[1].listed is None]
+        for (task, parcel), empty in zip(
+            sorted(waiting, key=lambda item: item[1].rank_s), free, strict=False
+        ):
+            rank = max(0, int((beat_s + parcel.rank_s - now) * TENTHS))
+            parcel.listed = empty._replace(turn=empty.turn + 1, eject=parcel.eject, rank=rank)
+            self._recorder.lot(parcel.listed.lot, task)
+            self._write(parcel.listed, beat_s)
+        self._unlisted = False
+
+    def _write(self, entry: Entry, beat_s: float) -> None:
+        self._places[entry.place : entry.place + 1] = [entry]
+        self._gossip.publish(entry, beat_s)

@@ -1,0 +1,104 @@
+"""Notices: what stations expect, and where robots are heading. Twelve bytes each, one per node.
+
+A station's notice gives its rate of arrivals. A robot's names the station that it is bound for and when it
+will be there; those bound for one station are its *line*. Notices are not tasks, so no promise covers
+them: they ride on beacons, go only as far as they matter, are never repaired, and fade unless renewed.
+"""
+
+import struct
+from typing import NamedTuple
+
+from skerry.auction.entry import TENTHS
+from skerry.hub.names import NOBODY, Kind, NodeId
+
+_LAYOUT = struct.Struct(">HIHHh")
+NOTICE_BYTES = _LAYOUT.size
+
+RENEW_S = 8.0
+_FADE_S = 20.0
+_SILENCE_FADE_S = 60.0
+_ETA_STEPS = 4
+_RATE_STEPS = 4000
+_SILENT = -1
+_LARGEST = 0x7FFF
+
+
+class Notice(NamedTuple):
+    node: NodeId
+    stamp: int
+    induct: NodeId  # the station that it is about, or NOBODY
+    former: NodeId  # the station whose line the robot has just left, whose neighbours must hear too
+    figure: int  # a robot's time to the dock, from the stamp; a station's rate
+
+    def pack(self) -> bytes:
+        return _LAYOUT.pack(*self)
+
+
+def bound_for(robot: NodeId, stamp: int, induct: NodeId, former: NodeId, eta_s: float) -> Notice:
+    steps = round((eta_s - stamp / TENTHS) * _ETA_STEPS)
+    return Notice(robot, stamp, induct, former, max(-_LARGEST, min(_LARGEST, steps)))
+
+
+def expecting(induct: NodeId, stamp: int, rate: float) -> Notice:
+    return Notice(induct, stamp, induct, NOBODY, min(_LARGEST, round(rate * _RATE_STEPS)))
+
+
+def found_silent(induct: NodeId, stamp: int) -> Notice:
+    """A robot says this in the station's name; the station's own next notice overrules it."""
+    return Notice(induct, stamp, induct, NOBODY, _SILENT)
+
+
+class Notices:
+    def __init__(self) -> None:
+        self.packed: dict[NodeId, bytes] = {}
+        self.current: set[bytes] = set()
+        self.lines: dict[NodeId, dict[NodeId, float]] = {}
+        """For each station, the robots bound for it and the beat at which each arrives, or arrived."""
+        self.rates: dict[NodeId, float] = {}
+        """Parcels a second. Kept when the notice fades: an old rate is better than none."""
+        self.silent: set[NodeId] = set()
+        self._bound: dict[NodeId, NodeId] = {}
+
+    def merge(self, packed: bytes, beat_s: float) -> tuple[NodeId, NodeId] | None:
+        """If the notice is news: the stations near which it matters, or `(NOBODY, NOBODY)` for everywhere."""
+        node, stamp, induct, former, figure = _LAYOUT.unpack(packed)
+        held = self.packed.get(node, b"")
+        if packed <= held or not -1 < beat_s - stamp / TENTHS < _FADE_S:
+            return None
+        self.current.discard(held)
+        self.current.add(packed)
+        self.packed[node] = packed
+        if node < Kind.INDUCT:
+            left = self._leave(node)
+            if induct != NOBODY:
+                self._bound[node] = induct
+                self.lines.setdefault(induct, {})[node] = stamp / TENTHS + figure / _ETA_STEPS
+            return induct, left if former == NOBODY else former
+        if figure == _SILENT:
+            self.silent.add(node)
+            return NOBODY, NOBODY
+        self.rates[node] = max(0, figure) / _RATE_STEPS
+        if node in self.silent:
+            self.silent.remove(node)
+            return NOBODY, NOBODY
+        return node, node
+
+    def next_stamp(self, node: NodeId, beat_s: float) -> int:
+        held = self.packed.get(node)
+        return max(int(beat_s * TENTHS), int.from_bytes(held[2:6]) + 1 if held else 0)
+
+    def fade(self, beat_s: float) -> None:
+        oldest = int((beat_s - _FADE_S) * TENTHS).to_bytes(4)
+        oldest_silence = int((beat_s - _SILENCE_FADE_S) * TENTHS).to_bytes(4)
+        for node, packed in [item for item in self.packed.items() if item[1][2:6] < oldest]:
+            if node not in self.silent or packed[2:6] < oldest_silence:
+                del self.packed[node]
+                self.current.remove(packed)
+                self.silent.discard(node)
+                self._leave(node)
+
+    def _leave(self, robot: NodeId) -> NodeId:
+        induct = self._bound.pop(robot, NOBODY)
+        if induct != NOBODY:
+            del self.lines[induct][robot]
+        return induct

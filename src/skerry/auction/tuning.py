@@ -1,0 +1,56 @@
+"""The auction's settings. None depends on a floor or a load; journal/ says what each is worth."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, slots=True)
+class Tuning:
+    # The bundle.
+    bundle: int = 2
+    release_tail: bool = False
+    """Whether losing a lot gives up the later ones, as in CBBA, instead of pricing them anew."""
+    margin_s: float = 6.0
+    margin_share: float = 0.1
+    """A claim is outbid only by margin_s, or by this share of its cost if that is more."""
+    aging: float = 0.3
+    """Each second that a parcel has waited is worth this many seconds of driving."""
+    backoff_s: float = 0.3
+    """The wait before a bid from outside a station's line grows with the cost, up to this."""
+    patience_s: float = 0.2
+    """How long a parcel is left to the robots ahead in its station's line."""
+    settle_s: float = 0.6
+    """How long a new claim is left in peace, so that the hall hears one name at a time."""
+    approach_s: float = 9.0
+    """This near to the dock, robots trade parcels so that the oldest leaves first."""
+    renew_s: float = 3.0
+
+    # Calls.
+    calls: bool = True
+    commit_s: float = 30.0
+    """A loaded robot answers a call once it will be free within this time."""
+    choices: int = 10
+    """A robot weighs the calls of this many of the nearest stations ..."""
+    reach: int = 16
+    """... and passes on news of this many."""
+    loyalty: float = 1.3
+    """Another station's call must be worth this many times as much as the one in hand."""
+    toll: float = 0.002
+    """What a second of empty driving costs, in seconds of waiting."""
+    foresight_s: float = 40.0
+    """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
+    backfill_s: float = 45.0
+    """From here on, robots that have not chosen yet are expected to meet most new demand."""
+    backfill_share: float = 0.8
+    doubt: float = 5.0
+    """A station's rate is trusted like an average over this many parcels."""
+    tail_weight: float = 0.3
+    """How much more each further parcel in a backlog counts than the first."""
+    memory_s: float = 120.0
+    """The time constant of a station's moving average."""
+
+    # Gossip.
+    beacon_s: float = 0.2
+    copies: float = 7.0
+    """Neighbours pass on a change so that each node can expect to be sent it this many times."""
+    airtime_share: float = 0.9
+    repair: bool = True
