@@ -2,6 +2,8 @@
 
 import math
 
+from skerry.auction.tuning import Tuning
+
 USUAL_RATE = 0.05
 """Parcels a second, for a station of which nothing is known."""
 
@@ -9,8 +11,8 @@ _GUESS_COUNTS_FOR_S = 20.0
 
 
 class Demand:
-    def __init__(self, memory_s: float, now: float) -> None:
-        self._memory_s = memory_s
+    def __init__(self, tuning: Tuning, now: float) -> None:
+        self._memory_s = tuning.memory_s
         self._parcels = USUAL_RATE * _GUESS_COUNTS_FOR_S
         self._watched_s = _GUESS_COUNTS_FOR_S
         self._at = now

@@ -50,7 +50,7 @@ class AuctionDesk:
         self._post_at = NEVER
 
     def open(self, epoch: int, now: float) -> None:
-        self._demand = self._demand or Demand(self._tuning.memory_s, now)
+        self._demand = self._demand or Demand(self._tuning, now)
         self._post_at = now
         self._begin_epoch(min(epoch, LAST_COUNT // 2), self._gossip.beat.at(now))
 
