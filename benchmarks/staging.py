@@ -66,6 +66,8 @@ class Hall:
         self.handling_s = self.scenario.fleet.handling_s
         self.book = Book(self.floor, Digest(1), self.on_view)
         self.notices = Notices()
+        self.notices.near_since_s = dict.fromkeys(cast.inducts, -math.inf)
+        self.notices.move_near = lambda inducts, beat_s: None  # type: ignore[method-assign]
         self.belts = {induct: Belt(induct, tuning) for induct in cast.inducts}
         self.at_cell = {self.floor.cell_of(induct): belt for induct, belt in self.belts.items()}
         unused: Any = None
@@ -159,7 +161,9 @@ class Hall:
                 self.wake(robot, now)
 
     def load(self, belt: Belt, now: float, counted: bool) -> None:
-        named = {place: self.book.parcels[belt.induct][belt.places[place].key].robot for place in belt.waiting}
+        named = {
+            place: self.book.parcels[belt.induct][belt.places[place].key].robot for place in belt.waiting
+        }
         spare = next((robot for robot in belt.ready if robot not in named.values()), None)
         for place, claimant in named.items():
             robot, arrival = claimant if claimant in belt.ready else spare, belt.waiting[place]

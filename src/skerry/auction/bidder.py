@@ -7,7 +7,6 @@ from skerry.auction.gossip import Gossip
 from skerry.auction.note import read_note, write_note
 from skerry.auction.notices import found_silent
 from skerry.auction.plan import Plan
-from skerry.auction.trips import nearest
 from skerry.auction.tuning import Tuning
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Radio, Setting
@@ -24,7 +23,6 @@ class AuctionBidder:
     def __init__(self, setting: Setting, radio: Radio, tuning: Tuning) -> None:
         self.goal: NodeId | None = None
         self._setting = setting
-        self._tuning = tuning
         self._gossip = gossip = Gossip(setting, radio, tuning, setting.recorder.view)
         self._plan = Plan(setting, gossip.book, gossip.notices, gossip.publish, gossip.post, tuning)
         self._outlook: Outlook | None = None
@@ -73,9 +71,9 @@ class AuctionBidder:
 
     def _review(self, now: float, beat_s: float) -> None:
         if self._outlook is None or now < self._listen_until:
+            self._gossip.notices.listening_since_s = beat_s
             self._review_s = beat_s + _LISTEN_S / 4
             return
-        self._gossip.near = frozenset(nearest(self._setting.floor, self._outlook.cell, self._tuning.reach))
         self._review_s = self._plan.review(self._outlook, beat_s)
         self._gossip.book.news.clear()  # the robot's own bids
         self.goal = self._plan.goal

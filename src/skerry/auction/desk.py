@@ -37,7 +37,9 @@ class AuctionDesk:
         self._recorder = setting.recorder
         self._tuning = tuning
         self._gossip = Gossip(setting, radio, tuning, setting.recorder.view)
-        self._gossip.near = frozenset(nearest(setting.floor, setting.floor.cell_of(setting.me), tuning.reach))
+        self._gossip.notices.move_near(
+            nearest(setting.floor, setting.floor.cell_of(setting.me), tuning.reach), 0
+        )
         self._demand: Demand | None = None
         self._epoch = 0
         self._places: list[Entry] = []

@@ -79,5 +79,5 @@ def unpack(packed: bytes) -> Entry:
 
 
 def worth_of(cost_s: float, *, halted: bool) -> int:
-    """Higher is better, and any robot that can drive is better than any that can't. Never 0: that is no bid."""
+    """Higher is better, and any robot that can drive beats any that can't. Never 0: that is no bid."""
     return (0 if halted else _MOBILE) + _DEAREST + 1 - min(_DEAREST, max(0, round(cost_s * _COST_STEPS)))

@@ -7,7 +7,7 @@ A digest that differs by one known change is answered with that entry. Any other
 buckets' digests, and a bucket that differs is sent whole.
 """
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from itertools import islice
 
 from skerry.auction import message
@@ -18,7 +18,7 @@ from skerry.auction.message import HEAD_BYTES, MOST_ITEMS, Message
 from skerry.auction.neighbours import Neighbours
 from skerry.auction.notices import NOTICE_BYTES, Notice, Notices
 from skerry.auction.tuning import Tuning
-from skerry.hub.names import NOBODY, NodeId
+from skerry.hub.names import NodeId
 from skerry.hub.ports import Radio, Setting
 from skerry.radio import Transceiver
 
@@ -43,8 +43,6 @@ class Gossip:
         self._digest = Digest(max(1, min(_MOST_BUCKETS, self._room // 8)))
         self.book = Book(setting.floor, self._digest, on_view)
         self.notices = Notices()
-        self.near: Collection[NodeId] = ()
-        """The stations whose notices this node passes on."""
         self._neighbours = Neighbours(tuning, radio.kbit_s)
         self._tuning = tuning
         self._random = setting.random.random
@@ -68,11 +66,11 @@ class Gossip:
             self._outbox[packed[:PLACE_BYTES]] = 2
 
     def post(self, notice: Notice, beat_s: float) -> None:
-        """A notice of this node's own goes out at once, and again with the next beacon."""
+        """A notice of this node's own goes out at once."""
         packed = notice.pack()
-        if self.notices.merge(packed, beat_s):
-            self._postbox[packed[:2]] = packed
-            self._due_s = self._beacon_s = beat_s
+        self.notices.merge(packed, beat_s)
+        self._postbox[packed[:2]] = packed
+        self._due_s = self._beacon_s = beat_s
 
     def hear(self, frames: Sequence[bytes], now: float) -> float:
         """Merges what was heard, and returns the beat."""
@@ -112,12 +110,11 @@ class Gossip:
                     self._outbox[key] = sends
 
     def take_notices(self, notices: Sequence[bytes], beat_s: float) -> None:
-        current, near = self.notices.current, self.near
+        current = self.notices.current
         passing = self._random() < self._neighbours.sends and len(self._postbox) < _MOST_NOTICES_WAITING
         for packed in notices:
-            if packed not in current and (about := self.notices.merge(packed, beat_s)) and passing:
-                if about[0] in near or about[1] in near or about == (NOBODY, NOBODY):
-                    self._postbox[packed[:2]] = packed
+            if packed not in current and self.notices.merge(packed, beat_s) and passing:
+                self._postbox[packed[:2]] = packed
 
     def speak(self, now: float, beat_s: float) -> float:
         """Sends what is due, and says at which beat to be called again."""

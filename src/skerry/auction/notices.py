@@ -6,6 +6,7 @@ them: they ride on beacons, go only as far as they matter, are never repaired, a
 """
 
 import struct
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from skerry.auction.entry import TENTHS
@@ -15,6 +16,9 @@ _LAYOUT = struct.Struct(">HIHHh")
 NOTICE_BYTES = _LAYOUT.size
 
 RENEW_S = 8.0
+_ROLL_CALL_S = 20.0
+"""One of a station's notices in each period of this length goes to the whole hall."""
+UNHEARD_S = 60.0
 _FADE_S = 20.0
 _SILENCE_FADE_S = 60.0
 _ETA_STEPS = 4
@@ -56,32 +60,46 @@ class Notices:
         """For each station, the robots bound for it and the beat at which each arrives, or arrived."""
         self.rates: dict[NodeId, float] = {}
         """Parcels a second. Kept when the notice fades: an old rate is better than none."""
+        self.heard_s: dict[NodeId, float] = {}
+        """When there was last any word of each station."""
+        self.listening_since_s = 0.0
         self.silent: set[NodeId] = set()
+        self.near_since_s: dict[NodeId, float] = {}
+        """The stations whose notices this node passes on, and since when."""
         self._bound: dict[NodeId, NodeId] = {}
 
-    def merge(self, packed: bytes, beat_s: float) -> tuple[NodeId, NodeId] | None:
-        """If the notice is news: the stations near which it matters, or `(NOBODY, NOBODY)` for everywhere."""
+    def move_near(self, inducts: Iterable[NodeId], beat_s: float) -> None:
+        self.near_since_s = {induct: self.near_since_s.get(induct, beat_s) for induct in inducts}
+
+    def merge(self, packed: bytes, beat_s: float) -> bool:
+        """Says whether the notice is news that this node should pass on."""
         node, stamp, induct, former, figure = _LAYOUT.unpack(packed)
         held = self.packed.get(node, b"")
-        if packed <= held or not -1 < beat_s - stamp / TENTHS < _FADE_S:
-            return None
+        stamp_s = stamp / TENTHS
+        if packed <= held or not -1 < beat_s - stamp_s < _FADE_S:
+            return False
         self.current.discard(held)
         self.current.add(packed)
         self.packed[node] = packed
+        near = self.near_since_s
         if node < Kind.INDUCT:
             left = self._leave(node)
-            if induct != NOBODY:
-                self._bound[node] = induct
-                self.lines.setdefault(induct, {})[node] = stamp / TENTHS + figure / _ETA_STEPS
-            return induct, left if former == NOBODY else former
+            if induct == NOBODY:
+                return former in near or left in near
+            self._bound[node] = induct
+            self.lines.setdefault(induct, {})[node] = stamp_s + figure / _ETA_STEPS
+            # Everyone wonders about a station that isn't heard, so everyone is told who has gone to look.
+            unheard = self.heard_s.get(induct, 0.0) < beat_s - UNHEARD_S
+            return induct in near or former in near or left in near or unheard
+        roll_call = self.heard_s.get(node, 0.0) // _ROLL_CALL_S != stamp_s // _ROLL_CALL_S
+        self.heard_s[node] = stamp_s
         if figure == _SILENT:
             self.silent.add(node)
-            return NOBODY, NOBODY
+            return True
         self.rates[node] = max(0, figure) / _RATE_STEPS
-        if node in self.silent:
-            self.silent.remove(node)
-            return NOBODY, NOBODY
-        return node, node
+        revived = node in self.silent
+        self.silent.discard(node)
+        return node in near or roll_call or revived
 
     def next_stamp(self, node: NodeId, beat_s: float) -> int:
         held = self.packed.get(node)

@@ -34,7 +34,7 @@ class Tuning:
     """... and passes on news of this many."""
     loyalty: float = 1.3
     """Another station's call must be worth this many times as much as the one in hand."""
-    toll: float = 0.002
+    toll: float = 0.02
     """What a second of empty driving costs, in seconds of waiting."""
     foresight_s: float = 40.0
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""

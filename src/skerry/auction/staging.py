@@ -1,0 +1,80 @@
+"""Where a robot without a parcel should head: to the dearest call, or to a station that nobody has heard.
+
+A robot that answers a call says so in a notice, which takes that call off the market. Each move lowers the
+expected waiting of the whole hall, so the lines settle without anyone being in charge.
+"""
+
+from collections.abc import Collection
+
+from skerry.auction.book import Book
+from skerry.auction.calls import calls_for
+from skerry.auction.demand import USUAL_RATE
+from skerry.auction.notices import RENEW_S, UNHEARD_S, Notices
+from skerry.auction.trips import Trips, nearest
+from skerry.auction.tuning import Tuning
+from skerry.hub.floor import Cell
+from skerry.hub.names import Kind, NodeId
+from skerry.hub.ports import Setting
+
+_OUT_OF_TOUCH_S = 2.5 * RENEW_S
+_HIDDEN_STOCK = 3
+"""Robots that may well stand at a station that is out of touch, where their notices can't be heard."""
+
+
+class Staging:
+    def __init__(self, setting: Setting, book: Book, notices: Notices, tuning: Tuning) -> None:
+        self._setting = setting
+        self._book = book
+        self._notices = notices
+        self._tuning = tuning
+        self._calls = calls_for(tuning)
+
+    def best_call(
+        self, goal: NodeId | None, free_cell: Cell, trips: Trips, shunned: Collection[NodeId], beat_s: float
+    ) -> NodeId | None:
+        best, best_s = goal, 0.0
+        if goal is not None:
+            best_s = self._worth_s(goal, trips, beat_s) * self._tuning.loyalty - self._toll_s(goal, trips)
+        for induct in nearest(self._setting.floor, free_cell, self._tuning.choices):
+            # A line looks short until the robot has been near enough, for long enough, to hear all of it.
+            known = self._notices.near_since_s.get(induct, beat_s) <= beat_s - RENEW_S
+            if induct != goal and induct not in shunned and (known or best is None):
+                net_s = self._worth_s(induct, trips, beat_s) - self._toll_s(induct, trips)
+                if best is None or net_s > best_s:
+                    best, best_s = induct, net_s
+        return best
+
+    def forsaken(self, trips: Trips, longer_than_s: float, beat_s: float) -> NodeId | None:
+        """A station that has not been heard for too long and that nobody nearer has gone to look at.
+
+        The nearest robot notices first, since each adds its own time to get there to "too long".
+        """
+        me, stations = self._setting.me, len(self._setting.floor.inducts)
+        best, best_s = None, UNHEARD_S + longer_than_s
+        for induct in range(Kind.INDUCT, Kind.INDUCT + stations):
+            if (unheard_s := self._unheard_s(induct, beat_s)) > best_s:
+                cost_s = trips.cost_s(induct)
+                line = self._notices.lines.get(induct, {})
+                nobody_nearer = all(robot == me or eta_s > beat_s + cost_s for robot, eta_s in line.items())
+                if unheard_s - cost_s > best_s and nobody_nearer:
+                    best, best_s = induct, unheard_s - cost_s
+        return best
+
+    def is_unheard(self, induct: NodeId, beat_s: float) -> bool:
+        return self._unheard_s(induct, beat_s) > UNHEARD_S
+
+    def _unheard_s(self, induct: NodeId, beat_s: float) -> float:
+        return beat_s - self._notices.heard_s.get(induct, self._notices.listening_since_s)
+
+    def _worth_s(self, induct: NodeId, trips: Trips, beat_s: float) -> float:
+        me = self._setting.me
+        line = self._notices.lines.get(induct, {})
+        line_s = sorted([eta_s - beat_s for robot, eta_s in line.items() if robot != me])
+        rate = self._notices.rates.get(induct, USUAL_RATE)
+        waiting = len(self._book.parcels.get(induct, ()))
+        if (unheard_s := self._unheard_s(induct, beat_s)) > _OUT_OF_TOUCH_S and not line_s:
+            waiting = min(0, round(rate * (unheard_s - _OUT_OF_TOUCH_S)) - _HIDDEN_STOCK)
+        return self._calls.worth_s(rate, waiting, line_s, trips.cost_s(induct), self._setting.handling_s)
+
+    def _toll_s(self, induct: NodeId, trips: Trips) -> float:
+        return self._tuning.toll * (trips.cost_s(induct) - trips.free_in_s)

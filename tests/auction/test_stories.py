@@ -1,0 +1,215 @@
+"""The auction's rules, each as a short story with real bidders and desks."""
+
+import pytest
+
+from skerry.hub.ports import LEASE_S
+from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig
+
+
+def hall(*cells: int, halted: bool = True, **options: object) -> Rig:
+    rig = Rig(**options)
+    rig.station()
+    for robot, cell in enumerate(cells):
+        rig.robot(robot, cell, halted=halted)
+    rig.run(2)
+    return rig
+
+
+def test_the_nearest_robots_get_the_parcels_with_one_bid_each() -> None:
+    rig = hall(60, 20, 80, 40)
+    rig.offer("a", "b")
+    rig.run(0.1)
+    assert rig.agreed() == {"a": 1, "b": 3}
+    rig.run(5)
+    assert rig.view_changes == 2 * len(rig.members)
+
+
+@pytest.mark.parametrize("bundle", [1, 2, 3, 4])
+def test_a_lone_robot_fills_its_bundle(bundle: int) -> None:
+    rig = hall(10, bundle=bundle)
+    rig.offer(*"abcde")
+    rig.run(2)
+    assert list(rig.agreed().values()) == [0] * bundle
+
+
+def test_losing_the_first_parcel_releases_no_other() -> None:
+    rig = hall(90)
+    rig.station(OTHER_INDUCT)
+    rig.offer("near")
+    rig.run(1)
+    rig.offer("far", at=OTHER_INDUCT)
+    rig.run(2)
+    assert rig.agreed() == {"near": 0, "far": 0}
+    rig.robot(1, 5)
+    for _ in range(300):
+        rig.run(0.01)
+        assert rig.view(0)["far"] == 0
+    assert rig.agreed() == {"near": 1, "far": 0}
+
+
+def test_a_claim_is_outbid_only_by_the_margin() -> None:
+    rig = hall(40)
+    rig.offer("a")
+    rig.run(1)
+    rig.robot(1, 38)
+    rig.run(3)
+    assert rig.agreed() == {"a": 0}
+    rig.robot(2, 20)
+    rig.run(3)
+    assert rig.agreed() == {"a": 2}
+
+
+def test_a_crashed_robots_claim_lapses_and_no_echo_revives_it() -> None:
+    rig = hall(10, 50, 70, loss=0.3)
+    rig.offer("a")
+    rig.run(2)
+    rig.members[0].running = False
+    for _ in range(int(LEASE_S)):
+        rig.robot(2, 70)  # restarts again and again, and learns the claim anew each time
+        rig.run(1)
+    rig.run(0.1)
+    assert all(rig.view(node).get("a") != 0 for node in (INDUCT, 1, 2))
+    rig.run(1.5)
+    assert rig.agreed() == {"a": 1}
+
+
+def test_a_lease_does_not_outlive_a_pause() -> None:
+    rig = hall(10, 50)
+    rig.offer("a")
+    rig.run(2)
+    rig.members[1].running = False
+    rig.run(4)  # renewals pile up in the paused robot's socket
+    rig.members[0].running = False
+    rig.run(LEASE_S + 1)
+    rig.members[1].running = True
+    rig.run(0.01)
+    assert rig.view(1).get("a") != 0
+
+
+def test_the_better_robot_wins_a_merge_though_the_island_ran_up_rounds() -> None:
+    rig = hall(10, 50)
+    rig.offer("a")
+    rig.run(1)
+    rig.split([1])
+    for cell in range(50, 80):
+        rig.place(1, cell)
+        rig.run(1)
+    assert (rig.view(INDUCT), rig.view(1)) == ({"a": 0}, {"a": 1})
+    rig.split([])
+    rig.run(2)
+    assert rig.agreed() == {"a": 0}
+
+
+def test_a_stuck_robot_does_not_hold_a_parcel_against_one_that_can_come() -> None:
+    rig = hall(5)
+    rig.offer("a")
+    rig.run(1)
+    rig.robot(1, 90, halted=False)
+    rig.run(4)
+    assert rig.agreed() == {"a": 1}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_fleet_that_stands_still_comes_to_rest(seed: int) -> None:
+    rig = hall(*range(7, 200, 23), loss=0.3, seed=seed)
+    rig.station(OTHER_INDUCT)
+    rig.offer(*"abcdefghi")
+    rig.offer(*"jklmn", at=OTHER_INDUCT)
+    rig.run(LEASE_S)
+    changes = rig.view_changes
+    rig.run(30)
+    assert len(rig.agreed()) == 14
+    assert rig.view_changes == changes
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_news_crosses_a_chain_of_bad_links_within_two_seconds(seed: int) -> None:
+    rig = hall(*range(10, 90, 10), loss=0.3, seed=seed)
+    chain = [INDUCT, *range(8)]
+    rig.hears = lambda sender, hearer: abs(chain.index(sender) - chain.index(hearer)) == 1
+    rig.run(2)
+    rig.offer(*"abc")
+    rig.run(2)
+    assert len(rig.agreed()) == 3
+
+
+def test_a_merge_is_cheap_however_much_happened_during_the_split() -> None:
+    def merge_bytes(parcels_meanwhile: int) -> int:
+        rig = hall(10, 50)
+        rig.split([1])
+        for number in range(parcels_meanwhile):
+            rig.offer(f"p{number}")
+            rig.run(0.1)
+            rig.members[INDUCT].party.close(f"p{number}", rig.members[INDUCT].now)
+        rig.offer("last")
+        rig.run(1)
+        rig.split([])
+        before = rig.sent_bytes
+        rig.run(1)
+        assert rig.agreed() == {"last": 0}
+        return rig.sent_bytes - before
+
+    assert max(merge_bytes(5), merge_bytes(1000)) < 2500
+
+
+def test_a_quiet_fleet_says_little() -> None:
+    rig = hall(*range(10, 190, 15))
+    before = rig.sent_bytes
+    rig.run(20)
+    assert (rig.sent_bytes - before) / 20 / len(rig.members) < 200
+
+
+@pytest.mark.parametrize("epoch", [1, 2])
+def test_a_restarted_station_sweeps_away_its_old_list(epoch: int) -> None:
+    rig = hall(10, 50, 70)
+    rig.offer(*"abc")
+    rig.run(1)
+    rig.station(epoch=epoch)  # epoch 1: a lone station that has lost its disk
+    rig.offer("c")
+    rig.run(3)
+    assert rig.agreed() == {"c": 0}
+
+
+def test_a_parcel_for_a_robot_at_the_dock_is_never_listed() -> None:
+    rig = hall(0, 50)
+    station = rig.members[INDUCT]
+    rig.offer("a")
+    assert station.party.award([0], station.now) == ("a", 0)
+    assert rig.view(INDUCT) == {"a": 0}
+    station.party.close("a", station.now)
+    rig.run(1)
+    assert (rig.agreed(), rig.view_changes) == ({}, 2)
+
+
+def test_a_station_with_a_dead_radio_still_calls_robots_through_its_dock() -> None:
+    rig = hall(0, 50)
+    rig.split([INDUCT])
+    rig.offer("a", "b")
+    rig.run(0.1)
+    station, docked = rig.members[INDUCT], rig.members[0]
+    docked.party.on_note(station.party.note(station.now), docked.now)
+    rig.run(1)
+    assert rig.view(1) == {"a": 0, "b": 1}
+
+
+def test_idle_robots_share_themselves_out_by_demand() -> None:
+    rig = Rig()
+    rig.station()
+    rig.station(OTHER_INDUCT)
+    robots = [rig.robot(robot, 90 + robot, halted=False) for robot in range(21)]
+    busy = rig.members[OTHER_INDUCT]
+    for number in range(12):
+        rig.offer(f"p{number}", at=OTHER_INDUCT)
+        busy.party.close(f"p{number}", busy.now)
+        rig.run(3)
+    goals = [robot.goal for robot in robots]
+    assert goals.count(OTHER_INDUCT) > goals.count(INDUCT) >= 1
+
+
+def test_one_robot_goes_to_look_at_a_station_that_nobody_hears() -> None:
+    rig = hall(0, 1, 20, halted=False)
+    robots = [rig.members[robot].party for robot in range(3)]
+    rig.run(200)
+    assert [robot.goal for robot in robots] == [INDUCT] * 3
+    rig.run(70)
+    assert [robot.goal for robot in robots] == [INDUCT, INDUCT, OTHER_INDUCT]
