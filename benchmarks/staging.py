@@ -179,11 +179,14 @@ class Hall:
                 return
 
     def think(self, now: float) -> None:
-        for entry in self.book.news:
-            if self.book.named_s.get(entry.key, 0) >= now - 1.5 * TICK_S or entry.eject == NOBODY:
-                for robot, plan in enumerate(self.plans):
-                    self.wake(robot, plan.bundle.on_news(entry, now))
-        self.book.news.clear()
+        if self.book.news:
+            for plan in self.plans:
+                plan.bundle.on_news(now)
+            self.book.news.clear()
+        for robot in sorted(self.cast.robots, key=lambda robot: self.plans[robot].bundle.next_chance_s):
+            if self.plans[robot].bundle.wants_revising(now):
+                self.review_s[robot] = math.inf
+                self.wake(robot, self.review(robot, now))
         while self.reviews and self.reviews[0][0] <= now:
             due_s, robot = heapq.heappop(self.reviews)
             if due_s == self.review_s[robot]:

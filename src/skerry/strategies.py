@@ -2,11 +2,13 @@
 
 from collections.abc import Mapping
 
-from skerry import cbba
+from skerry import auction, cbba
 from skerry.hub.errors import BadInput
 from skerry.hub.strategy import Strategy
 
-STRATEGIES: Mapping[str, Strategy] = {strategy.name: strategy for strategy in (cbba.STRATEGY,)}
+STRATEGIES: Mapping[str, Strategy] = {
+    strategy.name: strategy for strategy in (auction.STRATEGY, cbba.STRATEGY)
+}
 DEFAULT = cbba.STRATEGY.name
 
 

@@ -28,19 +28,16 @@ class AuctionBidder:
         self._outlook: Outlook | None = None
         self._listen_until = NEVER
         self._review_s = 0.0
+        self._chance_s = NEVER
         self._silent_dock: NodeId | None = None
         self._silent_since = self._silent_last = 0.0
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         gossip = self._gossip
         beat_s = gossip.hear(frames, now)
-        if news := gossip.book.news:
-            for entry in news:
-                self._review_s = min(self._review_s, self._plan.bundle.on_news(entry, beat_s))
-            news.clear()
-        if beat_s >= self._review_s:
-            self._review(now, beat_s)
-        return now + min(self._review_s, gossip.speak(now, beat_s)) - beat_s + 1e-6
+        if gossip.book.news or beat_s >= self._chance_s or beat_s >= self._review_s:
+            self._think(now, beat_s)
+        return now + min(self._review_s, self._chance_s, gossip.speak(now, beat_s)) - beat_s + 1e-6
 
     def on_outlook(self, outlook: Outlook, now: float) -> None:
         before, self._outlook = self._outlook, outlook
@@ -69,11 +66,16 @@ class AuctionBidder:
     def on_note(self, note: bytes, now: float) -> None:
         read_note(self._gossip, note, now)
 
-    def _review(self, now: float, beat_s: float) -> None:
+    def _think(self, now: float, beat_s: float) -> None:
+        book, bundle = self._gossip.book, self._plan.bundle
+        bundle.on_news(beat_s)
+        book.news.clear()
         if self._outlook is None or now < self._listen_until:
             self._gossip.notices.listening_since_s = beat_s
             self._review_s = beat_s + _LISTEN_S / 4
             return
-        self._review_s = self._plan.review(self._outlook, beat_s)
-        self._gossip.book.news.clear()  # the robot's own bids
-        self.goal = self._plan.goal
+        if bundle.wants_revising(beat_s) or beat_s >= self._review_s:
+            self._review_s = self._plan.review(self._outlook, beat_s)
+            self.goal = self._plan.goal
+            book.news.clear()  # the robot's own bids
+        self._chance_s = bundle.next_chance_s

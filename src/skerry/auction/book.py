@@ -7,6 +7,7 @@ lapses when the beat passes its expiry. A station's new epoch sweeps away its ol
 
 from collections.abc import Callable
 from heapq import heappop, heappush
+from typing import NamedTuple
 
 from skerry.auction.digest import Digest
 from skerry.auction.entry import PLACE_BYTES, TENTHS, Entry, Place, unpack
@@ -15,6 +16,14 @@ from skerry.hub.names import NOBODY, Kind, NodeId
 from skerry.hub.ports import LEASE_S
 
 NEVER = float("inf")
+
+
+class Outline(NamedTuple):
+    """Enough about a station's parcels for most robots to see that they have no business there."""
+
+    oldest_rank: int
+    weakest_s: float
+    """When the last of its claimants will arrive; never, if a parcel has none that can drive."""
 
 
 class Book:
@@ -30,11 +39,12 @@ class Book:
         """When each place last got a new parcel or a new claimant."""
         self.epochs: dict[NodeId, int] = {}
         self.news: list[Entry] = []
-        """Changes, for the bidder or the desk to take away at every step."""
+        """Changes other than renewals, for the bidder or the desk to take away at every step."""
         self.next_lapse_s = NEVER
         self._on_view = on_view
         self._inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
         self._ejects = range(Kind.EJECT, Kind.EJECT + len(floor.ejects))
+        self._outlines: dict[NodeId, Outline] = {}
         self._lapses: list[tuple[int, bytes]] = []
 
     def merge(self, packed: bytes, beat_s: float) -> bool:
@@ -75,6 +85,14 @@ class Book:
         parcels = self.parcels.get(key[0] << 8 | key[1])
         return parcels.get(key) if parcels else None
 
+    def outline(self, induct: NodeId) -> Outline:
+        outline = self._outlines.get(induct)
+        if outline is None:
+            parcels = self.parcels[induct].values()
+            weakest_s = max([NEVER if entry.halted else entry.eta_s for entry in parcels])
+            outline = self._outlines[induct] = Outline(min([entry.rank for entry in parcels]), weakest_s)
+        return outline
+
     def _plausible(self, entry: Entry, beat_s: float) -> bool:
         """Keeps out what a node with another map, or a captured one, could use to wedge the others."""
         return (
@@ -90,13 +108,17 @@ class Book:
         self.packed[key] = packed
         self.changed_s[key] = beat_s
         self.digest.swap(key, packed, beat_s)
-        self.news.append(entry)
 
         parcels = self.parcels.get(entry.induct)
         if parcels is None:
             parcels = self.parcels[entry.induct] = {}
         before = parcels.get(key)
         same_lot = before is not None and before.turn == entry.turn
+        if before is not None and same_lot and entry.renews(before):
+            parcels[key] = entry
+            return
+        self.news.append(entry)
+        self._outlines.pop(entry.induct, None)
         if before is not None and not same_lot and before.robot != NOBODY:
             self._on_view(before.lot, NOBODY)
         if entry.eject == NOBODY:

@@ -12,6 +12,7 @@ While the robot is halted nothing here depends on the time, so a fleet that stan
 """
 
 from collections.abc import Callable, Collection
+from heapq import heappop, heappush
 from random import Random
 from typing import NamedTuple
 
@@ -58,29 +59,50 @@ class Bundle:
         self._halted_s = 0.0
         self._legs: list[Trips] = []
         self._first_cost_s = 0.0
+        self._inducts: set[NodeId] = set()
+        self._chances: list[tuple[float, Entry]] = []
+        self._shaken = False
 
     def entries(self) -> list[Entry]:
         parcels = map(self._book.parcel, self.places)
         return [entry for entry in parcels if entry is not None and entry.robot == self._me]
 
-    def on_news(self, entry: Entry, beat_s: float) -> float:
-        """Says by when to revise the bundle because of a change in the book. Called for every change."""
-        if (entry.robot == self._me) != (entry.key in self.places):
-            if entry.robot == self._me:
-                self.places.append(entry.key)  # claimed before a restart
-            return beat_s
-        if entry.eject == NOBODY or entry.robot == self._me or not self._legs:
-            return NEVER
-        # A parcel could replace the first in the bundle, or go on its end; a full revision sees the rest.
-        cost_s = self._legs[0].cost_s(entry.induct)
-        if self.places and cost_s >= self._first_cost_s:
-            if len(self.places) >= self._tuning.bundle:
-                return NEVER
-            cost_s = self._legs[-1].cost_s(entry.induct)
-        if entry.robot != NOBODY:
-            return beat_s + self._tuning.settle_s if cost_s + self._tuning.margin_s < entry.cost_s else NEVER
-        in_line = not self.places and self._me in self._notices.lines.get(entry.induct, ())
-        return beat_s if in_line else beat_s + self._backoff_s(cost_s)
+    @property
+    def next_chance_s(self) -> float:
+        return self._chances[0][0] if self._chances else NEVER
+
+    def on_news(self, beat_s: float) -> None:
+        """Sifts the book's news for lost claims, and for chances to look at when they are ripe."""
+        me, tuning = self._me, self._tuning
+        for entry in self._book.news:
+            if entry.robot == me or entry.induct in self._inducts:
+                key = entry.key
+                if entry.robot == me and key not in self.places:
+                    self.places.append(key)  # claimed before a restart
+                    self._inducts.add(entry.induct)
+                    self._shaken = True
+                elif entry.robot != me and key in self.places:
+                    self._shaken = True
+            if entry.eject == NOBODY or entry.robot == me or not self._legs:
+                continue
+            # A parcel could replace the first in the bundle, or go on its end; a revision sees the rest.
+            cost_s = self._legs[0].cost_s(entry.induct)
+            if self.places and cost_s >= self._first_cost_s:
+                if len(self.places) >= tuning.bundle:
+                    continue
+                cost_s = self._legs[-1].cost_s(entry.induct)
+            if entry.robot == NOBODY:
+                in_line = not self.places and me in self._notices.lines.get(entry.induct, ())
+                heappush(self._chances, (beat_s if in_line else beat_s + self._backoff_s(cost_s), entry))
+            elif cost_s + tuning.margin_s < entry.cost_s:
+                heappush(self._chances, (beat_s + tuning.settle_s + self._backoff_s(cost_s), entry))
+
+    def wants_revising(self, beat_s: float) -> bool:
+        """Whether a claim was lost, or a ripe chance is still there. Most have gone to a better bid."""
+        while self._chances and self._chances[0][0] <= beat_s:
+            _, entry = heappop(self._chances)
+            self._shaken = self._shaken or self._book.parcel(entry.key) == entry
+        return self._shaken
 
     def revise(self, trips: Trips, shunned: Collection[NodeId], beat_s: float, *, halted: bool) -> float:
         """Renews, reprices, trades and bids. Says when to be called again."""
@@ -90,7 +112,7 @@ class Bundle:
         self._halted = halted
         held = self._still_held(shunned)
         again_s = NEVER
-        self.places, self._legs = [], [trips]
+        self.places, self._inducts, self._legs, self._shaken = [], set(), [trips], False
         while len(self.places) < self._tuning.bundle:
             mine = held.pop(0) if held else None
             if mine is not None and trips.cost_s(mine.induct) > mine.cost_s + self._margin_s(mine.cost_s):
@@ -108,6 +130,7 @@ class Bundle:
             if not self.places:
                 self._first_cost_s = trips.cost_s(mine.induct)
             self.places.append(mine.key)
+            self._inducts.add(mine.induct)
             again_s = min(again_s, self._state(mine, trips.cost_s(mine.induct)))
             trips = trips.after(mine)
             self._legs.append(trips)
@@ -119,7 +142,7 @@ class Bundle:
         self._beat_s = beat_s
         for entry in self.entries():
             self._withdraw(entry)
-        self.places, self._legs = [], []
+        self.places, self._legs, self._shaken = [], [], False
 
     def _still_held(self, shunned: Collection[NodeId]) -> list[Entry]:
         held = []
@@ -153,17 +176,19 @@ class Bundle:
         best, best_score = None, NEVER
         if mine is not None:
             cost_s = trips.cost_s(mine.induct)
-            oldest = min(entry.rank for entry in self._book.parcels[mine.induct].values())
+            oldest = self._book.outline(mine.induct).oldest_rank
             best_score = cost_s + aging * oldest - self._margin_s(cost_s)
         for induct, parcels in self._book.parcels.items():
             if induct in shunned:
                 continue
             cost_s = trips.cost_s(induct)
-            if not self.places and cost_s <= self._tuning.approach_s and not self._halted:
-                if (earlier := self._earlier(induct, cost_s, mine)) is not None:
-                    return Choice(earlier, cost_s, self._beat_s)
-            score = cost_s + aging * min(entry.rank for entry in parcels.values())
-            if score < best_score and (choice := self._winnable(induct, parcels, cost_s)) is not None:
+            approaching = cost_s <= self._tuning.approach_s and not self.places and not self._halted
+            if approaching and (earlier := self._earlier(induct, cost_s, mine)) is not None:
+                return Choice(earlier, cost_s, self._beat_s)
+            oldest, weakest_s = self._book.outline(induct)
+            score = cost_s + aging * oldest
+            hopeful = score < best_score and self._beat_s + cost_s + self._tuning.margin_s < weakest_s
+            if hopeful and (choice := self._winnable(induct, parcels, cost_s)) is not None:
                 best, best_score = choice, score
         return best
 
@@ -183,7 +208,10 @@ class Bundle:
         unclaimed = [entry for entry in parcels.values() if entry.robot == NOBODY]
         if unclaimed:
             return self._in_turn(induct, sorted(unclaimed, key=order_of), cost_s)
-        weakest = min(parcels.values(), key=lambda entry: (entry.robot == self._me, entry.worth))
+        weakest = min(
+            parcels.values(),
+            key=lambda entry: (entry.robot == self._me, not entry.halted, -self._remaining_s(entry)),
+        )
         if weakest.robot == self._me or (self._halted and not weakest.halted):
             return None
         stuck = weakest.halted and self._beat_s > self._halted_s + _RESTART_GRACE_S
@@ -213,9 +241,7 @@ class Bundle:
 
     def _remaining_s(self, entry: Entry) -> float:
         """How far its claimant should be from the dock by now."""
-        if entry.halted:
-            return entry.cost_s
-        return max(0.0, entry.cost_s - (self._beat_s + LEASE_S - entry.expiry / TENTHS))
+        return entry.cost_s if entry.halted else max(0.0, entry.eta_s - self._beat_s)
 
     def _margin_s(self, cost_s: float) -> float:
         return max(self._tuning.margin_s, self._tuning.margin_share * cost_s)

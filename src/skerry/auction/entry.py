@@ -13,6 +13,7 @@ import struct
 from typing import NamedTuple
 
 from skerry.hub.names import NOBODY, NodeId
+from skerry.hub.ports import LEASE_S
 
 _LAYOUT = struct.Struct(">HBHHHHHIHI")
 ENTRY_BYTES = _LAYOUT.size
@@ -25,6 +26,7 @@ TENTHS = 10
 _MOBILE = 0x8000
 _DEAREST = 0x7FFE
 _COST_STEPS = 4
+_SLIP_S = 2.0
 
 Place = bytes
 """An entry's first three bytes."""
@@ -62,6 +64,19 @@ class Entry(NamedTuple):
     @property
     def halted(self) -> bool:
         return self.worth < _MOBILE
+
+    @property
+    def eta_s(self) -> float:
+        """The beat at which the claimant will reach the dock, if it can drive."""
+        return self.expiry / TENTHS - LEASE_S + self.cost_s
+
+    def renews(self, before: "Entry") -> bool:
+        """Whether this only says again what `before` said, give or take a few seconds."""
+        if self.robot != before.robot or self.robot == NOBODY or self.halted != before.halted:
+            return False
+        if self.halted:
+            return self.worth == before.worth
+        return abs(self.eta_s - before.eta_s) <= _SLIP_S
 
     def unclaimed(self) -> "Entry":
         """What is left when the claim has lapsed."""

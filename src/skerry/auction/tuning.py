@@ -36,9 +36,9 @@ class Tuning:
     """Another station's call must be worth this many times as much as the one in hand."""
     toll: float = 0.02
     """What a second of empty driving costs, in seconds of waiting."""
-    foresight_s: float = 40.0
+    foresight_s: float = 25.0
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
-    backfill_s: float = 45.0
+    backfill_s: float = 35.0
     """From here on, robots that have not chosen yet are expected to meet most new demand."""
     backfill_share: float = 0.8
     doubt: float = 5.0
