@@ -1,0 +1,230 @@
+"""Rounds, cascades and merge storms, as the fleet grows: `python benchmarks/three_failures.py`.
+
+A strategy's real bidders and desks run on virtual time over the world's real links, loss and airtime cap.
+The fleet stands still, on a corner of Hallbrook cut to keep its density. Computing takes no virtual time,
+which flatters a costly strategy, so the CPU time is given too.
+
+The story: one task for every two robots arrives at once. When that has settled, the western third of the
+fleet is cut off until every lease has run out, and then the two sides meet again. Only the largest group is
+looked at. It has *settled* when its views are identical and none changes for QUIET_S.
+"""
+
+import time
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, replace
+from math import sqrt
+from pathlib import Path
+
+import click
+import numpy as np
+
+from skerry.hub.floor import Floor, parse_floor
+from skerry.hub.names import NOBODY, NodeId
+from skerry.hub.ports import LEASE_S, RADIO_GAP_S, Setting
+from skerry.hub.strategy import Outlook, Party
+from skerry.strategies import strategy_named
+from skerry.world.air import Air
+from skerry.world.cast import Cast
+from skerry.world.links import Links, Mesh
+from skerry.world.load import Load
+from skerry.world.scenario import BurstSpec, ClocksSpec, FleetSpec, Scenario
+
+HALLBROOK = Path(__file__).parents[1] / "scenarios" / "hallbrook.map"
+TICK_S = 0.002
+QUIET_S = 2.0
+PATIENCE_S = 30.0
+
+
+def corner(robots: int) -> Floor:
+    rows = HALLBROOK.read_text().splitlines()[4:]
+    scale = sqrt(robots / 600)
+    height, width = round(len(rows) * scale), round(len(rows[0]) * scale)
+    grid = "\n".join(row[:width] for row in rows[:height])
+    return parse_floor(f"type octile\nheight {height}\nwidth {width}\nmap\n{grid}")
+
+
+class Ports:
+    """One node's radio and recorder."""
+
+    def __init__(self, fleet: "StillFleet", place: int) -> None:
+        self.mtu, self.kbit_s = fleet.cast.scenario.radio.mtu, fleet.cast.scenario.radio.kbit_s
+        self.names: dict[int, NodeId] = {}
+        self._fleet, self._place = fleet, place
+
+    def send(self, frame: bytes) -> None:
+        self._fleet.carry(self._place, frame)
+
+    def view(self, lot: int, claimant: NodeId) -> None:
+        self._fleet.on_view(self._place, lot, self.names.get(lot, NOBODY), claimant)
+        self.names[lot] = claimant
+
+    def lot(self, lot: int, task: str) -> None:
+        self._fleet.station_of[lot] = self._place
+
+    def event(self, ev: str, **fields: object) -> None:
+        pass
+
+    def count(self, counter: str, by: int = 1) -> None:
+        self._fleet.counts[counter] += by
+
+
+class StillFleet:
+    def __init__(self, strategy_name: str, robots: int, seed: int) -> None:
+        scenario = Scenario(
+            seed=seed,
+            fleet=FleetSpec(robots=robots),
+            clocks=ClocksSpec(skew_s=300),
+            burst=(BurstSpec(tasks=robots // 2, induct_zipf=0.3),),
+        )
+        cast = self.cast = Cast(scenario, corner(robots))
+        self.mesh = Links(cast).at(0.0)
+        groups = self.mesh.groups()
+        self.members = set(np.flatnonzero(groups == np.bincount(groups).argmax()).tolist())
+        self.air = Air(cast, scenario.dice("air"))
+        self.air.tune(self.mesh)
+        self.now = 0.0
+        self.counts: Counter[str] = Counter()
+        self.station_of: dict[int, int] = {}
+        self.named_by: dict[int, Counter[NodeId]] = defaultdict(Counter)
+        self.changed_at: dict[int, float] = {}
+        self._tick = 0
+        self._in_flight: dict[int, list[tuple[int, bytes]]] = defaultdict(list)
+        self._inboxes: list[list[bytes]] = [[] for _ in cast.radios]
+        self._wake_at = [0.0] * len(cast.radios)
+        self._listen_at = [0.0] * len(cast.radios)
+        self._ports = [Ports(self, place) for place in range(len(cast.radios))]
+        strategy = strategy_named(strategy_name)
+        bidders = [strategy.bidder(self._setting(r), self._ports[r]) for r in cast.robots]
+        self._desks = {n: strategy.desk(self._setting(n), self._ports[cast.place[n]]) for n in cast.inducts}
+        for bidder, cell, speed in zip(bidders, cast.start_cells, cast.speeds_m_s, strict=True):
+            bidder.on_outlook(Outlook(cell, speed, cell, 0.0, halted=True, available=True), 0.0)
+        for desk in self._desks.values():
+            desk.open(1, 0.0)
+        self._parties: Sequence[Party] = [*bidders, *self._desks.values()]
+
+    def _setting(self, node: NodeId) -> Setting:
+        cast = self.cast
+        skew_s, dice = cast.clocks[node].skew_s, cast.scenario.dice(f"node/{node}")
+        ports = self._ports[cast.place[node]]
+        return Setting(node, cast.floor, 3.0, bytes(32), dice, lambda: self.now + skew_s, ports)
+
+    def carry(self, sender: int, frame: bytes) -> None:
+        self.counts["bytes"] += len(frame)
+        for receiver, delay_s in self.air.carry(sender, len(frame), self.now):
+            self._in_flight[self._tick + max(1, round(delay_s / TICK_S))].append((receiver, frame))
+
+    def on_view(self, place: int, lot: int, old: NodeId, new: NodeId) -> None:
+        if place not in self.members or old == new:
+            return
+        self.named_by[lot][old] -= 1
+        self.named_by[lot][new] += 1
+        self.changed_at[lot] = self.now
+        self.counts["view changes"] += 1
+        self.counts["bids"] += new == place
+        self.counts["changes at the station"] += place == self.station_of[lot] and old != NOBODY
+
+    def claimants(self, lot: int) -> list[int]:
+        """How many members name each robot that anyone names."""
+        return [nodes for robot, nodes in self.named_by[lot].items() if nodes > 0 and robot != NOBODY]
+
+    def submit(self) -> list[int]:
+        """Offers the burst, and gives the lots of the stations in the group."""
+        for arrival in Load(self.cast).arrivals:
+            self._desks[arrival.induct].offer(arrival.task, arrival.eject, self.now, self.now, fresh=True)
+            self._wake_at[self.cast.place[arrival.induct]] = self.now
+        return [lot for lot, place in self.station_of.items() if place in self.members]
+
+    def split_mesh(self) -> Mesh:
+        cast, mesh = self.cast, self.mesh
+        xs = np.array([*cast.start_cells, *cast.floor.inducts]) % cast.floor.width
+        west = xs <= np.quantile(xs[: len(cast.robots)], 1 / 3)
+        kept = west[mesh.a] == west[mesh.b]
+        return replace(mesh, a=mesh.a[kept], b=mesh.b[kept], loss=mesh.loss[kept])
+
+    def run(self, seconds: float) -> None:
+        inboxes, wake_at, listen_at = self._inboxes, self._wake_at, self._listen_at
+        for _ in range(round(seconds / TICK_S)):
+            self._tick += 1
+            now = self.now = self._tick * TICK_S
+            for receiver, frame in self._in_flight.pop(self._tick, ()):
+                inboxes[receiver].append(frame)
+            for place, party in enumerate(self._parties):
+                if now >= wake_at[place] or (inboxes[place] and now >= listen_at[place]):
+                    frames, inboxes[place] = inboxes[place], []
+                    wake_at[place] = party.step(now, frames)
+                    if frames:
+                        listen_at[place] = now + RADIO_GAP_S
+
+    def settle(self, lots: Sequence[int]) -> "Settling":
+        began_s, began_cpu_s = self.now, time.process_time()
+        self.counts.clear()
+        while self.now < began_s + PATIENCE_S:
+            self.run(0.1)
+            agreed = [self.claimants(lot) == [len(self.members)] for lot in lots]
+            if all(agreed) and self.now >= max(began_s, *map(self.changed_at.__getitem__, lots)) + QUIET_S:
+                break
+        took_s = self.now - began_s
+        times_s = [
+            max(0.0, self.changed_at[lot] - began_s) if done else np.inf
+            for lot, done in zip(lots, agreed, strict=True)
+        ]
+        robot_s = len(self.cast.robots) * took_s
+        cores = (time.process_time() - began_cpu_s) / took_s
+        return Settling(sorted(times_s), self.counts.copy(), self.counts["bytes"] / robot_s, cores)
+
+
+@dataclass(frozen=True)
+class Settling:
+    times_s: list[float]  # for each task, until its last change; infinite if the group never agreed
+    counts: Counter[str]
+    robot_bytes_s: float
+    cores: float
+
+
+def measure(strategy: str, robots: int, seed: int) -> dict[str, float]:
+    fleet = StillFleet(strategy, robots, seed)
+    fleet.run(3)
+    lots = fleet.submit()
+    burst = fleet.settle(lots)
+    fleet.air.tune(fleet.split_mesh())
+    fleet.run(LEASE_S + 8)
+    conflicts = sum(len(fleet.claimants(lot)) > 1 for lot in lots)
+    fleet.air.tune(fleet.mesh)
+    merge = fleet.settle(lots)
+    return {
+        "nodes in the group": len(fleet.members),
+        "tasks": len(lots),
+        "rounds: half the tasks settled, s": burst.times_s[len(lots) // 2],
+        "rounds: all settled, s": burst.times_s[-1],
+        "rounds: bytes sent a robot a second": burst.robot_bytes_s,
+        "rounds: cores to keep up": burst.cores,
+        "cascades: bids a task": burst.counts["bids"] / len(lots),
+        "cascades: tail releases a task (cbba)": burst.counts["cbba_released"] / len(lots),
+        "cascades: claimants lost a task, at its station": burst.counts["changes at the station"] / len(lots),
+        "cascades: view changes a task a node": burst.counts["view changes"] / len(lots) / len(fleet.members),
+        "merge: tasks with two claimants": conflicts,
+        "merge: all settled, s": merge.times_s[-1],
+        "merge: new bids": merge.counts["bids"],
+        "merge: view changes": merge.counts["view changes"],
+    }
+
+
+@click.command(help=__doc__)
+@click.option("--strategy", default="cbba", show_default=True)
+@click.option("--robots", "sizes", multiple=True, default=(75, 150, 300, 600), type=int, show_default=True)
+@click.option("--seeds", default=3, show_default=True, help="Gives the median of seeds 1 to N.")
+@click.option("--jobs", default=4, show_default=True)
+def main(strategy: str, sizes: tuple[int, ...], seeds: int, jobs: int) -> None:
+    with ProcessPoolExecutor(jobs) as pool:
+        runs = [[pool.submit(measure, strategy, n, seed + 1) for seed in range(seeds)] for n in sizes]
+        columns = [[run.result() for run in column] for column in runs]
+    print("| robots | " + " | ".join(map(str, sizes)) + " |\n|" + " --- |" * (len(sizes) + 1))
+    for figure in columns[0][0]:
+        medians = [float(np.median([run[figure] for run in column])) for column in columns]
+        print(f"| {figure} | " + " | ".join(f"{m:,.0f}" if m >= 100 else f"{m:.3g}" for m in medians) + " |")
+
+
+if __name__ == "__main__":
+    main()
