@@ -43,6 +43,11 @@ class ViewPiece:
     node: NDArray[np.uint16]
     claimant: NDArray[np.uint16]
 
+    @staticmethod
+    def joined(pieces: Sequence["ViewPiece"]) -> "ViewPiece":
+        columns = zip(*((piece.t, piece.lot, piece.node, piece.claimant) for piece in pieces), strict=True)
+        return ViewPiece(*map(np.concatenate, columns))
+
 
 class History:
     def __init__(self, sources: Sequence[Source]) -> None:

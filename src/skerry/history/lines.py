@@ -1,0 +1,79 @@
+"""A history as JSON lines in time order, with the names and fields of docs/promises.md."""
+
+import heapq
+from collections.abc import Iterator
+from functools import cache
+from operator import itemgetter
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from skerry.history.events import Drop, Event, Groups, Note, Positions
+from skerry.history.lots import LotBook
+from skerry.history.reader import History, ViewPiece
+from skerry.hub.names import NOBODY, name_of
+
+_NODE_FIELDS = ("node", "robot", "induct", "eject", "at")
+_ROWS_AT_ONCE = 1 << 16
+
+_name = cache(name_of)
+_encode = msgspec.json.Encoder(enc_hook=str).encode
+
+
+def lines(history: History, task: str | None = None) -> Iterator[bytes]:
+    """All of it, or only what is about one task."""
+    events = (e for e in history.events if task is None or getattr(e, "task", None) == task)
+    # At one instant, views come first: a station names a robot before it hands over, and a crash wipes last.
+    timed = heapq.merge(_views(history, task), ((e.t, _encode(shown(e))) for e in events), key=itemgetter(0))
+    for _, line in timed:
+        yield line + b"\n"
+
+
+def shown(event: Event) -> dict[str, Any]:
+    head = {"t": round(event.t, 6), "ev": type(event).__name__.lower()}
+    match event:
+        case Groups():
+            return head | {"groups": [[_name(node) for node in group] for group in event.lists()]}
+        case Positions():
+            robots, cells, loaded = event.arrays()
+            return head | {"robots": robots.tolist(), "cells": cells.tolist(), "loaded": loaded.tolist()}
+        case Note():
+            # Under a key of its own, so that no node can pass a note off as the world's word.
+            return head | {"node": _name(event.node), "what": event.what, "fields": event.fields}
+    fields = msgspec.structs.asdict(event)
+    del fields["t"]
+    for key in _NODE_FIELDS:
+        if fields.get(key) is not None:
+            fields[key] = _name(fields[key])
+    if "nodes" in fields:
+        fields["nodes"] = [_name(node) for node in fields["nodes"]]
+    if isinstance(event, Drop) and event.at is None:
+        fields["at"] = "reject"
+    return head | fields
+
+
+def _views(history: History, only: str | None) -> Iterator[tuple[float, bytes]]:
+    book = LotBook(history)
+    wanted = np.array([only in (None, task) for task in book.tasks] + [False])
+    pieces = []
+    for piece in history.views():
+        keep = wanted[book.numbers(piece.lot, piece.t)]
+        pieces.append(ViewPiece(piece.t[keep], piece.lot[keep], piece.node[keep], piece.claimant[keep]))
+    if not pieces:
+        return
+    views = ViewPiece.joined(pieces)
+    del pieces
+    order = np.argsort(views.t, kind="stable")
+    for first in range(0, len(order), _ROWS_AT_ONCE):
+        rows = order[first : first + _ROWS_AT_ONCE]
+        columns = (
+            views.t[rows],
+            book.numbers(views.lot[rows], views.t[rows]),
+            views.node[rows],
+            views.claimant[rows],
+        )
+        for t, task, node, claimant in zip(*(column.tolist() for column in columns), strict=True):
+            named = None if claimant == NOBODY else _name(claimant)
+            line = {"t": round(t, 6), "ev": "view", "node": _name(node), "task": book.tasks[task]}
+            yield t, _encode(line | {"claimant": named})

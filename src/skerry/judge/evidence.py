@@ -1,0 +1,53 @@
+"""A history, sorted for the questions that the promises and the figures ask of it."""
+
+from skerry.history import History
+from skerry.history.events import End, Groups, Setup, Start, Unwitnessed
+from skerry.hub.errors import BadInput
+from skerry.hub.names import NodeId
+from skerry.judge.islands import Islands, Roster
+from skerry.judge.outages import Outages
+from skerry.judge.parcels import Parcel, parcels_of
+from skerry.judge.views import ViewsByTask
+
+_ROUNDING_S = 1e-7
+
+
+class Evidence:
+    def __init__(self, history: History) -> None:
+        if not history.of(Start):
+            raise BadInput("the history has no start event: the run never began")
+        self.history = history
+        self.start = history.of(Start)[0]
+        self.setup = next(iter(history.of(Setup)), None)
+        self.radio = self.setup is None or self.setup.radio
+        # Nodes go on recording while they are being stopped; what comes after the end is not judged.
+        ends = history.of(End)
+        self.end = ends[0].t if ends else history.events[-1].t
+        self.drained = bool(ends) and ends[0].drained
+        # Two times that differ by less than this may have been either way round.
+        self.doubt_s = history.clock_error_s + _ROUNDING_S
+        self.parcels = parcels_of(history)
+        self.outages = Outages(history)
+
+        views = ViewsByTask(history)
+        for groups in history.of(Groups):
+            views.seen[groups.arrays()[0]] = True
+        views.seen[[parcel.induct for parcel in self.parcels.values() if parcel.induct is not None]] = True
+        self.roster = Roster(views.seen)
+        self.tracks = views.tracks(self.roster)
+        self.islands = Islands(history, self.roster, self.end)
+
+    def station_views(self, parcel: Parcel) -> list[tuple[float, NodeId]]:
+        """Each change of the view of the parcel's own station."""
+        track = self.tracks.get(parcel.task)
+        if track is None or parcel.induct is None:
+            return []
+        return track.of_seat(int(self.roster.seat[parcel.induct]))
+
+    def unwitnessed(self, node: NodeId) -> list[tuple[float, float]]:
+        return [(e.t, e.t + e.for_s) for e in self.history.of(Unwitnessed) if node in e.nodes]
+
+    @property
+    def lost_views(self) -> str:
+        lost_s = sum(len(e.nodes) * min(e.for_s, self.end - e.t) for e in self.history.of(Unwitnessed))
+        return f"{lost_s:,.0f} node-seconds of views that were lost with a machine" if lost_s else ""

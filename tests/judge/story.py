@@ -1,0 +1,76 @@
+"""A small history that keeps every promise, and the means to doctor it."""
+
+from collections.abc import Iterable
+from typing import Self
+
+from skerry.history import History, MemoryWriter
+from skerry.history.events import (
+    Ack,
+    Drop,
+    End,
+    Event,
+    Groups,
+    Handover,
+    Lot,
+    Outcome,
+    Start,
+    Submit,
+)
+from skerry.hub.names import NOBODY, Kind, NodeId
+from skerry.judge import judge
+
+INDUCT = int(Kind.INDUCT)
+EJECT = int(Kind.EJECT)
+ROBOTS = (0, 1, 2)
+RADIOS = (*ROBOTS, INDUCT)
+
+
+class Story:
+    def __init__(self, queue: int = 2, lease_s: float = 10, end: float = 200, drained: bool = True) -> None:
+        self.events: list[Event] = [
+            Start(warmup_s=0, duration_s=end, lease_s=lease_s, handling_s=3, queue=queue, t=0),
+            Groups.of([RADIOS], t=0),
+            End(drained, t=end),
+        ]
+        self._views: list[tuple[float, NodeId, int, NodeId]] = []
+        self._lots: dict[str, int] = {}
+
+    def add(self, *events: Event) -> Self:
+        self.events += events
+        return self
+
+    def without(self, *kinds: type[Event]) -> Self:
+        self.events = [event for event in self.events if not isinstance(event, kinds)]
+        return self
+
+    def view(self, t: float, nodes: Iterable[NodeId], claimant: NodeId, task: str = "a") -> Self:
+        if task not in self._lots:
+            self._lots[task] = 2**63 + len(self._lots)
+            self.add(Lot(INDUCT, self._lots[task], task, t=0))
+        self._views += [(t, node, self._lots[task], claimant) for node in nodes]
+        return self
+
+    def saved(self, task: str = "a", t: float = 1) -> Self:
+        return self.add(Submit(task, INDUCT, EJECT, t=t), Ack(task, t=t + 0.01))
+
+    def picked_up(self, task: str = "a", t: float = 1, wait_s: float = 4, robot: NodeId = 0) -> Self:
+        self.saved(task, t).view(t + 0.1, RADIOS, robot, task)
+        self.add(Handover(task, robot, f"token-{task}", t=t + wait_s))
+        return self.view(t + wait_s + 0.1, RADIOS, NOBODY, task)
+
+    def delivered(self, task: str = "a", t: float = 1, wait_s: float = 4, robot: NodeId = 0) -> Self:
+        done = t + wait_s + 10
+        self.picked_up(task, t, wait_s, robot)
+        return self.add(Drop(task, robot, EJECT, t=done), Outcome(task, "delivered", t=done + 1))
+
+    def history(self) -> History:
+        now = 0.0
+        writer = MemoryWriter(lambda: now)
+        for event in self.events:
+            writer.write(event)
+        for now, node, lot, claimant in self._views:  # noqa: B007 (the writer's clock reads it)
+            writer.view(node, lot, claimant)
+        return writer.history()
+
+    def broken(self) -> set[tuple[int, str]]:
+        return {(violation.promise, violation.clause) for violation in judge(self.history()).violations}
