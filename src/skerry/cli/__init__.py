@@ -18,6 +18,12 @@ _COMMANDS = {
     "robot": "node",
     "induct": "node",
     "eject": "node",
+    "init": "node",
+    "submit": "client",
+    "status": "client",
+    "cancel": "client",
+    "drain": "client",
+    "retire": "client",
 }
 
 

@@ -8,6 +8,7 @@ not survive one that is half believed.
 import logging
 import sqlite3
 import time
+import zlib
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -24,7 +25,9 @@ PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA cache_size = -256;
 PRAGMA wal_autocheckpoint = 256;
-CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS entries (
+    key TEXT PRIMARY KEY, value BLOB NOT NULL, crc INT NOT NULL
+) WITHOUT ROWID;
 """
 
 
@@ -60,7 +63,8 @@ class SqliteDisk:
                 if value is None:
                     db.execute("DELETE FROM entries WHERE key = ?", (key,))
                 else:
-                    db.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
+                    crc = zlib.crc32(key.encode() + value)
+                    db.execute("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", (key, value, crc))
             db.execute("COMMIT")
         except sqlite3.Error as error:
             with suppress(sqlite3.Error):
@@ -76,6 +80,10 @@ def _open(path: Path) -> sqlite3.Connection:
     try:
         db.executescript(_SETUP)
         (verdict,) = db.execute("PRAGMA integrity_check(1)").fetchone()
+        # SQLite checks its own structure, but would not notice a flipped bit in a value.
+        rows = db.execute("SELECT CAST(key AS BLOB), CAST(value AS BLOB), crc FROM entries")
+        if verdict == "ok" and not all(crc == zlib.crc32(key + value) for key, value, crc in rows.fetchall()):
+            verdict = "an entry fails its checksum"
     except sqlite3.Error as error:
         db.close()
         if error.sqlite_errorcode & 0xFF in _CORRUPT:

@@ -14,8 +14,8 @@ from skerry.hub.names import NodeId
 Address = tuple[str, int]
 
 RECEIVE_BUFFER_BYTES = 2 << 20
-_DATAGRAM_BYTES = 2048  # above every MTU, so that an oversized datagram is still seen to be oversized
-_DRAIN_LIMIT = 512  # a flood must not keep a node from its timers
+DATAGRAM_BYTES = 2048  # above every MTU, so that an oversized datagram is still seen to be oversized
+DRAIN_LIMIT = 512  # a flood must not keep a node from its timers
 
 
 def bind_udp(address: Address) -> socket.socket:
@@ -41,8 +41,8 @@ class UdpInbox:
         datagrams = []
         receive = self._sock.recv
         try:
-            for _ in range(_DRAIN_LIMIT):
-                datagrams.append(receive(_DATAGRAM_BYTES))
+            for _ in range(DRAIN_LIMIT):
+                datagrams.append(receive(DATAGRAM_BYTES))
         except OSError:
             pass
         return datagrams

@@ -1,0 +1,66 @@
+"""`skerry robot`, `induct` and `eject`: one node, as a site deploys it. `skerry init` writes their files."""
+
+import itertools
+import logging
+import signal
+from collections.abc import Callable
+from pathlib import Path
+
+import click
+
+from skerry.hub.errors import BadInput, RunFailed
+from skerry.site.init import write_site
+from skerry.site.launch import launch_eject, launch_induct, launch_robot
+
+_config = click.argument("config", type=click.Path(path_type=Path))
+
+
+def _run(launch: Callable[[Path], None], config: Path) -> None:
+    # Whatever a node has promised is on its disk already, so being killed is the one way to stop.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    try:
+        launch(config)
+    except (BadInput, RunFailed):
+        raise
+    except Exception as error:
+        logging.getLogger("skerry.node").critical("crashed", exc_info=True)
+        raise RunFailed(f"the node stopped: {error!r}") from None
+
+
+@click.command()
+@_config
+def robot(config: Path) -> None:
+    """Run one robot from its config file."""
+    _run(launch_robot, config)
+
+
+@click.command()
+@_config
+def induct(config: Path) -> None:
+    """Run one induct station from its config file."""
+    _run(launch_induct, config)
+
+
+@click.command()
+@_config
+def eject(config: Path) -> None:
+    """Run one eject station from its config file."""
+    _run(launch_eject, config)
+
+
+@click.command(context_settings={"show_default": True})
+@click.argument("map_path", metavar="MAP", type=click.Path(path_type=Path))
+@click.option("--out", required=True, type=click.Path(path_type=Path), help="A new or empty folder.")
+@click.option("--robots", default=3, help="How many robots the site has.")
+@click.option("--inducts", default=0, type=click.IntRange(0), help="Keep this many of the map's; 0: all.")
+@click.option("--ejects", default=0, type=click.IntRange(0), help="Keep this many of the map's; 0: all.")
+@click.option("--host", default="127.0.0.1", help="The address of every node, until you edit site.toml.")
+@click.option("--port", default=7400, type=click.IntRange(1, 65535), help="The first of the ports to use.")
+def init(map_path: Path, out: Path, robots: int, inducts: int, ejects: int, host: str, port: int) -> None:
+    """Write a site's config files and keys from a map."""
+    names = write_site(map_path, out, robots, inducts, ejects, host, itertools.count(port))
+    click.echo(f"Wrote {len(names)} nodes to {out}. Start each with its own command:")
+    for kind, same in itertools.groupby(names, lambda name: name.partition("-")[0]):
+        first, *others = same
+        click.echo(f"  skerry {kind} {out / first}.toml" + (f"    # up to {others[-1]}" if others else ""))
+    click.echo(f"Then: skerry submit PARCEL-1 --induct induct-0 --eject eject-0 --site {out}")

@@ -1,0 +1,188 @@
+"""A robot's vehicle and dock ports, built on a chassis.
+
+The carrier adds what a chassis lacks: a deck that knows its parcel's label, the vehicle's end of the
+interlock, and a dock link that reaches only the station on whose cell it stands. The deck is written to a
+file of its own before a lift starts, which stands in for a scanner: after a restart the robot knows what it
+carries, and finishes a lift that was under way.
+"""
+
+import secrets
+import socket
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
+
+from skerry.hub.floor import Cell
+from skerry.hub.names import Kind, NodeId, kind_of, name_of
+from skerry.hub.ports import Disk, Label, Setting, VehicleState
+from skerry.site.drivers import Clock
+from skerry.site.hardware.bell import Bell
+from skerry.site.hardware.chassis import Chassis, Lift, Pose
+from skerry.site.hardware.interlock import HOLD_S, MARK, Ask, Begun, Go, Held, seal, unseal
+from skerry.site.udp import DATAGRAM_BYTES, DRAIN_LIMIT, Address, UdpInbox
+
+_REPORT_S = 0.5
+_KEY = "deck"
+
+
+class Deck(Struct, frozen=True):
+    label: Label | None = None
+    lift: Lift | None = None  # under way
+    cell: Cell | None = None  # at the last report, for a chassis that can't tell by itself
+
+
+def read_deck(memory: Disk) -> Deck:
+    stored = memory.load().get(_KEY)
+    return Deck() if stored is None else msgpack.decode(stored, type=Deck)
+
+
+class _Hold(NamedTuple):
+    ask: Ask
+    hold: bytes
+    until: float
+
+
+class Carrier:
+    def __init__(self, setting: Setting, chassis: Chassis, memory: Disk, bell: Bell, clock: Clock) -> None:
+        self._setting = setting
+        self._floor = setting.floor
+        self._chassis = chassis
+        self._memory = memory
+        self._bell = bell
+        self._clock = clock
+        self._deck = read_deck(memory)
+        self._goal: Cell | None = None
+        self._pose: Pose | None = None
+        self._hold: _Hold | None = None
+        self._reported: tuple[object, ...] = ()
+        self._reported_at = 0.0
+
+    def fileno(self) -> int:
+        return self._bell.fileno()
+
+    def drive(self, goal: Cell) -> None:
+        self._goal = goal
+        self._reported = ()
+        self._bell.ring()
+
+    def reject(self, task: str) -> None:
+        cell = self.standing_at
+        if cell is not None and cell in self._floor.ejects and self._carries(task):
+            self._begin(None, Lift(secrets.token_hex(8), "drop", cell, "reject"))
+
+    def drain(self) -> Sequence[VehicleState]:
+        self._bell.silence()
+        now = self._clock()
+        if self._hold and now > self._hold.until:
+            self._hold = None
+        lift = self._deck.lift
+        goal = None if self._hold else self._goal
+        self._pose = pose = self._chassis.pursue(lift or goal, now)
+        if pose is None:
+            return ()
+        if pose.done and lift:
+            self._write(replace(self._deck, lift=None))
+            self._bell.ring()
+        elif pose.done and goal is not None:
+            self._goal = None
+        news = (self._goal, self._deck.label, self._deck.lift, pose.halted)
+        if news == self._reported and (pose.cell == self._deck.cell or now < self._reported_at + _REPORT_S):
+            return ()
+        self._reported, self._reported_at = news, now
+        self._write(replace(self._deck, cell=pose.cell))
+        steps = 0 if self._goal is None else int(self._floor.field(self._goal)[pose.cell])
+        state = VehicleState(
+            cell=pose.cell,
+            goal=self._goal,
+            to_go_m=steps * self._floor.cell_m,
+            speed_m_s=self._chassis.speed_m_s,
+            deck=self._deck.label,
+            handling=self._deck.lift is not None,
+            halted=pose.halted,
+        )
+        return (state,)
+
+    @property
+    def cell(self) -> Cell | None:
+        return None if self._pose is None else self._pose.cell
+
+    @property
+    def standing_at(self) -> Cell | None:
+        """Its cell, if it stands still and is free to start a lift."""
+        pose = self._pose
+        if pose is None or pose.halted or not pose.done or self._deck.lift or self._goal is not None:
+            return None
+        return pose.cell
+
+    def on_signal(self, signal: Ask | Go) -> Held | Begun | None:
+        if isinstance(signal, Ask):
+            return self._on_ask(signal) if signal.robot == self._setting.me else None
+        if self._hold and self._hold.hold == signal.hold:
+            ask, self._hold = self._hold.ask, None
+            cell = self._floor.cell_of(ask.station)
+            lift = Lift(signal.hold.hex(), "pick" if ask.loading else "drop", cell, name_of(ask.station))
+            self._begin(signal.deck, lift)
+        begun = self._deck.lift and self._deck.lift.id == signal.hold.hex()
+        return Begun(signal.nonce) if begun else None
+
+    def _on_ask(self, ask: Ask) -> Held:
+        if not (self._hold and self._hold.ask == ask):
+            fits = self._deck.label is None if ask.loading else self._carries(ask.task)
+            stations = self._floor.inducts if ask.loading else self._floor.ejects
+            place = ask.station - (Kind.INDUCT if ask.loading else Kind.EJECT)
+            if not (fits and 0 <= place < len(stations) and self.standing_at == stations[place]):
+                return Held(ask.nonce, None)
+            self._hold = _Hold(ask, secrets.token_bytes(8), self._clock() + HOLD_S)
+        return Held(ask.nonce, self._hold.hold)
+
+    def _carries(self, task: str) -> bool:
+        return self._deck.label is not None and self._deck.label.task == task
+
+    def _begin(self, label: Label | None, lift: Lift) -> None:
+        self._write(Deck(label, lift, self._deck.cell))
+        self._bell.ring()
+
+    def _write(self, deck: Deck) -> None:
+        if deck != self._deck:
+            self._memory.commit({_KEY: msgpack.encode(deck)})
+            self._deck = deck
+
+
+class CarrierDock(UdpInbox):
+    """The robot's end of the dock link. It also carries the interlock's signals to the carrier."""
+
+    def __init__(
+        self, sock: socket.socket, setting: Setting, docks: Mapping[NodeId, Address], carrier: Carrier
+    ) -> None:
+        super().__init__(sock)
+        self._site_key = setting.site_key
+        self._carrier = carrier
+        self._stations = {
+            setting.floor.cell_of(node): (node, address)
+            for node, address in docks.items()
+            if kind_of(node) is not Kind.ROBOT
+        }
+
+    def send(self, to: NodeId, message: bytes) -> None:
+        if (station := self._station()) and station[0] == to:
+            self._send(message, station[1])
+
+    def drain(self) -> list[bytes]:
+        messages = []
+        with suppress(BlockingIOError):
+            for _ in range(DRAIN_LIMIT):
+                datagram, sender = self._sock.recvfrom(DATAGRAM_BYTES)
+                if datagram.startswith(MARK):
+                    signal = unseal(datagram, self._site_key)
+                    if isinstance(signal, Ask | Go) and (answer := self._carrier.on_signal(signal)):
+                        self._send(seal(answer, self._site_key), sender)
+                elif self._station():
+                    messages.append(datagram)
+        return messages
+
+    def _station(self) -> tuple[NodeId, Address] | None:
+        cell = self._carrier.cell
+        return None if cell is None else self._stations.get(cell)

@@ -1,0 +1,122 @@
+"""A belt and a chute for a station that has no conveyor: a stand that vehicles pick from or drop onto.
+
+There is no scanner, so the belt is a list of what was admitted and has not left. It is kept in a file of its
+own, apart from the station's disk, since replacing a disk moves no parcel. The ports answer before they
+return, so a transfer waits for the vehicle: one round trip for each step, `_ANSWER_S` at worst.
+"""
+
+import logging
+import secrets
+import socket
+import time
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+
+from msgspec import Struct, msgpack
+
+from skerry.hub.names import NodeId, name_of
+from skerry.hub.ports import Disk, DiskError, Label, Setting
+from skerry.site.hardware.interlock import Ask, Begun, Go, Held, seal, unseal
+from skerry.site.udp import DATAGRAM_BYTES, Address
+
+log = logging.getLogger(__name__)
+
+_ANSWER_S = 0.25
+_REPEAT_S = 0.025
+_REMEMBERED = 4096  # parcels handed over, so that none is admitted again
+
+
+class Stand:
+    """The station's end of the interlock. On its own it is an eject station's chute."""
+
+    def __init__(self, setting: Setting, docks: Mapping[NodeId, Address]) -> None:
+        self._setting = setting
+        self._docks = docks
+        self._sock = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self._sock.bind((docks[setting.me][0], 0))
+        self._sock.settimeout(_REPEAT_S)
+        self._free_at = 0.0
+
+    def take(self, task: str, robot: NodeId) -> bool:
+        hold = self.hold(task, robot, loading=False)
+        if hold is not None:
+            self.go(task, robot, hold, None)
+        return hold is not None
+
+    def hold(self, task: str, robot: NodeId, *, loading: bool) -> bytes | None:
+        if time.monotonic() < self._free_at or robot not in self._docks:
+            return None
+        answer = self._call(robot, Ask(secrets.token_bytes(8), self._setting.me, robot, task, loading))
+        return answer.hold if isinstance(answer, Held) else None
+
+    def go(self, task: str, robot: NodeId, hold: bytes, deck: Label | None) -> None:
+        self._free_at = time.monotonic() + self._setting.handling_s
+        if self._call(robot, Go(secrets.token_bytes(8), hold, deck)) is None:
+            log.error("transfer_unconfirmed", extra={"task": task, "robot": name_of(robot)})
+
+    def _call(self, robot: NodeId, signal: Ask | Go) -> Held | Begun | None:
+        key = self._setting.site_key
+        deadline = time.monotonic() + _ANSWER_S
+        repeat = True
+        while time.monotonic() < deadline:
+            if repeat:
+                with suppress(OSError):
+                    self._sock.sendto(seal(signal, key), self._docks[robot])
+            try:
+                answer = unseal(self._sock.recv(DATAGRAM_BYTES), key)
+            except OSError:
+                repeat = True
+                continue
+            if isinstance(answer, Held | Begun) and answer.nonce == signal.nonce:
+                return answer
+            repeat = False  # a late answer to an earlier call: the one to this may be right behind it
+        return None
+
+
+class _Entry(Struct, frozen=True, array_like=True):
+    label: Label
+    handover: int = 0  # 0 while it is on the belt; then its place in the order of handovers
+
+
+class StandBelt:
+    def __init__(self, stand: Stand, memory: Disk) -> None:
+        self._stand = stand
+        self._memory = memory
+        entries = [msgpack.decode(value, type=_Entry) for value in memory.load().values()]
+        entries.sort(key=lambda entry: entry.handover)
+        self._waiting = {entry.label.task: entry.label for entry in entries if not entry.handover}
+        self._gone = dict.fromkeys(entry.label.task for entry in entries if entry.handover)
+        self._handovers = entries[-1].handover if entries else 0
+
+    def admit(self, label: Label) -> None:
+        if label.task not in self._waiting and label.task not in self._gone:
+            self._memory.commit({label.task: msgpack.encode(_Entry(label))})
+            self._waiting[label.task] = label
+
+    def divert(self, task: str) -> None:
+        if task in self._waiting:
+            self._memory.commit({task: None})
+            del self._waiting[task]
+            log.warning("parcel_diverted", extra={"task": task})
+
+    def scan(self) -> Sequence[Label]:
+        return list(self._waiting.values())
+
+    def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
+        label = self._waiting.get(task)
+        if label is None or (hold := self._stand.hold(task, robot, loading=True)) is None:
+            return False
+        forgotten = [next(iter(self._gone))] if len(self._gone) >= _REMEMBERED else []
+        entry = msgpack.encode(_Entry(label, self._handovers + 1))
+        try:
+            self._memory.commit({task: entry, **dict.fromkeys(forgotten)})
+        except DiskError:
+            log.exception("handover_not_written", extra={"task": task})
+            return False
+        self._handovers += 1
+        self._gone[task] = None
+        del self._waiting[task]
+        for old in forgotten:
+            del self._gone[old]
+        self._stand.go(task, robot, hold, label)
+        return True

@@ -1,0 +1,118 @@
+"""The carrier, a bench chassis and the interlock, on explicit time."""
+
+import itertools
+import random
+from unittest.mock import Mock
+
+import pytest
+
+from skerry.hub.floor import read_floor
+from skerry.hub.names import id_of
+from skerry.hub.ports import Label, Setting
+from skerry.site.disk import SqliteDisk
+from skerry.site.hardware.bench import BenchChassis
+from skerry.site.hardware.carrier import Carrier
+from skerry.site.hardware.chassis import route
+from skerry.site.hardware.interlock import HOLD_S, Ask, Begun, Go, seal, unseal
+from skerry.site.hardware.stand import StandBelt
+from tests.site.bench import MAP
+
+FLOOR = read_floor(MAP)
+ROBOT, INDUCT, EJECT = id_of("robot-0"), id_of("induct-0"), id_of("eject-1")
+LABEL = Label("P", INDUCT, EJECT)
+LOAD = Ask(b"1", INDUCT, ROBOT, "P", loading=True)
+
+
+class Rig:
+    def __init__(self, memory):
+        self.now = 0.0
+        setting = Setting(ROBOT, FLOOR, 1.0, b"key", random.Random(0), float, Mock())
+        chassis = BenchChassis(FLOOR, FLOOR.cell_of(INDUCT), 2.0, 1.0)
+        self.carrier = Carrier(setting, chassis, memory, Mock(), lambda: self.now)
+        self.run(0.1)
+
+    def run(self, seconds):
+        for _ in range(round(seconds * 10)):
+            for self.state in self.carrier.drain():  # noqa: B020
+                pass
+            self.now += 0.1
+        return self.state
+
+    def load(self):
+        hold = self.carrier.on_signal(LOAD).hold
+        assert self.carrier.on_signal(Go(b"2", hold, LABEL)) == Begun(b"2")
+        return hold
+
+
+@pytest.fixture
+def memory(tmp_path):
+    return SqliteDisk(tmp_path / "memory")
+
+
+def test_routes_are_shortest_and_on_the_floor():
+    free = [cell for cell in range(FLOOR.free.size) if FLOOR.free.flat[cell]]
+    for start, goal in itertools.product(free, free):
+        cells = route(FLOOR, start, goal)
+        assert len(cells) == FLOOR.field(goal)[start] + 1
+        for (ax, ay), (bx, by) in itertools.pairwise(map(FLOOR.xy, cells)):
+            assert abs(ax - bx) + abs(ay - by) == 1 and FLOOR.free[by, bx]
+
+
+def test_it_loads_then_drives_then_unloads(memory):
+    rig = Rig(memory)
+    rig.load()
+    rig.carrier.drive(FLOOR.cell_of(EJECT))
+    state = rig.run(0.9)
+    assert (state.deck, state.handling, state.cell, state.to_go_m) == (LABEL, True, FLOOR.cell_of(INDUCT), 12)
+    unload = Ask(b"3", EJECT, ROBOT, "P", loading=False)
+    assert rig.run(5).goal is not None and rig.carrier.on_signal(unload).hold is None
+    assert rig.run(2).goal is None
+    assert rig.carrier.on_signal(Ask(b"4", EJECT, ROBOT, "other", loading=False)).hold is None
+    rig.carrier.on_signal(Go(b"5", rig.carrier.on_signal(unload).hold, None))
+    assert (rig.run(0.1).deck, rig.state.handling, rig.run(1.5).handling) == (None, True, False)
+
+
+def test_a_held_vehicle_stands_until_the_hold_runs_out(memory):
+    rig = Rig(memory)
+    hold = rig.carrier.on_signal(LOAD).hold
+    assert rig.carrier.on_signal(LOAD).hold == hold
+    rig.carrier.drive(FLOOR.cell_of(EJECT))
+    assert rig.run(HOLD_S - 0.1).cell == FLOOR.cell_of(INDUCT)
+    assert rig.run(2).cell != FLOOR.cell_of(INDUCT)
+    assert rig.carrier.on_signal(Go(b"2", hold, LABEL)) is None
+
+
+def test_a_restart_keeps_the_parcel_and_finishes_the_lift(memory):
+    Rig(memory).load()
+    rig = Rig(memory)
+    assert (rig.state.deck, rig.state.handling, rig.run(1.5).handling) == (LABEL, True, False)
+    assert rig.carrier.on_signal(LOAD).hold is None
+
+
+def test_a_recorded_go_loads_nothing(memory):
+    rig = Rig(memory)
+    rig.carrier.on_signal(LOAD)
+    assert rig.carrier.on_signal(Go(b"2", b"an old hold", LABEL)) is None
+    assert rig.run(1).deck is None
+
+
+def test_a_signal_needs_the_site_key():
+    sealed = seal(LOAD, b"key")
+    assert unseal(sealed, b"key") == LOAD
+    assert unseal(sealed, b"other") is None
+    assert all(unseal(sealed[:length], b"key") is None for length in range(len(sealed)))
+
+
+def test_a_belt_hands_a_parcel_over_once_across_restarts(memory):
+    stand = Mock()
+    StandBelt(stand, memory).admit(LABEL)
+    belt = StandBelt(stand, memory)
+    stand.hold.return_value = None
+    assert not belt.hand_over("P", ROBOT, "token") and belt.scan() == [LABEL]
+    stand.hold.return_value = b"hold"
+    assert belt.hand_over("P", ROBOT, "token")
+
+    belt = StandBelt(stand, memory)
+    belt.admit(LABEL)
+    assert belt.scan() == [] and not belt.hand_over("P", ROBOT, "token")
+    stand.go.assert_called_once()
