@@ -1,9 +1,11 @@
 """A small history that keeps every promise, and the means to doctor it."""
 
 from collections.abc import Iterable
+from contextlib import closing
+from pathlib import Path
 from typing import Self
 
-from skerry.history import History, MemoryWriter
+from skerry.history import FileWriter, History, MemoryWriter, Writer
 from skerry.history.events import (
     Ack,
     Drop,
@@ -33,6 +35,7 @@ class Story:
             End(drained, t=end),
         ]
         self._views: list[tuple[float, NodeId, int, NodeId]] = []
+        self._now = 0.0
         self._lots: dict[str, int] = {}
 
     def add(self, *events: Event) -> Self:
@@ -64,13 +67,21 @@ class Story:
         return self.add(Drop(task, robot, EJECT, t=done), Outcome(task, "delivered", t=done + 1))
 
     def history(self) -> History:
-        now = 0.0
-        writer = MemoryWriter(lambda: now)
+        writer = MemoryWriter(lambda: self._now)
+        self._tell(writer)
+        return writer.history()
+
+    def save(self, run: Path) -> Path:
+        with closing(FileWriter(run, "story", lambda: self._now)) as writer:
+            self._tell(writer)
+        return run
+
+    def _tell(self, writer: Writer) -> None:
         for event in self.events:
             writer.write(event)
-        for now, node, lot, claimant in self._views:  # noqa: B007 (the writer's clock reads it)
+        for t, node, lot, claimant in self._views:
+            self._now = t
             writer.view(node, lot, claimant)
-        return writer.history()
 
     def broken(self) -> set[tuple[int, str]]:
         return {(violation.promise, violation.clause) for violation in judge(self.history()).violations}

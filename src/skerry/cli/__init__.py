@@ -15,6 +15,7 @@ _COMMANDS = {
     "fuzz": "fuzz",
     "check": "judge",
     "history": "judge",
+    "compare": "judge",
     "robot": "node",
     "induct": "node",
     "eject": "node",

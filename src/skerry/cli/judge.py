@@ -8,8 +8,25 @@ import click
 
 from skerry.history import read_history
 from skerry.history.lines import lines
+from skerry.report import conclude
+from skerry.report.compare import compare as compare_runs
 
 _RUN = click.Path(exists=True, file_okay=False, path_type=Path)
+
+
+@click.command()
+@click.argument("run", metavar="DIR", type=_RUN)
+def check(run: Path) -> None:
+    """Judges a recorded run against the promises, and writes its reports anew."""
+    sys.exit(conclude(run))
+
+
+@click.command()
+@click.argument("runs", metavar="DIR...", nargs=-1, required=True, type=_RUN)
+@click.option("--out", required=True, type=click.Path(file_okay=False, path_type=Path), metavar="DIR")
+def compare(runs: tuple[Path, ...], out: Path) -> None:
+    """Lays runs side by side, pooling the parcels of those that differ only in their seed."""
+    sys.exit(compare_runs(runs, out))
 
 
 @click.command()

@@ -106,7 +106,8 @@ class Islands:
         """For each seat, a sum that stands for the set of its group's members."""
         sums = np.zeros(self._roster.size, np.uint64)
         np.add.at(sums, self.leader[epoch], np.where(self.witnessed[epoch], *self._weights))
-        return sums.take(self.leader[epoch])
+        members: Keys = sums[self.leader[epoch]]
+        return members
 
     def _epochs(
         self, changes: Sequence[Groups | Down | Up], lost: Sequence[Unwitnessed]

@@ -1,0 +1,109 @@
+"""How one parcel fared: its belt wait, its dock bound, and how soon and how firmly it found a robot."""
+
+import math
+from collections import defaultdict
+from itertools import pairwise
+
+import numpy as np
+from msgspec import Struct
+
+from skerry.history.events import Submit
+from skerry.hub.names import NOBODY, NodeId
+from skerry.judge.evidence import Evidence
+from skerry.judge.parcels import Parcel
+
+SMALL_GROUP_ROBOTS = 10
+KEPT_S = 2.0
+SETTLING_S = 5.0
+
+_FIRST_LOOK_S = 2.0
+
+
+class Fare(Struct):
+    """None is for a figure that does not apply to this parcel."""
+
+    task: str
+    induct: NodeId
+    t: float  # its first submission
+    belt_wait_s: float
+    dock_bound_s: float
+    delivery_s: float
+    allocation_s: float | None = None
+    small_group: bool = False
+    changes: int | None = None  # of the robot that its station named
+    settled_changes: int | None = None  # those after allocation and within 5 s of the acknowledgement
+    kept: bool | None = None
+
+
+def fares(evidence: Evidence) -> list[Fare]:
+    """Of every task that was submitted, those of the warm-up too."""
+    submitted = [(parcel, parcel.submit) for parcel in evidence.parcels.values() if parcel.submit]
+    bounds = dock_bounds([submit for _, submit in submitted], evidence.start.handling_s, evidence.start.queue)
+    return [_fare(evidence, parcel, submit, bounds[parcel.task]) for parcel, submit in submitted]
+
+
+def dock_bounds(submits: list[Submit], handling_s: float, queue: int) -> dict[str, float]:
+    """Each dock serves its arrivals in turn with a robot always ready. A full queue still refuses."""
+    starts: defaultdict[NodeId, list[float]] = defaultdict(list)
+    bounds = {}
+    for submit in sorted(submits, key=lambda submit: submit.t):
+        earlier = starts[submit.induct]
+        if len(earlier) >= queue and earlier[-queue] > submit.t:
+            bounds[submit.task] = math.inf
+        else:
+            earlier.append(max(submit.t, earlier[-1] + handling_s) if earlier else submit.t)
+            bounds[submit.task] = earlier[-1] - submit.t
+    return bounds
+
+
+def _fare(evidence: Evidence, parcel: Parcel, submit: Submit, dock_bound_s: float) -> Fare:
+    fare = Fare(parcel.task, submit.induct, submit.t, math.inf, dock_bound_s, math.inf)
+    if parcel.refuse or not parcel.ack:
+        return fare
+    handover, ack = parcel.handover, parcel.ack.t
+    picked = handover.t if handover else math.inf
+    fare.belt_wait_s = picked - submit.t
+    if delivery := parcel.delivery:
+        fare.delivery_s = delivery.t - submit.t
+    if not evidence.radio:
+        return fare  # a central dispatcher makes no claims
+
+    views = evidence.station_views(parcel)
+    named = [(t, robot) for t, robot in views if robot != NOBODY and t <= picked + evidence.doubt_s]
+    changed = [t for (_, old), (t, new) in pairwise(named) if old != new]
+    fare.changes = len(changed)
+    if handover and fare.belt_wait_s > KEPT_S:
+        fare.kept = [robot for t, robot in views if t <= picked - KEPT_S][-1:] == [handover.robot]
+
+    at = allocated(evidence, parcel, submit, ack)
+    # A task that was cancelled before it had a robot never needed one.
+    if math.isfinite(at) or not parcel.cancel:
+        fare.allocation_s = at - ack
+        fare.settled_changes = sum(at < t <= ack + SETTLING_S for t in changed)
+        leaders = evidence.islands.leader[evidence.islands.at(ack)]
+        fellows = leaders[: evidence.roster.robots] == leaders[evidence.roster.seat[submit.induct]]
+        fare.small_group = int(fellows.sum()) < SMALL_GROUP_ROBOTS
+    return fare
+
+
+def allocated(evidence: Evidence, parcel: Parcel, submit: Submit, ack: float) -> float:
+    """The first instant, from the acknowledgement on, at which those who have stayed in the station's group
+    all name one robot, or the parcel has been picked up and they name none but its carrier."""
+    handover = parcel.handover
+    track = evidence.tracks.get(parcel.task)
+    if track is None:
+        return max(ack, handover.t) if handover else math.inf
+    islands, station = evidence.islands, int(evidence.roster.seat[submit.induct])
+    # Nearly every task is settled in a moment, and a longer look costs more.
+    look_s = _FIRST_LOOK_S
+    while True:
+        end = min(ack + look_s, max(ack, evidence.end))
+        leaving = islands.leaving(station, islands.at(ack), islands.at(end))
+        tally = track.tally_while(leaving, ack, end)
+        at = tally.first((tally.claimant >= 0) & (tally.claimant != NOBODY))
+        if handover and (picked := max(ack, handover.t)) <= min(at, end):
+            tally = track.tally_while(leaving, picked, end, blank=handover.robot)
+            at = min(at, tally.first(tally.claimant == NOBODY))
+        if np.isfinite(at) or end >= evidence.end:
+            return at
+        look_s *= 4

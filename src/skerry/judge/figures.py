@@ -1,0 +1,153 @@
+"""The figures of docs/promises.md. They cover the tasks that were submitted from `warmup_s` on.
+
+A percentile is the nearest rank, a value that some parcel really had, so infinite waits need no special case.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from statistics import fmean
+from typing import Self
+
+from msgspec import Struct
+
+from skerry.history.events import Driven, Drop
+from skerry.hub.names import NodeId, name_of
+from skerry.hub.orders import State
+from skerry.judge.allocation import Fare
+from skerry.judge.cost import share
+from skerry.judge.evidence import Evidence
+from skerry.judge.merges import Churn, Merge, churn, merges
+
+
+class Spread(Struct, frozen=True):
+    count: int
+    infinite: int = 0
+    p50: float | None = None
+    p99: float | None = None
+    max: float | None = None
+
+    @classmethod
+    def of(cls, values: Iterable[float | None]) -> Self:
+        ranked = sorted(value for value in values if value is not None)
+        if not ranked:
+            return cls(0)
+        p50, p99 = (ranked[-(-percent * len(ranked) // 100) - 1] for percent in (50, 99))
+        return cls(len(ranked), ranked.count(math.inf), p50, p99, ranked[-1])
+
+
+class Service(Struct, frozen=True):
+    """The figures that come from parcels' fares alone, so that several runs' parcels can be pooled."""
+
+    belt_wait_s: Spread
+    worst_station: str | None
+    worst_station_p99_s: float | None
+    dock_bound_s: Spread
+    allocation_s: Spread
+    allocation_in_small_groups_s: Spread
+    claimant_changes_a_task: float | None
+    settled_changes_in_5_s: float | None
+    claims_kept: float | None
+    submission_to_delivery_s: Spread
+
+    @classmethod
+    def of(cls, fares: Sequence[Fare]) -> Self:
+        stations = by_station(fares)
+        worst = max(stations, key=lambda induct: stations[induct].p99 or 0.0, default=None)
+        return cls(
+            belt_wait_s=Spread.of(fare.belt_wait_s for fare in fares),
+            worst_station=None if worst is None else name_of(worst),
+            worst_station_p99_s=None if worst is None else stations[worst].p99,
+            dock_bound_s=Spread.of(fare.dock_bound_s for fare in fares),
+            allocation_s=Spread.of(fare.allocation_s for fare in fares if not fare.small_group),
+            allocation_in_small_groups_s=Spread.of(fare.allocation_s for fare in fares if fare.small_group),
+            claimant_changes_a_task=_mean(fare.changes for fare in fares),
+            settled_changes_in_5_s=_mean(fare.settled_changes for fare in fares),
+            claims_kept=_mean(fare.kept for fare in fares),
+            submission_to_delivery_s=Spread.of(fare.delivery_s for fare in fares),
+        )
+
+
+class Flow(Struct, frozen=True):
+    submitted: int
+    saved: int
+    refusals: int
+    refusals_by_status: dict[str, int]
+    delivered: int  # of the saved, as the world saw it
+    undeliverables: int
+    undeliverables_by_reason: dict[str, int]
+    cancelled: int
+    missed_cutoffs: int
+    share_saved: float | None
+    share_delivered: float | None
+    deliveries_an_hour: float | None  # drops at eject stations between warm-up and duration
+    driven_empty_m: float
+    driven_loaded_m: float
+
+
+class Figures(Struct, frozen=True):
+    service: Service
+    flow: Flow
+    churn: Churn
+    merges: list[Merge]
+    merge_time_s: float | None  # the longest
+
+
+def measured(evidence: Evidence) -> tuple[float, float]:
+    """The stretch over which rates are taken."""
+    end = min(evidence.start.duration_s, evidence.end)
+    return min(evidence.start.warmup_s, end), end
+
+
+def figures(evidence: Evidence, fares: Sequence[Fare]) -> Figures:
+    service = Service.of([fare for fare in fares if fare.t >= evidence.start.warmup_s])
+    ended = merges(evidence)
+    longest = max((merge.merge_s for merge in ended), default=None)
+    return Figures(service, _flow(evidence), churn(evidence, *measured(evidence)), ended, longest)
+
+
+def by_station(fares: Iterable[Fare]) -> dict[NodeId, Spread]:
+    waits: defaultdict[NodeId, list[float]] = defaultdict(list)
+    for fare in fares:
+        waits[fare.induct].append(fare.belt_wait_s)
+    return {induct: Spread.of(waits[induct]) for induct in sorted(waits)}
+
+
+def _flow(evidence: Evidence) -> Flow:
+    start, end = measured(evidence)
+    parcels = [p for p in evidence.parcels.values() if p.submit and p.submit.t >= evidence.start.warmup_s]
+    saved = [parcel for parcel in parcels if parcel.ack]
+    delivered = sum(parcel.delivery is not None for parcel in saved)
+    refusals = Counter(str(parcel.refuse.status) for parcel in parcels if parcel.refuse)
+    outcomes = [parcel.outcomes[-1] for parcel in parcels if parcel.outcomes]
+    reasons = Counter(read.reason or "none" for read in outcomes if read.state == State.UNDELIVERABLE)
+    missed = 0
+    for parcel in saved:
+        if parcel.submit and parcel.submit.cutoff_s is not None:
+            last = parcel.outcomes[-1].state if parcel.outcomes else None
+            lost = math.inf if last == State.UNDELIVERABLE else evidence.end
+            done = parcel.delivery.t if parcel.delivery else lost
+            missed += last != State.CANCELLED and done > parcel.submit.t + parcel.submit.cutoff_s
+    drops = sum(drop.at is not None and start <= drop.t < end for drop in evidence.history.of(Drop))
+    driven = [(metres, share(metres, start, math.inf)) for metres in evidence.history.of(Driven)]
+    return Flow(
+        submitted=len(parcels),
+        saved=len(saved),
+        refusals=refusals.total(),
+        refusals_by_status=dict(refusals),
+        delivered=delivered,
+        undeliverables=reasons.total(),
+        undeliverables_by_reason=dict(reasons),
+        cancelled=sum(read.state == State.CANCELLED for read in outcomes),
+        missed_cutoffs=missed,
+        share_saved=len(saved) / len(parcels) if parcels else None,
+        share_delivered=delivered / len(saved) if saved else None,
+        deliveries_an_hour=3600 * drops / (end - start) if end > start else None,
+        driven_empty_m=sum(metres.empty_m * part for metres, part in driven),
+        driven_loaded_m=sum(metres.loaded_m * part for metres, part in driven),
+    )
+
+
+def _mean(values: Iterable[float | None]) -> float | None:
+    known = [value for value in values if value is not None]
+    return fmean(known) if known else None

@@ -1,0 +1,108 @@
+"""Islands: how often they form and merge, and what happened when each `split` ended."""
+
+import math
+
+import numpy as np
+from msgspec import Struct
+
+from skerry.history.events import Fault, Mend
+from skerry.hub.names import NOBODY
+from skerry.judge.agreement import MERGED_S
+from skerry.judge.evidence import Evidence
+from skerry.judge.islands import Seats
+from skerry.judge.tracks import Track
+
+_TICK_S = 0.25  # links change on a tick of at most 100 ms, which a busy emulator may record late
+_FIRST_LOOK_S = 2.0
+
+
+class Merge(Struct, frozen=True):
+    t: float  # when the split ended
+    merge_s: float
+    joined: bool  # False if the two sides were out of each other's range
+    nodes: int  # in the largest group
+    disputed_tasks: int  # on which some group's views differed
+    conflicting_tasks: int  # for which some group's views named two robots or more
+    conflicting_claims: int  # the robots so named
+
+
+class Churn(Struct, frozen=True):
+    islands_a_minute: float
+    merges_a_minute: float
+    mean_groups: float
+
+
+def merges(evidence: Evidence) -> list[Merge]:
+    splits = {fault.number: fault for fault in evidence.history.of(Fault) if fault.kind == "split"}
+    ends = [mend for mend in evidence.history.of(Mend) if mend.number in splits and mend.t < evidence.end]
+    return [_merge(evidence, splits[mend.number], mend.t) for mend in ends] if evidence.radio else []
+
+
+def _merge(evidence: Evidence, split: Fault, t: float) -> Merge:
+    islands = evidence.islands
+    west = np.isin(evidence.roster.nodes, split.nodes)
+    joined = [
+        epoch
+        for epoch in range(islands.at(t), islands.at(t + _TICK_S) + 1)
+        if any(west[seats].any() and not west[seats].all() for seats in islands.groups(epoch))
+    ]
+    epoch = joined[0] if joined else islands.at(t)
+    met = max(t, float(islands.t[epoch]))
+    groups = [(seats, _anchor(evidence, seats, met)) for seats in islands.groups(epoch)]
+    settled, disputed, conflicting, claims = t, 0, 0, 0
+    for track in evidence.tracks.values():
+        first, last = track.span(evidence.end)
+        if not first <= met <= last:
+            continue
+        views = track.views_at([met])[0]
+        at_odds = [(named, anchor) for seats, anchor in groups if len(named := np.unique(views[seats])) > 1]
+        rivals = [count for named, _ in at_odds if (count := int(np.count_nonzero(named != NOBODY))) > 1]
+        disputed += bool(at_odds)
+        conflicting += bool(rivals)
+        claims += sum(rivals)
+        settled = max([settled, *(_agreed(evidence, track, anchor, met) for _, anchor in at_odds)])
+    largest = max((len(seats) for seats, _ in groups), default=0)
+    return Merge(t, settled - t, bool(joined), largest, disputed, conflicting, claims)
+
+
+def _anchor(evidence: Evidence, seats: Seats, met: float) -> int:
+    """Nobody can agree with a node that has left, so a group is followed by its largest lasting part."""
+    keys = evidence.islands.keys(evidence.islands.at(met), evidence.islands.at(met + MERGED_S), seats)
+    _, part, sizes = np.unique(keys, return_inverse=True, return_counts=True)
+    return int(seats[sizes[part].argmax()])
+
+
+def _agreed(evidence: Evidence, track: Track, anchor: int, met: float) -> float:
+    islands, look_s = evidence.islands, _FIRST_LOOK_S
+    while True:
+        end = min(met + look_s, evidence.end)
+        tally = track.tally_while(islands.leaving(anchor, islands.at(met), islands.at(end)), met, end)
+        at = tally.first(tally.claimant >= 0)
+        if math.isfinite(at) or end >= evidence.end:
+            return at
+        look_s *= 4
+
+
+def group_counts(evidence: Evidence) -> list[int]:
+    """One for each epoch."""
+    islands = evidence.islands
+    heads = islands.present & (islands.leader == np.arange(evidence.roster.size))
+    counts: list[int] = heads.sum(axis=1).tolist()
+    return counts
+
+
+def churn(evidence: Evidence, start: float, end: float) -> Churn:
+    """A group that falls into k pieces makes k - 1 islands; k pieces that join make k - 1 merges."""
+    islands, counts = evidence.islands, group_counts(evidence)
+    formed = merged = 0
+    group_s = 0.0
+    for epoch in range(islands.at(start), islands.at(end) + 1):
+        group_s += counts[epoch] * (min(end, islands.until(epoch)) - max(start, float(islands.t[epoch])))
+        if islands.t[epoch] > start:
+            both = islands.present[epoch - 1] & islands.present[epoch]
+            old, new = islands.leader[epoch - 1 : epoch + 1, both].astype(np.int64)
+            pieces = len(np.unique(old << 16 | new))
+            formed += pieces - len(np.unique(old))
+            merged += pieces - len(np.unique(new))
+    span_s = max(end - start, 1e-9)
+    return Churn(60 * formed / span_s, 60 * merged / span_s, group_s / span_s)

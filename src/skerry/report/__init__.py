@@ -1,0 +1,24 @@
+"""What a run leaves for people: a summary in the terminal, report.json and report.html.
+
+`record` holds all that is reported, in a file small enough to keep when the history is deleted. `tables` puts
+it into words, once for both `summary` and `page`. `compare` lays several records side by side.
+"""
+
+from pathlib import Path
+
+from skerry.history import read_history
+from skerry.report.page import page
+from skerry.report.record import Record, record_of
+from skerry.report.summary import summary
+
+__all__ = ["Record", "conclude", "record_of"]
+
+
+def conclude(run: Path) -> int:
+    """Judges a run's folder, writes its reports, prints the summary, and gives the exit status."""
+    record = record_of(read_history(run))
+    record.save(run)
+    (run / "report.html").write_text(page(record), encoding="utf-8")
+    print(summary(record))
+    print(f"\nReport: {(run / 'report.html').resolve()}", flush=True)
+    return 0 if record.judgement.kept else 1

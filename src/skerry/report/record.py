@@ -1,0 +1,147 @@
+"""Everything that is reported about one run, and its two files.
+
+`report.json` is for other programs. JSON has no infinity, so an infinite figure is "inf" there, and null is
+for one that was not measured. `record.msgpack` also has each parcel's fare, for `skerry compare`.
+"""
+
+import json
+import math
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from skerry.history import History
+from skerry.history.events import Fault, Mend, Setup, Start
+from skerry.hub.errors import BadInput
+from skerry.hub.names import Kind, kind_of
+from skerry.judge import Evidence, Judgement, judge
+from skerry.judge.allocation import Fare, fares
+from skerry.judge.cost import Cost, cost
+from skerry.judge.figures import Figures, figures, measured
+from skerry.judge.merges import group_counts
+
+FILE = "record.msgpack"
+
+_SAMPLES = 1500
+
+
+class Strike(Struct, frozen=True):
+    kind: str
+    target: str
+    start: float
+    end: float | None
+    hit: int
+    wanted: int
+
+
+class IslandSample(Struct, frozen=True, array_like=True):
+    t: float
+    groups: int
+    outside_largest: int
+
+
+class Record(Struct, frozen=True):
+    setup: Setup
+    start: Start
+    end_s: float
+    drained: bool
+    machines: int
+    clock_error_s: float
+    judgement: Judgement
+    figures: Figures
+    cost: Cost
+    faults: list[Strike]
+    counters: dict[str, int]
+    fares: list[Fare]  # those of the warm-up too
+    islands: list[IslandSample]
+
+    @property
+    def measured_fares(self) -> list[Fare]:
+        return [fare for fare in self.fares if fare.t >= self.start.warmup_s]
+
+    def save(self, run: Path) -> None:
+        (run / FILE).write_bytes(msgspec.msgpack.encode(self))
+        findings, figures = self.judgement.findings, self.figures
+        fields = msgspec.structs.asdict
+        report = {
+            "scenario": self.setup.name,
+            **{key: getattr(self.setup, key) for key in ("seed", "strategy", "driver", "robots")},
+            **{key: getattr(self, key) for key in ("end_s", "drained", "machines", "clock_error_s")},
+            "promises_kept": self.judgement.kept,
+            **fields(self.cost),
+            **fields(figures.service),
+            **fields(figures.flow),
+            **fields(figures.churn),
+            "merge_time_s": figures.merge_time_s,
+            "merges": figures.merges,
+            "promises": [{"status": finding.status, **fields(finding)} for finding in findings],
+            "faults": self.faults,
+            "counters": self.counters,
+        }
+        write_json(run / "report.json", report)
+
+
+def write_json(path: Path, value: object) -> None:
+    path.write_text(json.dumps(_plain(msgspec.to_builtins(value)), indent=1) + "\n")
+
+
+def _plain(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: _plain(item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return [_plain(item) for item in value]
+    if isinstance(value, float):
+        return round(value, 6) if math.isfinite(value) else str(value)
+    return value
+
+
+def load_record(run: Path) -> Record:
+    try:
+        return msgspec.msgpack.decode((run / FILE).read_bytes(), type=Record)
+    except (OSError, msgspec.DecodeError) as error:
+        raise BadInput(f"{run / FILE}: {error}: `skerry check {run}` writes it anew") from None
+
+
+def record_of(history: History) -> Record:
+    evidence = Evidence(history)
+    all_fares = fares(evidence)
+    return Record(
+        setup=evidence.setup or Setup("unnamed", 0, "unknown", "unknown", evidence.roster.robots, [], t=0.0),
+        start=evidence.start,
+        end_s=evidence.end,
+        drained=evidence.drained,
+        machines=history.machines,
+        clock_error_s=history.clock_error_s,
+        judgement=judge(evidence),
+        figures=figures(evidence, all_fares),
+        cost=cost(evidence, *measured(evidence)),
+        faults=_strikes(history),
+        counters=dict(sorted(history.counters.items())),
+        fares=all_fares,
+        islands=_island_samples(evidence),
+    )
+
+
+def _strikes(history: History) -> list[Strike]:
+    ends = {mend.number: mend.t for mend in history.of(Mend)}
+    strikes = []
+    for fault in history.of(Fault):
+        # A split's count is of robots, though stations go with them.
+        nodes = [node for node in fault.nodes if fault.kind != "split" or kind_of(node) is Kind.ROBOT]
+        target = kind_of(nodes[0]).name.lower() if nodes else ""
+        strikes.append(Strike(fault.kind, target, fault.t, ends.get(fault.number), len(nodes), fault.wanted))
+    return strikes
+
+
+def _island_samples(evidence: Evidence) -> list[IslandSample]:
+    islands, counts = evidence.islands, group_counts(evidence)
+    samples = []
+    for t in np.linspace(0, evidence.end, _SAMPLES, endpoint=False).tolist():
+        leaders = islands.leader[epoch := islands.at(t)][islands.present[epoch]]
+        samples.append(
+            IslandSample(t, counts[epoch], len(leaders) - int(np.bincount(leaders).max(initial=0)))
+        )
+    return samples
