@@ -69,6 +69,9 @@ class Host:
             self._fail(error)
         self.step()
 
+    def clock(self) -> float:
+        return self._origin_s + self._timeline.now * self._rate
+
     def crash(self) -> None:
         self.node = self._wake_s = None
         self.timer_ms = NEVER_MS
@@ -88,7 +91,7 @@ class Host:
                 self._backlog.append(errand)
         elif self.node:
             try:
-                errand(self.node, self._origin_s + self._timeline.now * self._rate)
+                errand(self.node, self.clock())
             except (PowerCut, Exception) as error:
                 self._fail(error)
             self.step()

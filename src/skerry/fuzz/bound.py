@@ -1,0 +1,54 @@
+"""The failure bound: of a station and its mirrors, only one may lose its disk until it has caught up.
+
+On these small floors every two induct stations share a ledger, so it is one for the whole site. A station
+that never returns takes its disk with it, and so uses up the allowance for good; a lone station has none. A
+crash that would go beyond the bound still happens, with the disk kept. Robots and eject stations are not bound.
+"""
+
+import math
+
+from skerry.hub.names import NodeId
+from skerry.induct import Induct
+from skerry.sim import Simulation
+from skerry.world.scenario import DiskFate, target_of
+
+_ENDS = ("crash", "pause", "wire_cut")
+_NOTICE_S = 3.0  # for the others to notice that a mirror which they thought in step has restarted
+
+
+class Bound:
+    def __init__(self, simulation: Simulation) -> None:
+        self._simulation = simulation
+        cast = simulation.cast
+        self._inducts = cast.inducts
+        self._spent = len(cast.inducts) == 1 or any(
+            fault.for_s is None and fault.kind in _ENDS and target_of(fault) == "induct"
+            for fault in cast.scenario.fault
+        )
+        self._behind: NodeId | None = None
+        self._well_since_s = math.inf
+
+    def allow(self, node: NodeId, fate: DiskFate) -> DiskFate:
+        if node not in self._inducts or fate == "kept":
+            return fate
+        if self._spent or self._behind not in (None, node):
+            return "kept"
+        self._behind, self._well_since_s = node, math.inf
+        return fate
+
+    def watch(self) -> None:
+        """Call it every second. A station has caught up once all say that they are in step."""
+        if self._behind is None:
+            return
+        now = self._simulation.timeline.now
+        self._well_since_s = min(self._well_since_s, now) if all(map(self._well, self._inducts)) else math.inf
+        if now >= self._well_since_s + _NOTICE_S:
+            self._behind = None
+
+    def _well(self, induct: NodeId) -> bool:
+        host = self._simulation.hosts[induct]
+        if host.paused or not isinstance(host.node, Induct):
+            return False
+        health = host.node.health(host.clock())
+        mirrors = self._simulation.fleet.mirrors[induct]
+        return health.phase == "serving" and health.mirrors_in_step == len(mirrors)

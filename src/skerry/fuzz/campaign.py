@@ -1,0 +1,59 @@
+"""Many seeds on many cores, and the sums that show how much they reached."""
+
+import signal
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from multiprocessing import Pool
+
+from skerry.fuzz.trial import Trial, run_trial
+from skerry.world.central import any_strategy
+
+
+@dataclass
+class Tally:
+    trials: int = 0
+    failed: list[int] = field(default_factory=list)
+    virtual_s: float = 0.0
+    cpu_s: float = 0.0
+    reached: Counter[str] = field(default_factory=Counter)
+    reached_by: Counter[str] = field(default_factory=Counter)  # in how many seeds
+    judged: Counter[str] = field(default_factory=Counter)
+
+    def add(self, trial: Trial) -> None:
+        self.trials += 1
+        self.virtual_s += trial.virtual_s
+        self.cpu_s += trial.cpu_s
+        self.reached.update(trial.reached)
+        self.reached_by.update(trial.reached.keys())
+        self.judged.update(trial.judged)
+        if trial.failures:
+            self.failed.append(trial.seed)
+
+    def lines(self) -> Iterator[str]:
+        yield f"{'times':>12} {'seeds':>7}  path reached"
+        for path in sorted(self.reached):
+            yield f"{self.reached[path]:>12,} {self.reached_by[path]:>7,}  {path}"
+        yield f"\n{'judged':>20}  promise"
+        for what, count in self.judged.items():
+            yield f"{count:>20,}  {what}"
+        yield (
+            f"\n{self.trials - len(self.failed):,} of {self.trials:,} seeds passed:"
+            f" {self.virtual_s / 3600:.1f} hours of virtual time, {self.cpu_s / self.trials:.2f} s of CPU a seed"
+        )
+
+
+def campaign(seeds: Sequence[int], strategy: str, jobs: int) -> Iterator[Trial]:
+    """Trials in the order in which they end."""
+    # Ctrl-C is the parent's to handle: it ends the pool.
+    with Pool(min(jobs, len(seeds)), signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool:
+        yield from pool.imap_unordered(partial(_run, strategy), seeds)
+
+
+def _run(strategy: str, seed: int) -> Trial:
+    try:
+        return run_trial(seed, any_strategy(strategy))
+    except Exception as error:
+        error.add_note(f"in fuzz seed {seed}")
+        raise

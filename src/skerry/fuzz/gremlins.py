@@ -1,0 +1,135 @@
+"""Faults finer than a scenario can name.
+
+A *trap* is set for one port of one kind of node, and cuts the power at one of that port's next few effects,
+just before it or just after. Drawing the port first gives a belt or a chute, which act seldom, the same
+chance as a radio. A node that was trapped may be trapped again while it recovers.
+"""
+
+from collections import Counter
+from collections.abc import Container, Sequence
+from dataclasses import dataclass
+from functools import partial
+from random import Random
+from typing import Literal
+
+from skerry.fuzz.bound import Bound
+from skerry.fuzz.case import DISK_FATES, outage_s
+from skerry.history import events
+from skerry.hub.names import Kind, NodeId, kind_of
+from skerry.sim import Hazards, Simulation
+from skerry.sim.hazards import Port, PowerCut
+from skerry.sim.timeline import ms_of
+from skerry.world.facts import Hit
+from skerry.world.scenario import DiskFate, FaultSpec
+
+_TRAPS: tuple[tuple[Kind, Port], ...] = (
+    (Kind.ROBOT, "radio"),
+    (Kind.ROBOT, "dock"),
+    (Kind.ROBOT, "vehicle"),
+    (Kind.ROBOT, "disk"),
+    (Kind.INDUCT, "radio"),
+    (Kind.INDUCT, "dock"),
+    (Kind.INDUCT, "wire"),
+    (Kind.INDUCT, "client"),
+    *((Kind.INDUCT, "belt"),) * 2,
+    *((Kind.INDUCT, "disk"),) * 3,
+    (Kind.EJECT, "dock"),
+    (Kind.EJECT, "wire"),
+    (Kind.EJECT, "chute"),
+    (Kind.EJECT, "disk"),
+)
+
+
+@dataclass(slots=True)
+class _Trap:
+    nodes: Container[NodeId]
+    touches: int  # until it springs
+
+
+@dataclass(frozen=True, slots=True)
+class _Line:
+    loss: float = 0.0
+    repeats: float = 0.0
+    jitter_ms: int = 0
+    strays: float = 0.0  # the share that comes seconds late, as a replay would
+
+
+class Gremlins(Hazards):
+    def __init__(self, dice: Random) -> None:
+        self.counts: Counter[str] = Counter()
+        self._dice = dice
+        self._traps: dict[Port, list[_Trap]] = {}
+        self._failing: dict[NodeId, float] = {}  # the share of commits that fail
+        self._lines = {"dock": self._line(), "wire": self._line()}
+
+    def haunt(self, simulation: Simulation) -> None:
+        """Plans the mischief. Like a scenario's faults, none starts after the duration."""
+        self._simulation = simulation
+        self.bound = Bound(simulation)
+        dice, cast, after = self._dice, simulation.cast, simulation.timeline.after
+        duration_ms = ms_of(cast.scenario.duration_s)
+        nodes = {Kind.ROBOT: cast.robots, Kind.INDUCT: cast.inducts, Kind.EJECT: cast.ejects}
+        for _ in range(dice.choice((0, 0, 1, 2, 4, 8))):
+            kind, port = dice.choice(_TRAPS)
+            after(dice.randrange(duration_ms), partial(self._set_trap, nodes[kind], port))
+        for number in range(dice.choice((0, 0, 0, 1, 3))):
+            node = dice.choice(nodes[dice.choice((Kind.ROBOT, Kind.INDUCT, Kind.INDUCT, Kind.EJECT))])
+            after(dice.randrange(duration_ms), partial(self._fail_disk, -1 - number, node))
+
+    def touch(self, node: NodeId, port: Port) -> None:
+        for trap in self._traps.get(port, ()):
+            if node in trap.nodes:
+                trap.touches -= 1
+                if not trap.touches:
+                    self._traps[port].remove(trap)
+                    self._spring(node, port)
+                    return
+
+    def delays_ms(self, port: Port) -> Sequence[int]:
+        line, dice = self._lines[port], self._dice
+        if dice.random() < line.loss:
+            return ()
+        return [
+            1 + int(dice.random() * (15_000 if dice.random() < line.strays else line.jitter_ms))
+            for _ in range(2 if dice.random() < line.repeats else 1)
+        ]
+
+    def commit(self, node: NodeId) -> Literal["written", "failed", "failed but written"]:
+        if node not in self._failing or self._dice.random() >= self._failing[node]:
+            return "written"
+        self.counts[f"failed commit: {kind_of(node).name.lower()}"] += 1
+        return "failed" if self._dice.random() < 0.5 else "failed but written"
+
+    def disk_after(self, node: NodeId, crash: Hit) -> DiskFate:
+        return self.bound.allow(node, crash.disk)
+
+    def _line(self) -> _Line:
+        choice = self._dice.choice
+        if choice((True, False)):
+            return _Line()
+        return _Line(choice((0, 0.02, 0.2)), choice((0, 0.2)), choice((0, 5, 100)), choice((0, 0.03)))
+
+    def _set_trap(self, nodes: Container[NodeId], port: Port) -> None:
+        self._traps.setdefault(port, []).append(_Trap(nodes, self._dice.randint(1, 6)))
+
+    def _spring(self, node: NodeId, port: Port) -> None:
+        dice, simulation = self._dice, self._simulation
+        if simulation.timeline.now > simulation.cast.scenario.duration_s:
+            return
+        self.counts[f"power cut at a port: {kind_of(node).name.lower()} {port}"] += 1
+        if dice.random() < 0.3:
+            self._set_trap((node,), dice.choice([port for kind, port in _TRAPS if kind is kind_of(node)]))
+        for_s = min(outage_s(dice), outage_s(dice))
+        raise PowerCut(FaultSpec(kind="crash", for_s=for_s, disk=dice.choice(DISK_FATES)))
+
+    def _fail_disk(self, number: int, node: NodeId) -> None:
+        write = self._simulation.writer.write
+        self._failing[node] = self._dice.choice((0.3, 1.0))
+        # An eject station that can't write a receipt is out of service. Other nodes get no such excuse.
+        write(events.Fault(number, "failing_disk", [node] if kind_of(node) is Kind.EJECT else []))
+
+        def mend() -> None:
+            self._failing.pop(node, None)
+            write(events.Mend(number))
+
+        self._simulation.timeline.after(self._dice.randrange(15_000), mend)

@@ -1,0 +1,69 @@
+"""What people do while a fleet runs: cancel tasks, hurry them, and take nodes out of service and back."""
+
+from functools import partial
+from random import Random
+
+from skerry.history import events
+from skerry.hub.names import NodeId
+from skerry.hub.orders import Answer
+from skerry.induct import Induct
+from skerry.robot import Robot
+from skerry.sim import Simulation
+from skerry.sim.timeline import ms_of
+from skerry.world.load import Arrival
+
+
+class Operator:
+    def __init__(self, simulation: Simulation, dice: Random) -> None:
+        self._simulation = simulation
+        self._dice = dice
+        self._drained: dict[NodeId, bool] = {}  # what is wanted of each node that ever was drained
+        cast, after = simulation.cast, simulation.timeline.after
+        cancels, hurries = dice.choice((0, 0, 0.1, 0.4)), dice.choice((0, 0, 0.3))
+        for arrival in simulation.load.arrivals:
+            for share, act in ((cancels, self._cancel), (hurries, self._hurry)):
+                if dice.random() < share:
+                    # Often within milliseconds, to race the saving and a robot that is already at the dock.
+                    delay_ms = dice.randint(1, dice.choice((8, 200, 15_000)))
+                    after(ms_of(arrival.at_s) + delay_ms, partial(act, arrival))
+        for node in dice.sample(cast.radios, dice.choice((0, 0, 1, 2))):
+            from_ms = dice.randrange(ms_of(cast.scenario.duration_s))
+            after(from_ms, partial(self._want, node, True))
+            after(from_ms + dice.randint(2, 20_000), partial(self._want, node, False))
+
+    def watch(self) -> None:
+        """Call it every second: a node may have been down when it was asked, or forgotten with its disk."""
+        for node in self._drained:
+            self._insist(node)
+
+    def _cancel(self, arrival: Arrival) -> None:
+        self._simulation.client.cancel(arrival, self._simulation.timeline.now)
+
+    def _hurry(self, arrival: Arrival) -> None:
+        priority = self._dice.randint(0, 9)
+        if self._reachable(arrival.induct):
+            self._simulation.hosts[arrival.induct].call(
+                lambda station, now: station.prioritise(arrival.task, priority, now, _ignore)
+            )
+
+    def _want(self, node: NodeId, drained: bool) -> None:
+        self._drained[node] = drained
+        self._simulation.writer.write(events.Drain(node, drained))
+        self._insist(node)
+
+    def _insist(self, node: NodeId) -> None:
+        host, drained = self._simulation.hosts[node], self._drained[node]
+        if not self._reachable(node):
+            return
+        if isinstance(host.node, Robot) and host.node.drained != drained:
+            host.call(lambda robot, now: robot.drain(drained, now))
+        elif isinstance(host.node, Induct) and host.node.health(host.clock()).drained != drained:
+            host.call(lambda station, now: station.drain(drained, now, _ignore))
+
+    def _reachable(self, node: NodeId) -> bool:
+        health = self._simulation.physics.health
+        return health.running(node) and health.wired(node)
+
+
+def _ignore(answer: Answer) -> None:
+    pass

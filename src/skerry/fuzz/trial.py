@@ -1,0 +1,95 @@
+"""One seed, run and judged. It fails if a promise is broken, a node raises, or the run never drains."""
+
+import time
+import traceback
+from collections import Counter
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+from msgspec import Struct
+
+from skerry.fuzz.case import draw_case
+from skerry.fuzz.gremlins import Gremlins
+from skerry.fuzz.operator import Operator
+from skerry.history import FileWriter, History, MemoryWriter, events, read_history
+from skerry.hub.names import kind_of, name_of
+from skerry.hub.strategy import Strategy
+from skerry.judge import judge
+from skerry.sim import Simulation
+from skerry.sim.host import NodeFailed
+from skerry.world.cast import Cast
+
+
+class Failure(Struct, frozen=True):
+    clause: str  # a violation's, or "exception", or "stuck"
+    story: str
+
+
+class Trial(Struct, frozen=True):
+    seed: int
+    failures: list[Failure]
+    reached: dict[str, int]  # how often each path was taken
+    judged: dict[str, int]  # how much of each promise's matter the checker saw
+    virtual_s: float
+    cpu_s: float
+
+
+def run_trial(seed: int, strategy: Strategy, out: Path | None = None) -> Trial:
+    """With `out`, the history is kept in that folder, and an exception comes with its traceback."""
+    started_s = time.process_time()
+    case = draw_case(seed)
+    gremlins = Gremlins(case.scenario.dice("gremlins"))
+    writer = partial(FileWriter, out, "sim") if out else MemoryWriter
+    simulation = Simulation(Cast(case.scenario, case.floor), strategy, writer, case.rules, gremlins)
+    gremlins.haunt(simulation)
+    operator = Operator(simulation, case.scenario.dice("operator"))
+
+    def watch(second: int) -> None:
+        gremlins.bound.watch()
+        operator.watch()
+
+    reached, judged = gremlins.counts, {}
+    try:
+        simulation.run(each_second=watch)
+    except NodeFailed as error:
+        trace = "\n" + "".join(traceback.format_exception(error.__cause__)) if out else ""
+        failures = [Failure("exception", f"{error}{trace}")]
+    else:
+        kept = simulation.writer
+        history = kept.history() if isinstance(kept, MemoryWriter) else read_history(out or Path())
+        judgement = judge(history)
+        failures = [Failure(violation.clause, str(violation)) for violation in judgement.violations]
+        failures += [
+            Failure("stuck", f"{name_of(robot)} runs, but never got rid of its parcel")
+            for robot in simulation.physics.carriers()
+        ]
+        reached += history.counters + Counter(_seen_from_outside(history))
+        judged = {
+            f"{finding.promise} {finding.title}: {what}": count
+            for finding in judgement.findings
+            for what, count in finding.judged.items()
+        }
+    return Trial(seed, failures, dict(reached), judged, simulation.timeline.now, time.process_time() - started_s)
+
+
+def _seen_from_outside(history: History) -> Iterator[str]:
+    outcomes: dict[str, str] = {}
+    for event in history.events:
+        match event:
+            case events.Down():
+                disk = f", disk {event.disk}" if event.kind == "crash" else ""
+                yield f"down: {kind_of(event.node).name.lower()} {event.kind}{disk}"
+            case events.Fault() if event.kind not in ("crash", "pause"):
+                yield f"fault: {event.kind}"
+            case events.Refuse():
+                yield f"refused: {event.status}"
+            case events.Drop(at=None):
+                yield "world: reject lane"
+            case events.Retire() | events.Cancel() | events.Drain(on=True):
+                yield f"operator: {type(event).__name__.lower()}"
+            case events.Outcome():
+                said = event.state + (f" ({event.reason})" if event.reason else "")
+                if (earlier := outcomes.get(event.task)) != said:
+                    yield f"outcome: {said}" + (f" after {earlier}" if earlier else "")
+                outcomes[event.task] = said
