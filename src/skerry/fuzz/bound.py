@@ -2,7 +2,8 @@
 
 On these small floors every two induct stations share a ledger, so it is one for the whole site. A station
 that never returns takes its disk with it, and so uses up the allowance for good; a lone station has none. A
-crash that would go beyond the bound still happens, with the disk kept. Robots and eject stations are not bound.
+crash that would go beyond the bound still happens, with the disk kept. Robots and eject stations are not
+bound.
 """
 
 import math

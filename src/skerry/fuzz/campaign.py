@@ -40,7 +40,7 @@ class Tally:
             yield f"{count:>20,}  {what}"
         yield (
             f"\n{self.trials - len(self.failed):,} of {self.trials:,} seeds passed:"
-            f" {self.virtual_s / 3600:.1f} hours of virtual time, {self.cpu_s / self.trials:.2f} s of CPU a seed"
+            f" {self.virtual_s / 3600:.1f} virtual hours, {self.cpu_s / self.trials:.2f} s of CPU a seed"
         )
 
 

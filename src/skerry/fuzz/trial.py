@@ -70,7 +70,9 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None) -> Trial:
             for finding in judgement.findings
             for what, count in finding.judged.items()
         }
-    return Trial(seed, failures, dict(reached), judged, simulation.timeline.now, time.process_time() - started_s)
+    return Trial(
+        seed, failures, dict(reached), judged, simulation.timeline.now, time.process_time() - started_s
+    )
 
 
 def _seen_from_outside(history: History) -> Iterator[str]:

@@ -22,7 +22,8 @@ from skerry.sim.network import Network
 from skerry.sim.ports import Machinery, SimLine, SimRadio, Witness
 from skerry.sim.timeline import Timeline
 from skerry.wire import plan_mirrors
-from skerry.world import central
+from skerry.world.central import STRATEGY as CENTRAL
+from skerry.world.central import Dispatcher
 from skerry.world.client import ClientRules
 from skerry.world.facts import Hit
 from skerry.world.physics import Physics
@@ -67,7 +68,7 @@ class Fleet:
         self._disks = {node: MemoryDisk(node, timeline, hazards) for node in cast.nodes}
         self._lives = dict.fromkeys(cast.nodes, 0)
         self._witnesses: dict[NodeId, Witness] = {}
-        self._dispatcher = self._start_dispatcher() if strategy.name == central.STRATEGY.name else None
+        self._dispatcher = self._start_dispatcher() if strategy.name == CENTRAL.name else None
 
     def boot(self, node: NodeId) -> None:
         self._lives[node] += 1
@@ -149,6 +150,6 @@ class Fleet:
         host = Host("the dispatcher", 1.0, self._timeline, network.wakes, lambda cut: None)
         line = SimpleNamespace(send=send)
         host.boot(
-            partial(central.Dispatcher, self._cast.floor, self._cast.scenario.fleet.handling_s, line), 0.0
+            partial(Dispatcher, self._cast.floor, self._cast.scenario.fleet.handling_s, line), 0.0
         )
         return host

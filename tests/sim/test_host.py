@@ -1,0 +1,117 @@
+"""A host must step its node as the real loop would, or figures from virtual time mean nothing."""
+
+import math
+
+import pytest
+
+from skerry.hub.names import Kind
+from skerry.sim.disk import MemoryDisk
+from skerry.sim.hazards import Hazards
+from skerry.sim.host import NodeFailed
+from skerry.sim.network import Network
+from skerry.sim.timeline import Timeline
+from skerry.world.facts import Hit
+from skerry.world.physics import Physics
+from tests.world.floors import cast_of
+
+INDUCT, EJECT = Kind.INDUCT + 0, Kind.EJECT + 0
+
+
+class Probe:
+    def __init__(self, timeline, period_s):
+        self.timeline, self.period_s, self.wake_s = timeline, period_s, -math.inf
+        self.steps, self.messages = [], []
+
+    def step(self, now, frames):
+        self.steps.append((self.timeline.ms, list(frames)))
+        if now >= self.wake_s:
+            self.wake_s = now + self.period_s
+        return self.wake_s
+
+    def on_dock(self, message, now):
+        self.messages.append((self.timeline.ms, message))
+
+    on_wire = on_dock
+
+
+class Bench:
+    """Robot 0 stands on the induct station, and robot 1 beside it."""
+
+    def __init__(self, toml="", period_s=math.inf):
+        self.timeline = Timeline()
+        self.physics = Physics(cast_of(["E.S"], toml, [(0, 0), (1, 0)]), lambda fact: None)
+        self.network = Network(self.physics, self.timeline, Hazards(), pytest.fail)
+        self.hosts = self.network.hosts
+        for host in self.hosts.values():
+            host.boot(lambda: Probe(self.timeline, period_s), 1000.0)
+
+    def until(self, until_ms):
+        while self.timeline.ms < until_ms:
+            ms = self.timeline.advance(until_ms)
+            for call in self.timeline.calls.pop(ms, ()):
+                call()
+            self.network.run(ms)
+
+
+def test_a_frame_wakes_a_quiet_node_and_further_frames_gather_for_the_gap():
+    bench = Bench()
+    for at_ms in (4, 6, 9, 40):
+        bench.until(at_ms)
+        bench.network.beam(bench.hosts[0], bytes([at_ms]))
+    bench.until(100)
+    assert bench.hosts[0].node.steps == [(0, []), (5, [b"\x04"]), (15, [b"\x06", b"\x09"]), (41, [b"\x28"])]
+
+
+def test_timers_run_on_the_nodes_own_drifting_clock():
+    bench = Bench("clocks.drift_ppm = 100000", period_s=10.0)
+    bench.until(12_000)
+    woken_ms = math.ceil(10_000 / bench.physics.cast.clocks[0].rate)
+    assert [ms for ms, _ in bench.hosts[0].node.steps] == [0, woken_ms] != [0, 10_000]
+
+
+def test_what_comes_for_a_paused_node_waits_and_what_comes_for_a_crashed_one_is_lost():
+    bench = Bench(period_s=0.1)
+    bench.hosts[0].paused = True
+    bench.hosts[EJECT].crash()
+    bench.network.dock(INDUCT, 0, b"dock")
+    bench.network.wire(INDUCT, EJECT, b"wire")
+    bench.until(500)
+    assert len(bench.hosts[0].node.steps) == 1
+    bench.hosts[0].resume()
+    bench.hosts[EJECT].boot(lambda: Probe(bench.timeline, 1), 0.0)
+    assert (bench.hosts[0].node.messages, bench.hosts[EJECT].node.messages) == ([(500, b"dock")], [])
+
+
+def test_the_dock_link_ends_at_the_cell_and_a_cut_wire_carries_nothing_either_way():
+    bench = Bench()
+    bench.physics.apply(Hit(0.0, 0, "wire_cut", (INDUCT,)))
+    bench.network.dock(1, INDUCT, b"beside")
+    bench.network.dock(0, EJECT, b"elsewhere")
+    bench.network.wire(EJECT, INDUCT, b"in")
+    bench.network.wire(INDUCT, EJECT, b"out")
+    bench.network.dock(0, INDUCT, b"docked")
+    bench.until(10)
+    assert [message for host in bench.hosts.values() for _, message in host.node.messages] == [b"docked"]
+
+
+def test_an_exception_in_a_node_ends_the_run_and_says_where():
+    with pytest.raises(NodeFailed, match=r"robot-1 failed at 0\.000 s, in sim/test_host\.py:\d+: ZeroDiv"):
+        Bench().hosts[1].call(lambda node, now: 1 / 0)
+
+
+@pytest.mark.parametrize(
+    ("fate", "left"), [("kept", {"a": b"3", "c": b"3"}), ("old", {"a": b"1", "b": b"1"}), ("empty", {})]
+)
+def test_an_old_disk_is_as_it_was_60_s_before_the_crash(fate, left):
+    timeline = Timeline()
+    disk = MemoryDisk(0, timeline, Hazards())
+    for at_ms, changes in (
+        (39_000, {"a": b"1", "b": b"1"}),
+        (41_000, {"a": b"2", "b": None}),
+        (99_500, {"a": b"3", "c": b"3"}),
+    ):
+        timeline.advance(at_ms)
+        disk.commit(changes)
+    timeline.advance(100_000)
+    disk.suffer(fate)
+    assert disk.load() == left

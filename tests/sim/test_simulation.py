@@ -1,0 +1,73 @@
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from skerry.history import events
+from skerry.judge import judge
+from skerry.sim import simulate
+from skerry.world.central import any_strategy
+from skerry.world.scenario import read_scenario
+
+SOURCE = Path(__file__).parents[2] / "src"
+MAP = "type octile\nheight 4\nwidth 14\nmap\nE.....E......E\n...@@@@@@@....\n..............\n.S..........S.\n"
+SCENARIO = """
+duration_s = 20
+floor.map = "corner.map"
+fleet = {robots = 5, handling_s = 1.0}
+clocks = {skew_s = 100, drift_ppm = 500}
+load = [{per_hour = 2000}]
+fault = [
+    {at_s = 3, kind = "split", count = 2, for_s = 6},
+    {at_s = 8, kind = "crash", when = "carrying", for_s = 4, disk = "empty"},
+    {at_s = 10, kind = "crash", target = "induct", when = "busiest", for_s = 2, disk = "old"},
+    {at_s = 12, kind = "pause", target = "eject", for_s = 2},
+    {at_s = 17, kind = "wire_cut", for_s = 2},
+]
+"""
+
+
+@pytest.fixture
+def scenario(tmp_path):
+    (tmp_path / "corner.map").write_text(MAP)
+    (tmp_path / "corner.toml").write_text(SCENARIO)
+    return tmp_path / "corner.toml"
+
+
+def skerry(*words, hash_seed="0"):
+    env = os.environ | {"PYTHONPATH": str(SOURCE), "PYTHONHASHSEED": hash_seed}
+    command = [sys.executable, "-m", "skerry", *map(str, words)]
+    return subprocess.run(command, env=env, capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize("strategy", ["auction", "cbba", "central"])
+def test_every_strategy_delivers_every_parcel_through_faults(scenario, strategy):
+    history = simulate(read_scenario(scenario), any_strategy(strategy))
+    assert not judge(history).violations
+    tasks = sorted(event.task for event in history.of(events.Submit))
+    assert tasks == sorted(drop.task for drop in history.of(events.Drop) if drop.at) != []
+    assert len(history.of(events.Down)) == len(history.of(events.Up)) == 3
+
+
+def test_a_run_that_is_cut_short_says_so(scenario):
+    (end,) = simulate(read_scenario(scenario), any_strategy("central"), drain_s=0).of(events.End)
+    assert not end.drained
+
+
+def test_one_seed_gives_one_history_byte_for_byte(scenario, tmp_path):
+    histories = []
+    for hash_seed in ("1", "2"):
+        out = tmp_path / hash_seed
+        done = skerry("sim", scenario, "--out", out, "--seed", 5, hash_seed=hash_seed)
+        assert done.returncode == 0, done.stdout + done.stderr
+        assert (out / "report.html").is_file()
+        histories.append({path.name: path.read_bytes() for path in (out / "history").iterdir()})
+    assert histories[0] == histories[1] != {}
+
+
+def test_bad_input_is_status_2_and_no_traceback(scenario, tmp_path):
+    scenario.write_text("[radio]\nloss = 2")
+    done = skerry("sim", scenario, "--out", tmp_path)
+    assert (done.returncode, done.stderr) == (2, f"skerry: {scenario}: radio.loss: expected float <= 1.0\n")
