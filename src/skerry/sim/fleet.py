@@ -149,7 +149,5 @@ class Fleet:
 
         host = Host("the dispatcher", 1.0, self._timeline, network.wakes, lambda cut: None)
         line = SimpleNamespace(send=send)
-        host.boot(
-            partial(Dispatcher, self._cast.floor, self._cast.scenario.fleet.handling_s, line), 0.0
-        )
+        host.boot(partial(Dispatcher, self._cast.floor, self._cast.scenario.fleet.handling_s, line), 0.0)
         return host
