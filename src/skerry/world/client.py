@@ -65,7 +65,7 @@ class Client:
         self._mirrors = mirrors
         self._write = writer.write
         self._rules = rules or ClientRules()
-        self._arrivals = load.arrivals
+        self._arrivals = list(load.arrivals)
         self._tasks: dict[str, _Task] = {}
         self._unsettled = {arrival.task for arrival in load.arrivals}
         self._retiring: set[NodeId] = set()
@@ -107,6 +107,18 @@ class Client:
             for node in hit.nodes:
                 if mirrors := self._mirrors.get(node):
                     self._plan(hit.t + self._rules.retire_after_s, Request("retire", mirrors[0], node))
+
+    def add(self, arrival: Arrival) -> None:
+        """A task that is not in the load."""
+        self._arrivals.append(arrival)
+        self._unsettled.add(arrival.task)
+        self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
+
+    def adopt(self, arrival: Arrival, now: float, *, acked: bool, saved: bool) -> None:
+        """Follows a task that somebody else submitted."""
+        self._arrivals.append(arrival)
+        self._tasks[arrival.task] = _Task(saved, acked)
+        self._plan(now, Request("read", arrival.induct, arrival.induct, arrival))
 
     def cancel(self, arrival: Arrival, now: float) -> None:
         """Asks once for a task that has been submitted to be cancelled."""

@@ -5,6 +5,8 @@ fault schedule. Everyone else applies it. One author's facts must be applied in 
 them; between authors the order doesn't matter, and nor does a repeat. `t` is the true time.
 """
 
+import math
+
 from msgspec import Struct
 
 from skerry.hub.floor import Cell
@@ -63,6 +65,7 @@ class Hit(_Fact, frozen=True):
     disk: DiskFate = "kept"
     by_s: float = 0.0
     short: int = 0  # how many more nodes it would have hit, had more matched
+    until_s: float = math.inf  # so that another machine can end it, should its author be lost
 
 
 Fact = Trip | Admitted | Diverted | Handover | Drop | Hit

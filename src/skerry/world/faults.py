@@ -80,7 +80,8 @@ class Faults:
         )
         self._serial += 1
         if fault.for_s is not None:
-            heapq.heappush(self._ends, ((now if since_s is None else since_s) + fault.for_s, hit.serial, hit))
+            hit = replace(hit, until_s=(now if since_s is None else since_s) + fault.for_s)
+            heapq.heappush(self._ends, (hit.until_s, hit.serial, hit))
         return hit
 
     def _line_up(self, fault: FaultSpec, strike: str, at_s: float) -> list[NodeId]:

@@ -1,0 +1,134 @@
+"""What a keeper does because there are other machines: it joins them, and notices who is away, itself included.
+
+A machine that is out of contact may be dead, paused or only cut off, and nobody can tell which. So each keeper
+merely treats its nodes as absent, in its own copy of the world and off the record. What really happened is
+settled by the machine itself when it is back (a gap in its own pulse was a pause), or else by `gather`.
+"""
+
+import math
+import select
+import time
+from collections.abc import Callable, Iterator
+
+from msgspec.structs import replace
+
+from skerry.harness.annals import PULSE_S, Annals, Entry, Pulse, author
+from skerry.harness.gossip import Gossip
+from skerry.harness.stage import Stage
+from skerry.harness.strikes import own_serial
+from skerry.hub.errors import RunFailed
+from skerry.hub.names import NodeId
+from skerry.world.facts import Hit
+
+JOIN_S = 600.0
+SILENT_S = 2 * PULSE_S
+"""A machine is taken to have gone on for this long after its last pulse."""
+
+_PAUSE_S = 1.0
+_SETTLE_S = 1.0  # before a run's first moment, or a newcomer's: time enough to have heard every peer
+_CLOCK_EVERY_S = 5.0
+
+Waiter = Callable[[str], None]
+
+
+class Company(Gossip):
+    def __init__(self, stage: Stage, on_dock: Callable[[NodeId, bytes], None]) -> None:
+        super().__init__(stage, on_dock)
+        self.first = False
+        """This machine comes first of those that are in contact."""
+        self.lost_at: float | None = None
+        """When its last life ended, if it has rejoined."""
+        self._absent: dict[int, Hit] = {}
+        self._pulse_s = self._clock_s = self._hailed_at = self._grace_s = -math.inf
+        self._error_s = 0.0
+        self._turn = (math.inf, 0.0)
+
+    def find_run(self, wait_for: Waiter) -> None:
+        for _ in self._rounds(wait_for):
+            if run_id := self.proposed_run():
+                self._panel.run_id[0] = run_id
+                self._stage.clear(keep_run=run_id)
+                self.open(Annals(self._stage.folder))
+                return
+
+    def join(self, wait_for: Waiter) -> list[Entry]:
+        """Waits for the run's start or, if that is past, until it has the annals. Returns all of them."""
+        self.ready = True
+        panel, since = self._panel, time.monotonic()
+        for _ in self._rounds(wait_for):
+            if math.isnan(panel.origin[0]):
+                panel.origin[0], panel.start_unix[0] = self.proposed_origin()
+            elif (now := time.monotonic()) >= max(panel.origin[0], since + _SETTLE_S) and self.caught_up():
+                break
+        assert self._annals
+        entries = self.news()
+        lives = [t for stream, t in self._annals.last_pulse.items() if author(stream) == self._machines.place]
+        self.lost_at = max(lives) + SILENT_S if lives else None
+        now -= panel.origin[0]
+        self._grace_s = now + _SETTLE_S if self.lost_at is None else -math.inf
+        self.write(Pulse(now))
+        return entries
+
+    def idle(self) -> None:
+        self.listen()
+        if time.monotonic() >= self._hailed_at + PULSE_S:
+            self._hailed_at = time.monotonic()
+            self.hail()
+
+    def leave(self) -> None:
+        """Stays a moment, for peers that have missed our last words."""
+        until = time.monotonic() + 3 * PULSE_S
+        while time.monotonic() < until:
+            select.select([self], [], [], PULSE_S)
+            self.idle()
+        self.hail()
+
+    def paused_since(self) -> float | None:
+        """Call it first in each turn. Time that passed without this process using it was a pause."""
+        (last, last_cpu_s), self._turn = self._turn, (time.monotonic(), time.process_time())
+        if self._turn[0] - last - (self._turn[1] - last_cpu_s) < _PAUSE_S:
+            return None
+        return float(last - self._panel.origin[0] + SILENT_S)
+
+    def news(self) -> list[Entry]:
+        self.listen()
+        return super().news()
+
+    def absences(self, now: float) -> Iterator[Hit]:
+        """Hits for this machine's own copy of the world, as others lose and regain contact."""
+        # Machines don't all start at the same microsecond.
+        present = range(self._machines.count) if now < self._grace_s else self._panel.in_contact(self._machines.place)
+        self.first = present[0] == self._machines.place
+        for machine in self._machines.peers:
+            if machine in present and machine in self._absent:
+                yield replace(self._absent.pop(machine), t=now, on=False)
+            elif machine not in present and machine not in self._absent:
+                nodes = tuple(node for node, home in self._stage.home.items() if home == machine)
+                self._absent[machine] = Hit(now, own_serial(), "pause", nodes, endless=True)
+                yield self._absent[machine]
+
+    def pulse(self, now: float) -> float | None:
+        """Now and then it returns the most by which the true clock has lately been off."""
+        if now < self._pulse_s:
+            return None
+        self._pulse_s = now + PULSE_S
+        self.write(Pulse(now))
+        self.hail()
+        self._error_s = max(self._error_s, self.follow_clock())
+        if now < self._clock_s:
+            return None
+        error_s, self._error_s, self._clock_s = self._error_s, 0.0, now + _CLOCK_EVERY_S
+        return error_s
+
+    def _rounds(self, wait_for: Waiter) -> Iterator[None]:
+        deadline = time.monotonic() + JOIN_S
+        while time.monotonic() < deadline:
+            self.idle()
+            yield
+            unheard = ", ".join(map(str, self.unheard()))
+            wait_for(f"machine {unheard}" if unheard else "the other machines")
+            select.select([self], [], [], 0.005 if self.ready else PULSE_S)
+        raise RunFailed(
+            f"no run to join after {JOIN_S:g} s; not heard: machine {unheard or 'none'}. All machines need "
+            "the same --machines, key, scenario, seed and strategy"
+        )

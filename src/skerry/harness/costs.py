@@ -1,0 +1,76 @@
+"""What this machine's processes cost, by kind.
+
+CPU time is read from each process's own CPU clock, to the nanosecond and in about a microsecond, plus what the
+nursery noted of those that have ended. PSS makes the kernel walk a process's pages, so it is taken seldom, and
+from a sample.
+"""
+
+import random
+import time
+from collections import defaultdict
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from skerry.harness.stage import Stage
+from skerry.history import events
+from skerry.hub.names import kind_of
+
+USAGE_S = 5.0
+_PSS_EVERY_S = 20.0
+_PSS_SAMPLE = 24
+
+
+class Costs:
+    def __init__(self, stage: Stage, helpers: Mapping[int, str]) -> None:
+        """`helpers`: the kind of each process that is not a node."""
+        self._panel = stage.panel
+        self._helpers = helpers
+        self._now = stage.panel.true_clock()
+        self._kinds = {stage.cast.place[node]: kind_of(node).name.lower() for node in stage.mine}
+        self._at = self._pss_s = self._now()
+        self._cpu_s = self._take_stock()[1]
+
+    def usage(self) -> list[events.Usage]:
+        """Since the last call."""
+        now, (pids, cpu_s) = self._now(), self._take_stock()
+        weigh = now >= self._pss_s
+        usages = []
+        for kind, spent_s in cpu_s.items():
+            # A process that is being buried is in neither sum for an instant.
+            cpu_s[kind] = max(spent_s, self._cpu_s[kind])
+            pss_mb = _pss_mb(pids[kind]) if weigh else None
+            used_s = cpu_s[kind] - self._cpu_s[kind]
+            usages.append(events.Usage(now - self._at, kind, len(pids[kind]), used_s, pss_mb, t=now))
+        self._at, self._cpu_s = now, cpu_s
+        if weigh:
+            self._pss_s = now + _PSS_EVERY_S - USAGE_S / 2
+        return usages
+
+    def _take_stock(self) -> tuple[defaultdict[str, list[int]], defaultdict[str, float]]:
+        pids: defaultdict[str, list[int]] = defaultdict(list)
+        cpu_s: defaultdict[str, float] = defaultdict(float)
+        for pid, kind in self._helpers.items():
+            pids[kind].append(pid)
+            cpu_s[kind] += _cpu_s(pid)
+        for place, kind in self._kinds.items():
+            cpu_s[kind] += self._panel.spent_cpu_s[place]
+            if pid := self._panel.pid[place]:
+                pids[kind].append(pid)
+                cpu_s[kind] += _cpu_s(pid)
+        return pids, cpu_s
+
+
+def _cpu_s(pid: int) -> float:
+    try:
+        return time.clock_gettime(~pid << 3 | 2)  # what clock_getcpuclockid(3) returns on Linux
+    except OSError:
+        return 0.0
+
+
+def _pss_mb(pids: list[int]) -> float | None:
+    sizes_kb = []
+    for pid in random.sample(pids, min(len(pids), _PSS_SAMPLE)):
+        with suppress(OSError, IndexError):
+            sizes_kb.append(int(Path(f"/proc/{pid}/smaps_rollup").read_text().split("Pss:")[1].split()[0]))
+    return len(pids) * sum(sizes_kb) / len(sizes_kb) * 1024 / 1e6 if sizes_kb else None

@@ -1,0 +1,95 @@
+"""Carries the client's requests to the stations, over real HTTP. Each goes at once, whatever others do."""
+
+import asyncio
+from datetime import UTC, datetime
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from skerry.harness.stage import Stage
+from skerry.hub.errors import RunFailed
+from skerry.hub.names import id_of, name_of
+from skerry.hub.orders import Answer, Order, State, TaskStatus, Verdict
+from skerry.world.client import ANSWER_S, Client, Request
+
+_CONNECTIONS_A_STATION = 128
+_IDLE_S = 0.05
+
+
+class _Task(msgspec.Struct):
+    id: str
+    induct: str
+    eject: str
+    state: State
+    reason: str | None = None
+
+
+class Courier:
+    def __init__(self, stage: Stage, client: Client) -> None:
+        self._stage = stage
+        self._client = client
+        self._now = stage.panel.true_clock()
+        self._stirred = asyncio.Event()
+
+    def stir(self) -> None:
+        """The client may have something new to send."""
+        self._stirred.set()
+
+    async def serve(self) -> None:
+        async with (
+            aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(limit=0, limit_per_host=_CONNECTIONS_A_STATION),
+                headers={"Authorization": f"Bearer {self._stage.machines.token}"},
+                timeout=aiohttp.ClientTimeout(total=ANSWER_S),
+            ) as session,
+            asyncio.TaskGroup() as errands,
+        ):
+            loop = asyncio.get_running_loop()
+            while True:
+                for request in self._client.due(self._now()):
+                    errands.create_task(self._carry(session, request))
+                self._stirred.clear()
+                timer = loop.call_later(min(self._client.next_s - self._now(), _IDLE_S), self.stir)
+                await self._stirred.wait()
+                timer.cancel()
+
+    async def _carry(self, session: aiohttp.ClientSession, request: Request) -> None:
+        answer, retry_after = None, True
+        method, path, body = self._form(request)
+        try:
+            url = URL(self._stage.url(request.to) + path, encoded=True)
+            async with session.request(method, url, json=body) as response:
+                data = await response.read()
+        except (aiohttp.ClientError, TimeoutError, OSError):
+            pass
+        else:
+            retry_after = response.status != Verdict.FULL or "Retry-After" in response.headers
+            answer = _answer(request, response.status, data)
+        self._client.on_answer(request, answer, self._now(), retry_after)
+
+    def _form(self, request: Request) -> tuple[str, str, dict[str, str] | None]:
+        arrival, induct = request.arrival, name_of(request.induct)
+        if arrival is None:
+            return "POST", f"/v1/nodes/{induct}/retire", None
+        if request.verb == "submit":
+            cutoff = datetime.fromtimestamp(self._stage.panel.start_unix[0] + arrival.at_s + arrival.cutoff_s, UTC)
+            body = {"id": arrival.task, "eject": name_of(arrival.eject), "cutoff": cutoff.isoformat()}
+            return "POST", "/v1/tasks", body
+        path = f"/v1/tasks/{quote(arrival.task, safe='')}"
+        if request.verb == "cancel":
+            return "POST", f"{path}/cancel", None
+        return "GET", f"{path}?induct={induct}", None
+
+
+def _answer(request: Request, status: int, data: bytes) -> Answer:
+    try:
+        verdict = Verdict(status)
+    except ValueError:
+        raise RunFailed(f"{name_of(request.to)} answered {status} to a {request.verb}: {data[:200]!r}") from None
+    if request.arrival is None or verdict not in (Verdict.OK, Verdict.SAVED):
+        return Answer(verdict)
+    task = msgspec.json.decode(data, type=_Task)
+    order = Order(task.id, id_of(task.eject))
+    return Answer(verdict, TaskStatus(order, id_of(task.induct), task.state, reason=task.reason))

@@ -1,0 +1,113 @@
+"""Starts and ends the processes of one machine, other than the nodes.
+
+The order of the imports matters, which is why some are not at the top: the nursery of robots and eject stations
+is forked before SciPy or any web framework has been loaded, and the induct stations' loads only its own.
+"""
+
+import importlib
+import math
+import os
+import signal
+import socket
+import time
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from skerry.harness.children import fork_helper, obituary
+from skerry.harness.lives import live
+from skerry.harness.mast import Mast
+from skerry.harness.nursery import Nursery
+from skerry.harness.stage import LOOPBACK, Stage
+from skerry.harness.trunk import roomy
+from skerry.site.udp import bind_udp
+from skerry.world.load import Load
+
+_RADIOS_A_SHARD = 160  # at a fleet of `_USUAL_RADIOS`; in a larger one each radio hears more
+_USUAL_RADIOS = 640
+_PARTING_S = 20.0
+
+
+class Crew:
+    def __init__(self, stage: Stage) -> None:
+        self._stage = stage
+        self.kinds = {os.getpid(): "harness"}
+        self._names: dict[int, str] = {}
+        self.keeper, self._keepers_end = socket.socketpair()
+
+    def start(self, load: Load) -> None:
+        stage = self._stage
+        nurseries = {inducts: self._start_nursery(inducts) for inducts in (False, True)}
+        if stage.central:
+            from skerry.harness.dispatch import dispatch
+
+            self._start("dispatcher", "dispatcher", partial(dispatch, stage), [stage.mast_socket.fileno()])
+        else:
+            self._start_emulator()
+        from skerry.harness.keeper import Keeper
+
+        theirs = [self._keepers_end, *nurseries.values()]
+        self._start(
+            "keeper",
+            "world",
+            lambda: Keeper(stage, load, self._keepers_end, nurseries).serve(),
+            [sock.fileno() for sock in theirs],
+        )
+        for sock in theirs:
+            sock.close()
+
+    def casualty(self, within_s: float = 0.0) -> str | None:
+        """What has become of a process that should be running. Nurseries just leave when the keeper has."""
+        deadline = time.monotonic() + within_s
+        while True:
+            for name, exit_code in self._bury():
+                if exit_code:
+                    return obituary(name, self._stage.logs, exit_code).removeprefix("keeper failed: ")
+            if time.monotonic() >= deadline:
+                return None
+            time.sleep(0.01)
+
+    def stop(self) -> None:
+        """The keeper leaves when its channel closes, then the nurseries, once they have buried the nodes."""
+        self.keeper.close()
+        deadline = time.monotonic() + (_PARTING_S if self._stage.panel.serving[0] else 0)
+        while any(self.kinds[pid] in ("world", "harness") for pid in self._names) and time.monotonic() < deadline:
+            time.sleep(0.01)
+            self._bury()
+        for pid in self._names:
+            os.kill(pid, signal.SIGKILL)
+        while self._names:
+            os.waitpid(self._names.popitem()[0], 0)
+
+    def _bury(self) -> list[tuple[str, int]]:
+        ends = [os.waitpid(pid, os.WNOHANG) for pid in self._names]
+        return [(self._names.pop(pid), os.waitstatus_to_exitcode(status)) for pid, status in ends if pid]
+
+    def _start(self, name: str, kind: str, body: Callable[[], object], keep: Iterable[int]) -> None:
+        pid = fork_helper(name, self._stage.logs, body, keep)
+        self._names[pid], self.kinds[pid] = name, kind
+
+    def _start_nursery(self, inducts: bool) -> socket.socket:
+        stage = self._stage
+        ours, theirs = socket.socketpair()
+
+        def nurse() -> None:
+            if inducts:
+                importlib.import_module("skerry.site.induct")
+            Nursery(stage, theirs, partial(live, stage)).serve()
+
+        self._start("inducts" if inducts else "nodes", "harness", nurse, [theirs.fileno(), *stage.wire_fds.values()])
+        theirs.close()
+        return ours
+
+    def _start_emulator(self) -> None:
+        from skerry.harness.shard import Shard
+
+        stage, cast = self._stage, self._stage.cast
+        radios = [place for place, node in enumerate(cast.radios) if stage.home[node] == stage.machines.place]
+        wanted = math.ceil(len(radios) / _RADIOS_A_SHARD * math.sqrt(len(cast.radios) / _USUAL_RADIOS))
+        socks = [roomy(bind_udp(LOOPBACK)) for _ in range(max(1, min(wanted, len(os.sched_getaffinity(0)) // 2)))]
+        for number, sock in enumerate(socks):
+            shard = partial(Shard, stage, sock, radios[number :: len(socks)])
+            self._start(f"shard-{number}", "emulator", partial(lambda make: make().serve(), shard), [sock.fileno()])
+        shards = [sock.getsockname() for sock in socks]
+        self._start("mast", "emulator", lambda: Mast(stage, shards).serve(), [stage.mast_socket.fileno()])

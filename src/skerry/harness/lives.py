@@ -1,0 +1,138 @@
+"""One life of a node, from just after the fork: emulated hardware is plugged into the code that a site deploys.
+
+A node opens its disk and sockets, says hello, and waits for the keeper's leave. So a whole fleet can be made
+ready first, and begin together at the run's second 0.
+"""
+
+import socket
+import time
+from random import Random, SystemRandom
+from typing import NoReturn
+
+from skerry.eject import EjectRules
+from skerry.harness.disks import FatedDisk
+from skerry.harness.drivers import (
+    Antenna,
+    Conveyor,
+    EmulatedDock,
+    EmulatedVehicle,
+    InductRecorder,
+    RobotRecorder,
+    Tether,
+)
+from skerry.harness.nursery import Birth
+from skerry.harness.stage import Stage, bind_tcp
+from skerry.history import NodeRecorder, events
+from skerry.hub.names import Kind, kind_of, name_of
+from skerry.hub.ports import Recorder, Setting
+from skerry.induct import InductRules
+from skerry.site.eject import run_eject
+from skerry.site.logs import log_as
+from skerry.site.robot import run_robot
+from skerry.site.udp import UdpLine
+
+_UPTIME_S = 1000.0
+_BACKLOG = 1024
+
+
+def live(stage: Stage, birth: Birth) -> NoReturn:
+    life = _Life(stage, birth)
+    if kind_of(birth.node) is Kind.ROBOT:
+        life.as_robot()
+    if kind_of(birth.node) is Kind.INDUCT:
+        life.as_induct()
+    life.as_eject()
+
+
+class _Life:
+    def __init__(self, stage: Stage, birth: Birth) -> None:
+        self._stage = stage
+        self._node = birth.node
+        self._place = stage.cast.place[birth.node]
+        name = name_of(birth.node)
+        log_as(name, "WARNING")
+        self._writer = stage.writer(name)
+        self._disk = FatedDisk(stage.folder / "disks" / name, self._writer.clock, birth.disk, birth.crashed_at)
+        stage.panel.claiming[self._place] = False
+
+        rate, monotonic = stage.cast.clocks[birth.node].rate, time.monotonic
+        zero = monotonic() - Random().uniform(0, _UPTIME_S)
+        self._clock = lambda: (monotonic() - zero) * rate
+
+    def as_robot(self) -> NoReturn:
+        radio = Antenna(self._stage, self._node)
+        tether = self._await_leave()
+        run_robot(
+            self._setting(RobotRecorder(self._writer, self._node, self._stage.panel.claiming), Random()),
+            self._stage.strategy,
+            radio=radio,
+            dock=EmulatedDock(tether, alone=False),
+            vehicle=EmulatedVehicle(tether),
+            disk=self._disk,
+            clock=self._clock,
+        )
+
+    def as_induct(self) -> NoReturn:
+        # Only the induct stations' nursery has loaded the web framework.
+        from skerry.site.induct import Api, run_induct
+
+        stage, node = self._stage, self._node
+        listener = bind_tcp((stage.machines.listen, stage.http[node][1]))
+        listener.listen(_BACKLOG)
+        radio, belt = Antenna(stage, node), Tether(stage, node, listens=False)
+        dock = EmulatedDock(self._await_leave(), alone=True)
+        unplugged, place = stage.panel.unplugged, self._place
+        run_induct(
+            self._setting(InductRecorder(self._writer, node, belt.tell), SystemRandom()),
+            stage.strategy,
+            InductRules(mirrors=stage.mirrors, queue=stage.cast.scenario.stations.queue),
+            Api(listener, stage.machines.token),
+            radio=radio,
+            belt=Conveyor(belt),
+            dock=dock,
+            wire=self._wire(),
+            disk=self._disk,
+            clock=self._clock,
+            plugged=lambda: not unplugged[place],
+        )
+
+    def as_eject(self) -> NoReturn:
+        chute = Conveyor(Tether(self._stage, self._node, listens=False))
+        dock = EmulatedDock(self._await_leave(), alone=True)
+        recorder = NodeRecorder(self._writer, self._node)
+        run_eject(
+            self._setting(recorder, SystemRandom()),
+            EjectRules(mirrors=self._stage.mirrors),
+            chute=chute,
+            dock=dock,
+            wire=self._wire(),
+            disk=self._disk,
+            clock=self._clock,
+        )
+
+    def _await_leave(self) -> Tether:
+        tether = Tether(self._stage, self._node, listens=True)
+        tether.wait()
+        self._writer.write(events.Life(self._node))
+        return tether
+
+    def _wire(self) -> UdpLine:
+        wire = UdpLine(socket.socket(fileno=self._stage.wire_fds[self._node]), self._stage.wire)
+        # The socket outlives a crash, to keep its port. What came for the dead is lost.
+        while wire.drain():
+            pass
+        return wire
+
+    def _setting(self, recorder: Recorder, random: Random) -> Setting:
+        cast, jump_s, place = self._stage.cast, self._stage.panel.jump_s, self._place
+        true, error = self._writer.clock, cast.clocks[self._node]
+        start = self._stage.panel.start_unix[0] + error.skew_s
+        return Setting(
+            me=self._node,
+            floor=cast.floor,
+            handling_s=cast.scenario.fleet.handling_s,
+            site_key=self._stage.machines.key("site"),
+            random=random,
+            wall=lambda: start + error.rate * true() + jump_s[place],
+            recorder=recorder,
+        )

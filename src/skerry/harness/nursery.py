@@ -1,0 +1,96 @@
+"""A parent for nodes: it has their code loaded, and does nothing but fork, signal and bury them.
+
+Its heap is frozen and it hardly allocates, so a child shares nearly all of its pages, at the hundredth restart
+as at the first start. It reports a node stopped or ended only once the kernel says so: from then on the node
+can't have acted, which is what lets the history say `down`.
+"""
+
+import gc
+import os
+import select
+import signal
+import socket
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+from msgspec import Struct
+
+from skerry.harness.children import Channel, fork
+from skerry.harness.stage import Stage
+from skerry.hub.names import NodeId, name_of
+from skerry.world.scenario import DiskFate
+
+_FLUSH_S = 0.01
+
+
+class Birth(Struct, tag=True):
+    node: NodeId
+    disk: DiskFate = "kept"
+    crashed_at: float = 0.0
+
+
+class Signal(Struct, tag=True):
+    node: NodeId
+    number: int
+
+
+class Stilled(Struct):
+    node: NodeId
+    exit_code: int | None  # None: it has only stopped
+
+
+class Nursery:
+    def __init__(self, stage: Stage, sock: socket.socket, live: Callable[[Birth], object]) -> None:
+        self._stage = stage
+        self._keeper: Channel[Birth | Signal] = Channel(sock, Birth | Signal)
+        self._live = live
+        self._children: dict[int, NodeId] = {}
+
+    def serve(self) -> None:
+        """Until the keeper goes. Burying the nodes before leaving adds their CPU time to the command's."""
+        bell, rope = os.pipe2(os.O_NONBLOCK)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        signal.set_wakeup_fd(rope, warn_on_full_buffer=False)
+        poll = select.poll()
+        poll.register(bell, select.POLLIN)
+        poll.register(self._keeper, select.POLLIN)
+        gc.freeze()
+        with suppress(EOFError):
+            while True:
+                poll.poll(None if self._keeper.flush() else 1000 * _FLUSH_S)
+                with suppress(BlockingIOError):
+                    os.read(bell, 1 << 16)
+                for order in self._keeper.drain():
+                    self._obey(order)
+                    self._report()
+                self._report()
+        for pid in self._children:
+            os.kill(pid, signal.SIGKILL)
+        for pid in self._children:
+            os.waitpid(pid, 0)
+
+    def _obey(self, order: Birth | Signal) -> None:
+        stage, node = self._stage, order.node
+        place = stage.cast.place[node]
+        if isinstance(order, Birth):
+            keep = [stage.wire_fds[node]] if node in stage.wire_fds else []
+            stage.panel.pid[place] = pid = fork(name_of(node), stage.logs, partial(self._live, order), keep)
+            self._children[pid] = node
+        elif pid := stage.panel.pid[place]:
+            os.kill(pid, order.number)
+
+    def _report(self) -> None:
+        panel = self._stage.panel
+        while self._children:
+            pid, status, usage = os.wait4(-1, os.WNOHANG | os.WUNTRACED)
+            if not pid:
+                return
+            if os.WIFSTOPPED(status):
+                self._keeper.send(Stilled(self._children[pid], None))
+                continue
+            node = self._children.pop(pid)
+            place = self._stage.cast.place[node]
+            panel.pid[place] = 0
+            panel.spent_cpu_s[place] += usage.ru_utime + usage.ru_stime
+            self._keeper.send(Stilled(node, os.waitstatus_to_exitcode(status)))

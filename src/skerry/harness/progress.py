@@ -1,0 +1,61 @@
+"""How the run is going, on standard error: one line that is redrawn on a terminal, and a few in a log."""
+
+import shutil
+import sys
+import time
+from collections.abc import Mapping
+from pathlib import Path
+
+import psutil
+
+from skerry.harness.stage import Stage
+
+_COUNTS = ("running", "groups", "saved", "refused", "open", "delivered", "undeliverable", "cores")
+
+
+class Progress:
+    def __init__(self, stage: Stage) -> None:
+        self._stage = stage
+        self._terminal = sys.stderr.isatty()
+        self._every_s = 0.25 if self._terminal else 10.0
+        self._shown_at = time.monotonic()
+        self._started = False
+
+    def wait(self, what_for: str) -> None:
+        self._now_and_then(f"waiting for {what_for}")
+
+    def ready(self, endpoints: Path, dashboard: str) -> None:
+        self.say(f"ready: addresses and token in {endpoints}; dashboard at {dashboard}")
+
+    def show(self, status: Mapping[str, object]) -> None:
+        stage, scenario = self._stage, self._stage.cast.scenario
+        if not self._started:
+            self._started = True
+            took_s = time.time() - psutil.Process().create_time()
+            self.say(f"{scenario.name}, {stage.strategy.name}: {len(stage.mine)} node processes in {took_s:.1f} s")
+        t = float(str(status["t"]))
+        when = f"{t:.0f} s"
+        if not stage.endless:
+            when += f" of {scenario.duration_s:g}" if t < scenario.duration_s else ", draining"
+        parts = [f"{status[name]} {name}" for name in _COUNTS if status.get(name)]
+        if stage.machines.count > 1:
+            parts.append(f"machines {status['machines']}")
+        self._now_and_then(f"{when}: {', '.join(parts)}")
+
+    def say(self, line: str) -> None:
+        self.end()
+        print(line, file=sys.stderr, flush=True)
+
+    def end(self) -> None:
+        if self._terminal:
+            print("\r\x1b[K", end="", file=sys.stderr, flush=True)
+
+    def _now_and_then(self, line: str) -> None:
+        if time.monotonic() - self._shown_at < self._every_s:
+            return
+        self._shown_at = time.monotonic()
+        if self._terminal:
+            self.end()
+            print(line[: shutil.get_terminal_size().columns - 1], end="", file=sys.stderr, flush=True)
+        else:
+            self.say(line)

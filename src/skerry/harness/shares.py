@@ -1,0 +1,148 @@
+"""Which of the load's tasks this machine's client looks after, and how all of them stand.
+
+Tasks are dealt out by their names. A task whose machine is out of contact passes to the next that isn't, which submits
+it if it has no answer yet and else follows it. So the load does not ease off when a machine is lost. Submitting
+twice is safe, and `gather` keeps one record of it.
+"""
+
+import copy
+import zlib
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+
+from skerry.harness.annals import Entry
+from skerry.harness.stage import Stage
+from skerry.history import MemoryWriter, events
+from skerry.hub.orders import OUTCOMES, Verdict
+from skerry.world.client import Client
+from skerry.world.facts import Admitted, Hit
+from skerry.world.load import Arrival, Load
+
+_AHEAD_S = 0.2
+_NOT_SAVED = (Verdict.FULL, Verdict.INVALID, Verdict.CONFLICT)
+
+
+@dataclass(slots=True)
+class _Standing:
+    arrival: Arrival
+    answered: bool = False
+    acked: bool = False
+    saved: bool = False
+    over: bool = False  # it has an outcome, or was turned away
+    mine: bool = False
+
+
+class _Relay(MemoryWriter):
+    def __init__(self, clock: Callable[[], float], tell: Callable[[events.Event], None]) -> None:
+        super().__init__(clock)
+        self._append = tell  # type: ignore[method-assign, assignment]
+
+
+class Shares:
+    def __init__(self, stage: Stage, load: Load, publish: Callable[[Entry], None]) -> None:
+        self.counts: Counter[str] = Counter()
+        self._machines = stage.machines
+        self._publish = publish
+        self._now = stage.panel.true_clock()
+        self._coming = deque(load.arrivals)
+        self._standings: dict[str, _Standing] = {}
+        self._open: set[str] = set()
+        self._present: Sequence[int] = ()
+        nothing = copy.copy(load)
+        nothing.arrivals = []
+        self.client = Client(nothing, stage.mirrors, _Relay(self._now, self._record))
+
+    @property
+    def settled(self) -> bool:
+        return not self._coming and not self._open
+
+    @property
+    def open(self) -> int:
+        return len(self._open)
+
+    def add(self, arrivals: Iterable[Arrival]) -> None:
+        """Tasks beyond the load, which this machine is to submit."""
+        for arrival in arrivals:
+            self._take(self._enter(arrival))
+
+    def deal(self, present: Sequence[int]) -> None:
+        dealt = []
+        while self._coming and self._coming[0].at_s <= self._now() + _AHEAD_S:
+            dealt.append(self._enter(self._coming.popleft()))
+        if present != self._present:
+            self._present, dealt = present, list(self._standings.values())
+        for standing in dealt:
+            if not standing.over and self._falls_to_me(standing):
+                self._take(standing)
+
+    def read_all(self) -> None:
+        for standing in self._standings.values():
+            if standing.saved and self._falls_to_me(standing):
+                self._take(standing)
+        self.client.read_all(self._now())
+
+    def learn(self, entry: Entry) -> None:
+        """Takes what any machine has recorded, this one included."""
+        match entry:
+            case Hit():
+                self.client.apply(entry)
+            case events.Submit():
+                self._enter(Arrival(entry.t, entry.task, entry.induct, entry.eject, entry.cutoff_s or 0.0))
+            case Admitted(label=label):
+                stranger = label.task not in self._standings
+                standing = self._enter(Arrival(entry.t, label.task, label.induct, label.eject, 0.0))
+                standing.saved = True
+                self._review(standing)
+                # An outside client's task is followed like any other.
+                if stranger:
+                    standing.answered = True
+                    if self._present and self._falls_to_me(standing):
+                        self._take(standing)
+            case events.Ack() | events.Refuse() | events.Outcome() if entry.task in self._standings:
+                self._advance(self._standings[entry.task], entry)
+
+    def _advance(self, standing: _Standing, event: events.Ack | events.Refuse | events.Outcome) -> None:
+        if isinstance(event, events.Ack):
+            self.counts["saved"] += not standing.acked
+            standing.over &= standing.saved
+            standing.answered = standing.acked = standing.saved = True
+        elif isinstance(event, events.Refuse):
+            self.counts["refused"] += not standing.answered
+            standing.answered = True
+            standing.over |= event.status in _NOT_SAVED and not standing.saved
+        elif event.state in OUTCOMES:
+            self.counts[event.state] += not standing.over
+            standing.over = True
+        self._review(standing)
+
+    def _review(self, standing: _Standing) -> None:
+        if standing.over or (standing.answered and not standing.saved):
+            self._open.discard(standing.arrival.task)
+        else:
+            self._open.add(standing.arrival.task)
+
+    def _enter(self, arrival: Arrival) -> _Standing:
+        if arrival.task not in self._standings:
+            self._standings[arrival.task] = _Standing(arrival)
+            self._open.add(arrival.task)
+        return self._standings[arrival.task]
+
+    def _falls_to_me(self, standing: _Standing) -> bool:
+        home = zlib.crc32(standing.arrival.task.encode()) % self._machines.count
+        return next((m for m in self._present if m >= home), self._present[0]) == self._machines.place
+
+    def _take(self, standing: _Standing) -> None:
+        if standing.mine:
+            return
+        standing.mine = True
+        if standing.answered:
+            self.client.adopt(standing.arrival, self._now(), acked=standing.acked, saved=standing.saved)
+        else:
+            self.client.add(standing.arrival)
+
+    def _record(self, event: events.Event) -> None:
+        # The load is open loop: if the client itself is late, that counts as waiting.
+        if isinstance(event, events.Submit):
+            event.t = self._standings[event.task].arrival.at_s
+        self._publish(event)

@@ -1,0 +1,127 @@
+"""What is settled on a machine before its first fork, so that every process inherits the same."""
+
+import hashlib
+import os
+import resource
+import secrets
+import shutil
+import socket
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from skerry.harness.machines import Machines, Port, deal, folder_of
+from skerry.harness.panel import Panel
+from skerry.harness.trunk import roomy
+from skerry.history import FileWriter
+from skerry.hub.errors import BadInput
+from skerry.hub.names import NodeId
+from skerry.hub.strategy import Strategy
+from skerry.site.udp import Address, bind_udp
+from skerry.wire import plan_mirrors
+from skerry.world.cast import Cast
+
+LOOPBACK: Address = ("127.0.0.1", 0)
+
+_KEPT_WITHIN_A_RUN = ("history", "disks", "annals")
+
+
+class Stage:
+    def __init__(
+        self, cast: Cast, strategy: Strategy, machines: Machines, out: Path, *, endless: bool
+    ) -> None:
+        self.cast = cast
+        self.strategy = strategy
+        self.machines = machines
+        self.endless = endless  # `skerry up`
+        self.out = out
+        self.folder = out if machines.count == 1 else folder_of(out, machines.place)
+        self.logs = self.folder / "logs"
+        self.panel = Panel(len(cast.nodes), machines.count)
+
+        self.homes = deal(cast, machines.count)
+        self.home: dict[NodeId, int] = dict(zip(cast.nodes, self.homes.tolist(), strict=True))
+        self.mine = [node for node in cast.nodes if self.home[node] == machines.place]
+        self.mirrors = plan_mirrors({induct: self.home[induct] for induct in cast.inducts})
+        self.play = self._digest()
+
+        _allow_many_files()
+        self.keeper_address = f"\0skerry-{secrets.token_hex(8)}"
+        self.mast_socket = roomy(bind_udp(LOOPBACK))
+        self.mast_address: Address = self.mast_socket.getsockname()
+        self.wire: dict[NodeId, Address] = {}
+        self.http: dict[NodeId, Address] = {}
+        self.wire_fds: dict[NodeId, int] = {}
+        self._held: list[socket.socket] = []
+        self._give_addresses()
+
+    @property
+    def central(self) -> bool:
+        return self.strategy.name == "central"
+
+    def writer(self, name: str) -> FileWriter:
+        return FileWriter(self.folder, name, self.panel.true_clock())
+
+    def clear(self, keep_run: int | None = None) -> None:
+        """Removes what an earlier run left in this machine's folder; but not if that was the run named."""
+        stamp = self.folder / "run-id"
+        if keep_run is None or not stamp.exists() or stamp.read_text() != str(keep_run):
+            for name in _KEPT_WITHIN_A_RUN:
+                shutil.rmtree(self.folder / name, ignore_errors=True)
+        if keep_run is not None:
+            with stamp.open("w") as file:
+                file.write(str(keep_run))
+                file.flush()
+                os.fsync(file.fileno())
+            # The keeper writes this anew from the annals.
+            for path in (self.folder / "history").glob("annals.*"):
+                path.unlink()
+
+    def url(self, induct: NodeId) -> str:
+        return "http://{}:{}".format(*self.http[induct])
+
+    def _digest(self) -> bytes:
+        cast = self.cast
+        scenario = msgspec.to_builtins(cast.scenario)
+        del scenario["floor"]["map"]  # the path may differ between machines; the floor may not
+        floor = (cast.floor.free.tobytes(), cast.floor.inducts, cast.floor.ejects)
+        play = (scenario, floor, self.strategy.name, self.machines.count, self.endless)
+        return hashlib.sha256(msgspec.msgpack.encode(play)).digest()
+
+    def _give_addresses(self) -> None:
+        """This machine's ports are held for the whole run, so that a station finds its own free on restart."""
+        machines, offsets = self.machines, [int(Port.STATIONS)] * self.machines.count
+        for station in (*self.cast.inducts, *self.cast.ejects):
+            home = self.home[station]
+            host, wire_port = _, http_port = machines.address(home, offsets[home])
+            if home == machines.place:
+                sock = bind_udp(machines.own(offsets[home]))
+                wire_port = sock.getsockname()[1]
+                self.wire_fds[station] = sock.fileno()
+                self._held.append(sock)
+                if station in self.cast.inducts:
+                    self._held.append(bind_tcp(machines.own(offsets[home])))
+                    http_port = self._held[-1].getsockname()[1]
+            self.wire[station] = host, wire_port
+            if station in self.cast.inducts:
+                self.http[station] = host, http_port
+            offsets[home] += 1
+
+
+def bind_tcp(address: Address) -> socket.socket:
+    """Bound but not listening: the port is ours, and until somebody listens on it connections are refused."""
+    sock = socket.socket()
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    try:
+        sock.bind(address)
+    except OSError as error:
+        sock.close()
+        raise BadInput(f"can't listen on TCP {address[0]}:{address[1]}: {error.strerror}") from None
+    return sock
+
+
+def _allow_many_files() -> None:
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
