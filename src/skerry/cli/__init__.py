@@ -11,6 +11,7 @@ from skerry.hub.errors import BadInput, RunFailed
 _COMMANDS = {
     "run": "fleet",
     "up": "fleet",
+    "gather": "fleet",
     "sim": "sim",
     "fuzz": "fuzz",
     "check": "judge",

@@ -25,9 +25,15 @@ def _fleet_options(command: Command) -> Command:
         click.argument("scenario", type=click.Path(path_type=Path)),
         click.option("--out", required=True, type=click.Path(path_type=Path), help="The run's folder."),
         click.option("--seed", type=int, help="Instead of the scenario's."),
-        click.option("--strategy", default=DEFAULT, show_default=True, help=", ".join([*STRATEGIES, "central"])),
-        click.option("--listen", metavar="ADDRESS", help="Default: loopback, or this machine's in --machines."),
-        click.option("--machines", metavar="HOST[:PORT],...", help="All of the fleet's, in one order for all."),
+        click.option(
+            "--strategy", default=DEFAULT, show_default=True, help=", ".join([*STRATEGIES, "central"])
+        ),
+        click.option(
+            "--listen", metavar="ADDRESS", help="Default: loopback, or this machine's in --machines."
+        ),
+        click.option(
+            "--machines", metavar="HOST[:PORT],...", help="All of the fleet's, in one order for all."
+        ),
         click.option("--place", type=int, help="This machine's place in --machines, from 0."),
         click.option("--key-file", type=click.Path(path_type=Path), help="A secret that the machines share."),
     ]
@@ -38,7 +44,9 @@ def _fleet_options(command: Command) -> Command:
 
 @click.command()
 @_fleet_options
-@click.option("--drain", type=click.FloatRange(0, 1e7), metavar="S", help="Instead of the scenario's drain_s.")
+@click.option(
+    "--drain", type=click.FloatRange(0, 1e7), metavar="S", help="Instead of the scenario's drain_s."
+)
 def run(
     scenario: Path,
     out: Path,

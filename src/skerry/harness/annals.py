@@ -17,10 +17,13 @@ import msgspec
 from msgspec import Struct
 
 from skerry.history.events import Event
+from skerry.hub.names import NodeId
 from skerry.world.facts import Fact
 
 FOLDER = "annals"
 PULSE_S = 0.1
+SILENT_S = 2 * PULSE_S
+"""A machine is taken to have gone on for this long after its last pulse."""
 
 StreamId = int
 
@@ -47,7 +50,14 @@ class Parting(Struct, frozen=True, array_like=True, tag=True):
     drained: bool
 
 
-Mark = Pulse | Synced | Parting
+class Share(Struct, frozen=True, array_like=True, tag=True):
+    """The nodes that the author's machine runs."""
+
+    t: float
+    nodes: list[NodeId]
+
+
+Mark = Pulse | Synced | Parting | Share
 Entry = Fact | Event | Mark
 
 _HEAD = struct.Struct("<IB")
@@ -82,19 +92,16 @@ def author(stream: StreamId) -> int:
     return stream >> _LIFE_BITS
 
 
-def read_streams(folder: Path) -> dict[StreamId, bytes]:
-    streams = {}
-    for path in (folder / FOLDER).glob("*.stream"):
-        data = path.read_bytes()
-        streams[int(path.stem, 16)] = data[: max((end for _, end in unpack(data)), default=0)]
-    return streams
+def read_stream(path: Path) -> bytes:
+    data = path.read_bytes()
+    return data[: max((end for _, end in unpack(data)), default=0)]
 
 
 class Annals:
     def __init__(self, folder: Path) -> None:
         self._folder = folder / FOLDER
         self._folder.mkdir(parents=True, exist_ok=True)
-        self.streams = {stream: bytearray(data) for stream, data in read_streams(folder).items()}
+        self.streams = {int(path.stem, 16): bytearray(read_stream(path)) for path in self._folder.glob("*.stream")}
         self.last_pulse: dict[StreamId, float] = {}
         self._read: dict[StreamId, int] = {}
         self._saved: dict[StreamId, int] = {}

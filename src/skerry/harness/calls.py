@@ -61,6 +61,7 @@ class Name(_Call, frozen=True):
 
     lot: int
     task: str
+    t: float
 
 
 Call = Hello | Say | Drive | Reject | Admit | Divert | Scan | HandOver | Take | Name

@@ -12,17 +12,16 @@ from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
-from skerry.harness.annals import PULSE_S, Annals, Entry, Pulse, author
+from skerry.harness.annals import PULSE_S, SILENT_S, Annals, Entry, Pulse, Share, author
 from skerry.harness.gossip import Gossip
 from skerry.harness.stage import Stage
 from skerry.harness.strikes import own_serial
 from skerry.hub.errors import RunFailed
 from skerry.hub.names import NodeId
 from skerry.world.facts import Hit
+from skerry.world.scenario import DiskFate
 
 JOIN_S = 600.0
-SILENT_S = 2 * PULSE_S
-"""A machine is taken to have gone on for this long after its last pulse."""
 
 _PAUSE_S = 1.0
 _SETTLE_S = 1.0  # before a run's first moment, or a newcomer's: time enough to have heard every peer
@@ -34,8 +33,9 @@ Waiter = Callable[[str], None]
 class Company(Gossip):
     def __init__(self, stage: Stage, on_dock: Callable[[NodeId, bytes], None]) -> None:
         super().__init__(stage, on_dock)
-        self.first = False
-        """This machine comes first of those that are in contact."""
+        self.rank = stage.machines.place
+        """How many of the machines that are in contact come before this one."""
+        self.disk: DiskFate = "kept"
         self.lost_at: float | None = None
         """When its last life ended, if it has rejoined."""
         self._absent: dict[int, Hit] = {}
@@ -47,7 +47,7 @@ class Company(Gossip):
         for _ in self._rounds(wait_for):
             if run_id := self.proposed_run():
                 self._panel.run_id[0] = run_id
-                self._stage.clear(keep_run=run_id)
+                self.disk = "kept" if self._stage.clear(keep_run=run_id) else "empty"
                 self.open(Annals(self._stage.folder))
                 return
 
@@ -67,6 +67,7 @@ class Company(Gossip):
         now -= panel.origin[0]
         self._grace_s = now + _SETTLE_S if self.lost_at is None else -math.inf
         self.write(Pulse(now))
+        self.write(Share(now, self._stage.mine))
         return entries
 
     def idle(self) -> None:
@@ -97,8 +98,12 @@ class Company(Gossip):
     def absences(self, now: float) -> Iterator[Hit]:
         """Hits for this machine's own copy of the world, as others lose and regain contact."""
         # Machines don't all start at the same microsecond.
-        present = range(self._machines.count) if now < self._grace_s else self._panel.in_contact(self._machines.place)
-        self.first = present[0] == self._machines.place
+        present = (
+            range(self._machines.count)
+            if now < self._grace_s
+            else self._panel.in_contact(self._machines.place)
+        )
+        self.rank = present.index(self._machines.place)
         for machine in self._machines.peers:
             if machine in present and machine in self._absent:
                 yield replace(self._absent.pop(machine), t=now, on=False)

@@ -120,7 +120,8 @@ class Conductor:
         }
 
     async def ask_keeper(self, note: notes.Strike | notes.Mend) -> Hit | None:
-        self._asked.append(answer := asyncio.get_running_loop().create_future())
+        answer: asyncio.Future[Hit | None] = asyncio.get_running_loop().create_future()
+        self._asked.append(answer)
         self._keeper.send(note)
         return await asyncio.shield(answer)
 

@@ -82,7 +82,9 @@ def control_app(stage: Stage, fleet: Fleet) -> web.Application:
         drawn, prefix, at_s = Load(cast).arrivals, f"B{secrets.token_hex(3)}-", now()
         arrivals = [replace(one, at_s=at_s, task=f"{prefix}{number}") for number, one in enumerate(drawn)]
         fleet.submit(arrivals)
-        tasks = [{"id": one.task, "induct": name_of(one.induct), "eject": name_of(one.eject)} for one in arrivals]
+        tasks = [
+            {"id": one.task, "induct": name_of(one.induct), "eject": name_of(one.eject)} for one in arrivals
+        ]
         return web.json_response({"t": at_s, "tasks": tasks}, status=201)
 
     async def hand_in(request: web.Request) -> web.Response:

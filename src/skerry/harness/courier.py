@@ -74,7 +74,9 @@ class Courier:
         if arrival is None:
             return "POST", f"/v1/nodes/{induct}/retire", None
         if request.verb == "submit":
-            cutoff = datetime.fromtimestamp(self._stage.panel.start_unix[0] + arrival.at_s + arrival.cutoff_s, UTC)
+            cutoff = datetime.fromtimestamp(
+                self._stage.panel.start_unix[0] + arrival.at_s + arrival.cutoff_s, UTC
+            )
             body = {"id": arrival.task, "eject": name_of(arrival.eject), "cutoff": cutoff.isoformat()}
             return "POST", "/v1/tasks", body
         path = f"/v1/tasks/{quote(arrival.task, safe='')}"
@@ -87,7 +89,9 @@ def _answer(request: Request, status: int, data: bytes) -> Answer:
     try:
         verdict = Verdict(status)
     except ValueError:
-        raise RunFailed(f"{name_of(request.to)} answered {status} to a {request.verb}: {data[:200]!r}") from None
+        raise RunFailed(
+            f"{name_of(request.to)} answered {status} to a {request.verb}: {data[:200]!r}"
+        ) from None
     if request.arrival is None or verdict not in (Verdict.OK, Verdict.SAVED):
         return Answer(verdict)
     task = msgspec.json.decode(data, type=_Task)

@@ -70,7 +70,10 @@ class Crew:
         """The keeper leaves when its channel closes, then the nurseries, once they have buried the nodes."""
         self.keeper.close()
         deadline = time.monotonic() + (_PARTING_S if self._stage.panel.serving[0] else 0)
-        while any(self.kinds[pid] in ("world", "harness") for pid in self._names) and time.monotonic() < deadline:
+        while (
+            any(self.kinds[pid] in ("world", "harness") for pid in self._names)
+            and time.monotonic() < deadline
+        ):
             time.sleep(0.01)
             self._bury()
         for pid in self._names:
@@ -95,7 +98,9 @@ class Crew:
                 importlib.import_module("skerry.site.induct")
             Nursery(stage, theirs, partial(live, stage)).serve()
 
-        self._start("inducts" if inducts else "nodes", "harness", nurse, [theirs.fileno(), *stage.wire_fds.values()])
+        self._start(
+            "inducts" if inducts else "nodes", "harness", nurse, [theirs.fileno(), *stage.wire_fds.values()]
+        )
         theirs.close()
         return ours
 
@@ -105,9 +110,13 @@ class Crew:
         stage, cast = self._stage, self._stage.cast
         radios = [place for place, node in enumerate(cast.radios) if stage.home[node] == stage.machines.place]
         wanted = math.ceil(len(radios) / _RADIOS_A_SHARD * math.sqrt(len(cast.radios) / _USUAL_RADIOS))
-        socks = [roomy(bind_udp(LOOPBACK)) for _ in range(max(1, min(wanted, len(os.sched_getaffinity(0)) // 2)))]
+        socks = [
+            roomy(bind_udp(LOOPBACK)) for _ in range(max(1, min(wanted, len(os.sched_getaffinity(0)) // 2)))
+        ]
         for number, sock in enumerate(socks):
             shard = partial(Shard, stage, sock, radios[number :: len(socks)])
-            self._start(f"shard-{number}", "emulator", partial(lambda make: make().serve(), shard), [sock.fileno()])
+            self._start(
+                f"shard-{number}", "emulator", partial(lambda make: make().serve(), shard), [sock.fileno()]
+            )
         shards = [sock.getsockname() for sock in socks]
         self._start("mast", "emulator", lambda: Mast(stage, shards).serve(), [stage.mast_socket.fileno()])

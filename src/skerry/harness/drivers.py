@@ -179,5 +179,5 @@ class InductRecorder(NodeRecorder):
         self._tell = tell
 
     def lot(self, lot: int, task: str) -> None:
+        self._tell(calls.Name(lot, task, self._writer.clock()))
         super().lot(lot, task)
-        self._tell(calls.Name(lot, task))

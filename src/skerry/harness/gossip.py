@@ -152,7 +152,9 @@ class Gossip:
         lengths = self._annals.lengths() if self._annals else {}
         claiming = [robot for robot in self._robots if self._panel.claiming[robot]][:_CLAIMANTS_A_HAIL]
         for peer in self._machines.peers:
-            self._send(peer, _Hail(self._run_id, self.ready, panel.origin[0], panel.start_unix[0], lengths, claiming))
+            self._send(
+                peer, _Hail(self._run_id, self.ready, panel.origin[0], panel.start_unix[0], lengths, claiming)
+            )
         if self._annals:
             self._annals.save()
 
@@ -218,7 +220,11 @@ class Gossip:
         end = min(len(data), offset + _CHUNKS_AN_ASK * _CHUNK_BYTES)
         return [
             _Chunk(
-                self._run_id, stream, at, bytes(data[at : at + _CHUNK_BYTES]), end <= at + _CHUNK_BYTES < len(data)
+                self._run_id,
+                stream,
+                at,
+                bytes(data[at : at + _CHUNK_BYTES]),
+                end <= at + _CHUNK_BYTES < len(data),
             )
             for at in range(offset, end, _CHUNK_BYTES)
         ]

@@ -67,7 +67,9 @@ class Handing:
             timeout = aiohttp.ClientTimeout(sock_connect=_SILENCE_S, sock_read=10 * _SILENCE_S)
             try:
                 async with aiohttp.ClientSession(timeout=timeout, raise_for_status=True) as session:
-                    await session.put(url, data=archive, headers={"Authorization": f"Bearer {machines.token}"})
+                    await session.put(
+                        url, data=archive, headers={"Authorization": f"Bearer {machines.token}"}
+                    )
             except (aiohttp.ClientError, TimeoutError) as error:
                 raise RunFailed(
                     f"can't hand the history to machine {gatherer} ({error}): "
@@ -83,7 +85,11 @@ def _unpack(archive: IO[bytes], folder: Path) -> None:
         # By hand, so that nothing but plain files comes out, and only inside the folder.
         for member in tar:
             path = (folder / member.name).resolve()
-            if member.isfile() and path.is_relative_to(folder.resolve()) and (data := tar.extractfile(member)):
+            if (
+                member.isfile()
+                and path.is_relative_to(folder.resolve())
+                and (data := tar.extractfile(member))
+            ):
                 path.parent.mkdir(parents=True, exist_ok=True)
                 with path.open("wb") as file:
                     shutil.copyfileobj(data, file, 1 << 20)

@@ -62,10 +62,11 @@ class Keeper:
             self._company.find_run(self._wait_for)
         self._roster = Roster(stage.mine, self._physics.health, self._order, self._publish)
         writer = stage.writer(scribe.NAME)
-        chronicle = Chronicle(stage.cast, writer)
-        self._scribe = scribe.Scribe(writer, chronicle)
-        chronicle.start(stage.strategy.name, "up" if stage.endless else "run")
-        self._writer = stage.writer(f"{survey.NAME}-{self._company.stream:08x}" if self._company else survey.NAME)
+        self._scribe = scribe.Scribe(writer)
+        Chronicle(stage.cast, writer).start(stage.strategy.name, "up" if stage.endless else "run")
+        self._writer = stage.writer(
+            f"{survey.NAME}-{self._company.stream:08x}" if self._company else survey.NAME
+        )
         self._survey = survey.Survey(stage, self._links, self._physics, self._writer)
 
     def serve(self) -> None:
@@ -117,22 +118,21 @@ class Keeper:
                     raise RunFailed(obituary(name_of(stilled.node), self._stage.logs, stilled.exit_code))
 
     def _begin(self) -> None:
-        lost_at = None
-        if self._company:
+        company, mine = self._company, self._stage.mine
+        if company:
             self._replaying = True
-            for entry in self._company.join(self._wait_for):
+            for entry in company.join(self._wait_for):
                 self._learn(entry)
             self._replaying = False
-            lost_at = self._company.lost_at
         else:
             self._panel.origin[0], self._panel.start_unix[0] = time.monotonic(), time.time()
-        if lost_at is not None:
-            self._outage(Hit(lost_at, own_serial(), "crash", tuple(self._stage.mine)))
-        self._roster.align(self._stage.mine, self._now())
-        if lost_at is not None:
-            for node in self._roster.running():
-                self._publish(events.Up(node, t=self._now()))
-        self._survey.tick(self._now())
+        if company and company.lost_at is not None:
+            self._outage(Hit(company.lost_at, own_serial(), "crash", tuple(mine), disk=company.disk))
+            for node in mine:
+                self._publish(events.Down(node, "crash", company.disk, t=company.lost_at))
+                if self._physics.health.running(node):
+                    self._publish(events.Up(node, t=self._now()))
+        self._roster.align(mine, self._now())
         self._panel.serving[0] = True
         for node in self._stage.mine:
             self._on_hello(node)
@@ -182,7 +182,7 @@ class Keeper:
     def _do_what_is_due(self) -> None:
         now = self._now()
         if now >= min(self._tick_s, self._strikes.next_s):
-            for hit in self._strikes.due(now, first=not self._company or self._company.first):
+            for hit in self._strikes.due(now, first=not self._rank):
                 self._publish(hit)
         if self._struck:
             self._enforce(now)
@@ -190,9 +190,10 @@ class Keeper:
             self._board.tell(robot, state)
         if now >= self._tick_s:
             self._tick_s = now - now % TICK_S + TICK_S
-            self._survey.tick(now)
-            for channel in (self._conductor, *self._nurseries.values()):
-                channel.flush()
+            self._survey.tick(now, self._rank)
+            self._conductor.flush()
+            for nursery in self._nurseries.values():
+                nursery.flush()
         if now >= self._tidings_s:
             self._tidings_s = now + _TIDINGS_S
             running = len(self._stage.cast.nodes) - len(self._physics.health.down)
@@ -254,7 +255,7 @@ class Keeper:
             case calls.Take():
                 answer = physics.take(node, call.task, call.robot, now)
             case calls.Name() if self._company:
-                self._company.write(events.Lot(node, call.lot, call.task, t=now))
+                self._company.write(events.Lot(node, call.lot, call.task, t=call.t))
         if self._company and answer is not None:
             self._company.push()
         return answer
@@ -265,6 +266,10 @@ class Keeper:
             self._board.tell(robot, state)
         if self._physics.health.running(to):
             self._board.tell(to, message)
+
+    @property
+    def _rank(self) -> int:
+        return self._company.rank if self._company else 0
 
     def _claims(self, robot: NodeId) -> bool:
         if self._company and robot not in self._mine:

@@ -52,7 +52,9 @@ class _Life:
         name = name_of(birth.node)
         log_as(name, "WARNING")
         self._writer = stage.writer(name)
-        self._disk = FatedDisk(stage.folder / "disks" / name, self._writer.clock, birth.disk, birth.crashed_at)
+        self._disk = FatedDisk(
+            stage.folder / "disks" / name, self._writer.clock, birth.disk, birth.crashed_at
+        )
         stage.panel.claiming[self._place] = False
 
         rate, monotonic = stage.cast.clocks[birth.node].rate, time.monotonic

@@ -164,7 +164,9 @@ class Mast:
         assert self._trunk
         panel = self._panel
         peer.sent_at = now = time.monotonic()
-        head = _HEAD.pack(now, peer.trip_s, panel.run_id[0], panel.serving[0], now - peer.heard_at < CONTACT_S)
+        head = _HEAD.pack(
+            now, peer.trip_s, panel.run_id[0], panel.serving[0], now - peer.heard_at < CONTACT_S
+        )
         self._trunk.send(peer.machine, head + peer.batch)
         peer.batch.clear()
 

@@ -32,7 +32,9 @@ class Progress:
         if not self._started:
             self._started = True
             took_s = time.time() - psutil.Process().create_time()
-            self.say(f"{scenario.name}, {stage.strategy.name}: {len(stage.mine)} node processes in {took_s:.1f} s")
+            self.say(
+                f"{scenario.name}, {stage.strategy.name}: {len(stage.mine)} node processes in {took_s:.1f} s"
+            )
         t = float(str(status["t"]))
         when = f"{t:.0f} s"
         if not stage.endless:

@@ -2,7 +2,7 @@
 
 from skerry.harness.annals import Entry, Mark
 from skerry.history import FileWriter, events
-from skerry.world.chronicle import Chronicle
+from skerry.world.chronicle import FactBook
 from skerry.world.facts import Hit, Trip
 
 NAME = "annals"
@@ -11,9 +11,9 @@ NAME = "annals"
 class Scribe:
     """It sets the writer's clock, so that a fact is recorded with its own time, however late it comes."""
 
-    def __init__(self, writer: FileWriter, chronicle: Chronicle) -> None:
+    def __init__(self, writer: FileWriter) -> None:
         self._writer = writer
-        self._chronicle = chronicle
+        self._chronicle = FactBook(writer)
         self._t = 0.0
         self._hits: set[tuple[int, bool]] = set()
         writer.clock = lambda: self._t

@@ -47,7 +47,9 @@ class Shard:
         self._delay_s = radio.delay_ms / 1000
         self._frames_a_datagram = _DATAGRAM_BYTES // (radio.mtu + 5)
         # Unless the jitter is a whole number of slots, the slot drawn may lie beyond the range.
-        self._grid_lag_ms = 0.0 if radio.jitter_ms and not radio.jitter_ms % (1000 * TICK_S) else 1000 * TICK_S
+        self._grid_lag_ms = (
+            0.0 if radio.jitter_ms and not radio.jitter_ms % (1000 * TICK_S) else 1000 * TICK_S
+        )
         self._wheel: defaultdict[int, _Slot] = defaultdict(lambda: defaultdict(list))
         self._lags = [0] * len(_LAG_MS)
         self._drops = 0
@@ -105,7 +107,12 @@ class Shard:
         for slot in slots[1:]:
             for receiver, frames in slot.items():
                 post[receiver] += frames
-        send, ports, most, host = self._sock.sendto, self._stage.panel.radio_port, self._frames_a_datagram, LOOPBACK[0]
+        send, ports, most, host = (
+            self._sock.sendto,
+            self._stage.panel.radio_port,
+            self._frames_a_datagram,
+            LOOPBACK[0],
+        )
         for receiver, frames in post.items():
             try:
                 while len(frames) > most:
@@ -116,10 +123,14 @@ class Shard:
                 self._lags[-2] += len(frames)
         now = self._now()
         for number, count in zip(due, counts, strict=True):
-            self._lags[bisect.bisect_left(_LAG_MS, 1000 * (now - number * TICK_S) + self._grid_lag_ms)] += count
+            self._lags[bisect.bisect_left(_LAG_MS, 1000 * (now - number * TICK_S) + self._grid_lag_ms)] += (
+                count
+            )
 
     def tally(self, over_s: float) -> tuple[events.Traffic, events.Lag]:
-        traffic = events.Traffic(over_s, frames_heard=sum(self._lags), lost_to_airtime=self._air.lost_to_airtime)
+        traffic = events.Traffic(
+            over_s, frames_heard=sum(self._lags), lost_to_airtime=self._air.lost_to_airtime
+        )
         drops = dropped(self._sock)
         self._lags[-2] += drops - self._drops + self._lags[-1]
         filled = [(ms, count) for ms, count in zip(_LAG_MS[:-1], self._lags, strict=False) if count]

@@ -63,10 +63,11 @@ class Stage:
     def writer(self, name: str) -> FileWriter:
         return FileWriter(self.folder, name, self.panel.true_clock())
 
-    def clear(self, keep_run: int | None = None) -> None:
-        """Removes what an earlier run left in this machine's folder; but not if that was the run named."""
+    def clear(self, keep_run: int | None = None) -> bool:
+        """Removes what an earlier run left in this machine's folder. True if it was that run, and is kept."""
         stamp = self.folder / "run-id"
-        if keep_run is None or not stamp.exists() or stamp.read_text() != str(keep_run):
+        kept = keep_run is not None and stamp.exists() and stamp.read_text() == str(keep_run)
+        if not kept:
             for name in _KEPT_WITHIN_A_RUN:
                 shutil.rmtree(self.folder / name, ignore_errors=True)
         if keep_run is not None:
@@ -77,6 +78,7 @@ class Stage:
             # The keeper writes this anew from the annals.
             for path in (self.folder / "history").glob("annals.*"):
                 path.unlink()
+        return kept
 
     def url(self, induct: NodeId) -> str:
         return "http://{}:{}".format(*self.http[induct])

@@ -5,13 +5,14 @@ import pickle
 import numpy as np
 
 from skerry.harness.stage import Stage
-from skerry.history import Writer
+from skerry.history import Writer, events
 from skerry.world.chronicle import Chronicle
 from skerry.world.links import Links, Mesh
 from skerry.world.physics import Physics
 
 NAME = "floor"
 
+_WITNESSES = 3  # so many machines record the whole floor, in case some lose their disks
 _POSITIONS_S = 1.0
 _DRIVEN_S = 5.0
 
@@ -23,6 +24,8 @@ class Survey:
         self._links = links
         self._physics = physics
         self._chronicle = Chronicle(stage.cast, writer)
+        self._writer = writer
+        self._witness: Chronicle | None = None
         self._homes = stage.homes[:radios]
         self._mine = self._homes == stage.machines.place
         self._audience = np.frombuffer(stage.panel.audience, np.uint64)[:radios]
@@ -33,11 +36,17 @@ class Survey:
     def groups(self) -> int:
         return int((self._mesh.groups() == np.arange(self._mine.size)).sum()) if self._mesh else 0
 
-    def tick(self, now: float) -> None:
+    def tick(self, now: float, rank: int) -> None:
+        """`rank`: this machine's place among those in contact."""
         self._mesh = mesh = self._links.at(now)
         self._post(mesh)
-        self._chronicle.groups(mesh)
-        if now >= self._positions_s:
+        if rank < _WITNESSES:
+            self._witness = self._witness or Chronicle(self._stage.cast, self._writer)
+            self._witness.groups(mesh)
+        elif self._witness:
+            self._witness = None
+            self._writer.write(events.Groups.of([]))
+        if self._witness and now >= self._positions_s:
             self._positions_s = now - now % _POSITIONS_S + _POSITIONS_S
             self._chronicle.positions(self._physics, now)
         if now >= self._driven_s:
