@@ -90,7 +90,7 @@ def up(
 @click.command()
 @click.argument("run", type=click.Path(path_type=Path))
 def gather(run: Path) -> None:
-    """Make one history of the folders RUN/machine-N, copied there from several machines; judge it and report."""
+    """Make one history of the folders RUN/machine-N, copied from several machines; judge it and report."""
     from skerry.harness.gather import gather
 
     gather(run, sorted(run.glob("machine-*")))

@@ -1,4 +1,4 @@
-"""Runs a scenario as real processes in real time, on one machine or several. docs/machines.md has the picture.
+"""Runs a scenario as real processes in real time, on one machine or several (see docs/machines.md).
 
 Every machine runs the same few processes, and one machine is only the case with no peers:
 
@@ -7,6 +7,6 @@ Every machine runs the same few processes, and one machine is only the case with
 - the `mast` collects radio frames, and each `shard` delivers them to its share of the receivers;
 - a `nursery` forks the nodes.
 
-They share a `panel` of memory. Between machines, frames cross the `trunk`, and all that must outlive a machine
-is in the `annals`, which `gossip` copies to every other. At the end, `gather` makes one history.
+They share a `panel` of memory. Between machines, frames cross the `trunk`, and all that must outlive a
+machine is in the `annals`, which `gossip` copies to every other. At the end, `gather` makes one history.
 """

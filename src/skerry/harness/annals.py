@@ -41,8 +41,8 @@ class Synced(Struct, frozen=True, array_like=True, tag=True):
 
 
 class Parting(Struct, frozen=True, array_like=True, tag=True):
-    """The three steps by which a run ends: one machine calls for the last reading of every task, each says that
-    it has done its share, and one says that it will gather the histories."""
+    """The three steps by which a run ends: one machine calls for the last reading of every task, each says
+    that it has done its share, and one says that it will gather the histories."""
 
     t: float
     step: Literal["read", "done", "gather"]
@@ -101,7 +101,9 @@ class Annals:
     def __init__(self, folder: Path) -> None:
         self._folder = folder / FOLDER
         self._folder.mkdir(parents=True, exist_ok=True)
-        self.streams = {int(path.stem, 16): bytearray(read_stream(path)) for path in self._folder.glob("*.stream")}
+        self.streams = {
+            int(path.stem, 16): bytearray(read_stream(path)) for path in self._folder.glob("*.stream")
+        }
         self.last_pulse: dict[StreamId, float] = {}
         self._read: dict[StreamId, int] = {}
         self._saved: dict[StreamId, int] = {}

@@ -57,7 +57,7 @@ class Take(_Call, frozen=True):
 
 
 class Name(_Call, frozen=True):
-    """Which task a lot stands for. Other machines' views mean nothing without it, so it must outlive this one."""
+    """Which task a lot stands for. Views on other machines need it, so it must outlive this one."""
 
     lot: int
     task: str

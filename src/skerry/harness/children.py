@@ -1,7 +1,7 @@
 """Forking, such that nothing outlives the command, and the channels between its own processes.
 
-Every child asks the kernel for SIGKILL when its parent dies. That needs no help from the parent, goes down the
-whole tree, and reaches a process that is stopped. A child that raises leaves its traceback in a file.
+Every child asks the kernel for SIGKILL when its parent dies. That needs no help from the parent, goes down
+the whole tree, and reaches a process that is stopped. A child that raises leaves its traceback in a file.
 """
 
 import ctypes

@@ -1,8 +1,9 @@
-"""What a keeper does because there are other machines: it joins them, and notices who is away, itself included.
+"""What a keeper does because there are other machines: it joins them, and notices who is away.
 
-A machine that is out of contact may be dead, paused or only cut off, and nobody can tell which. So each keeper
-merely treats its nodes as absent, in its own copy of the world and off the record. What really happened is
-settled by the machine itself when it is back (a gap in its own pulse was a pause), or else by `gather`.
+A machine that is out of contact may be dead, paused or only cut off, and nobody can tell which. So each
+keeper merely treats its nodes as absent, in its own copy of the world and off the record. What really
+happened is settled by the machine itself when it is back (a gap in its own pulse was a pause), or else by
+`gather`.
 """
 
 import math

@@ -1,8 +1,8 @@
 """What this machine's processes cost, by kind.
 
-CPU time is read from each process's own CPU clock, to the nanosecond and in about a microsecond, plus what the
-nursery noted of those that have ended. PSS makes the kernel walk a process's pages, so it is taken seldom, and
-from a sample.
+CPU time is read from each process's own CPU clock, to the nanosecond and in about a microsecond, plus what
+the nursery noted of those that have ended. PSS makes the kernel walk a process's pages, so it is taken
+seldom, and from a sample.
 """
 
 import random

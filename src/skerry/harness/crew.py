@@ -1,7 +1,8 @@
 """Starts and ends the processes of one machine, other than the nodes.
 
-The order of the imports matters, which is why some are not at the top: the nursery of robots and eject stations
-is forked before SciPy or any web framework has been loaded, and the induct stations' loads only its own.
+The order of the imports matters, which is why some are not at the top: the nursery of robots and eject
+stations is forked before SciPy or any web framework has been loaded, and the induct stations' loads only its
+own.
 """
 
 import importlib

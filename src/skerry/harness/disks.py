@@ -1,8 +1,8 @@
 """A node's real disk, with the means to make it come back old or empty.
 
 Before each commit, what it overwrites goes to an undo log beside the disk. Going back in time is playing that
-log backwards, and is itself logged, so a second crash soon after the first also finds the disk as it then was.
-The log has one file a minute, and keeps three.
+log backwards, and is itself logged, so a second crash soon after the first also finds the disk as it then
+was. The log has one file a minute, and keeps three.
 """
 
 import shutil

@@ -5,8 +5,8 @@ The nodes' own records are taken as they are. The rest is written anew, from the
 - A machine whose pulse ends before the run does has crashed, with all its nodes.
 - What its nodes recorded is *unwitnessed* from the last sync on; from its start, if the disk has gone too.
 - Groups come from the first machine that was running and has kept its record, for all machines that it could
-  reach; for those that it couldn't, from the first of them, and so on. Where nobody's record is left there are
-  no groups, and so nothing is judged.
+  reach; for those that it couldn't, from the first of them, and so on. Where nobody's record is left there
+  are no groups, and so nothing is judged.
 - A task that two machines submitted, across a partition, was submitted once and has one final answer.
 """
 
@@ -67,7 +67,9 @@ def gather(run: Path, folders: Sequence[Path]) -> None:
         if clocks := [event for event in life.floor or () if isinstance(event, events.Clock)]:
             _write(FileWriter(run, "clock", float, f"machine-{life.machine}"), clocks)
 
-    writer = FileWriter(run, scribe.NAME, float, f"machine-{min(life.machine for life in lives if life.floor)}")
+    writer = FileWriter(
+        run, scribe.NAME, float, f"machine-{min(life.machine for life in lives if life.floor)}"
+    )
     pen = scribe.Scribe(writer)
     for entry in (*_opening(folders), *_told_once(lives), *_losses(lives, end_s), *_floor(lives)):
         pen.write(entry)
@@ -141,7 +143,7 @@ def _told_once(lives: Sequence[_Life]) -> Iterator[Entry]:
         if isinstance(entry, events.Refuse):
             # A definite answer says more than a 503, and that more than none.
             rival = refusals.get(entry.task)
-            if entry.task not in acked and (rival is None or rival.status in (0, 503) and entry.status):
+            if entry.task not in acked and (rival is None or (rival.status in (0, 503) and entry.status)):
                 refusals[entry.task] = entry
         elif isinstance(entry, events.Submit | events.Ack | events.End):
             if (key := (type(entry), getattr(entry, "task", ""))) not in told:
@@ -160,7 +162,9 @@ def _losses(lives: Sequence[_Life], end_s: float) -> Iterator[events.Event]:
             yield from (events.Down(node, "crash", "empty", t=life.lost_at) for node in life.nodes)
         if (since := life.witnessed_until) < math.inf:
             until = min(life.lost_at, end_s) + SILENT_S
-            yield events.Unwitnessed([node for node in life.nodes if node < Kind.EJECT], until - since, t=since)
+            yield events.Unwitnessed(
+                [node for node in life.nodes if node < Kind.EJECT], until - since, t=since
+            )
             yield from (e for e in life.entries if isinstance(e, events.Lot) and e.t >= since)
 
 

@@ -4,9 +4,10 @@ An author pushes what it writes to every peer at once. Ten times a second each a
 lengths of the streams that it has, and whoever is behind asks for the rest, from any holder. That one rule
 mends a lost datagram, a healed partition, and a machine that comes back with nothing.
 
-A run begins when all machines hear each other: the first in the list names it, and sets second 0 once all have
-their nodes ready. From then on none is special. One that starts while a run is on takes the name and the clock
-from whichever peer it hears, and each keeps nudging its clock towards the first machine that it can reach.
+A run begins when all machines hear each other: the first in the list names it, and sets second 0 once all
+have their nodes ready. From then on none is special. One that starts while a run is on takes the name and the
+clock from whichever peer it hears, and each keeps nudging its clock towards the first machine that it can
+reach.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""One life of a node, from just after the fork: emulated hardware is plugged into the code that a site deploys.
+"""One life of a node, from its fork: emulated hardware is plugged into the code that a site deploys.
 
 A node opens its disk and sockets, says hello, and waits for the keeper's leave. So a whole fleet can be made
 ready first, and begin together at the run's second 0.

@@ -1,4 +1,4 @@
-"""The first half of the link emulator: it collects what this machine's radios send, and passes it on in batches.
+"""The first half of the link emulator: it collects what the radios here send, and passes it on in batches.
 
 Once a millisecond it hands everything to every shard here, and to each other machine the frames that a radio
 there is linked to. What other machines send goes to the shards likewise. It decides nothing about a frame:

@@ -1,8 +1,8 @@
 """A parent for nodes: it has their code loaded, and does nothing but fork, signal and bury them.
 
-Its heap is frozen and it hardly allocates, so a child shares nearly all of its pages, at the hundredth restart
-as at the first start. It reports a node stopped or ended only once the kernel says so: from then on the node
-can't have acted, which is what lets the history say `down`.
+Its heap is frozen and it hardly allocates, so a child shares nearly all of its pages, at the hundredth
+restart as at the first start. It reports a node stopped or ended only once the kernel says so: from then on
+the node can't have acted, which is what lets the history say `down`.
 """
 
 import gc

@@ -54,7 +54,7 @@ class Panel:
         return [machine for machine, at in enumerate(self.heard_at) if at > since or machine == me]
 
     def true_clock(self) -> Callable[[], float]:
-        """Seconds since the run's start. The origin is nudged to follow other machines; this never goes back."""
+        """Seconds since the run's start. It never goes back, though the origin is nudged to follow others."""
         origin, monotonic, latest = self.origin, time.monotonic, -math.inf
 
         def now() -> float:

@@ -1,4 +1,4 @@
-"""The second half of the link emulator: one process that delivers frames to its share of this machine's radios.
+"""The second half of the link emulator: a process that delivers frames to its share of the radios here.
 
 It sees every frame, asks the world's `Air` who gets it and how late, and files it in a wheel of 1 ms slots.
 What falls due for one radio in one tick goes as one datagram. So a shard that falls behind sends fewer and
@@ -6,8 +6,9 @@ fuller datagrams, and catches up the faster.
 
 Jitter is drawn on the wheel's own grid: a frame is due at one of the slots' instants within the scenario's
 range of delays. Senders don't keep time with the wheel, so delays are as uniform as the scenario asks, and
-rounding adds nothing to a hop. *Lag* runs from that instant, which is reckoned from the sender's own timestamp,
-to the end of the batch of sends in which the frame left. It is recorded, and never subtracted from anything.
+rounding adds nothing to a hop. *Lag* runs from that instant, which is reckoned from the sender's own
+timestamp, to the end of the batch of sends in which the frame left. It is recorded, and never subtracted from
+anything.
 """
 
 import bisect

@@ -1,8 +1,8 @@
 """Which of the load's tasks this machine's client looks after, and how all of them stand.
 
-Tasks are dealt out by their names. A task whose machine is out of contact passes to the next that isn't, which submits
-it if it has no answer yet and else follows it. So the load does not ease off when a machine is lost. Submitting
-twice is safe, and `gather` keeps one record of it.
+Tasks are dealt out by their names. A task whose machine is out of contact passes to the next that isn't,
+which submits it if it has no answer yet and else follows it. So the load does not ease off when a machine is
+lost. Submitting twice is safe, and `gather` keeps one record of it.
 """
 
 import copy

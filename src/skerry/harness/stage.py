@@ -92,7 +92,7 @@ class Stage:
         return hashlib.sha256(msgspec.msgpack.encode(play)).digest()
 
     def _give_addresses(self) -> None:
-        """This machine's ports are held for the whole run, so that a station finds its own free on restart."""
+        """This machine's ports are held for the whole run, so a station finds its own free on restart."""
         machines, offsets = self.machines, [int(Port.STATIONS)] * self.machines.count
         for station in (*self.cast.inducts, *self.cast.ejects):
             home = self.home[station]

@@ -1,8 +1,9 @@
 """Who starts and ends a fault, when there are several machines and any of them may be lost.
 
-Every machine follows the scenario's schedule, but only the first of those in contact acts on it. A hit carries
-its own end, so whichever machine is first by then can end it. Each side of a partition has a first machine,
-and so suffers its own faults. A fault that is asked for by hand is a schedule of its own, on that machine.
+Every machine follows the scenario's schedule, but only the first of those in contact acts on it. A hit
+carries its own end, so whichever machine is first by then can end it. Each side of a partition has a first
+machine, and so suffers its own faults. A fault that is asked for by hand is a schedule of its own, on that
+machine.
 """
 
 import copy

@@ -1,4 +1,4 @@
-"""The links, ten times a second: for the shards and the mast through the panel, and for the history as groups."""
+"""The links, ten times a second: on the panel for the emulator, and in the history as groups."""
 
 import pickle
 

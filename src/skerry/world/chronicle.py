@@ -11,15 +11,46 @@ from skerry.world.links import Mesh
 from skerry.world.physics import Physics
 
 
-class Chronicle:
+class FactBook:
     """Events bear the writer's time, so a driver calls it as things happen."""
 
-    def __init__(self, cast: Cast, writer: Writer) -> None:
-        self._cast = cast
+    def __init__(self, writer: Writer) -> None:
         self._write = writer.write
+        self._freezes = 0
+
+    def fact(self, fact: Fact) -> None:
+        match fact:
+            case Admitted(label=label):
+                self._write(events.Admit(label.task, label.induct))
+            case Diverted(label=label):
+                self._write(events.Divert(label.task, label.induct))
+            case Handover():
+                self._write(events.Handover(fact.label.task, fact.robot, fact.token))
+            case Drop():
+                self._write(events.Drop(fact.label.task, fact.robot, None if fact.rejected else fact.at))
+            case Hit():
+                self._hit(fact)
+
+    def _hit(self, hit: Hit) -> None:
+        """`Down` and `Up` are the driver's to record: it alone knows when a node stopped and started."""
+        wanted = len(hit.nodes) + hit.short
+        self._write(
+            events.Fault(hit.serial, hit.kind, hit.nodes, wanted) if hit.on else events.Mend(hit.serial)
+        )
+        if hit.kind == "freeze":
+            self._freezes += 1 if hit.on else -1
+            if self._freezes == int(hit.on):
+                self._write(events.Freeze(hit.on))
+
+
+class Chronicle(FactBook):
+    """The facts, and what else there is to say of the floor."""
+
+    def __init__(self, cast: Cast, writer: Writer) -> None:
+        super().__init__(writer)
+        self._cast = cast
         self._radios = np.array(cast.radios)
         self._groups = b""
-        self._freezes = 0
         self._driven = (0.0, 0.0, 0.0)
 
     def start(self, strategy: str, driver: str) -> None:
@@ -44,19 +75,6 @@ class Chronicle:
             )
         )
 
-    def fact(self, fact: Fact) -> None:
-        match fact:
-            case Admitted(label=label):
-                self._write(events.Admit(label.task, label.induct))
-            case Diverted(label=label):
-                self._write(events.Divert(label.task, label.induct))
-            case Handover():
-                self._write(events.Handover(fact.label.task, fact.robot, fact.token))
-            case Drop():
-                self._write(events.Drop(fact.label.task, fact.robot, None if fact.rejected else fact.at))
-            case Hit():
-                self._hit(fact)
-
     def groups(self, mesh: Mesh) -> None:
         """Records them if they have changed."""
         groups = mesh.groups()
@@ -73,17 +91,6 @@ class Chronicle:
         since_s, empty_m, loaded_m = self._driven
         self._driven = now, physics.empty_m, physics.loaded_m
         self._write(events.Driven(now - since_s, physics.empty_m - empty_m, physics.loaded_m - loaded_m))
-
-    def _hit(self, hit: Hit) -> None:
-        """`Down` and `Up` are the driver's to record: it alone knows when a node stopped and started."""
-        wanted = len(hit.nodes) + hit.short
-        self._write(
-            events.Fault(hit.serial, hit.kind, hit.nodes, wanted) if hit.on else events.Mend(hit.serial)
-        )
-        if hit.kind == "freeze":
-            self._freezes += 1 if hit.on else -1
-            if self._freezes == int(hit.on):
-                self._write(events.Freeze(hit.on))
 
 
 def _portable(scenario: dict[str, dict[str, str]]) -> dict[str, dict[str, str]]:
