@@ -1,1 +1,83 @@
-"""The short link between a station and the robots on its cell."""
+"""The short link between a station and the robots on its cell, and what they say over it.
+
+    at an induct station                      at an eject station
+    robot: Ready     each second              robot: Arrived   each second
+    station: Welcome                          station: Hold    until it may unload, or
+    station: Grant   as loading starts        station: TurnedAway, and the robot uses the reject lane
+                                              station: Filed   once the ledger has the receipt
+
+A robot that unloaded but heard no `Filed` says `Dropped` at every station that it stands on, until it does.
+Robots repeat themselves and stations only answer, so any message may be lost.
+"""
+
+from msgspec import Struct
+from msgspec.msgpack import Decoder
+
+from skerry.channel import Channel
+from skerry.hub.ports import Label, Line, Setting
+
+REPEAT_S = 1.0
+"""A robot that waits at a station speaks this often."""
+
+PRESENT_S = 1.6
+"""A station counts on a robot for this long after it last spoke."""
+
+
+class _Message(Struct, frozen=True, array_like=True):
+    pass
+
+
+class Ready(_Message, frozen=True, tag=1):
+    speed_m_s: float
+    note: bytes
+
+
+class Welcome(_Message, frozen=True, tag=2):
+    open: bool  # False: no parcel is to be had here for now
+    note: bytes
+    notice: int  # the version of the operator's last word on this robot; 0 if there is none
+    drained: bool
+
+
+class Leaving(_Message, frozen=True, tag=3):
+    pass
+
+
+class AskToken(_Message, frozen=True, tag=4):
+    task: str
+
+
+class Grant(_Message, frozen=True, tag=5):
+    task: str
+    token: str
+
+
+class Arrived(_Message, frozen=True, tag=6):
+    label: Label
+    token: str  # empty if the robot has lost its disk; the ledger then goes by its name
+
+
+class Hold(_Message, frozen=True, tag=7):
+    task: str
+
+
+class TurnedAway(_Message, frozen=True, tag=8):
+    task: str
+
+
+class Dropped(_Message, frozen=True, tag=9):
+    label: Label
+
+
+class Filed(_Message, frozen=True, tag=10):
+    task: str
+
+
+Message = Ready | Welcome | Leaving | AskToken | Grant | Arrived | Hold | TurnedAway | Dropped | Filed
+Dock = Channel[Message]
+
+_DECODER: Decoder[Message] = Decoder(Message)
+
+
+def open_dock(setting: Setting, line: Line, peers: int) -> Dock:
+    return Channel(setting, line, "dock", _DECODER, peers)

@@ -1,31 +1,216 @@
-"""The eject station's node."""
+"""The eject station's node: a queue of robots, and for each a clearance, an unloading and a receipt.
+
+Its disk may come back old or empty, and it can't tell. So it doesn't trust the disk to remember that a token
+is void: just before each unloading it asks the parcel's ledger, which any of the three keepers can answer.
+The ledger notes which life of this station it has cleared, and so knows later whether this station's
+"I never took it" covers all the time in which it could have (docs/ledger.md).
+"""
 
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from math import inf
 
 from msgspec import Struct
 
-from skerry.hub.ports import Chute, Disk, Line, Setting
-from skerry.wire import Mirrors
+from skerry import dock as said
+from skerry.dock import PRESENT_S, open_dock
+from skerry.eject.book import Book
+from skerry.hub.names import Kind, NodeId, kind_of, name_of
+from skerry.hub.ports import Chute, Disk, Label, Line, Setting
+from skerry.wire import Mirrors, keepers_of
+from skerry.wire import messages as wired
+from skerry.wire.messages import open_wire
+
+_ROBOTS_REMEMBERED = 256
+_QUEUE_MAX = 4096
+_FORGET_S = 3 * PRESENT_S
+_ASK_AHEAD_S = 0.05  # the clearance is here when the dock comes free
+_TURN_S = 0.3  # a robot that can't be served holds up those behind it for this long
+_FIRST_RETRY_S = 0.1
+_LAST_RETRY_S = 1.0
+_CHUTE_RETRY_S = 0.02
 
 
 class EjectRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     mirrors: Mirrors
-    retention_s: float = 1800.0
+    retention_s: float = 900.0
+    """How long filed receipts and voids are kept. Less than the ledgers', whose barcodes may then recur."""
+    clearance_patience_s: float = 420.0
+    """How long a robot is held while no keeper answers: enough for an operator to retire a dead one."""
+
+
+@dataclass(slots=True)
+class _Visit:
+    label: Label
+    token: str
+    nonce: int
+    heard_at: float
+    turn_at: float = inf  # when its turn came
+    ask_at: float = -inf
+    asks: int = 0
+    cleared: bool = False
 
 
 class Eject:
     def __init__(
         self, setting: Setting, chute: Chute, dock: Line, wire: Line, disk: Disk, rules: EjectRules
     ) -> None:
-        raise NotImplementedError
+        self._setting = setting
+        self._recorder = setting.recorder
+        self._chute = chute
+        self._dock = open_dock(setting, dock, _ROBOTS_REMEMBERED)
+        self._wire = open_wire(setting, wire)
+        self._book = Book(disk, setting.recorder, rules.retention_s)
+        self._rules = rules
+        self._visits: dict[NodeId, _Visit] = {}  # in the order of arrival
+        self._free_at = -inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
-        raise NotImplementedError
+        self._book.open(now)
+        wake = self._serve(now)
+        for label, robot, tries in self._book.due(now):
+            self._tell_keepers(label, wired.Receipt(label, robot), everyone=tries > 0)
+        return min(wake, self._book.tidy(now))
 
-    def on_dock(self, message: bytes, now: float) -> None: ...
+    def on_dock(self, message: bytes, now: float) -> None:
+        self._book.open(now)
+        received = self._dock.receive(message)
+        if received is None or kind_of(robot := received.sender) is not Kind.ROBOT:
+            return
+        match received.message:
+            case said.Arrived(label, token):
+                self._arrived(robot, label, token, now)
+            case said.Dropped(label):
+                self._tell_keepers(label, wired.Receipt(label, robot, hearsay=True), everyone=True)
 
-    def on_wire(self, message: bytes, now: float) -> None: ...
+    def on_wire(self, message: bytes, now: float) -> None:
+        self._book.open(now)
+        received = self._wire.receive(message)
+        if received is None or kind_of(sender := received.sender) is not Kind.INDUCT:
+            return
+        match received.message:
+            case wired.Clearance() as clearance:
+                self._answered(clearance)
+            case wired.Filed(label, robot):
+                self._book.file(label, now)
+                self._dock.send(robot, said.Filed(label.task))
+            case wired.Inquiry(owner, tasks):
+                self._report(sender, owner, tasks)
+            case wired.Void(label) if sender in keepers_of(self._rules.mirrors, label.induct):
+                self._void(sender, label, now)
+            case wired.Ping(is_reply=False):
+                self._wire.send(sender, wired.Ping(is_reply=True))
 
     def tables(self) -> Mapping[str, int]:
         """The number of entries in each table, for metrics and soak tests."""
-        raise NotImplementedError
+        return {
+            "visits": len(self._visits),
+            "book": len(self._book),
+            "unfiled_receipts": len(self._book.unfiled),
+            "dock_peers": len(self._dock),
+            "wire_peers": len(self._wire),
+        }
+
+    def _arrived(self, robot: NodeId, label: Label, token: str, now: float) -> None:
+        if self._book.is_void(label):
+            self._turn_away(robot, label, "voided_token")
+        elif label.eject != self._setting.me or label.induct not in self._rules.mirrors:
+            self._turn_away(robot, label, "stray_parcel")
+        elif self._book.taken_from(label) is None:
+            visit = self._visits.get(robot)
+            if visit and visit.label == label:
+                visit.heard_at = now
+            elif len(self._visits) < _QUEUE_MAX:
+                self._visits[robot] = _Visit(label, token, self._setting.random.getrandbits(62) + 1, now)
+            self._dock.send(robot, said.Hold(label.task))
+
+    def _serve(self, now: float) -> float:
+        """Gives robots their turns in order. Clearance is asked late, so few are ever cleared but not taken."""
+        if not self._visits:
+            return inf
+        if now < self._free_at - _ASK_AHEAD_S:
+            return self._free_at - _ASK_AHEAD_S
+        wake = now + _FORGET_S
+        for robot, visit in list(self._visits.items()):
+            if now > visit.heard_at + PRESENT_S:
+                if now > visit.heard_at + _FORGET_S:
+                    del self._visits[robot]
+                continue
+            visit.turn_at = min(visit.turn_at, now)
+            if not visit.cleared:
+                wake = min(wake, self._ask(robot, visit, now))
+            elif now < self._free_at:
+                return self._free_at
+            elif self._take(robot, visit.label, now):
+                return self._free_at - _ASK_AHEAD_S
+            else:
+                wake = min(wake, now + _CHUTE_RETRY_S)
+            if now < visit.turn_at + _TURN_S:
+                return min(wake, visit.turn_at + _TURN_S)
+        return wake
+
+    def _ask(self, robot: NodeId, visit: _Visit, now: float) -> float:
+        if now >= visit.ask_at:
+            if visit.asks * _LAST_RETRY_S > self._rules.clearance_patience_s:
+                self._turn_away(robot, visit.label, "clearance_never_came")
+                return inf
+            clear = wired.Clear(visit.label, robot, visit.token, visit.nonce)
+            self._tell_keepers(visit.label, clear, everyone=visit.asks > 0)
+            visit.ask_at = now + min(_FIRST_RETRY_S * 2 ** min(visit.asks, 8), _LAST_RETRY_S)
+            visit.asks += 1
+        return visit.ask_at
+
+    def _answered(self, clearance: wired.Clearance) -> None:
+        for robot, visit in self._visits.items():
+            if visit.nonce == clearance.nonce:
+                if clearance.granted:
+                    visit.cleared = True
+                else:
+                    self._turn_away(robot, visit.label, "voided_token" if clearance.void else "uncleared_parcel")
+                return
+
+    def _take(self, robot: NodeId, label: Label, now: float) -> bool:
+        if self._book.full or not self._chute.take(label.task, robot):
+            self._recorder.count("chute_refused")
+            return False
+        del self._visits[robot]
+        self._free_at = now + self._setting.handling_s
+        self._book.take(label, robot)
+        return True
+
+    def _turn_away(self, robot: NodeId, label: Label, why: str) -> None:
+        self._visits.pop(robot, None)
+        self._recorder.count(why)
+        self._recorder.event("turned_away", task=label.task, robot=name_of(robot), why=why)
+        self._dock.send(robot, said.TurnedAway(label.task))
+
+    def _report(self, steward: NodeId, owner: NodeId, tasks: Sequence[str]) -> None:
+        waiting = {visit.label for visit in self._visits.values()}
+        present, absent = [], []
+        for task in tasks:
+            label = Label(task, owner, self._setting.me)
+            if (robot := self._book.taken_from(label)) is not None:
+                self._wire.send(steward, wired.Receipt(label, robot))
+            elif label in waiting:
+                present.append(task)
+            else:
+                absent.append(task)
+        self._wire.send(steward, wired.Report(owner, tuple(present), tuple(absent)))
+
+    def _void(self, steward: NodeId, label: Label, now: float) -> None:
+        if (robot := self._book.taken_from(label)) is not None:
+            self._recorder.count("void_met_receipt")
+            self._wire.send(steward, wired.Receipt(label, robot))
+            return
+        # With the visit goes its nonce, so a clearance that is still on its way is worth nothing.
+        self._visits = {robot: visit for robot, visit in self._visits.items() if visit.label != label}
+        if not self._book.is_void(label):
+            self._book.void(label, now)
+            self._recorder.event("void", task=label.task)
+        self._wire.send(steward, wired.Voided(label))
+
+    def _tell_keepers(self, label: Label, message: wired.Message, *, everyone: bool) -> None:
+        """The induct station is tried first, and its mirrors as well if it is slow to answer."""
+        keepers = keepers_of(self._rules.mirrors, label.induct)
+        for keeper in keepers if everyone else keepers[:1]:
+            self._wire.send(keeper, message)

@@ -1,59 +1,206 @@
-"""The induct station's node."""
+"""The induct station's node: it routes messages to its parts, and turns them all in one loop.
+
+A parcel's way through it: `submit` (counter, intake) writes a row; the ledger settles it with a mirror; the
+bay admits and offers the parcel, and hands it over; a keeper clears its unloading and files its receipt; the
+steward publishes the outcome. If no receipt comes, the pursuit finds out why.
+"""
 
 from collections.abc import Mapping, Sequence
+from functools import partial
+from math import inf
 
-from skerry.hub.names import NodeId
-from skerry.hub.orders import Order
+from skerry import dock as said
+from skerry.dock import open_dock
+from skerry.hub.names import Kind, NodeId, kind_of
 from skerry.hub.ports import Belt, Disk, Line, Setting
 from skerry.hub.strategy import Desk
-from skerry.induct.answers import Health, Outcomes, Page, Query, Reply
+from skerry.induct.bay import Bay
+from skerry.induct.counter import Counter
+from skerry.induct.fence import Fence
+from skerry.induct.ledger import Ledger
+from skerry.induct.notices import NoticeBoard
+from skerry.induct.office import Office
 from skerry.induct.rules import InductRules
+from skerry.induct.shelf import Shelf
+from skerry.induct.waits import Waits
+from skerry.wire import keepers_of
+from skerry.wire import messages as wired
+from skerry.wire.entries import Notice, Service
+from skerry.wire.messages import open_wire
+
+_ROBOTS_REMEMBERED = 1024
 
 
-class Induct:
+class Induct(Counter):
     def __init__(
         self, setting: Setting, desk: Desk, belt: Belt, dock: Line, wire: Line, disk: Disk, rules: InductRules
     ) -> None:
-        raise NotImplementedError
+        self._desk = desk
+        self._dock = open_dock(setting, dock, _ROBOTS_REMEMBERED)
+        channel, stored, waits = open_wire(setting, wire), disk.load(), Waits()
+        ledgers = {
+            owner: Ledger(setting, channel, Shelf(setting, disk, stored, owner), keepers)
+            for owner in sorted(rules.mirrors)
+            if setting.me in (keepers := keepers_of(rules.mirrors, owner))
+        }
+        own = ledgers[setting.me]
+        self._bay = Bay(setting, desk, belt, self._dock, own, rules)
+        offices = {
+            owner: Office(setting, channel, ledger, waits, rules, (self._bay, desk) if ledger is own else None)
+            for owner, ledger in ledgers.items()
+        }
+        board = NoticeBoard(setting, channel, disk, stored, rules.mirrors)
+        super().__init__(setting, rules, channel, offices, board, Fence(own, setting.recorder), waits)
+        self._parted: set[NodeId] = set()
+        self._greeted: dict[NodeId, None] = {}  # robots that are owed a welcome
+        self._part_with_retired()
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
-        raise NotImplementedError
+        if now >= self._due:
+            self._turn(now)
+        wake = self._desk.step(now, frames)
+        if self._bay.undecided:  # what the desk has just heard may have made up its mind
+            self._turn(now)
+            if not self._bay.undecided:
+                wake = self._desk.step(now, ())
+        return wake if wake < self._due else self._due
 
-    def on_dock(self, message: bytes, now: float) -> None: ...
+    def on_dock(self, message: bytes, now: float) -> None:
+        received = self._dock.receive(message)
+        if received is None or kind_of(robot := received.sender) is not Kind.ROBOT:
+            return
+        self._stir(now)
+        match received.message:
+            case said.Ready(speed_m_s, note):
+                if note:
+                    self._desk.on_note(note, now)
+                if 0 < speed_m_s < inf and self._board.about(robot).service is Service.IN_SERVICE:
+                    self._bay.on_ready(robot, speed_m_s, now)
+                else:
+                    self._bay.on_leaving(robot)
+                self._greeted[robot] = None
+            case said.Leaving():
+                self._bay.on_leaving(robot)
+            case said.AskToken(task) if self._serving:
+                self._bay.repeat_token(robot, task)
+            case said.Dropped(label):
+                receipt = wired.Receipt(label, robot, hearsay=True)
+                for keeper in keepers_of(self._rules.mirrors, label.induct):
+                    if keeper != self._setting.me:
+                        self._wire.send(keeper, receipt)
+                    elif not self._retired:
+                        filed = said.Filed(label.task)
+                        self._offices[label.induct].keeper.file(receipt, now, partial(self._dock.send, robot, filed))
 
-    def on_wire(self, message: bytes, now: float) -> None: ...
-
-    def submit(self, order: Order, now: float, reply: Reply) -> None:
-        """201 saved, 200 a repeat, 409 other contents, 422, 429 full, 503 unknown."""
-
-    def read(self, induct: NodeId, task: str, now: float, reply: Reply) -> None:
-        """A task of this station or of one that it mirrors: 200, 404, 422 (no mirror of it) or 503."""
-
-    def cancel(self, task: str, now: float, reply: Reply) -> None:
-        """200 cancelled (also on a repeat), 409 too late, 404, 503."""
-
-    def prioritise(self, task: str, priority: int, now: float, reply: Reply) -> None:
-        """200, 409 no longer on the belt, 404, 422, 503."""
-
-    def retire(self, induct: NodeId, now: float, reply: Reply) -> None:
-        """Asked of a mirror of a station that is gone: 200 (also on a repeat), 409 it is alive, 422, 503."""
-
-    def drain(self, on: bool, now: float, reply: Reply) -> None:
-        """A drained station hands out what it has and answers 503 to new tasks. Survives a restart."""
-
-    def drain_robot(self, robot: NodeId, on: bool, now: float, reply: Reply) -> None:
-        """Asked of any station; the robot learns of it when it next docks at an induct station."""
-
-    def page(self, query: Query, now: float) -> Page:
-        raise NotImplementedError
-
-    def outcomes(self, after: int, limit: int, now: float, induct: NodeId | None = None) -> Outcomes:
-        """Outcomes with a cursor above `after` (0: all that are retained). Cheap when there are none."""
-        raise NotImplementedError
-
-    def health(self, now: float) -> Health:
-        raise NotImplementedError
+    def on_wire(self, message: bytes, now: float) -> None:
+        received = self._wire.receive(message)
+        if received is None or self._retired:
+            return
+        self._stir(now)
+        sender, life, content = received
+        if sender in self._board.retired:
+            self._board.dismiss(sender)
+            return
+        self._heard(sender, life, now)
+        match content:
+            case wired.Copy() | wired.RollCall() | wired.Roll() | wired.Fetch() | wired.Fetched():
+                if isinstance(content, wired.Copy | wired.Roll):
+                    for node in content.standing.retired:
+                        self._board.learn(Notice(node, 1, Service.RETIRED))
+                    self._part_with_retired()
+                if office := self._offices.get(content.owner):
+                    office.ledger.on_message(sender, life, content, now)
+            case wired.Clear(label) if office := self._offices.get(label.induct):
+                office.keeper.clear(sender, life, content, now)
+            case wired.Receipt(label, robot) if office := self._offices.get(label.induct):
+                if content.hearsay or sender == label.eject:
+                    office.keeper.file(content, now, partial(self._wire.send, sender, wired.Filed(label, robot)))
+            case wired.Filed(label, robot):
+                self._dock.send(robot, said.Filed(label.task))
+            case wired.Report(owner) if (office := self._offices.get(owner)) and office.pursuit:
+                if office.ledger.whole and not self._fence.up:
+                    office.pursuit.on_report(sender, life, content, now)
+            case wired.Voided(label) if (office := self._offices.get(label.induct)) and office.pursuit:
+                if office.ledger.whole:
+                    office.pursuit.on_voided(sender, life, label)
+            case wired.Notices() if kind_of(sender) is Kind.INDUCT:
+                self._board.on_notices(sender, content)
+            case wired.Ping(is_reply=False):
+                self._wire.send(sender, wired.Ping(is_reply=True))
 
     def tables(self) -> Mapping[str, int]:
         """The number of entries in each table, for metrics and soak tests."""
-        raise NotImplementedError
+        offices, own = self._offices.values(), self._own
+        return {
+            "rows": len(own.ledger.rows),
+            "mirrored_rows": sum(len(office.ledger.rows) for office in offices if office is not own),
+            "owed_rows": sum(peer.size for office in offices for peer in office.ledger.peers.values()),
+            "outcomes": sum(office.steward.size for office in offices if office.steward is not None),
+            "trails": sum(office.pursuit.size for office in offices if office.pursuit is not None),
+            "intake": 0 if own.intake is None else own.intake.size,
+            "parcels": len(self._bay.parcels),
+            "robots": len(self._bay.robots),
+            "waits": len(self._waits),
+            "notices": len(self._board),
+            "dock_peers": len(self._dock),
+            "wire_peers": len(self._wire),
+        }
+
+    def _heard(self, sender: NodeId, life: int, now: float) -> None:
+        self._board.heard(sender, life)
+        if sender in self._rules.mirrors:
+            self._heard_at[sender] = now
+        for office in self._offices.values():
+            if office.pursuit:
+                office.pursuit.lookout.wire_works(now)
+                office.pursuit.on_heard(sender)
+
+    def _turn(self, now: float) -> None:
+        """Does all that is due. The dock comes before any disk, since belt wait is what counts."""
+        self._stir(now)
+        self._part_with_retired()
+        self._due = self._turn_retired(now) if self._retired else self._turn_in_service(now)
+        for robot in self._greeted:
+            notice = self._board.about(robot)
+            is_open = self._serving and (not self._drained or bool(self._bay.parcels))
+            note = self._desk.note(now) if self._serving else b""
+            self._dock.send(robot, said.Welcome(is_open, note, notice.version, notice.service is Service.DRAINED))
+        self._greeted.clear()
+
+    def _turn_in_service(self, now: float) -> float:
+        offices = self._offices.values()
+        while True:
+            wake = self._fence.step(now)
+            self._digest(now)
+            if self._serving:
+                wake = min(wake, self._bay.load(now))
+            else:
+                self._bay.call_off(now)
+                self._bay.undecided = False
+            if not self._fence.up:
+                wake = min(wake, *(office.pursue(now) for office in offices))
+            wake = min(wake, self._board.step(now))
+            self._digest(now)
+            wake = min(wake, self._waits.poll(now))
+            before = [(office.ledger.whole, office.ledger.settled_head) for office in offices]
+            wake = min(wake, *(office.ledger.step(now) for office in offices))
+            after = [(office.ledger.whole, office.ledger.settled_head) for office in offices]
+            if before == after and not any(office.ledger.news for office in offices):
+                return wake
+
+    def _turn_retired(self, now: float) -> float:
+        if self._setting.me not in self._parted:
+            self._parted.add(self._setting.me)
+            self._setting.recorder.count("learned_of_own_retirement")
+            self._bay.shut(now)
+        return min(self._board.step(now), self._waits.poll(now))
+
+    def _digest(self, now: float) -> None:
+        for office in self._offices.values():
+            office.digest(now)
+
+    def _part_with_retired(self) -> None:
+        for node in sorted(self._board.retired - self._parted - {self._setting.me}):
+            self._parted.add(node)
+            for office in self._offices.values():
+                office.ledger.part_with(node)

@@ -1,15 +1,33 @@
-"""The robot's node."""
+"""The robot's node: where to drive, and what to say at a dock.
 
-from collections.abc import Sequence
+It holds almost no state. The deck says what is to be done: with a parcel on it the robot goes to the eject
+station on the label, and with none it goes where its bidder says. So a robot that restarts with an empty
+disk simply carries on. `_act` looks at the latest vehicle report and does what is missing; it runs after
+each report or dock message, when the bidder's goal changes, and on one timer. Radio frames bypass it.
+"""
+
+from collections.abc import Mapping, Sequence
+from math import inf
 
 from msgspec import Struct
 
-from skerry.hub.ports import Disk, Line, Setting, Vehicle, VehicleState
-from skerry.hub.strategy import Bidder
+from skerry import dock as said
+from skerry.dock import REPEAT_S, open_dock
+from skerry.hub.floor import Cell
+from skerry.hub.names import Kind, NodeId, kind_of
+from skerry.hub.ports import Disk, Label, Line, Setting, Vehicle, VehicleState
+from skerry.hub.strategy import Bidder, Outlook
+from skerry.robot.pocket import Pocket
+from skerry.robot.stay import Stay
+
+_STATIONS_REMEMBERED = 16
+_SILENT_S = 3.0
+_REORDER_S = 0.5
 
 
 class RobotRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    eject_patience_s: float = 180.0
+    eject_patience_s: float = 270.0
+    """How long it waits at an eject station that doesn't answer, before it uses the reject lane."""
 
 
 class Robot:
@@ -22,20 +40,206 @@ class Robot:
         disk: Disk,
         rules: RobotRules | None = None,
     ) -> None:
-        raise NotImplementedError
+        self._floor = setting.floor
+        self._handling_s = setting.handling_s
+        self._recorder = setting.recorder
+        self._bidder = bidder
+        self._vehicle = vehicle
+        self._dock = open_dock(setting, dock, _STATIONS_REMEMBERED)
+        self._pocket = Pocket(disk, setting.recorder)
+        self._rules = rules or RobotRules()
+        self._state: VehicleState | None = None
+        self._goal: NodeId | None = None  # the bidder's, when last looked at
+        self._due = inf
+        self._order: tuple[Cell, float] | None = None  # the last drive order, and when it was given
+        self._stay: Stay | None = None
+        self._rejected: Label | None = None
+        self._handled_at = -inf  # when the current loading or unloading will be over
+        self._remind_at = 0.0
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
-        raise NotImplementedError
+        wake = self._bidder.step(now, frames)
+        if now < self._due and self._bidder.goal == self._goal:
+            return wake if wake < self._due else self._due
+        self._goal = self._bidder.goal
+        self._due = inf
+        if self._state is not None and self._act(self._state, now):
+            wake = self._bidder.step(now, ())
+            if self._bidder.goal != self._goal:
+                return now
+        return min(wake, self._due)
 
-    def on_dock(self, message: bytes, now: float) -> None: ...
+    def on_vehicle(self, state: VehicleState, now: float) -> None:
+        before, self._state = self._state, state
+        if state.handling and not (before and before.handling):
+            self._handled_at = now + self._handling_s
+        if before is None:
+            if state.deck:
+                self._recorder.count("robot_started_loaded")
+        elif before.deck != state.deck:
+            self._deck_changed(before, now)
+        self._tell_outlook(now)
+        self._due = now
 
-    def on_wire(self, message: bytes, now: float) -> None: ...
+    def on_dock(self, message: bytes, now: float) -> None:
+        received = self._dock.receive(message)
+        if received is None or kind_of(received.sender) is Kind.ROBOT:
+            return
+        stay = self._stay if self._stay and self._stay.station == received.sender else None
+        match received.message:
+            case said.Welcome() as welcome:
+                self._welcomed(welcome, stay, now)
+            case said.Grant(task, token):
+                self._pocket.keep_token(task, token)
+            case said.Hold(task) if stay and stay.task == task:
+                was_silent = stay.silent_s >= _SILENT_S
+                stay.answered()
+                if was_silent:
+                    self._tell_outlook(now)
+            case said.TurnedAway(task) if stay and stay.task == task:
+                stay.turn_away(now)
+            case said.Filed(task):
+                self._pocket.forget_drop(task)
+        self._due = now
 
-    def on_vehicle(self, state: VehicleState, now: float) -> None: ...
+    def on_wire(self, message: bytes, now: float) -> None:
+        """No robot is on the wire."""
 
     def drain(self, on: bool, now: float) -> None:
         """Out of service: it finishes the parcel that it has and takes no other. Survives a restart."""
+        self._pocket.set_drained(on)
+        self._tell_outlook(now)
+        self._due = now
 
     @property
     def drained(self) -> bool:
-        raise NotImplementedError
+        return self._pocket.drained
+
+    def tables(self) -> Mapping[str, int]:
+        return {"dock_peers": len(self._dock), "unfiled_drops": len(self._pocket.drops)}
+
+    def _act(self, state: VehicleState, now: float) -> bool:
+        """Does what is due and sets the timer. True if the bidder was called, and so needs a step."""
+        station = self._destination(state)
+        if station is not None:
+            self._drive(state, self._floor.cell_of(station), now)
+        elif self._order is not None:
+            self._order = None
+            self._vehicle.drive(state.cell)
+        here = self._station_at(state.cell) if state.goal is None else None
+        if here is not None and self._pocket.drops:
+            self._remind(here, now)
+        if state.deck and state.handling and self._pocket.token(state.deck.task) == "":
+            self._ask_token(state.deck, now)
+        wanted = here is not None and not state.handling and station in (here, None)
+        if here is None or not wanted or (state.deck is None and kind_of(here) is not Kind.INDUCT):
+            self._leave(state)
+            return False
+        task = state.deck.task if state.deck else None
+        if not self._stay or (self._stay.station, self._stay.task) != (here, task):
+            self._stay = Stay(here, task, now)
+        stay, spoke = self._stay, now >= self._stay.due
+        if spoke and state.deck:
+            self._wait_to_unload(stay, state.deck, now)
+        elif spoke:
+            self._wait_to_load(stay, state, now)
+        self._due = min(self._due, stay.due)
+        return spoke
+
+    def _destination(self, state: VehicleState) -> NodeId | None:
+        if state.deck:
+            return state.deck.eject
+        if self._pocket.drained:  # it parks where it can hear that it is wanted again
+            return Kind.INDUCT + int(self._floor.to_inducts[state.cell].argmin())
+        return self._goal
+
+    def _drive(self, state: VehicleState, cell: Cell, now: float) -> None:
+        """Orders until the vehicle's reports agree, since a pause clears its goal."""
+        ordered, at = self._order or (cell, -inf)
+        if ordered == cell and (state.cell if state.goal is None else state.goal) == cell:
+            return
+        if ordered != cell or now >= at + _REORDER_S:
+            self._order, at = (cell, now), now
+            self._vehicle.drive(cell)
+        self._due = min(self._due, at + _REORDER_S)
+
+    def _station_at(self, cell: Cell) -> NodeId | None:
+        if self._stay and self._floor.cell_of(self._stay.station) == cell:
+            return self._stay.station
+        for kind, cells in ((Kind.INDUCT, self._floor.inducts), (Kind.EJECT, self._floor.ejects)):
+            if cell in cells:
+                return kind + cells.index(cell)
+        return None
+
+    def _leave(self, state: VehicleState) -> None:
+        if self._stay and self._stay.task is None and state.deck is None:
+            self._dock.send(self._stay.station, said.Leaving())
+        self._stay = None
+
+    def _wait_to_load(self, stay: Stay, state: VehicleState, now: float) -> None:
+        if stay.silent_s >= _SILENT_S and not self._pocket.drained:
+            self._recorder.count("robot_silent_dock")
+            self._bidder.on_silent_dock(stay.station, now)
+            stay.answered()
+        # A drained robot goes on asking, with no speed, so that it hears when it is put back.
+        speed_m_s = 0.0 if self._pocket.drained else state.speed_m_s
+        self._dock.send(stay.station, said.Ready(speed_m_s, self._bidder.note(now)))
+        stay.spoke(now)
+
+    def _wait_to_unload(self, stay: Stay, label: Label, now: float) -> None:
+        if stay.turned_away or stay.silent_s >= self._rules.eject_patience_s:
+            if self._rejected != label:
+                self._recorder.count("robot_turned_away" if stay.turned_away else "robot_gave_up_waiting")
+            self._rejected = label
+            self._vehicle.reject(label.task)
+        else:
+            self._dock.send(stay.station, said.Arrived(label, self._pocket.token(label.task)))
+        stay.spoke(now)
+        if _SILENT_S <= stay.silent_s <= _SILENT_S + REPEAT_S:
+            self._tell_outlook(now)
+
+    def _ask_token(self, label: Label, now: float) -> None:
+        """The grant is normally here within moments of the parcel. It is asked for again half way."""
+        ask_at = self._handled_at - self._handling_s / 2
+        if now < ask_at:
+            self._due = min(self._due, ask_at)
+        elif self._state and self._state.cell == self._floor.cell_of(label.induct):
+            self._dock.send(label.induct, said.AskToken(label.task))
+
+    def _remind(self, station: NodeId, now: float) -> None:
+        if now >= self._remind_at:
+            self._remind_at = now + REPEAT_S
+            for label in self._pocket.drops:
+                self._recorder.count("robot_vouched")
+                self._dock.send(station, said.Dropped(label))
+        self._due = min(self._due, self._remind_at)
+
+    def _deck_changed(self, before: VehicleState, now: float) -> None:
+        label, state = before.deck, self._state
+        if label and label != self._rejected and state and state.cell == self._floor.cell_of(label.eject):
+            self._pocket.keep_drop(label)
+            self._remind_at = now + REPEAT_S  # by then the eject station's own receipt is normally filed
+
+    def _welcomed(self, welcome: said.Welcome, stay: Stay | None, now: float) -> None:
+        if welcome.note:
+            self._bidder.on_note(welcome.note, now)
+        if stay and welcome.open:
+            stay.answered()
+        if self._pocket.heed(welcome.notice, welcome.drained):
+            self._tell_outlook(now)
+
+    def _tell_outlook(self, now: float) -> None:
+        if (state := self._state) is None:
+            return
+        free_cell, free_in_s = state.cell, 0.0
+        if state.deck:
+            free_cell = self._floor.cell_of(state.deck.eject)
+            if state.goal == free_cell or state.cell == free_cell:
+                to_go_m = state.to_go_m
+            else:  # the vehicle has no route yet
+                to_go_m = self._floor.induct_m(free_cell, state.deck.induct)
+            free_in_s = max(0.0, self._handled_at - now) + to_go_m / state.speed_m_s + self._handling_s
+        stuck = state.deck is not None and self._stay is not None and self._stay.silent_s >= _SILENT_S
+        available = not (stuck or self._pocket.drained)
+        outlook = Outlook(state.cell, state.speed_m_s, free_cell, free_in_s, state.halted, available)
+        self._bidder.on_outlook(outlook, now)

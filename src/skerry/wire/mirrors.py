@@ -28,3 +28,8 @@ def plan_mirrors(machine_of: Mapping[NodeId, Hashable]) -> Mirrors:
             others.remove(chosen[-1])
         plan[station] = tuple(chosen)
     return plan
+
+
+def keepers_of(mirrors: Mirrors, induct: NodeId) -> tuple[NodeId, ...]:
+    """Those who hold a station's ledger: itself, then its mirrors. None, if there is no such station."""
+    return (induct, *mirrors[induct]) if induct in mirrors else ()

@@ -1,0 +1,162 @@
+"""Authentic, fresh messages over a dock link or the wire, with no clock and nothing kept on disk.
+
+A packet names its sender and addressee and ends in a keyed BLAKE2b tag. That stops forgery; tickets stop
+replay. The receiver gives each sender a random *ticket*, and accepts each of the sender's counters once
+under it. A packet with any other ticket only earns a *challenge* that offers a new one, upon which a
+living sender repeats the message. A receiver that restarts has forgotten its tickets, so nothing
+recorded earlier is of use.
+
+Every start of a node is a new *life*, a random number, and a ticket is bound to the life that first used
+it. So once a message from a new life has been accepted, no straggler from an earlier one ever is. The
+ledger's recovery from a lost disk rests on that.
+"""
+
+import struct
+from dataclasses import dataclass
+from hashlib import blake2b
+from hmac import compare_digest
+from typing import Generic, NamedTuple, TypeVar
+
+from msgspec import DecodeError
+from msgspec.msgpack import Decoder, Encoder
+
+from skerry.hub.names import NodeId
+from skerry.hub.ports import WIRE_MTU, Line, Setting
+
+M = TypeVar("M")
+
+_HEADER = struct.Struct("<HH?QQQ")  # sender, addressee, is a challenge, life, ticket, counter
+_TAG_BYTES = 16
+_WINDOW = 64  # how far a packet may be overtaken
+_NO_TICKET = 0
+_encode = Encoder().encode
+
+BODY_BYTES = WIRE_MTU - _HEADER.size - _TAG_BYTES
+
+
+class Received(NamedTuple, Generic[M]):
+    sender: NodeId
+    life: int
+    message: M
+
+
+class _Sent(NamedTuple):
+    to: NodeId
+    ticket: int
+    body: bytes
+
+
+@dataclass(slots=True)
+class _Peer:
+    theirs: int = _NO_TICKET  # what we show when we send
+    ours: int = _NO_TICKET  # what we accept
+    offer: int = _NO_TICKET  # replaces `ours` when it is first shown
+    life: int = 0
+    highest: int = 0
+    seen: int = 0  # bit k: counter `highest - k` has been accepted
+
+
+class Channel(Generic[M]):
+    """`name` keys the tags and prefixes the counters. `peers` bounds the tickets and messages remembered."""
+
+    def __init__(self, setting: Setting, line: Line, name: str, decoder: Decoder[M], peers: int) -> None:
+        self._me = setting.me
+        self._random = setting.random
+        self._recorder = setting.recorder
+        self._line = line
+        self._name = name
+        self._decoder = decoder
+        self._key = blake2b(setting.site_key, digest_size=32, person=name.encode()).digest()
+        self._room = peers
+        self._peers: dict[NodeId, _Peer] = {}
+        self._sent: dict[int, _Sent] = {}
+        self._counter = 0
+        self.life = self._fresh()
+
+    def __len__(self) -> int:
+        return len(self._peers)
+
+    def send(self, to: NodeId, message: M) -> None:
+        body = _encode(message)
+        if len(body) > BODY_BYTES:
+            raise ValueError(f"a {type(message).__name__} of {len(body)} bytes doesn't fit the {self._name}")
+        self._transmit(to, body)
+
+    def receive(self, packet: bytes) -> Received[M] | None:
+        """The message, if it is authentic, meant for this node, and has not been accepted before."""
+        if len(packet) > WIRE_MTU:
+            return self._drop("oversized")
+        if len(packet) < _HEADER.size + _TAG_BYTES:
+            return self._drop("truncated")
+        signed = packet[:-_TAG_BYTES]
+        if not compare_digest(self._tag(signed), packet[-_TAG_BYTES:]):
+            return self._drop("forged")
+        sender, addressee, is_challenge, life, ticket, counter = _HEADER.unpack_from(signed)
+        if addressee != self._me:
+            return self._drop("misaddressed")
+        if is_challenge:
+            return self._meet_challenge(sender, life, ticket, counter)
+        peer = self._peer(sender)
+        if ticket == peer.offer != _NO_TICKET:
+            peer.ours, peer.offer, peer.life, peer.highest, peer.seen = ticket, _NO_TICKET, life, 0, 0
+        if ticket == _NO_TICKET or (ticket, life) != (peer.ours, peer.life):
+            peer.offer = peer.offer or self._fresh()
+            self._emit(sender, _HEADER.pack(self._me, sender, True, life, peer.offer, counter))
+            return self._drop("unticketed" if ticket == _NO_TICKET else "stale")
+        if not _first_time(peer, counter):
+            return self._drop("replayed")
+        try:
+            return Received(sender, life, self._decoder.decode(signed[_HEADER.size :]))
+        except (DecodeError, UnicodeDecodeError):
+            return self._drop("malformed")
+
+    def _meet_challenge(self, sender: NodeId, life: int, offer: int, counter: int) -> Received[M] | None:
+        sent = self._sent.get(counter)
+        if life != self.life or sent is None or sent.to != sender:
+            return self._drop("stale")
+        del self._sent[counter]
+        peer = self._peer(sender)
+        # A straggler from before the last change of ticket must not cause another, or they never end.
+        if sent.ticket == peer.theirs:
+            peer.theirs = offer
+        self._transmit(sender, sent.body)
+        return None
+
+    def _transmit(self, to: NodeId, body: bytes) -> None:
+        self._counter += 1
+        ticket = self._peer(to).theirs
+        self._sent[self._counter] = _Sent(to, ticket, body)
+        self._sent.pop(self._counter - min(self._room, _WINDOW), None)
+        self._emit(to, _HEADER.pack(self._me, to, False, self.life, ticket, self._counter) + body)
+
+    def _emit(self, to: NodeId, signed: bytes) -> None:
+        self._line.send(to, signed + self._tag(signed))
+
+    def _peer(self, node: NodeId) -> _Peer:
+        """Forgetting the least recent peer is safe: it costs that peer one more challenge."""
+        peer = self._peers[node] = self._peers.pop(node, None) or _Peer()
+        if len(self._peers) > self._room:
+            del self._peers[next(iter(self._peers))]
+        return peer
+
+    def _tag(self, signed: bytes) -> bytes:
+        return blake2b(signed, key=self._key, digest_size=_TAG_BYTES).digest()
+
+    def _fresh(self) -> int:
+        return self._random.getrandbits(62) + 1
+
+    def _drop(self, why: str) -> Received[M] | None:
+        self._recorder.count(f"{self._name}_{why}")
+        return None
+
+
+def _first_time(peer: _Peer, counter: int) -> bool:
+    behind = peer.highest - counter
+    if behind < 0:
+        peer.seen = (peer.seen << min(-behind, _WINDOW) | 1) & ((1 << _WINDOW) - 1)
+        peer.highest = counter
+        return True
+    if behind >= _WINDOW or peer.seen >> behind & 1:
+        return False
+    peer.seen |= 1 << behind
+    return True

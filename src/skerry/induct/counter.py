@@ -1,0 +1,319 @@
+"""The counter at which clients and operators are served: the side of an induct station that the API sees.
+
+Every call is answered exactly once. One that has to wait, for a row to settle or for the station to catch up,
+is tried again until `answer_s` has passed, and then gets a 503 that says what it was waiting for.
+"""
+
+from collections.abc import Callable, Mapping
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.hub.names import Kind, NodeId, kind_of, name_of
+from skerry.hub.orders import Answer, Order, State, TaskStatus, Verdict
+from skerry.hub.ports import Setting
+from skerry.induct.answers import PAGE_MAX, Health, Outcome, Outcomes, Page, Protection, Query, Reply
+from skerry.induct.fence import RETIRE_S, Fence
+from skerry.induct.intake import PRIORITIES, Intake, fault_in, is_barcode
+from skerry.induct.notices import NoticeBoard
+from skerry.induct.office import Office
+from skerry.induct.rules import InductRules
+from skerry.induct.waits import Waits
+from skerry.wire.entries import Ending, Service
+from skerry.wire.messages import Ping, Wire
+
+_PROBE_S = 0.3
+_PING_S = 0.1
+_LACKS = {
+    Protection.FULL: "",
+    Protection.ONE_MIRROR: "one mirror only: while either station is down, nothing is saved or unloaded",
+    Protection.NONE: "no mirror: if this disk is lost, so are its tasks",
+}
+_GAP = "more than one copy of the ledger was lost, so tasks may be missing; an operator has to accept the loss"
+_RETIRED = "this station has been retired; its mirrors answer for its tasks"
+
+
+class Counter:
+    def __init__(
+        self,
+        setting: Setting,
+        rules: InductRules,
+        wire: Wire,
+        offices: Mapping[NodeId, Office],
+        board: NoticeBoard,
+        fence: Fence,
+        waits: Waits,
+    ) -> None:
+        self._setting = setting
+        self._rules = rules
+        self._wire = wire
+        self._offices = offices
+        self._own = offices[setting.me]
+        self._board = board
+        self._fence = fence
+        self._waits = waits
+        self._heard_at: dict[NodeId, float] = {}  # of induct stations
+        self._due = -inf
+
+    def submit(self, order: Order, now: float, reply: Reply) -> None:
+        """201 saved, 200 a repeat, 409 other contents, 422, 429 full, 503 unknown."""
+        if fault := fault_in(order, self._setting):
+            reply(Answer(Verdict.INVALID, detail=fault))
+        else:
+            self._ask_intake(now, reply, lambda intake, now: intake.submit(order, now, self._obstacle()))
+
+    def cancel(self, task: str, now: float, reply: Reply) -> None:
+        """200 cancelled (also on a repeat), 409 too late, 404, 503."""
+        self._ask_about(task, now, reply, lambda intake: intake.cancel(task))
+
+    def prioritise(self, task: str, priority: int, now: float, reply: Reply) -> None:
+        """200, 409 no longer on the belt, 404, 422, 503."""
+        written = False
+
+        def attempt(intake: Intake) -> Answer | None:
+            nonlocal written
+            if not written:  # only once, or two such requests would overwrite each other without end
+                intake.set_priority(task, priority)
+                written = True
+            return intake.prioritise(task, priority)
+
+        if priority in PRIORITIES:
+            self._ask_about(task, now, reply, attempt)
+        else:
+            reply(Answer(Verdict.INVALID, detail="priority: expected 0 to 9"))
+
+    def read(self, induct: NodeId, task: str, now: float, reply: Reply) -> None:
+        """A task of this station or of one that it mirrors: 200, 404, 422 (no mirror of it) or 503."""
+        if (office := self._offices.get(induct)) is None:
+            reply(self._no_mirror_of(induct))
+        elif office is self._own:
+            self._ask_about(task, now, reply, lambda intake: Answer(Verdict.OK, office.status(task)))
+        else:
+            self._read_mirrored(office, task, now, reply)
+
+    def retire(self, induct: NodeId, now: float, reply: Reply) -> None:
+        """Of a station that is gone, for good: 200 (also on a repeat), 409 it is alive, 422, 503."""
+        asked_at, pings, ping_at = now, 0, now
+
+        def attempt(now: float) -> Answer | None:
+            nonlocal pings, ping_at
+            if induct in self._board.retired:
+                return Answer(Verdict.OK) if self._board.written else None
+            if induct == self._setting.me or self._heard_at.get(induct, -inf) > asked_at:
+                return Answer(Verdict.CONFLICT, detail=f"{name_of(induct)} is alive: drain it instead")
+            if now >= asked_at + RETIRE_S and pings >= RETIRE_S / _PING_S / 2:
+                self._setting.recorder.count("station_retired")
+                self._board.post(induct, Service.RETIRED)
+            elif now >= ping_at:
+                pings, ping_at = pings + 1, now + _PING_S
+                self._wire.send(induct, Ping())
+            return None
+
+        if induct in self._rules.mirrors:
+            self._ask(now, reply, attempt, max(self._rules.answer_s, RETIRE_S + 4 * _PING_S))
+        else:
+            reply(Answer(Verdict.INVALID, detail=f"there is no induct station {name_of(induct)}"))
+
+    def accept_loss(self, now: float, reply: Reply) -> None:
+        """After more disks were lost than the ledger can bear: takes tasks again, and unknown ids are 404."""
+        ledger = self._own.ledger
+
+        def attempt(intake: Intake, now: float) -> Answer | None:
+            ledger.write_head(replace(ledger.head, accepted_epoch=ledger.head.gap_epoch))
+            return Answer(Verdict.OK) if ledger.settled_head == ledger.head else None
+
+        self._ask_intake(now, reply, attempt)
+
+    def drain(self, on: bool, now: float, reply: Reply) -> None:
+        """A drained station hands out what it has and answers 503 to new tasks. Survives a restart."""
+        self._post(self._setting.me, on, now, reply)
+
+    def drain_robot(self, robot: NodeId, on: bool, now: float, reply: Reply) -> None:
+        """Asked of any station; the robot learns of it when it next docks at an induct station."""
+        if robot >= 0 and kind_of(robot) is Kind.ROBOT:
+            self._post(robot, on, now, reply)
+        else:
+            reply(Answer(Verdict.INVALID, detail="expected a robot"))
+
+    def page(self, query: Query, now: float) -> Page:
+        office = self._offices.get(self._setting.me if query.induct is None else query.induct)
+        if office is None:
+            return Page(Verdict.INVALID, detail=self._no_mirror_of(query.induct or 0).detail)
+        if self._retired or not (self._serving if office is self._own else office.ledger.whole):
+            return Page(Verdict.UNAVAILABLE, detail=self._trouble(office))
+        found: list[TaskStatus] = []
+        for task in sorted(task for task in office.ledger.settled if task > query.after):
+            if _matches(status := office.status(task), query):
+                if len(found) >= min(max(query.limit, 1), PAGE_MAX):
+                    return Page(Verdict.OK, tuple(found), found[-1].order.task)
+                found.append(status)
+        return Page(Verdict.OK, tuple(found))
+
+    def outcomes(self, after: int, limit: int, now: float, induct: NodeId | None = None) -> Outcomes:
+        """Outcomes with a cursor above `after` (0: all that are retained). Cheap when there are none."""
+        office = self._offices.get(self._setting.me if induct is None else induct)
+        if office is None:
+            return Outcomes(Verdict.INVALID, detail=self._no_mirror_of(induct or 0).detail)
+        if (steward := office.ledger.keepers[0]) != self._setting.me:
+            return Outcomes(Verdict.UNAVAILABLE, detail=f"these outcomes are streamed by {name_of(steward)}")
+        if self._retired or office.steward is None or office.pursuit is None:
+            return Outcomes(Verdict.UNAVAILABLE, detail=self._trouble(office))
+        rows = office.steward.outcomes(after, min(limit, PAGE_MAX))
+        return Outcomes(Verdict.OK, tuple(Outcome(row.end.cursor, office.status(row.task)) for row in rows))
+
+    def health(self, now: float) -> Health:
+        own, ledger = self._own, self._own.ledger
+        protection = (Protection.NONE, Protection.ONE_MIRROR, Protection.FULL)[min(len(ledger.peers), 2)]
+        obstacle = self._obstacle() if self._serving else self._trouble(own)
+        rows = [] if own.pursuit is None or self._retired else own.pursuit.open_rows()
+        phase = "lost" if ledger.head.has_gap else "serving" if self._serving else "catching_up"
+        return Health(
+            ready=not obstacle,
+            phase="retired" if self._retired else phase,
+            detail="; ".join(filter(None, (obstacle, _LACKS[protection]))),
+            protection=protection,
+            drained=self._drained,
+            epoch=0 if own.steward is None else own.steward.epoch,
+            waiting=sum(not row.picked for row in rows),
+            carried=sum(row.picked for row in rows),
+            overdue=sum(row.sighting.overdue for row in rows),
+            mirrors_in_step=sum(ledger.whole and not peer.silent for peer in ledger.peers.values()),
+        )
+
+    @property
+    def _retired(self) -> bool:
+        return self._setting.me in self._board.retired
+
+    @property
+    def _drained(self) -> bool:
+        return self._board.about(self._setting.me).service is Service.DRAINED
+
+    @property
+    def _serving(self) -> bool:
+        return self._own.intake is not None and not self._fence.up and not self._retired
+
+    def _stir(self, now: float) -> None:
+        """Something has happened, so the next step has work to do."""
+        self._due = now
+        if self._fence.woke(now):
+            for office in self._offices.values():
+                if office.pursuit is not None:
+                    office.pursuit.lookout.woke()
+
+    def _ask(
+        self, now: float, reply: Reply, attempt: Callable[[float], Answer | None], for_s: float = 0.0,
+        office: Office | None = None,
+    ) -> None:
+        def finished(now: float) -> bool:
+            answer = Answer(Verdict.UNAVAILABLE, detail=_RETIRED) if self._retired else attempt(now)
+            if answer is not None:
+                reply(answer)
+            return answer is not None
+
+        def give_up() -> None:
+            self._setting.recorder.count("request_timed_out")
+            reply(Answer(Verdict.UNAVAILABLE, detail=self._trouble(office or self._own)))
+
+        self._stir(now)
+        if self._own.pursuit is not None and not self._own.ledger.peers:  # its only sign that the wire works
+            self._own.pursuit.lookout.wire_works(now)
+        self._waits.add(now, for_s or self._rules.answer_s, finished, give_up)
+
+    def _ask_intake(self, now: float, reply: Reply, attempt: Callable[[Intake, float], Answer | None]) -> None:
+        def when_serving(now: float) -> Answer | None:
+            if self._own.intake is None or not self._serving:
+                return None
+            self._own.digest(now)
+            return attempt(self._own.intake, now)
+
+        self._ask(now, reply, when_serving)
+
+    def _ask_about(self, task: str, now: float, reply: Reply, attempt: Callable[[Intake], Answer | None]) -> None:
+        ledger = self._own.ledger
+
+        def when_settled(intake: Intake, now: float) -> Answer | None:
+            if task not in ledger.rows:
+                return _unknown(self._own)
+            return attempt(intake) if task in ledger.settled else None
+
+        self._ask_intake(now, reply, when_settled)
+
+    def _read_mirrored(self, office: Office, task: str, now: float, reply: Reply) -> None:
+        """A mirror may lag, so it asks another keeper first. If none answers, it tells what has settled."""
+        ledger, answered, probe_at, probes = office.ledger, False, now, 0
+
+        def hear() -> None:
+            nonlocal answered
+            answered = True
+
+        def attempt(now: float) -> Answer | None:
+            nonlocal probe_at, probes
+            settled = ledger.settled.get(task)
+            final = settled is not None and settled.end.ending > Ending.UNCONFIRMED
+            if not (final or answered) and now >= probe_at:
+                probe_at, probes = now + _PROBE_S, probes + 1
+                ledger.probe(task, hear)
+            if settled and (final or probes > 1 or (answered and settled == ledger.rows[task])):
+                return Answer(Verdict.OK, office.status(task))
+            if settled and answered and now >= probe_at:
+                return Answer(Verdict.OK, office.status(task))
+            return _unknown(office) if answered and ledger.whole and task not in ledger.rows else None
+
+        if is_barcode(task):
+            self._ask(now, reply, attempt, office=office)
+        else:
+            reply(Answer(Verdict.NOT_FOUND, detail="no such task"))
+
+    def _post(self, node: NodeId, drained: bool, now: float, reply: Reply) -> None:
+        posted = False
+
+        def attempt(intake: Intake, now: float) -> Answer | None:
+            nonlocal posted
+            if not posted:
+                self._board.post(node, Service.DRAINED if drained else Service.IN_SERVICE)
+                posted = True
+            return Answer(Verdict.OK) if self._board.written else None
+
+        self._ask_intake(now, reply, attempt)
+
+    def _obstacle(self) -> str | None:
+        """Why a station that is serving can't save a new task, if it can't."""
+        ledger = self._own.ledger
+        if ledger.head.has_gap:
+            return _GAP
+        if self._drained:
+            return "this station is drained"
+        if len(ledger.rows) >= self._rules.rows_max:
+            return "the ledger is at its bound"
+        return self._trouble(self._own) if ledger.disk_failing or not (ledger.whole and ledger.in_touch) else None
+
+    def _trouble(self, office: Office) -> str:
+        ledger = office.ledger
+        if self._retired:
+            return _RETIRED
+        if ledger.disk_failing:
+            return "the disk is full or failing"
+        if not ledger.whole:
+            return f"catching up: waiting for {', '.join(map(name_of, ledger.awaited)) or 'the disk'}"
+        if office is self._own and self._fence.up:
+            return "woken from a pause: waiting for a mirror"
+        return "no other keeper of the ledger has answered in time"
+
+    def _no_mirror_of(self, induct: NodeId) -> Answer:
+        return Answer(Verdict.INVALID, detail=f"{name_of(self._setting.me)} is no mirror of {name_of(induct)}")
+
+
+def _unknown(office: Office) -> Answer:
+    if office.ledger.head.has_gap:
+        return Answer(Verdict.UNAVAILABLE, detail=_GAP)
+    return Answer(Verdict.NOT_FOUND, detail="no such task, or its retention time has passed")
+
+
+def _matches(status: TaskStatus, query: Query) -> bool:
+    pairs: tuple[tuple[State | int | None, State | int | None], ...] = (
+        (query.state, status.state),
+        (query.eject, status.order.eject),
+        (query.robot, status.robot),
+        (query.overdue, status.overdue),
+    )
+    return all(wanted in (None, actual) for wanted, actual in pairs)

@@ -1,0 +1,130 @@
+"""Saving, cancelling and reordering tasks. Each is an attempt (see `waits`): None means "not yet".
+
+A 429 must be true twice over: the belt is full of tasks whose clients have been told so, and this task will
+never be picked up. So a task that has a row, even one that hasn't settled, is never refused, and while the
+last places are held by saves in flight the request waits to see how they end.
+"""
+
+import re
+from collections.abc import Callable
+from math import isfinite
+
+from msgspec.structs import replace
+
+from skerry.hub.names import Kind
+from skerry.hub.orders import Answer, Order, TaskStatus, Verdict
+from skerry.hub.ports import Setting
+from skerry.induct.bay import Bay
+from skerry.induct.ledger import Ledger
+from skerry.induct.rules import InductRules
+from skerry.induct.steward import Steward
+from skerry.wire.entries import Ending, Priority
+
+PRIORITIES = range(10)
+_BARCODE = re.compile(r"[ -~]{1,64}")
+_UNTOLD_S = 35.0  # a client that hasn't come back for its answer by now isn't going to
+_STRAGGLER_S = 1.0
+_REFUSED_MAX = 4096
+
+
+def is_barcode(task: str) -> bool:
+    return _BARCODE.fullmatch(task) is not None
+
+
+def fault_in(order: Order, setting: Setting) -> str | None:
+    if not is_barcode(order.task):
+        return "id: expected 1 to 64 printable ASCII characters"
+    if not 0 <= order.eject - Kind.EJECT < len(setting.floor.ejects):
+        return f"eject: expected eject-0 to eject-{len(setting.floor.ejects) - 1}"
+    if order.cutoff is not None and not isfinite(order.cutoff):
+        return "cutoff: expected a time"
+    return None if order.priority in PRIORITIES else "priority: expected 0 to 9"
+
+
+class Intake:
+    def __init__(
+        self,
+        setting: Setting,
+        ledger: Ledger,
+        steward: Steward,
+        bay: Bay,
+        rules: InductRules,
+        status: Callable[[str], TaskStatus],
+    ) -> None:
+        self._recorder = setting.recorder
+        self._ledger = ledger
+        self._steward = steward
+        self._bay = bay
+        self._rules = rules
+        self._status = status
+        # Rows that may yet need a place on the belt, and those whose clients haven't been told, with since when.
+        self._saving = {task for task, row in ledger.rows.items() if row.open and not row.picked}
+        self._untold: dict[str, float] = {}
+        self._refused: dict[str, float] = {}
+
+    @property
+    def size(self) -> int:
+        return len(self._saving) + len(self._untold) + len(self._refused)
+
+    def submit(self, order: Order, now: float, obstacle: str | None) -> Answer | None:
+        """`obstacle` is why no new task can be saved now, if there is such a reason."""
+        task, ledger = order.task, self._ledger
+        _expire(self._untold, now - _UNTOLD_S)
+        _expire(self._refused, now - _STRAGGLER_S)
+        if task in ledger.rows:
+            return self._repeat(order)
+        if ledger.head.has_gap:  # it may be a repeat of a task that has been forgotten
+            return Answer(Verdict.UNAVAILABLE, detail=obstacle or "")
+        rows, belt = ledger.rows, self._bay.parcels
+        self._saving = {t for t in self._saving if t in rows and rows[t].open and not rows[t].picked}
+        if sum(t in ledger.settled and rows[t].open and t not in self._untold for t in belt) >= self._rules.queue:
+            if len(self._refused) < _REFUSED_MAX:
+                self._refused.setdefault(task, now)
+            return Answer(Verdict.FULL, detail=f"{self._rules.queue} tasks are waiting on the belt")
+        if obstacle:
+            return Answer(Verdict.UNAVAILABLE, detail=obstacle)
+        if task in self._refused:  # perhaps an earlier attempt, overtaken by the one that was refused
+            self._recorder.count("submit_just_refused")
+            return Answer(Verdict.UNAVAILABLE, detail="this task was refused a moment ago")
+        if len(self._saving | belt.keys()) < self._rules.queue:
+            self._steward.new_row(order)
+            self._saving.add(task)
+            self._untold[task] = now
+        return None
+
+    def cancel(self, task: str) -> Answer | None:
+        """The parcel is off offer as soon as the row is written, so no docked robot can slip in between."""
+        row, settled = self._ledger.rows[task], self._ledger.settled[task]
+        if settled.end.ending is Ending.CANCELLED:
+            return Answer(Verdict.OK, self._status(task))
+        if row.picked or not settled.open:
+            self._recorder.count("cancel_too_late")
+            return Answer(Verdict.CONFLICT, self._status(task), "the parcel has left the belt")
+        if task in self._bay.parcels:
+            self._steward.end(task, Ending.CANCELLED)
+        return None
+
+    def prioritise(self, task: str, level: int) -> Answer | None:
+        row, settled = self._ledger.rows[task], self._ledger.settled[task]
+        if settled.level == row.level == level and task in self._bay.parcels:
+            return Answer(Verdict.OK, self._status(task))
+        if row.picked or not settled.open:
+            return Answer(Verdict.CONFLICT, self._status(task), "the parcel has left the belt")
+        return None
+
+    def set_priority(self, task: str, level: int) -> None:
+        if (row := self._ledger.rows[task]).level != level and task in self._bay.parcels:
+            self._ledger.write(replace(row, priority=Priority(row.priority.version + 1, level)))
+
+    def _repeat(self, order: Order) -> Answer | None:
+        if (row := self._ledger.settled.get(order.task)) is None:
+            return None
+        if row.order != order and not (row.adopted and row.order.eject == order.eject):
+            return Answer(Verdict.CONFLICT, self._status(order.task), "this id was saved with other contents")
+        first = self._untold.pop(order.task, None) is not None
+        return Answer(Verdict.SAVED if first else Verdict.OK, self._status(order.task))
+
+
+def _expire(times: dict[str, float], before: float) -> None:
+    while times and times[oldest := next(iter(times))] < before:
+        del times[oldest]

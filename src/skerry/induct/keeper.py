@@ -1,0 +1,115 @@
+"""What every keeper of a ledger does for eject stations: it grants clearances and files receipts.
+
+So parcels on their way are delivered, and their receipts kept, while their induct station is down.
+"""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from skerry.hub.names import NOBODY, NodeId
+from skerry.hub.ports import Label, Setting
+from skerry.induct.ledger import Ledger
+from skerry.induct.waits import Waits
+from skerry.wire.entries import NO_LIFE, End, Ending, Row, Visit
+from skerry.wire.messages import Clear, Clearance, Receipt, Wire
+
+_PATIENCE_S = 1.0  # the other end asks again
+
+
+class Keeper:
+    def __init__(self, setting: Setting, wire: Wire, ledger: Ledger, waits: Waits) -> None:
+        self._me = setting.me
+        self._recorder = setting.recorder
+        self._wire = wire
+        self._ledger = ledger
+        self._waits = waits
+
+    def clear(self, eject: NodeId, life: int, request: Clear, now: float) -> None:
+        """Grants only once a value with this request's nonce has settled, and that value isn't void."""
+        ledger, task = self._ledger, request.label.task
+
+        def answer(granted: bool, void: bool = False) -> bool:
+            self._wire.send(eject, Clearance(request.nonce, granted, void))
+            return True
+
+        def attempt(now: float) -> bool:
+            settled = ledger.settled.get(task)
+            if settled and not settled.deliverable:
+                return answer(False, void=settled.end.ending is not Ending.DELIVERED)
+            if settled and settled.visit.nonce == request.nonce:
+                if self._me != ledger.owner:
+                    self._recorder.count("cleared_by_mirror")
+                return answer(True)
+            return False
+
+        def begin(row: Row | None) -> None:
+            if row is None or not _may_carry(row, request):
+                self._recorder.count("clearance_unknown_task" if row is None else "clearance_wrong_carrier")
+                answer(False)
+                return
+            if row.deliverable and row.visit.nonce != request.nonce:
+                visit = Visit(row.visit.version + 1, request.nonce)
+                ledger.write(replace(row, picked=True, carrier=request.robot, visit=visit, cleared=life))
+            self._waits.add(now, _PATIENCE_S, attempt, _nothing)
+
+        if request.label.eject == eject:
+            self._look_up(request.label, begin)
+
+    def file(self, receipt: Receipt, now: float, filed: Callable[[], None]) -> None:
+        ledger, task = self._ledger, receipt.label.task
+
+        def attempt(now: float) -> bool:
+            settled = ledger.settled.get(task)
+            if done := settled is not None and settled.end.ending is Ending.DELIVERED:
+                filed()
+            return done
+
+        def begin(row: Row | None) -> None:
+            if row is None or (receipt.hearsay and not _credible(row, receipt)):
+                self._recorder.count("receipt_unmatched")
+                filed()
+                return
+            if row.end.ending is not Ending.DELIVERED:
+                self._count(row, receipt)
+                ledger.write(replace(row, picked=True, carrier=receipt.robot, end=End(Ending.DELIVERED)))
+            self._waits.add(now, _PATIENCE_S, attempt, _nothing)
+
+        self._look_up(receipt.label, begin, ask=receipt.hearsay)
+
+    def _look_up(self, label: Label, then: Callable[[Row | None], None], *, ask: bool = False) -> None:
+        """A mirror may lag, but it and any other keeper between them have all that has settled."""
+
+        def found() -> None:
+            row = self._ledger.rows.get(label.task)
+            then(row if row and row.order.eject == label.eject else None)
+
+        if not self._ledger.whole:
+            return
+        if ask or label.task not in self._ledger.rows:
+            self._ledger.probe(label.task, found)
+        else:
+            found()
+
+    def _count(self, row: Row, receipt: Receipt) -> None:
+        if receipt.hearsay:
+            self._recorder.count("receipt_from_robot")
+        if self._me != self._ledger.owner:
+            self._recorder.count("receipt_at_mirror")
+        if not row.open:
+            late = row.end.ending is Ending.UNCONFIRMED
+            self._recorder.count("unconfirmed_corrected" if late else "receipt_contradicts_outcome")
+
+
+def _may_carry(row: Row, request: Clear) -> bool:
+    return row.carrier in (NOBODY, request.robot) and request.token in ("", row.token(request.robot))
+
+
+def _credible(row: Row, receipt: Receipt) -> bool:
+    """A robot's word counts only for an unloading that was cleared, and only where evidence is lacking."""
+    doubtful = row.end.ending in (Ending.OPEN, Ending.UNCONFIRMED, Ending.DELIVERED)
+    return doubtful and row.cleared != NO_LIFE and row.carrier == receipt.robot
+
+
+def _nothing() -> None:
+    pass

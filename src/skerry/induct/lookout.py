@@ -1,0 +1,84 @@
+"""For how long has each eject station been silent? Only those with open tasks, or silent already, are asked.
+
+Silence proves nothing to a station that is itself cut off or paused. So it is not measured by the clock, but
+summed over questions that went unanswered *while somebody else on the wire did answer*.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from math import inf
+
+from skerry.hub.names import Kind, NodeId
+from skerry.hub.ports import Setting
+from skerry.wire.messages import Ping, Wire
+
+_QUIET_S = 10.0  # between questions to a station that answers
+_KEEN_S = 4.0  # to one that doesn't, or that a late parcel is expected at
+_ANSWER_S = 0.5
+_REFERENCES = 2
+
+
+@dataclass(slots=True)
+class _Watch:
+    asked_at: float = -inf
+    judge_at: float = inf  # while an answer is awaited
+    missed: bool = False
+    silent_s: float = 0.0
+
+
+class Lookout:
+    def __init__(self, setting: Setting, wire: Wire, ask: Callable[[NodeId, float], None]) -> None:
+        self._setting = setting
+        self._wire = wire
+        self._ask = ask
+        self._watches: dict[NodeId, _Watch] = {}
+        self._wire_heard_at = -inf
+
+    def __len__(self) -> int:
+        return len(self._watches)
+
+    def silent_s(self, eject: NodeId) -> float:
+        return self._watches[eject].silent_s if eject in self._watches else 0.0
+
+    def wire_works(self, now: float) -> None:
+        self._wire_heard_at = now
+
+    def heard(self, eject: NodeId) -> bool:
+        """True if it had been silent."""
+        watch = self._watches.get(eject)
+        if watch is None:
+            return False
+        was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
+        return was_silent
+
+    def woke(self) -> None:
+        for watch in self._watches.values():
+            watch.judge_at = inf
+
+    def step(
+        self, now: float, wanted: set[NodeId], keen: set[NodeId], references: Iterable[NodeId]
+    ) -> tuple[list[NodeId], float]:
+        """Asks those that are due. Returns those just found silent once more, and when to look again."""
+        silent, wake, in_doubt = [], inf, False
+        for eject in sorted(wanted - self._watches.keys()):
+            self._watches[eject] = _Watch()
+        for eject, watch in list(self._watches.items()):
+            if now >= watch.judge_at:
+                if watch.missed and self._wire_heard_at >= watch.asked_at:
+                    watch.silent_s += _KEEN_S
+                    silent.append(eject)
+                watch.judge_at, watch.missed = inf, True
+            if now >= watch.asked_at + (_KEEN_S if watch.missed or eject in keen else _QUIET_S):
+                if eject not in wanted and not watch.silent_s:
+                    del self._watches[eject]
+                    continue
+                watch.asked_at, watch.judge_at = now, now + _ANSWER_S
+                in_doubt |= watch.missed
+                self._ask(eject, now)
+            wake = min(wake, watch.judge_at, watch.asked_at + _KEEN_S if watch.missed else inf)
+        if in_doubt:
+            ejects = len(self._setting.floor.ejects)
+            others = (Kind.EJECT + self._setting.random.randrange(ejects) for _ in range(_REFERENCES))
+            for node in (*references, *others):
+                self._wire.send(node, Ping())
+        return silent, wake

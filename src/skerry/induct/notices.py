@@ -1,0 +1,113 @@
+"""Operators' notices (drained, back in service, retired), spread to every induct station.
+
+Each station passes news to its neighbours, those with whom it keeps a ledger and those beside it in the
+ring, until they echo it. A neighbour that has restarted is told everything again. There is at most one
+notice a node, and a site without notices sends nothing.
+"""
+
+from collections.abc import Mapping
+from contextlib import suppress
+from itertools import islice
+from math import inf
+
+from msgspec import DecodeError, msgpack
+
+from skerry.hub.names import NodeId
+from skerry.hub.ports import Disk, DiskError, Setting
+from skerry.wire import Mirrors, keepers_of
+from skerry.wire.entries import Notice, Service
+from skerry.wire.messages import NOTICES_A_MESSAGE, Notices, Wire
+
+_PREFIX = "notice/"
+_RETRY_S = 1.0
+_RING_REACH = 2
+
+
+class NoticeBoard:
+    def __init__(
+        self, setting: Setting, wire: Wire, disk: Disk, stored: Mapping[str, bytes], mirrors: Mirrors
+    ) -> None:
+        self._wire = wire
+        self._disk = disk
+        self._recorder = setting.recorder
+        self._notices: dict[NodeId, Notice] = {}
+        self._owed: dict[NodeId, set[NodeId]] = {node: set() for node in _neighbours(mirrors, setting.me)}
+        self._lives: dict[NodeId, int] = {}
+        self._unwritten: set[NodeId] = set()
+        self._due = inf
+        self.retired: set[NodeId] = set()
+        for key, value in stored.items():
+            if key.startswith(_PREFIX):
+                with suppress(DecodeError):  # the neighbours will tell it again
+                    self.learn(msgpack.decode(value, type=Notice))
+        self._unwritten.clear()
+
+    def __len__(self) -> int:
+        return len(self._notices)
+
+    @property
+    def written(self) -> bool:
+        return not self._unwritten
+
+    def about(self, node: NodeId) -> Notice:
+        return self._notices.get(node) or Notice(node)
+
+    def post(self, node: NodeId, service: Service) -> None:
+        """Always a new version: the node may have been drained by other means since the last."""
+        self.learn(Notice(node, self.about(node).version + 1, service))
+
+    def learn(self, notice: Notice) -> None:
+        node = notice.node
+        if (joined := self.about(node).join(notice)) != self.about(node):
+            self._notices[node] = joined
+            self._unwritten.add(node)
+            if joined.service is Service.RETIRED:
+                self.retired.add(node)
+            for owed in self._owed.values():
+                owed.add(node)
+            self._due = -inf
+
+    def heard(self, sender: NodeId, life: int) -> None:
+        if sender in self._owed and self._lives.get(sender) != life:
+            self._lives[sender] = life
+            self._owed[sender] = set(self._notices)
+            if self._notices:
+                self._due = -inf
+
+    def on_notices(self, sender: NodeId, message: Notices) -> None:
+        for notice in message.notices:
+            self.learn(notice)
+            if sender in self._owed and notice == self.about(notice.node):
+                self._owed[sender].discard(notice.node)
+        if not message.is_reply:
+            self._wire.send(sender, Notices(True, tuple(self.about(notice.node) for notice in message.notices)))
+
+    def dismiss(self, retired: NodeId) -> None:
+        """Answers a retired station that has come back. Nobody writes to one otherwise."""
+        self._wire.send(retired, Notices(True, (self.about(retired),)))
+
+    def step(self, now: float) -> float:
+        if now >= self._due:
+            self._write()
+            self._due = inf if self.written else now + _RETRY_S
+            for neighbour, owed in self._owed.items():
+                if owed and neighbour not in self.retired:
+                    nodes = islice(sorted(owed), NOTICES_A_MESSAGE)
+                    self._wire.send(neighbour, Notices(False, tuple(map(self.about, nodes))))
+                    self._due = now + _RETRY_S
+        return self._due
+
+    def _write(self) -> None:
+        try:
+            if self._unwritten:
+                self._disk.commit({f"{_PREFIX}{n}": msgpack.encode(self.about(n)) for n in self._unwritten})
+            self._unwritten.clear()
+        except DiskError:
+            self._recorder.count("disk_error")
+
+
+def _neighbours(mirrors: Mirrors, me: NodeId) -> list[NodeId]:
+    ring = sorted(mirrors)
+    near = {ring[(ring.index(me) + step) % len(ring)] for step in range(-_RING_REACH, _RING_REACH + 1)}
+    shared = {node for owner in ring if me in (keepers := keepers_of(mirrors, owner)) for node in keepers}
+    return sorted((near | shared) - {me})

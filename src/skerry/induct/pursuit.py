@@ -1,0 +1,203 @@
+"""How the steward finds out what became of a parcel whose receipt doesn't come.
+
+    carried --late--> overdue --very late, and not at the eject station--> void --Voided--> undeliverable
+       ^-----------------' seen waiting there                               `--Receipt--> delivered
+
+The void settles first, so no clearance is granted after it, and every one granted before shows in the row.
+Then the eject station is asked. Its `Voided` speaks for its present life only: if an earlier life was
+cleared, that one may have taken the parcel and lost the receipt, and the outcome is `unconfirmed`.
+So it is too when the eject station is gone. Parcels still on the belt for it are then diverted.
+"""
+
+from collections.abc import Callable, Container
+from dataclasses import dataclass
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.hub.names import NOBODY, NodeId, name_of
+from skerry.hub.ports import Label, Setting
+from skerry.induct.ledger import Ledger
+from skerry.induct.lookout import Lookout
+from skerry.induct.rules import InductRules
+from skerry.induct.steward import Steward
+from skerry.wire.entries import EPOCH_SHIFT, NO_LIFE, Ending, Row, Sighting
+from skerry.wire.messages import TASKS_A_MESSAGE, Inquiry, Report, Void, Wire
+
+_TICK_S = 1.0
+_ASK_AHEAD_S = 10.0  # so that a robot in a long queue is seen there before it counts as overdue
+_ABSENT_S = 3.0  # an eject station that has just started or woken has yet to hear who is waiting
+
+
+@dataclass(slots=True)
+class _Trail:
+    overdue_at: float
+    void_at: float
+    absent_since: float = inf
+    eject_life: int = NO_LIFE
+
+
+class Pursuit:
+    def __init__(
+        self,
+        setting: Setting,
+        wire: Wire,
+        ledger: Ledger,
+        steward: Steward,
+        rules: InductRules,
+        belt: Container[str],
+        withhold: Callable[[NodeId, bool], None],
+    ) -> None:
+        self._setting = setting
+        self._recorder = setting.recorder
+        self._wire = wire
+        self._ledger = ledger
+        self._steward = steward
+        self._rules = rules
+        self._belt = belt
+        self._withhold = withhold
+        self._open: dict[str, None] = {}
+        self._trails: dict[str, _Trail] = {}  # for those that have left the belt, or whose station is retired
+        self._due = -inf
+        self.lookout = Lookout(setting, wire, self._ask)
+
+    @property
+    def size(self) -> int:
+        return len(self._trails)
+
+    def open_rows(self) -> list[Row]:
+        rows = self._ledger.rows
+        return [rows[task] for task in self._open if task in rows and rows[task].open]
+
+    def on_news(self, task: str, now: float) -> None:
+        row = self._ledger.rows.get(task)
+        if row is None or not row.open:
+            self._open.pop(task, None)
+            self._trails.pop(task, None)
+            return
+        self._open[task] = None
+        if task not in self._trails and (row.picked or self._ledger.owner != self._setting.me):
+            self._trails[task] = self._first_trail(row, now)
+        if self._is_void(task):
+            self._wire.send(row.order.eject, Void(self._label(row)))
+
+    def step(self, now: float) -> float:
+        if not self._open and not self.lookout:
+            return inf
+        if now < self._due:
+            return self._due
+        rows = self.open_rows()
+        for row in rows:
+            trail = self._trails.get(row.task)
+            stranded = self.lookout.silent_s(row.order.eject) >= self._rules.withhold_s
+            if trail and row.picked and not row.sighting.overdue and (now >= trail.overdue_at or stranded):
+                self._recorder.count("overdue")
+                self._recorder.event("overdue", task=row.task, robot=_name(row.carrier))
+                self._sight(row, overdue=True, at_eject=row.sighting.at_eject)
+        wanted = {row.order.eject for row in rows}
+        keen = {row.order.eject for row in rows if self._is_late(row, now)}
+        silent, wake = self.lookout.step(now, wanted, keen, self._ledger.peers)
+        for eject in silent:
+            self._on_silence(eject, rows)
+        self._due = min(wake, now + _TICK_S)
+        return self._due
+
+    def on_heard(self, eject: NodeId) -> None:
+        if self.lookout.heard(eject):
+            self._withhold(eject, False)
+            for row in self.open_rows():
+                if row.order.eject == eject and row.task in self._trails:
+                    self._trails[row.task].absent_since = inf
+
+    def on_report(self, eject: NodeId, life: int, report: Report, now: float) -> None:
+        for task in (*report.present, *report.absent):
+            row, trail = self._ledger.rows.get(task), self._trails.get(task)
+            if not (row and trail and row.open and row.order.eject == eject) or row.void:
+                continue
+            if task in report.present:
+                self._recorder.count("carrier_seen_waiting")
+                self._trails[task] = self._trail(0.0, now)
+                if row.sighting.overdue or not row.sighting.at_eject:
+                    self._sight(row, overdue=False, at_eject=True)
+                continue
+            if trail.eject_life != life:
+                trail.eject_life, trail.absent_since = life, inf
+            trail.absent_since = min(trail.absent_since, now)
+            if now >= max(trail.void_at, trail.absent_since + _ABSENT_S):
+                self._recorder.count("token_voided")
+                self._ledger.write(replace(row, void=True))
+
+    def on_voided(self, eject: NodeId, life: int, label: Label) -> None:
+        row = self._ledger.rows.get(label.task)
+        if not (row and row.open and row.order.eject == eject and self._is_void(row.task)):
+            return
+        if row.cleared not in (NO_LIFE, life):
+            self._end(row, Ending.UNCONFIRMED, "unconfirmed_eject_restarted")
+        elif row.serial >> EPOCH_SHIFT <= self._ledger.head.doubt_epoch:
+            self._end(row, Ending.UNCONFIRMED, "unconfirmed_ledger_damaged")
+        elif row.picked:
+            self._end(row, Ending.CARRIER_LOST, "carrier_lost")
+        else:
+            self._end(row, Ending.INDUCT_RETIRED, "induct_retired")
+
+    def _on_silence(self, eject: NodeId, rows: list[Row]) -> None:
+        silent_s = self.lookout.silent_s(eject)
+        if silent_s >= self._rules.withhold_s:
+            self._withhold(eject, True)
+        if silent_s >= self._rules.give_up_s:
+            for row in rows:
+                if row.order.eject != eject:
+                    continue
+                if row.task in self._belt:
+                    self._end(row, Ending.EJECT_DOWN, "eject_down")
+                elif row.task in self._trails and (row.sighting.overdue or not row.picked):
+                    self._end(row, Ending.UNCONFIRMED, "unconfirmed_eject_gone")
+
+    def _ask(self, eject: NodeId, now: float) -> None:
+        late = [row for row in self.open_rows() if row.order.eject == eject and self._is_late(row, now)]
+        tasks = [row.task for row in late if not self._is_void(row.task)]
+        for first in range(0, max(1, len(tasks)), TASKS_A_MESSAGE):
+            self._wire.send(eject, Inquiry(self._ledger.owner, tuple(tasks[first : first + TASKS_A_MESSAGE])))
+        for row in late:
+            if self._is_void(row.task):
+                self._wire.send(eject, Void(self._label(row)))
+
+    def _first_trail(self, row: Row, now: float) -> _Trail:
+        if not row.picked:  # on the belt of a retired station, as far as is known
+            return _Trail(now, now)
+        floor = self._setting.floor
+        speeds = (other.speed_m_s for other in self._ledger.rows.values() if other.speed_m_s)
+        speed_m_s = row.speed_m_s or min(speeds, default=self._rules.slow_m_s)
+        trip_m = floor.induct_m(floor.cell_of(row.order.eject), self._ledger.owner)
+        trail = self._trail(0.0 if row.sighting.at_eject else trip_m / speed_m_s, now)
+        if row.sighting.overdue:  # an earlier life has done that much of the waiting
+            return _Trail(now, now + trail.void_at - trail.overdue_at)
+        return trail
+
+    def _trail(self, drive_s: float, now: float) -> _Trail:
+        rules = self._rules
+        trip_s = drive_s + 2 * self._setting.handling_s
+        overdue_s = trip_s + rules.overdue_s
+        void_s = max(rules.give_up_s, trip_s + max(rules.grace_s, trip_s / 4), overdue_s + _ASK_AHEAD_S)
+        return _Trail(now + overdue_s, now + void_s)
+
+    def _is_late(self, row: Row, now: float) -> bool:
+        trail = self._trails.get(row.task)
+        return trail is not None and (row.void or now >= trail.overdue_at - _ASK_AHEAD_S)
+
+    def _is_void(self, task: str) -> bool:
+        return task in self._ledger.settled and self._ledger.settled[task].void
+
+    def _sight(self, row: Row, *, overdue: bool, at_eject: bool) -> None:
+        self._ledger.write(replace(row, sighting=Sighting(row.sighting.version + 1, overdue, at_eject)))
+
+    def _end(self, row: Row, ending: Ending, counter: str) -> None:
+        self._recorder.count(counter)
+        self._steward.end(row.task, ending)
+
+    def _label(self, row: Row) -> Label:
+        return Label(row.task, self._ledger.owner, row.order.eject)
+
+
+def _name(robot: NodeId) -> str | None:
+    return None if robot == NOBODY else name_of(robot)

@@ -1,0 +1,68 @@
+"""The little that a robot keeps on its disk. It can lose all of it and still finish its job."""
+
+from collections import deque
+
+from msgspec import DecodeError, Struct, msgpack
+from msgspec.structs import replace
+
+from skerry.hub.ports import Disk, DiskError, Label, Recorder
+
+_KEY = "pocket"
+_DROPS = 4
+
+
+class _Kept(Struct, frozen=True):
+    task: str = ""
+    token: str = ""
+    drained: bool = False
+    notice: int = 0
+
+
+class Pocket:
+    def __init__(self, disk: Disk, recorder: Recorder) -> None:
+        self._disk = disk
+        self._recorder = recorder
+        self.drops: deque[Label] = deque(maxlen=_DROPS)  # unloaded, and not known to be in the ledger
+        self._filed = ""
+        try:
+            stored = disk.load().get(_KEY)
+            self._kept = msgpack.decode(stored, type=_Kept) if stored else _Kept()
+        except (DiskError, DecodeError, UnicodeDecodeError):
+            recorder.count("disk_unreadable")
+            self._kept = _Kept()
+
+    @property
+    def drained(self) -> bool:
+        return self._kept.drained
+
+    def set_drained(self, on: bool) -> None:
+        self._keep(replace(self._kept, drained=on))
+
+    def heed(self, notice: int, drained: bool) -> bool:
+        """Takes an operator's word from a station. True if it was news."""
+        if notice <= self._kept.notice:
+            return False
+        self._keep(replace(self._kept, notice=notice, drained=drained))
+        return True
+
+    def token(self, task: str) -> str:
+        return self._kept.token if self._kept.task == task else ""
+
+    def keep_token(self, task: str, token: str) -> None:
+        self._keep(replace(self._kept, task=task, token=token))
+
+    def keep_drop(self, label: Label) -> None:
+        if label.task != self._filed:  # the station's word can overtake the vehicle's report
+            self.drops.append(label)
+
+    def forget_drop(self, task: str) -> None:
+        self._filed = task
+        self.drops = deque((label for label in self.drops if label.task != task), _DROPS)
+
+    def _keep(self, kept: _Kept) -> None:
+        if kept != self._kept:
+            self._kept = kept
+            try:
+                self._disk.commit({_KEY: msgpack.encode(kept)})
+            except DiskError:
+                self._recorder.count("disk_error")

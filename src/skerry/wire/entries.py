@@ -1,0 +1,159 @@
+"""What a ledger is made of: a row for each task, and a head.
+
+Every field only ever grows, and `join` keeps the greater of each. The join is commutative, associative and
+idempotent, so copies may be exchanged in any order, any number of times, and any keeper may write.
+"""
+
+from enum import IntEnum
+from hashlib import blake2b
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from skerry.hub.names import NOBODY, NodeId
+from skerry.hub.orders import Order
+
+EPOCH_SHIFT = 32
+"""Serials and cursors are an epoch above a count, so a station that lost its disk never reuses one."""
+
+NO_LIFE = 0
+MANY_LIVES = -1
+
+
+class Ending(IntEnum):
+    """The steward writes at most one of those in between; a receipt, from any keeper, beats them all."""
+
+    OPEN = 0
+    UNCONFIRMED = 1
+    CARRIER_LOST = 2
+    EJECT_DOWN = 3
+    INDUCT_RETIRED = 4
+    CANCELLED = 5
+    DELIVERED = 6
+
+
+class End(NamedTuple):
+    ending: Ending = Ending.OPEN
+    cursor: int = 0  # its place in the stream of outcomes; 0 until the steward has given it one
+
+
+class Priority(NamedTuple):
+    version: int = 0  # 0: the order's own priority stands
+    level: int = 0
+
+
+class Sighting(NamedTuple):
+    version: int = 0
+    overdue: bool = False
+    at_eject: bool = False
+
+
+class Visit(NamedTuple):
+    """The latest request for clearance. Its nonce makes each request a new value that has to settle."""
+
+    version: int = 0
+    nonce: int = 0
+
+
+class Row(Struct, frozen=True, array_like=True):
+    order: Order
+    serial: int
+    salt: bytes
+    adopted: bool = False  # found on the belt, so only the label's part of the order is known
+    priority: Priority = Priority()
+    picked: bool = False
+    carrier: NodeId = NOBODY
+    speed_m_s: float = 0.0  # the carrier's; 0 if it isn't known
+    sighting: Sighting = Sighting()
+    visit: Visit = Visit()
+    cleared: int = NO_LIFE  # the life of the eject station that may have unloaded it
+    void: bool = False
+    end: End = End()
+
+    @property
+    def task(self) -> str:
+        return self.order.task
+
+    @property
+    def open(self) -> bool:
+        return self.end.ending is Ending.OPEN
+
+    @property
+    def deliverable(self) -> bool:
+        return not self.void and self.end.ending <= Ending.UNCONFIRMED
+
+    @property
+    def level(self) -> int:
+        return self.priority.level if self.priority.version else self.order.priority
+
+    def token(self, robot: NodeId) -> str:
+        """Always the same for one robot, of no use to another, and unguessable without the row."""
+        return blake2b(robot.to_bytes(2, "big"), key=self.salt, digest_size=16).hexdigest()
+
+    def join(self, other: "Row") -> "Row":
+        if self.serial != other.serial:  # the barcode has been used again
+            return self if self.serial > other.serial else other
+        lives = {self.cleared, other.cleared} - {NO_LIFE}
+        return Row(
+            self.order,
+            self.serial,
+            self.salt,
+            self.adopted,
+            max(self.priority, other.priority),
+            self.picked or other.picked,
+            min(self.carrier, other.carrier),
+            max(self.speed_m_s, other.speed_m_s),
+            max(self.sighting, other.sighting),
+            max(self.visit, other.visit),
+            MANY_LIVES if len(lives) > 1 else max(lives, default=NO_LIFE),
+            self.void or other.void,
+            max(self.end, other.end),
+        )
+
+
+class Head(Struct, frozen=True, array_like=True):
+    epoch: int = 0  # the steward's
+    horizon: int = 0  # rows with a lower serial are finished and pruned
+    doubt_epoch: int = 0  # two disks were lost: rows up to this epoch may lack facts ...
+    gap_epoch: int = 0  # ... and the station's own was one of them: whole rows may be missing
+    accepted_epoch: int = 0  # an operator has accepted the gap
+    parted: tuple[NodeId, ...] = ()  # retired keepers whose loss the others have made good
+
+    @property
+    def has_gap(self) -> bool:
+        return self.gap_epoch > self.accepted_epoch
+
+    def join(self, other: "Head") -> "Head":
+        return Head(
+            max(self.epoch, other.epoch),
+            max(self.horizon, other.horizon),
+            max(self.doubt_epoch, other.doubt_epoch),
+            max(self.gap_epoch, other.gap_epoch),
+            max(self.accepted_epoch, other.accepted_epoch),
+            tuple(sorted({*self.parted, *other.parted})),
+        )
+
+
+class Mark(NamedTuple):
+    """How far a keeper's disk has come. One that is behind what others saw of it has gone back in time."""
+
+    starts: int = 0
+    commits: int = 0
+    life: int = NO_LIFE
+
+
+class Service(IntEnum):
+    IN_SERVICE = 0
+    DRAINED = 1
+    RETIRED = 2
+
+
+class Notice(NamedTuple):
+    """An operator's word on a node. The later version wins, except that retirement is for good."""
+
+    node: NodeId
+    version: int = 0
+    service: Service = Service.IN_SERVICE
+
+    def join(self, other: "Notice") -> "Notice":
+        return max(self, other, key=lambda notice: (notice.service is Service.RETIRED, notice))

@@ -1,0 +1,142 @@
+"""What stations say to each other. Whoever wants something repeats itself, so any message may be lost."""
+
+from msgspec import Struct
+from msgspec.msgpack import Decoder
+
+from skerry.channel import Channel
+from skerry.hub.names import NodeId
+from skerry.hub.ports import Label, Line, Setting
+from skerry.wire.entries import Head, Mark, Notice, Row
+
+ROWS_A_MESSAGE = 4
+TASKS_A_MESSAGE = 12
+NOTICES_A_MESSAGE = 64
+
+
+class _Message(Struct, frozen=True, array_like=True):
+    pass
+
+
+# Between the keepers of one ledger.
+
+
+class Standing(Struct, frozen=True, array_like=True):
+    head: Head
+    mark: Mark
+    retired: tuple[NodeId, ...]  # of this ledger's keepers
+
+
+class Copy(_Message, frozen=True, tag=1):
+    """Rows that are on the sender's disk. The reply has the same rows as they are on the receiver's."""
+
+    owner: NodeId
+    standing: Standing
+    is_reply: bool
+    rows: tuple[Row, ...]
+    probe: int = 0  # echoed
+    asks: tuple[str, ...] = ()  # further rows that the reply is to have, if they exist
+
+
+class RollCall(_Message, frozen=True, tag=2):
+    owner: NodeId
+    nonce: int
+
+
+class Roll(_Message, frozen=True, tag=3):
+    owner: NodeId
+    nonce: int
+    standing: Standing
+    intact: bool  # the sender has caught up since it started
+    marks: dict[NodeId, Mark]  # what it has seen of the other keepers
+
+
+class Fetch(_Message, frozen=True, tag=4):
+    owner: NodeId
+    nonce: int
+    after: str
+
+
+class Fetched(_Message, frozen=True, tag=5):
+    owner: NodeId
+    nonce: int
+    after: str
+    head: Head
+    rows: tuple[Row, ...]  # in the order of their tasks; none at the end
+    durable: bool
+
+
+# From an eject station to a ledger's keepers, and back.
+
+
+class Clear(_Message, frozen=True, tag=6):
+    label: Label
+    robot: NodeId
+    token: str
+    nonce: int
+
+
+class Clearance(_Message, frozen=True, tag=7):
+    nonce: int
+    granted: bool
+    void: bool = False
+
+
+class Receipt(_Message, frozen=True, tag=8):
+    label: Label
+    robot: NodeId
+    hearsay: bool = False  # the robot's word, passed on by whichever station it stands at
+
+
+class Filed(_Message, frozen=True, tag=9):
+    label: Label
+    robot: NodeId
+
+
+# From a ledger's steward to an eject station, and back.
+
+
+class Inquiry(_Message, frozen=True, tag=10):
+    """Are you there, and is a robot waiting with any of these? Receipts for them are sent again."""
+
+    owner: NodeId
+    tasks: tuple[str, ...]
+
+
+class Report(_Message, frozen=True, tag=11):
+    owner: NodeId
+    present: tuple[str, ...]
+    absent: tuple[str, ...]
+
+
+class Void(_Message, frozen=True, tag=12):
+    label: Label
+
+
+class Voided(_Message, frozen=True, tag=13):
+    """In this life I have not unloaded the parcel, and I never will."""
+
+    label: Label
+
+
+# Between any two stations.
+
+
+class Ping(_Message, frozen=True, tag=14):
+    is_reply: bool = False
+
+
+class Notices(_Message, frozen=True, tag=15):
+    is_reply: bool
+    notices: tuple[Notice, ...]
+
+
+KeeperMessage = Copy | RollCall | Roll | Fetch | Fetched
+Message = KeeperMessage | Clear | Clearance | Receipt | Filed | Inquiry | Report | Void | Voided | Ping | Notices
+Wire = Channel[Message]
+
+_DECODER: Decoder[Message] = Decoder(Message)
+
+
+def open_wire(setting: Setting, line: Line) -> Wire:
+    stations = len(setting.floor.inducts) + len(setting.floor.ejects)
+    return Channel(setting, line, "wire", _DECODER, max(stations, 64))
