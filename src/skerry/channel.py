@@ -134,7 +134,7 @@ class Channel(Generic[M]):
 
     def _peer(self, node: NodeId) -> _Peer:
         """Forgetting the least recent peer is safe: it costs that peer one more challenge."""
-        peer = self._peers[node] = self._peers.pop(node, None) or _Peer()
+        peer = self._peers[node] = self._peers.pop(node) if node in self._peers else _Peer()
         if len(self._peers) > self._room:
             del self._peers[next(iter(self._peers))]
         return peer

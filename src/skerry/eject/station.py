@@ -125,7 +125,7 @@ class Eject:
             self._dock.send(robot, said.Hold(label.task))
 
     def _serve(self, now: float) -> float:
-        """Gives robots their turns in order. Clearance is asked late, so few are ever cleared but not taken."""
+        """Gives robots their turns in order. Clearance is asked late, so few are cleared but not taken."""
         if not self._visits:
             return inf
         if now < self._free_at - _ASK_AHEAD_S:
@@ -166,7 +166,9 @@ class Eject:
                 if clearance.granted:
                     visit.cleared = True
                 else:
-                    self._turn_away(robot, visit.label, "voided_token" if clearance.void else "uncleared_parcel")
+                    self._turn_away(
+                        robot, visit.label, "voided_token" if clearance.void else "uncleared_parcel"
+                    )
                 return
 
     def _take(self, robot: NodeId, label: Label, now: float) -> bool:

@@ -71,7 +71,9 @@ class Bay:
         self._epoch = epoch
         self._desk.open(epoch, now)
         rows = self._ledger.rows
-        labels = sorted(self._belt.scan(), key=lambda label: rows[label.task].serial if label.task in rows else 0)
+        labels = sorted(
+            self._belt.scan(), key=lambda label: rows[label.task].serial if label.task in rows else 0
+        )
         for place, label in enumerate(labels):  # when they came is forgotten, but not in what order
             self.parcels[label.task] = _Parcel(now - (len(labels) - place) * self._setting.handling_s)
         return [label for label in labels if label.task not in rows]
@@ -186,7 +188,9 @@ class Bay:
         self._forget_absent(now)
         untried = [robot for robot, waiter in self.robots.items() if waiter.failed_at == -inf]
         # A robot that has spoken within the last try is still there. One that hasn't gets no other.
-        return untried or [robot for robot, w in self.robots.items() if w.heard_at > w.failed_at - _TRY_LONG_S / 2]
+        return untried or [
+            robot for robot, w in self.robots.items() if w.heard_at > w.failed_at - _TRY_LONG_S / 2
+        ]
 
     def _forget_absent(self, now: float) -> None:
         for robot in [robot for robot, waiter in self.robots.items() if now > waiter.heard_at + PRESENT_S]:

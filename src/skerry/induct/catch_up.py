@@ -86,7 +86,7 @@ class CatchUp:
         self._due = min(self._due, now + _FIRST_RETRY_S)
 
     def lost(self, me: Self) -> set[NodeId]:
-        """The keepers that haven't caught up, and whose disk is behind what another saw in an earlier life."""
+        """Keepers that haven't caught up, and whose disk is behind what another saw in an earlier life."""
         everyone = [me, *(Self(p, r.standing.mark, r.intact, r.marks) for p, r in self.rolls.items())]
         return {
             keeper.node

@@ -29,7 +29,9 @@ _LACKS = {
     Protection.ONE_MIRROR: "one mirror only: while either station is down, nothing is saved or unloaded",
     Protection.NONE: "no mirror: if this disk is lost, so are its tasks",
 }
-_GAP = "more than one copy of the ledger was lost, so tasks may be missing; an operator has to accept the loss"
+_GAP = (
+    "more than one copy of the ledger was lost, so tasks may be missing; an operator has to accept the loss"
+)
 _RETIRED = "this station has been retired; its mirrors answer for its tasks"
 
 
@@ -201,7 +203,11 @@ class Counter:
                     office.pursuit.lookout.woke()
 
     def _ask(
-        self, now: float, reply: Reply, attempt: Callable[[float], Answer | None], for_s: float = 0.0,
+        self,
+        now: float,
+        reply: Reply,
+        attempt: Callable[[float], Answer | None],
+        for_s: float = 0.0,
         office: Office | None = None,
     ) -> None:
         def finished(now: float) -> bool:
@@ -219,7 +225,9 @@ class Counter:
             self._own.pursuit.lookout.wire_works(now)
         self._waits.add(now, for_s or self._rules.answer_s, finished, give_up)
 
-    def _ask_intake(self, now: float, reply: Reply, attempt: Callable[[Intake, float], Answer | None]) -> None:
+    def _ask_intake(
+        self, now: float, reply: Reply, attempt: Callable[[Intake, float], Answer | None]
+    ) -> None:
         def when_serving(now: float) -> Answer | None:
             if self._own.intake is None or not self._serving:
                 return None
@@ -228,7 +236,9 @@ class Counter:
 
         self._ask(now, reply, when_serving)
 
-    def _ask_about(self, task: str, now: float, reply: Reply, attempt: Callable[[Intake], Answer | None]) -> None:
+    def _ask_about(
+        self, task: str, now: float, reply: Reply, attempt: Callable[[Intake], Answer | None]
+    ) -> None:
         ledger = self._own.ledger
 
         def when_settled(intake: Intake, now: float) -> Answer | None:
@@ -285,7 +295,11 @@ class Counter:
             return "this station is drained"
         if len(ledger.rows) >= self._rules.rows_max:
             return "the ledger is at its bound"
-        return self._trouble(self._own) if ledger.disk_failing or not (ledger.whole and ledger.in_touch) else None
+        return (
+            self._trouble(self._own)
+            if ledger.disk_failing or not (ledger.whole and ledger.in_touch)
+            else None
+        )
 
     def _trouble(self, office: Office) -> str:
         ledger = office.ledger
@@ -300,7 +314,9 @@ class Counter:
         return "no other keeper of the ledger has answered in time"
 
     def _no_mirror_of(self, induct: NodeId) -> Answer:
-        return Answer(Verdict.INVALID, detail=f"{name_of(self._setting.me)} is no mirror of {name_of(induct)}")
+        return Answer(
+            Verdict.INVALID, detail=f"{name_of(self._setting.me)} is no mirror of {name_of(induct)}"
+        )
 
 
 def _unknown(office: Office) -> Answer:

@@ -57,7 +57,7 @@ class Intake:
         self._bay = bay
         self._rules = rules
         self._status = status
-        # Rows that may yet need a place on the belt, and those whose clients haven't been told, with since when.
+        # Rows that may need a place on the belt; those whose clients haven't been told, with since when.
         self._saving = {task for task, row in ledger.rows.items() if row.open and not row.picked}
         self._untold: dict[str, float] = {}
         self._refused: dict[str, float] = {}
@@ -77,7 +77,10 @@ class Intake:
             return Answer(Verdict.UNAVAILABLE, detail=obstacle or "")
         rows, belt = ledger.rows, self._bay.parcels
         self._saving = {t for t in self._saving if t in rows and rows[t].open and not rows[t].picked}
-        if sum(t in ledger.settled and rows[t].open and t not in self._untold for t in belt) >= self._rules.queue:
+        if (
+            sum(t in ledger.settled and rows[t].open and t not in self._untold for t in belt)
+            >= self._rules.queue
+        ):
             if len(self._refused) < _REFUSED_MAX:
                 self._refused.setdefault(task, now)
             return Answer(Verdict.FULL, detail=f"{self._rules.queue} tasks are waiting on the belt")

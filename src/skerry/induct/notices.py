@@ -80,7 +80,9 @@ class NoticeBoard:
             if sender in self._owed and notice == self.about(notice.node):
                 self._owed[sender].discard(notice.node)
         if not message.is_reply:
-            self._wire.send(sender, Notices(True, tuple(self.about(notice.node) for notice in message.notices)))
+            self._wire.send(
+                sender, Notices(True, tuple(self.about(notice.node) for notice in message.notices))
+            )
 
     def dismiss(self, retired: NodeId) -> None:
         """Answers a retired station that has come back. Nobody writes to one otherwise."""

@@ -37,7 +37,8 @@ class Office:
         self._setting = setting
         self._wire = wire
         self._rules = rules
-        self._bay, self._desk = front or (None, None)
+        self._bay = front[0] if front else None
+        self._desk = front[1] if front else None
         self.ledger = ledger
         self.keeper = Keeper(setting, wire, ledger, waits)
         self.steward: Steward | None = None

@@ -21,7 +21,7 @@ class InductRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     grace_s: float = 120.0
     """Its token is voided this long after it should have arrived (or a quarter of the trip, if more) ..."""
     give_up_s: float = 270.0
-    """... but no sooner than this after the carrier was last seen. An eject station silent so long is gone."""
+    """... but no sooner than this after the carrier was last seen. An eject silent so long is gone."""
     withhold_s: float = 60.0
     """Parcels stay on the belt while their eject station has been silent for longer than this."""
     slow_m_s: float = 0.5

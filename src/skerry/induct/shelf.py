@@ -83,7 +83,9 @@ class Shelf:
         return True
 
     def _read(self, stored: Mapping[str, bytes]) -> None:
-        mine = {key[len(self._prefix) :]: value for key, value in stored.items() if key.startswith(self._prefix)}
+        mine = {
+            key[len(self._prefix) :]: value for key, value in stored.items() if key.startswith(self._prefix)
+        }
         try:
             self.rows = {task: msgpack.decode(value, type=Row) for task, value in mine.items() if task}
             if "" in mine:

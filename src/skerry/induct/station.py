@@ -46,7 +46,9 @@ class Induct(Counter):
         own = ledgers[setting.me]
         self._bay = Bay(setting, desk, belt, self._dock, own, rules)
         offices = {
-            owner: Office(setting, channel, ledger, waits, rules, (self._bay, desk) if ledger is own else None)
+            owner: Office(
+                setting, channel, ledger, waits, rules, (self._bay, desk) if ledger is own else None
+            )
             for owner, ledger in ledgers.items()
         }
         board = NoticeBoard(setting, channel, disk, stored, rules.mirrors)
@@ -90,7 +92,9 @@ class Induct(Counter):
                         self._wire.send(keeper, receipt)
                     elif not self._retired:
                         filed = said.Filed(label.task)
-                        self._offices[label.induct].keeper.file(receipt, now, partial(self._dock.send, robot, filed))
+                        self._offices[label.induct].keeper.file(
+                            receipt, now, partial(self._dock.send, robot, filed)
+                        )
 
     def on_wire(self, message: bytes, now: float) -> None:
         received = self._wire.receive(message)
@@ -114,7 +118,9 @@ class Induct(Counter):
                 office.keeper.clear(sender, life, content, now)
             case wired.Receipt(label, robot) if office := self._offices.get(label.induct):
                 if content.hearsay or sender == label.eject:
-                    office.keeper.file(content, now, partial(self._wire.send, sender, wired.Filed(label, robot)))
+                    office.keeper.file(
+                        content, now, partial(self._wire.send, sender, wired.Filed(label, robot))
+                    )
             case wired.Filed(label, robot):
                 self._dock.send(robot, said.Filed(label.task))
             case wired.Report(owner) if (office := self._offices.get(owner)) and office.pursuit:
@@ -164,7 +170,9 @@ class Induct(Counter):
             notice = self._board.about(robot)
             is_open = self._serving and (not self._drained or bool(self._bay.parcels))
             note = self._desk.note(now) if self._serving else b""
-            self._dock.send(robot, said.Welcome(is_open, note, notice.version, notice.service is Service.DRAINED))
+            self._dock.send(
+                robot, said.Welcome(is_open, note, notice.version, notice.service is Service.DRAINED)
+            )
         self._greeted.clear()
 
     def _turn_in_service(self, now: float) -> float:

@@ -31,7 +31,9 @@ class Steward:
         self._rules = rules
         self.epoch = max(ledger.head.epoch, ledger.head.doubt_epoch) + 1
         self._numbered = self.epoch << EPOCH_SHIFT
-        self._queue = deque(sorted((row.end.cursor, task) for task, row in ledger.rows.items() if row.end.cursor))
+        self._queue = deque(
+            sorted((row.end.cursor, task) for task, row in ledger.rows.items() if row.end.cursor)
+        )
         self._published: list[tuple[int, str]] = []
         self._finished_at: dict[str, float] = {}
         self._prune_at = -inf
@@ -74,7 +76,9 @@ class Steward:
 
     def outcomes(self, after: int, limit: int) -> list[Row]:
         rows: list[Row] = []
-        for place in range(bisect_right(self._published, after, key=lambda entry: entry[0]), len(self._published)):
+        for place in range(
+            bisect_right(self._published, after, key=lambda entry: entry[0]), len(self._published)
+        ):
             if len(rows) >= limit:
                 break
             cursor, task = self._published[place]
@@ -83,7 +87,7 @@ class Steward:
         return rows
 
     def _prune(self, now: float) -> None:
-        """Moves the horizon past the oldest rows. Unlike deleting them, that can't be undone by a stale copy."""
+        """Moves the horizon past the oldest rows. Unlike deleting them, no stale copy can undo that."""
         rows = self._ledger.rows
         excess = len(rows) - self._rules.rows_max * 9 // 10
         kept_since = now - self._rules.retention_s

@@ -131,7 +131,9 @@ class Notices(_Message, frozen=True, tag=15):
 
 
 KeeperMessage = Copy | RollCall | Roll | Fetch | Fetched
-Message = KeeperMessage | Clear | Clearance | Receipt | Filed | Inquiry | Report | Void | Voided | Ping | Notices
+Message = (
+    KeeperMessage | Clear | Clearance | Receipt | Filed | Inquiry | Report | Void | Voided | Ping | Notices
+)
 Wire = Channel[Message]
 
 _DECODER: Decoder[Message] = Decoder(Message)
