@@ -9,7 +9,9 @@ bound.
 import math
 
 from skerry.hub.names import NodeId
+from skerry.hub.orders import Verdict
 from skerry.induct import Induct
+from skerry.induct.answers import Query
 from skerry.sim import Simulation
 from skerry.world.scenario import DiskFate, target_of
 
@@ -38,7 +40,7 @@ class Bound:
         return fate
 
     def watch(self) -> None:
-        """Call it every second. A station has caught up once all say that they are in step."""
+        """Call it every second. One has caught up once all are ready, and answer for their mirrors."""
         if self._behind is None:
             return
         now = self._simulation.timeline.now
@@ -50,6 +52,8 @@ class Bound:
         host = self._simulation.hosts[induct]
         if host.paused or not isinstance(host.node, Induct):
             return False
-        health = host.node.health(host.clock())
-        mirrors = self._simulation.fleet.mirrors[induct]
-        return health.phase == "serving" and health.mirrors_in_step == len(mirrors)
+        station, now = host.node, host.clock()
+        mirrored = (owner for owner, mirrors in self._simulation.fleet.mirrors.items() if induct in mirrors)
+        return station.health(now).ready and all(
+            station.page(Query(induct=owner, limit=1), now).verdict is Verdict.OK for owner in mirrored
+        )

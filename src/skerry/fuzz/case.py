@@ -50,7 +50,13 @@ _FAULTS: tuple[tuple[FaultKind, Target], ...] = (
 _ROBOT_WHENS: tuple[When, ...] = ("any", "claiming", "carrying", "docked")
 _STATION_WHENS: tuple[When, ...] = ("any", "busiest")
 
-_HASTY = Rules(client=ClientRules(read_every_s=2.0, retire_after_s=30.0, reread_every_s=5.0))
+# Nobody gives up sooner than the checker allows: it takes a station for gone only after 20 s.
+_HASTY = Rules(
+    robot={"eject_patience_s": 30.0},
+    induct={"overdue_s": 5.0, "grace_s": 10.0, "give_up_s": 28.0, "withhold_s": 12.0},
+    eject={"clearance_patience_s": 45.0},
+    client=ClientRules(read_every_s=2.0, retire_after_s=30.0, reread_every_s=5.0),
+)
 
 
 @dataclass(frozen=True)
