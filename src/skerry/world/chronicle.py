@@ -33,7 +33,8 @@ class FactBook:
 
     def _hit(self, hit: Hit) -> None:
         """`Down` and `Up` are the driver's to record: it alone knows when a node stopped and started."""
-        wanted = len(hit.nodes) + hit.short
+        counted = [node for node in hit.nodes if hit.kind != "split" or node in self._cast.robots]
+        wanted = len(counted) + hit.short
         self._write(
             events.Fault(hit.serial, hit.kind, hit.nodes, wanted) if hit.on else events.Mend(hit.serial)
         )
