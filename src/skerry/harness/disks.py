@@ -51,6 +51,9 @@ class FatedDisk:
             else:
                 self._table[key] = value
 
+    def close(self) -> None:
+        self._disk.close()
+
     def _log(self, before: dict[str, bytes | None]) -> None:
         now = self._clock()
         if (minute := int(now // OLD_S)) != self._minute:

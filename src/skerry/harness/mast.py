@@ -83,10 +83,7 @@ class Mast:
         writer = None
         tallied_at = 0.0
         while True:
-            busy = self._collect()
-            if self._trunk:
-                self._exchange(self._trunk)
-            self._pass_on()
+            busy = self.turn()
             now = time.monotonic() - self._panel.origin[0]
             if now >= tallied_at + TALLY_S and self._panel.serving[0]:
                 writer = writer or self._stage.writer("mast")
@@ -101,6 +98,14 @@ class Mast:
                 now = time.monotonic() - self._panel.origin[0]
             # Half a tick ahead of the shards, so that a batch is there when they wake.
             time.sleep(TICK_S if math.isnan(now) else (TICK_S / 2 - now) % TICK_S)
+
+    def turn(self) -> bool:
+        """True if a radio here had sent something."""
+        busy = self._collect()
+        if self._trunk:
+            self._exchange(self._trunk)
+        self._pass_on()
+        return busy
 
     def _collect(self) -> bool:
         robots, radios = len(self._stage.cast.robots), len(self._stage.cast.radios)

@@ -63,7 +63,7 @@ class Shard:
         while True:
             self.deliver()
             if notice := panel.links.news():
-                self._air.tune(pickle.loads(notice))
+                self.tune(notice)
             more = self.receive()
             self.deliver()
             now = self._now()
@@ -75,6 +75,9 @@ class Shard:
                 select.select([self._sock], [], [], 1.0)
             elif not more:
                 time.sleep(-now % TICK_S)
+
+    def tune(self, notice: bytes) -> None:
+        self._air.tune(pickle.loads(notice))
 
     def receive(self) -> bool:
         """True if more may be waiting."""

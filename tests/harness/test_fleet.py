@@ -1,0 +1,125 @@
+"""The commands, as real processes."""
+
+import json
+import shutil
+import signal
+from pathlib import Path
+
+import httpx
+import psutil
+import pytest
+
+from skerry.history import events, read_history
+from skerry.hub.names import id_of
+from tests.harness.corner import Command, all_gone, eventually, loopback_hosts, scenario_in
+
+LOAD = "[[load]]\nper_hour = 3600\n"
+FAULTS = """
+[[fault]]
+at_s = 2
+kind = "crash"
+target = "induct"
+for_s = 1
+disk = "old"
+
+[[fault]]
+at_s = 2
+kind = "pause"
+count = 2
+for_s = 1
+"""
+
+
+@pytest.mark.parametrize("options", [(), pytest.param(("--strategy", "central"), marks=pytest.mark.full)])
+def test_a_run_delivers_every_parcel_through_faults(tmp_path: Path, options: tuple[str, ...]) -> None:
+    scenario = scenario_in(tmp_path, "duration_s = 6", LOAD + FAULTS)
+    with Command("run", scenario, tmp_path / "out", *options) as run:
+        assert run.finish() == 0
+    history = read_history(run.out)
+    saved = sorted(ack.task for ack in history.of(events.Ack))
+    assert saved
+    assert saved == sorted(drop.task for drop in history.of(events.Drop) if drop.at)
+    assert sorted(down.kind for down in history.of(events.Down)) == ["crash", "pause", "pause"]
+    assert len(history.of(events.Up)) == 3
+    report = json.loads((run.out / "report.json").read_text())
+    assert report["cores"] > 0
+    assert report["robot_pss_mb"] > 0
+
+
+def test_up_serves_outsiders_takes_faults_and_leaves_nothing_when_killed(tmp_path: Path) -> None:
+    with Command("up", scenario_in(tmp_path), tmp_path / "out") as up:
+        assert up.ask("induct-0", "POST", "/v1/tasks", {"id": "a/1", "eject": "eject-1"}).status_code == 201
+        eventually(lambda: up.ask("induct-0", "GET", "/v1/tasks/a/1").json()["state"] == "delivered")
+
+        assert httpx.post(up.endpoints["control"] + "/v1/faults", json={}, trust_env=False).status_code == 401
+        assert "kind" in up.ask("control", "POST", "/v1/faults", {"kind": "flood"}).json()["detail"]
+        cut = up.ask("control", "POST", "/v1/faults", {"kind": "wire_cut", "nodes": ["induct-1"]}).json()
+        with pytest.raises(httpx.TransportError):
+            up.ask("induct-1", "GET", "/healthz")
+        assert up.ask("control", "DELETE", f"/v1/faults/{cut['number']}").status_code == 200
+        assert up.ask("induct-1", "GET", "/healthz").status_code == 200
+
+        assert len(up.ask("control", "POST", "/v1/bursts", {"tasks": 2}).json()["tasks"]) == 2
+        eventually(lambda: up.ask("control", "GET", "/v1/fleet").json().get("delivered") == 3)
+
+        (victim,) = up.ask("control", "POST", "/v1/faults", {"kind": "pause"}).json()["nodes"]
+        family = up.family()
+        eventually(lambda: family[victim].status() == psutil.STATUS_STOPPED)
+        maps = " ".join(region.path for region in family[victim].memory_maps())
+        assert not any(heavy in maps for heavy in ("scipy/", "pydantic", "aiohttp", "matplotlib"))
+        up.process.kill()
+        eventually(lambda: all_gone(family))
+
+
+def test_ctrl_c_ends_a_run_and_every_process(tmp_path: Path) -> None:
+    with Command("run", scenario_in(tmp_path), tmp_path / "out") as run:
+        assert run.endpoints
+        family = run.family()
+        run.process.send_signal(signal.SIGINT)
+        assert run.finish() == 3
+        assert all_gone(family)
+    assert not read_history(run.out).of(events.End)[0].drained
+
+
+def test_a_node_that_dies_by_itself_fails_the_run_with_its_traceback(tmp_path: Path) -> None:
+    with Command("run", scenario_in(tmp_path), tmp_path / "out") as run:
+        assert run.endpoints
+        shutil.rmtree(run.out / "history")
+        (run.out / "history").write_text("no longer a folder")
+        run.ask("control", "POST", "/v1/faults", {"nodes": ["robot-2"], "for_s": 0.1})
+        assert run.finish() == 3
+    assert "failed: Traceback" in run.output
+
+
+@pytest.mark.parametrize("disk", ["empty", pytest.param("kept", marks=pytest.mark.full)])
+def test_one_of_two_machines_is_killed_and_rejoins(tmp_path: Path, disk: str) -> None:
+    scenario = scenario_in(tmp_path, "duration_s = 20", LOAD)
+    (tmp_path / "key").write_text("a key for this test only")
+    hosts = loopback_hosts(2)
+
+    def machine(place: int) -> Command:
+        options = ("--machines", hosts, "--place", place, "--key-file", tmp_path / "key")
+        return Command("run", scenario, tmp_path / f"out-{place}", *options)
+
+    with machine(1) as survivor:
+        # The machine that began the run, and would have gathered it, is the one to go.
+        with machine(0) as doomed:
+            eventually(lambda: survivor.ask("control", "GET", "/v1/fleet").json().get("saved", 0) >= 4)
+            family = doomed.family()
+        eventually(lambda: all_gone(family))
+        eventually(lambda: survivor.ask("control", "GET", "/v1/fleet").json()["machines"] == [1])
+        if disk == "empty":
+            shutil.rmtree(doomed.out)
+        with machine(0) as back:
+            assert (back.finish(), survivor.finish()) == (0, 0)
+
+    history = read_history(back.out)
+    lost = {id_of(name) for name in family if name.startswith(("robot-", "induct-", "eject-"))}
+    assert {(down.node, down.disk) for down in history.of(events.Down)} == {(node, disk) for node in lost}
+    assert {up.node for up in history.of(events.Up)} == lost
+    assert history.of(events.Unwitnessed)
+    assert 0 < history.clock_error_s < 0.25
+    picked = [handover.task for handover in history.of(events.Handover)]
+    assert sorted(picked) == sorted({ack.task for ack in history.of(events.Ack)})
+    assert sorted(picked) == sorted(drop.task for drop in history.of(events.Drop))
+    assert {drop.robot for drop in history.of(events.Drop) if drop.t > history.of(events.Up)[0].t} & lost
