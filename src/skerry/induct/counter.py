@@ -17,21 +17,18 @@ from skerry.induct.fence import RETIRE_S, Fence
 from skerry.induct.intake import PRIORITIES, Intake, fault_in, is_barcode
 from skerry.induct.notices import NoticeBoard
 from skerry.induct.office import Office
+from skerry.induct.reading import GAP, Reading, unknown
 from skerry.induct.rules import InductRules
 from skerry.induct.waits import Waits
-from skerry.wire.entries import Ending, Service
+from skerry.wire.entries import Service
 from skerry.wire.messages import Ping, Wire
 
-_PROBE_S = 0.3
 _PING_S = 0.1
 _LACKS = {
     Protection.FULL: "",
     Protection.ONE_MIRROR: "one mirror only: while either station is down, nothing is saved or unloaded",
     Protection.NONE: "no mirror: if this disk is lost, so are its tasks",
 }
-_GAP = (
-    "more than one copy of the ledger was lost, so tasks may be missing; an operator has to accept the loss"
-)
 _RETIRED = "this station has been retired; its mirrors answer for its tasks"
 
 
@@ -66,13 +63,13 @@ class Counter:
 
     def cancel(self, task: str, now: float, reply: Reply) -> None:
         """200 cancelled (also on a repeat), 409 too late, 404, 503."""
-        self._ask_about(task, now, reply, lambda intake: intake.cancel(task))
+        self._ask_about(task, now, reply, lambda intake, now: intake.cancel(task))
 
     def prioritise(self, task: str, priority: int, now: float, reply: Reply) -> None:
         """200, 409 no longer on the belt, 404, 422, 503."""
         written = False
 
-        def attempt(intake: Intake) -> Answer | None:
+        def attempt(intake: Intake, now: float) -> Answer | None:
             nonlocal written
             if not written:  # only once, or two such requests would overwrite each other without end
                 intake.set_priority(task, priority)
@@ -88,10 +85,13 @@ class Counter:
         """A task of this station or of one that it mirrors: 200, 404, 422 (no mirror of it) or 503."""
         if (office := self._offices.get(induct)) is None:
             reply(self._no_mirror_of(induct))
+        elif not is_barcode(task):
+            reply(Answer(Verdict.NOT_FOUND, detail="no task can have this id"))
         elif office is self._own:
-            self._ask_about(task, now, reply, lambda intake: Answer(Verdict.OK, office.status(task)))
+            reading = Reading(office, task, now)
+            self._ask_about(task, now, reply, lambda intake, now: reading.attempt(now))
         else:
-            self._read_mirrored(office, task, now, reply)
+            self._ask(now, reply, Reading(office, task, now).attempt, office=office)
 
     def retire(self, induct: NodeId, now: float, reply: Reply) -> None:
         """Of a station that is gone, for good: 200 (also on a repeat), 409 it is alive, 422, 503."""
@@ -237,42 +237,16 @@ class Counter:
         self._ask(now, reply, when_serving)
 
     def _ask_about(
-        self, task: str, now: float, reply: Reply, attempt: Callable[[Intake], Answer | None]
+        self, task: str, now: float, reply: Reply, attempt: Callable[[Intake, float], Answer | None]
     ) -> None:
         ledger = self._own.ledger
 
         def when_settled(intake: Intake, now: float) -> Answer | None:
             if task not in ledger.rows:
-                return _unknown(self._own)
-            return attempt(intake) if task in ledger.settled else None
+                return unknown(self._own)
+            return attempt(intake, now) if task in ledger.settled else None
 
         self._ask_intake(now, reply, when_settled)
-
-    def _read_mirrored(self, office: Office, task: str, now: float, reply: Reply) -> None:
-        """A mirror may lag, so it asks another keeper first. If none answers, it tells what has settled."""
-        ledger, answered, probe_at, probes = office.ledger, False, now, 0
-
-        def hear() -> None:
-            nonlocal answered
-            answered = True
-
-        def attempt(now: float) -> Answer | None:
-            nonlocal probe_at, probes
-            settled = ledger.settled.get(task)
-            final = settled is not None and settled.end.ending > Ending.UNCONFIRMED
-            if not (final or answered) and now >= probe_at:
-                probe_at, probes = now + _PROBE_S, probes + 1
-                ledger.probe(task, hear)
-            if settled and (final or probes > 1 or (answered and settled == ledger.rows[task])):
-                return Answer(Verdict.OK, office.status(task))
-            if settled and answered and now >= probe_at:
-                return Answer(Verdict.OK, office.status(task))
-            return _unknown(office) if answered and ledger.whole and task not in ledger.rows else None
-
-        if is_barcode(task):
-            self._ask(now, reply, attempt, office=office)
-        else:
-            reply(Answer(Verdict.NOT_FOUND, detail="no such task"))
 
     def _post(self, node: NodeId, drained: bool, now: float, reply: Reply) -> None:
         posted = False
@@ -290,7 +264,7 @@ class Counter:
         """Why a station that is serving can't save a new task, if it can't."""
         ledger = self._own.ledger
         if ledger.head.has_gap:
-            return _GAP
+            return GAP
         if self._drained:
             return "this station is drained"
         if len(ledger.rows) >= self._rules.rows_max:
@@ -317,12 +291,6 @@ class Counter:
         return Answer(
             Verdict.INVALID, detail=f"{name_of(self._setting.me)} is no mirror of {name_of(induct)}"
         )
-
-
-def _unknown(office: Office) -> Answer:
-    if office.ledger.head.has_gap:
-        return Answer(Verdict.UNAVAILABLE, detail=_GAP)
-    return Answer(Verdict.NOT_FOUND, detail="no such task, or its retention time has passed")
 
 
 def _matches(status: TaskStatus, query: Query) -> bool:
