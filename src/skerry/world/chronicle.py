@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from skerry.history import Writer, events
+from skerry.hub.names import Kind, kind_of
 from skerry.hub.ports import LEASE_S
 from skerry.world.cast import Cast
 from skerry.world.facts import Admitted, Diverted, Drop, Fact, Handover, Hit
@@ -33,7 +34,7 @@ class FactBook:
 
     def _hit(self, hit: Hit) -> None:
         """`Down` and `Up` are the driver's to record: it alone knows when a node stopped and started."""
-        counted = [node for node in hit.nodes if hit.kind != "split" or node in self._cast.robots]
+        counted = [node for node in hit.nodes if hit.kind != "split" or kind_of(node) is Kind.ROBOT]
         wanted = len(counted) + hit.short
         self._write(
             events.Fault(hit.serial, hit.kind, hit.nodes, wanted) if hit.on else events.Mend(hit.serial)
