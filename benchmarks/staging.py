@@ -7,7 +7,6 @@ no ledgers. It ranks ideas about where robots should head; figures for the produ
 """
 
 import argparse
-import ast
 import heapq
 import math
 from collections import defaultdict
@@ -17,6 +16,7 @@ from random import Random
 from typing import Any, NamedTuple
 
 import numpy as np
+from trials import seeds_of, tuning_of
 
 from skerry.auction.book import Book
 from skerry.auction.demand import Demand
@@ -211,22 +211,20 @@ class Hall:
 
 
 def trial(path: Path, seed: int, settings: str) -> Result:
-    pairs = (pair.split("=") for pair in settings.split())
-    return Hall(path, seed, Tuning(**{name: ast.literal_eval(value) for name, value in pairs})).run()
+    return Hall(path, seed, tuning_of(settings)).run()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", type=Path)
     parser.add_argument("settings", nargs="+", help="name=value pairs of auction.Tuning; '' for the defaults")
-    parser.add_argument("--seeds", default="1-8")
+    parser.add_argument("--seeds", type=seeds_of, default="1-8")
     parser.add_argument("--jobs", type=int)
     options = parser.parse_args()
-    first, last = map(int, options.seeds.split("-"))
     with ProcessPoolExecutor(options.jobs) as pool:
         trials = defaultdict(list)
         for settings in options.settings:
-            for seed in range(first, last + 1):
+            for seed in options.seeds:
                 trials[settings].append(pool.submit(trial, options.scenario, seed, settings))
         for settings, futures in trials.items():
             results = [future.result() for future in futures]
