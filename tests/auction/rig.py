@@ -53,6 +53,7 @@ class Member:
             del self.views[lot]
         else:
             self.views[lot] = claimant
+            assert len({self.rig.tasks[lot] for lot in self.views}) == len(self.views), "a task is held twice"
 
     def lot(self, lot: int, task: str) -> None:
         self.rig.tasks[lot] = task

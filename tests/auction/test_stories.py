@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.hub.ports import LEASE_S
-from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig
+from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
 
 
 def hall(*cells: int, halted: bool = True, **options: object) -> Rig:
@@ -213,3 +213,29 @@ def test_one_robot_goes_to_look_at_a_station_that_nobody_hears() -> None:
     assert [robot.goal for robot in robots] == [INDUCT] * 3
     rig.run(70)
     assert [robot.goal for robot in robots] == [INDUCT, INDUCT, OTHER_INDUCT]
+
+
+@pytest.mark.parametrize("listed", [False, True])
+def test_an_award_that_drags_on_is_told_to_all(listed: bool) -> None:
+    rig = hall(0, 50)
+    station = rig.members[INDUCT]
+    rig.offer("a")
+    rig.run(listed)
+    station.party.award([1], station.now)
+    rig.run(0.2)
+    assert rig.agreed() == {"a": 1}
+
+
+def test_a_parcel_that_is_offered_again_is_never_in_a_view_twice() -> None:
+    rig = hall(10, 50, 70)
+    station = rig.members[INDUCT]
+    rig.offer("a", "b")
+    rig.run(1)
+    rig.split([2])
+    for task in "ab":
+        station.party.close(task, station.now)
+    station.party.offer("b", EJECT, station.now, station.now, fresh=False)
+    rig.run(1)
+    rig.split([])
+    rig.run(1)
+    assert rig.agreed() == {"b": 0}

@@ -7,10 +7,11 @@ hears of a turn that it didn't make, that is from before a restart, and it lists
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import chain
 
 from skerry.auction.book import NEVER
 from skerry.auction.demand import Demand
-from skerry.auction.entry import LAST_COUNT, PLACES, TENTHS, Entry
+from skerry.auction.entry import LAST_COUNT, PLACES, TENTHS, UNBEATABLE, Entry
 from skerry.auction.gossip import Gossip
 from skerry.auction.note import read_note, write_note
 from skerry.auction.notices import RENEW_S, expecting
@@ -20,7 +21,9 @@ from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Radio, Setting
 
 _UNLISTED = 1 << 56
-"""Marks the lots of parcels that are handed over: only the station itself ever names those."""
+"""Marks the lot of a parcel that is awarded before it is listed: only the station ever names it."""
+_QUIET_AWARD_S = 0.05
+_AWARD_LEASE_S = 3.0
 _RATE_NEWS_GAP_S = 2.0
 
 
@@ -29,6 +32,8 @@ class _Parcel:
     eject: NodeId
     rank_s: float
     listed: Entry | None = None
+    awarded: NodeId | None = None
+    quiet_lot: int | None = None
 
 
 class AuctionDesk:
@@ -45,8 +50,9 @@ class AuctionDesk:
         self._places: list[Entry] = []
         """What this station last wrote in each place."""
         self._parcels: dict[str, _Parcel] = {}
-        self._unlisted = False
-        self._awarded: dict[str, tuple[int, NodeId]] = {}
+        self._list_at = NEVER
+        self._quiet_until = 0.0
+        self._any_closed = False
         self._awards = setting.random.getrandbits(32)
         self._posted = -NEVER
         self._post_at = NEVER
@@ -57,28 +63,38 @@ class AuctionDesk:
         self._begin_epoch(min(epoch, LAST_COUNT // 2), self._gossip.beat.at(now))
 
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
+        beat_s = self._gossip.beat.at(now)
         parcel = self._parcels.get(task)
-        if parcel is None or parcel.rank_s != rank_s:
-            self.close(task, now)
+        if parcel is None:
+            if self._any_closed and not fresh:
+                # An island may still have it in its old place, and no view may hold a parcel twice.
+                self._begin_epoch(0, beat_s)
             self._parcels[task] = _Parcel(eject, rank_s)
-            self._unlisted = True
+        elif parcel.awarded is not None or parcel.rank_s != rank_s:
+            self._end_quiet_award(parcel)
+            parcel.awarded, parcel.rank_s = None, rank_s
+            if parcel.listed is not None:
+                self._put_up(task, parcel.listed, now)
+        self._list_at = min(self._list_at, now)
         if fresh and self._demand is not None:
             self._demand.arrive(now)
             self._post_at = min(self._post_at, self._posted + _RATE_NEWS_GAP_S)
 
     def close(self, task: str, now: float) -> None:
-        if (awarded := self._awarded.pop(task, None)) is not None:
-            self._recorder.view(awarded[0], NOBODY)
-        parcel = self._parcels.pop(task, None)
-        if parcel is not None and parcel.listed is not None:
+        if (parcel := self._parcels.pop(task, None)) is None:
+            return
+        self._end_quiet_award(parcel)
+        if parcel.listed is not None:
             self._write(Entry(*parcel.listed[:3], parcel.listed.turn + 1), self._gossip.beat.at(now))
-            self._unlisted = any(other.listed is None for other in self._parcels.values())
+            self._any_closed = True
+            self._list_at = min(self._list_at, now)
 
     def claimant(self, task: str) -> NodeId | None:
-        if task in self._awarded:
-            return self._awarded[task][1]
-        parcel = self._parcels.get(task)
-        entry = parcel and parcel.listed and self._gossip.book.parcel(parcel.listed.key)
+        if (parcel := self._parcels.get(task)) is None:
+            return None
+        if parcel.listed is None:
+            return parcel.awarded
+        entry = self._gossip.book.parcel(parcel.listed.key)
         return entry.robot if entry and entry.robot != NOBODY else None
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
@@ -91,14 +107,20 @@ class AuctionDesk:
         spare = next((robot for robot in ready if robot not in named.values()), None)
         for task, claimant in named.items():
             robot = claimant if claimant in ready else spare
-            if robot is not None:
-                self.close(task, now)
+            if robot is None:
+                continue
+            parcel = self._parcels[task]
+            self._end_quiet_award(parcel)
+            parcel.awarded = robot
+            if parcel.listed is not None:
+                self._name_winner(parcel.listed, robot, self._gossip.beat.at(now))
+            else:
                 self._awards += 1
-                lot = _UNLISTED | self._me << 40 | self._awards
-                self._recorder.lot(lot, task)
-                self._recorder.view(lot, robot)
-                self._awarded[task] = lot, robot
-                return task, robot
+                parcel.quiet_lot = _UNLISTED | self._me << 40 | self._awards
+                self._recorder.lot(parcel.quiet_lot, task)
+                self._recorder.view(parcel.quiet_lot, robot)
+                self._quiet_until = now + _QUIET_AWARD_S
+            return task, robot
         return None
 
     def note(self, now: float) -> bytes:
@@ -112,18 +134,20 @@ class AuctionDesk:
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         gossip = self._gossip
         beat_s = gossip.hear(frames, now)
-        if self._demand is not None:
+        if self._demand is None:
+            self._list_at = NEVER
+        else:
             if any(entry.induct == self._me and self._is_foreign(entry) for entry in gossip.book.news):
                 self._recorder.count("auction_epoch_overtaken")
                 self._begin_epoch(0, beat_s)
-            if self._unlisted:
+            if now >= self._list_at:
                 self._list(now, beat_s)
             if now >= self._post_at:
                 stamp = gossip.notices.next_stamp(self._me, beat_s)
                 gossip.post(expecting(self._me, stamp, self._demand.rate(now)), beat_s)
                 self._posted, self._post_at = now, now + RENEW_S
         gossip.book.news.clear()
-        return min(self._post_at, now + gossip.speak(now, beat_s) - beat_s + 1e-6)
+        return min(self._post_at, self._list_at, now + gossip.speak(now, beat_s) - beat_s + 1e-6)
 
     def _is_foreign(self, entry: Entry) -> bool:
         if entry.epoch != self._epoch or entry.place >= len(self._places):
@@ -133,29 +157,43 @@ class AuctionDesk:
 
     def _begin_epoch(self, at_least: int, beat_s: float) -> None:
         self._epoch = min(LAST_COUNT, max(at_least, self._gossip.book.epochs.get(self._me, 0) + 1))
-        self._places = []
+        self._places, self._any_closed, self._list_at = [], False, -NEVER
         for parcel in self._parcels.values():
             parcel.listed = None
-        self._unlisted = True
         # Even with nothing to list, the hall has to hear that the last epoch is over.
         self._write(Entry(self._me, 0, self._epoch, 0), beat_s)
 
     def _list(self, now: float, beat_s: float) -> None:
-        if any(entry.turn >= LAST_COUNT - 2 for entry in self._places):
+        if any(entry.turn >= LAST_COUNT - PLACES for entry in self._places):
             self._begin_epoch(0, beat_s)
-        free = [entry for entry in self._places if entry.eject == NOBODY]
-        free += [Entry(self._me, place, self._epoch, 0) for place in range(len(self._places), PLACES)][
-            : len(self._parcels)
-        ]
-        waiting = [item for item in self._parcels.items() if item[1].listed is None]
-        for (task, parcel), empty in zip(
-            sorted(waiting, key=lambda item: item[1].rank_s), free, strict=False
-        ):
-            rank = max(0, int((beat_s + parcel.rank_s - now) * TENTHS))
-            parcel.listed = empty._replace(turn=empty.turn + 1, eject=parcel.eject, rank=rank)
-            self._recorder.lot(parcel.listed.lot, task)
-            self._write(parcel.listed, beat_s)
-        self._unlisted = False
+        self._list_at = NEVER
+        unused = (Entry(self._me, place, self._epoch, 0) for place in range(len(self._places), PLACES))
+        free = chain([entry for entry in self._places if entry.eject == NOBODY], unused)
+        for task, parcel in sorted(self._parcels.items(), key=lambda item: item[1].rank_s):
+            if parcel.quiet_lot is not None and now < self._quiet_until:
+                self._list_at = self._quiet_until
+            elif parcel.listed is None and (place := next(free, None)) is not None:
+                self._put_up(task, place, now)
+
+    def _put_up(self, task: str, place: Entry, now: float) -> None:
+        parcel, beat_s = self._parcels[task], self._gossip.beat.at(now)
+        self._end_quiet_award(parcel)
+        rank = max(0, int((beat_s + parcel.rank_s - now) * TENTHS))
+        parcel.listed = place._replace(turn=place.turn + 1, eject=parcel.eject, rank=rank)
+        self._recorder.lot(parcel.listed.lot, task)
+        self._write(parcel.listed, beat_s)
+        if parcel.awarded is not None:
+            self._name_winner(parcel.listed, parcel.awarded, beat_s)
+
+    def _name_winner(self, listed: Entry, robot: NodeId, beat_s: float) -> None:
+        """Enters the bid that a robot makes by standing at the dock, in a round that none can follow."""
+        claim = listed.claimed(robot, UNBEATABLE, int((beat_s + _AWARD_LEASE_S) * TENTHS))
+        self._gossip.publish(claim._replace(round=LAST_COUNT), beat_s)
+
+    def _end_quiet_award(self, parcel: _Parcel) -> None:
+        if parcel.quiet_lot is not None:
+            self._recorder.view(parcel.quiet_lot, NOBODY)
+            parcel.quiet_lot = None
 
     def _write(self, entry: Entry, beat_s: float) -> None:
         self._places[entry.place : entry.place + 1] = [entry]

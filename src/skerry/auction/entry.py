@@ -24,7 +24,9 @@ LAST_COUNT = 0xFFFF
 
 TENTHS = 10
 _MOBILE = 0x8000
-_DEAREST = 0x7FFE
+UNBEATABLE = 0xFFFF
+"""Worth more than any robot can bid."""
+_DEAREST = 0x7FFD
 _COST_STEPS = 4
 _SLIP_S = 2.0
 
@@ -59,7 +61,7 @@ class Entry(NamedTuple):
     @property
     def cost_s(self) -> float:
         """How long the claimant needed to reach the dock when it last renewed."""
-        return (_DEAREST + 1 - (self.worth & ~_MOBILE)) / _COST_STEPS
+        return max(0, _DEAREST + 1 - (self.worth & ~_MOBILE)) / _COST_STEPS
 
     @property
     def halted(self) -> bool:
