@@ -17,6 +17,7 @@ _COMMANDS = {
     "check": "judge",
     "history": "judge",
     "compare": "judge",
+    "replay": "replay",
     "robot": "node",
     "induct": "node",
     "eject": "node",

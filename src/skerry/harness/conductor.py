@@ -279,14 +279,15 @@ class Conductor:
                             if response.ok:
                                 break
                     await asyncio.sleep(_TURN_S)
-        control = f"http://{stage.machines.addresses[self._place][0]}:{control_port}"
+        host = stage.machines.addresses[self._place][0]
+        control, dashboard = (f"http://{host}:{port}" for port in (control_port, self._crew.live_port))
         endpoints = {
             "inducts": {name_of(induct): stage.url(induct) for induct in stage.cast.inducts},
             "token": stage.machines.token,
-            "dashboard": control,
+            "dashboard": dashboard,
             "control": control,
         }
         draft = stage.folder / "endpoints.draft"
         draft.touch(0o600)
         draft.write_text(json.dumps(endpoints, indent=2) + "\n")
-        self._progress.ready(draft.replace(stage.out / "endpoints.json"), control)
+        self._progress.ready(draft.replace(stage.out / "endpoints.json"), dashboard)

@@ -8,6 +8,7 @@ own.
 import importlib
 import math
 import os
+import select
 import signal
 import socket
 import time
@@ -18,7 +19,7 @@ from skerry.harness.children import fork_helper, obituary
 from skerry.harness.lives import live
 from skerry.harness.mast import Mast
 from skerry.harness.nursery import Nursery
-from skerry.harness.stage import LOOPBACK, Stage
+from skerry.harness.stage import LOOPBACK, Stage, bind_tcp
 from skerry.harness.trunk import roomy
 from skerry.site.udp import bind_udp
 from skerry.world.load import Load
@@ -26,6 +27,7 @@ from skerry.world.load import Load
 _RADIOS_A_SHARD = 160  # at a fleet of `_USUAL_RADIOS`; in a larger one each radio hears more
 _USUAL_RADIOS = 640
 _PARTING_S = 20.0
+_LIVE = "live"
 
 
 class Crew:
@@ -34,6 +36,7 @@ class Crew:
         self.kinds = {os.getpid(): "harness"}
         self._names: dict[int, str] = {}
         self.keeper, self._keepers_end = socket.socketpair()
+        self.live_port = 0
 
     def start(self, load: Load) -> None:
         stage = self._stage
@@ -55,13 +58,14 @@ class Crew:
         )
         for sock in theirs:
             sock.close()
+        self._start_live_floor()
 
     def casualty(self, within_s: float = 0.0) -> str | None:
         """What has become of a process that should be running. Nurseries just leave when the keeper has."""
         deadline = time.monotonic() + within_s
         while True:
             for name, exit_code in self._bury():
-                if exit_code:
+                if exit_code and name != _LIVE:  # it only watches, so the run goes on without it
                     return obituary(name, self._stage.logs, exit_code).removeprefix("keeper failed: ")
             if time.monotonic() >= deadline:
                 return None
@@ -104,6 +108,21 @@ class Crew:
         )
         theirs.close()
         return ours
+
+    def _start_live_floor(self) -> None:
+        stage = self._stage
+
+        def watch() -> None:
+            os.nice(10)
+            select.select([listener], [], [])  # it loads nothing until somebody looks
+            from skerry.live import serve
+
+            serve(stage.folder, listener, stage.out / "endpoints.json", whole=stage.machines.count == 1)
+
+        with bind_tcp((stage.machines.listen, 0)) as listener:
+            listener.listen()
+            self.live_port = listener.getsockname()[1]
+            self._start(_LIVE, _LIVE, watch, [listener.fileno()])
 
     def _start_emulator(self) -> None:
         from skerry.harness.shard import Shard

@@ -25,7 +25,9 @@ class Progress:
         self._now_and_then(f"waiting for {what_for}")
 
     def ready(self, endpoints: Path, dashboard: str) -> None:
-        self.say(f"ready: addresses and token in {endpoints}; dashboard at {dashboard}")
+        # The token unlocks the page's buttons. It is shown to a person, and kept out of logs.
+        link = f"{dashboard}/#token={self._stage.machines.token}" if self._terminal else dashboard
+        self.say(f"ready: addresses and token in {endpoints}; the live floor is at {link}")
 
     def show(self, status: Mapping[str, object]) -> None:
         stage, scenario = self._stage, self._stage.cast.scenario

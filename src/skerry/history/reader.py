@@ -16,7 +16,7 @@ from typing import TypeVar, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.history.events import Clock, Event, Start
+from skerry.history.events import Clock, End, Event, Start
 from skerry.history.files import FOLDER, ViewRows, read_counts, read_events, read_views
 from skerry.hub.errors import BadInput
 
@@ -50,7 +50,8 @@ class ViewPiece:
 
 
 class History:
-    def __init__(self, sources: Sequence[Source]) -> None:
+    def __init__(self, sources: Sequence[Source], until: float | None = None) -> None:
+        """`until` ends a history that is still being written, at a time that all its files have passed."""
         self._sources = sources
         self._clocks = [[e for e in source.events if isinstance(e, Clock)] for source in sources]
         self.events: list[Event] = []
@@ -64,6 +65,9 @@ class History:
         self._by_type: defaultdict[type, list[Event]] = defaultdict(list)
         for event in self.events:
             event.t -= self._origin
+        if until is not None and not any(isinstance(e, End) and e.t <= until for e in self.events):
+            self.events = [*(event for event in self.events if event.t <= until), End(False, t=until)]
+        for event in self.events:
             self._by_type[type(event)].append(event)
         self.counters: Counter[str] = Counter()
         for source in sources:
@@ -103,13 +107,13 @@ def event_files(run: Path) -> list[Path]:
     return sorted((run / FOLDER).rglob("*.events"))
 
 
-def read_history(run: Path) -> History:
+def read_history(run: Path, until: float | None = None) -> History:
     folders: defaultdict[Path, list[Path]] = defaultdict(list)
     for path in event_files(run):
         folders[path.parent].append(path)
     if not folders:
         raise BadInput(f"{run}: holds no history: expected the --out folder of a run")
-    return History([_read_machine(folder, paths) for folder, paths in folders.items()])
+    return History([_read_machine(folder, paths) for folder, paths in folders.items()], until)
 
 
 def _read_machine(folder: Path, event_paths: Sequence[Path]) -> Source:

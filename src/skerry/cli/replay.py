@@ -1,0 +1,26 @@
+"""`skerry replay`."""
+
+import socket
+from pathlib import Path
+
+import click
+
+from skerry.history.reader import event_files
+from skerry.hub.errors import BadInput
+from skerry.live import serve
+
+
+@click.command()
+@click.argument("run", metavar="DIR", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.option("--listen", metavar="ADDRESS", default="127.0.0.1", show_default=True)
+@click.option("--port", type=click.IntRange(0, 65535), default=0, help="Default: any that is free.")
+def replay(run: Path, listen: str, port: int) -> None:
+    """Shows a recorded run on the live floor, with a time slider, until interrupted."""
+    if not event_files(run):
+        raise BadInput(f"{run}: holds no history: expected the --out folder of a run")
+    try:
+        listener = socket.create_server((listen, port))
+    except OSError as error:
+        raise BadInput(f"--listen {listen} --port {port}: {error.strerror}") from None
+    click.echo(f"Replay: http://{listen}:{listener.getsockname()[1]}/")
+    serve(run, listener)

@@ -1,0 +1,118 @@
+"""One parcel in words: what became of it step by step, and where it stands at a given time."""
+
+from collections.abc import Iterator, Sequence
+
+from msgspec import Struct
+
+from skerry.hub.names import NOBODY, NodeId, name_of
+from skerry.hub.orders import State
+from skerry.judge.parcels import Parcel
+from skerry.live.film import Film, came
+
+_LISTED = 200
+
+
+class Place(Struct, frozen=True):
+    x: int
+    y: int
+
+
+class Standing(Struct):
+    """The fields of the stations' own answer, so that either can fill them."""
+
+    id: str
+    state: str
+    induct: str | None = None
+    eject: str | None = None
+    robot: str | None = None
+    overdue: bool = False
+    last_seen: Place | None = None
+    reason: str | None = None
+
+
+class Step(Struct, frozen=True):
+    t: float
+    text: str
+
+
+def steps(film: Film, parcel: Parcel, claims: Sequence[tuple[float, NodeId]]) -> list[Step]:
+    return sorted(_steps(film, parcel, claims), key=lambda step: step.t)
+
+
+def _steps(film: Film, parcel: Parcel, claims: Sequence[tuple[float, NodeId]]) -> Iterator[Step]:
+    if submit := parcel.submit:
+        yield Step(submit.t, f"submitted to {name_of(submit.induct)}, for {name_of(submit.eject)}")
+    if parcel.admit:
+        yield Step(parcel.admit.t, f"saved, and on the belt of {name_of(parcel.admit.induct)}")
+    if refuse := parcel.refuse:
+        yield Step(refuse.t, f"refused with {refuse.status}" if refuse.status else "no answer came")
+    left = parcel.handover or parcel.divert
+    named = NOBODY
+    for t, robot in claims:
+        last = robot == NOBODY and left and t >= left.t
+        if robot != named and not last:
+            yield Step(t, "open again" if robot == NOBODY else f"claimed by {name_of(robot)}")
+        named = robot
+    if parcel.cancel:
+        yield Step(parcel.cancel.t, "a client asked to cancel it")
+    if parcel.divert:
+        yield Step(parcel.divert.t, "taken off the belt")
+    for handover in parcel.handovers:
+        yield Step(
+            handover.t, f"picked up by {name_of(handover.robot)} after {handover.t - came(parcel):.1f} s"
+        )
+    for note in film.notes.get(parcel.task, ()):
+        yield Step(note.t, f"{name_of(note.node)}: {note.what.replace('_', ' ')}")
+    for drop in parcel.drops:
+        yield Step(drop.t, f"dropped at {'a reject lane' if drop.at is None else name_of(drop.at)}")
+    told = None
+    for read in parcel.outcomes:
+        if told != (told := (read.state, read.reason)):
+            yield Step(
+                read.t, f"the client read: {read.state}" + (f" ({read.reason})" if read.reason else "")
+            )
+
+
+def standing(film: Film, parcel: Parcel, t: float, claims: Sequence[tuple[float, NodeId]] = ()) -> Standing:
+    """As far as the history shows. In a live fleet the station's own answer is preferred."""
+    now = Standing(parcel.task, State.WAITING if came(parcel) <= t else "not yet submitted")
+    now.induct = None if parcel.induct is None else name_of(parcel.induct)
+    now.eject = name_of(parcel.submit.eject) if parcel.submit else None
+    if (robot := next((robot for at, robot in reversed(claims) if at <= t), NOBODY)) != NOBODY:
+        now.state, now.robot = State.CLAIMED, name_of(robot)
+    if parcel.refuse and parcel.refuse.t <= t and not parcel.admit:
+        now.state = "refused"
+    if (handover := parcel.handover) and handover.t <= t and film.setup:
+        now.state, now.robot = State.PICKED_UP, name_of(handover.robot)
+        cell = int(film.still(min([t, *(drop.t for drop in parcel.drops)])).cells[handover.robot])
+        y, x = divmod(cell, len(film.setup.rows[0]))
+        now.last_seen = Place(x, y)
+    if parcel.delivery and parcel.delivery.t <= t:
+        now.state = State.DELIVERED
+    for read in parcel.outcomes:
+        if read.t <= t:
+            now.state, now.reason = read.state, read.reason
+    notes = film.notes.get(parcel.task, ())
+    now.overdue = now.state == State.PICKED_UP and any(n.what == "overdue" and n.t <= t for n in notes)
+    return now
+
+
+def troubles(film: Film, t: float) -> list[Standing]:
+    """The overdue and the undeliverable."""
+    suspects = (
+        standing(film, parcel, t)
+        for parcel in film.parcels.values()
+        if parcel.task in film.notes or any(read.state == State.UNDELIVERABLE for read in parcel.reads)
+    )
+    return [now for now in suspects if now.overdue or now.state == State.UNDELIVERABLE][:_LISTED]
+
+
+def search(film: Film, text: str, t: float, limit: int) -> list[Standing]:
+    """The newest first, after an exact match. With no text, those that had come by then."""
+    found = [film.parcels[text]] if text in film.parcels else []
+    for task in reversed(film.parcels):
+        if len(found) == limit:
+            break
+        if task != text and (text.lower() in task.lower() if text else came(film.parcels[task]) <= t):
+            found.append(film.parcels[task])
+    return [standing(film, parcel, t) for parcel in found]
