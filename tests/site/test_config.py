@@ -36,7 +36,9 @@ def folder(tmp_path, monkeypatch):
         ("robot-0", "vehicle.kind", "horse", "vehicle.kind: invalid value 'horse'"),
         ("site", "key_file", "api.token", "api.token: expected a key of 64 hexadecimal digits"),
         ("site", "strategy", "luck", "site.toml: strategy:"),
-        ("site", "induct.queue", "many", "site.toml: induct.queue: expected `int`"),
+        ("site", "induct.queue", 1.5, "site.toml: induct.queue: expected `int`"),
+        ("site", "induct.queue", 0, "site.toml: induct.queue: expected `float` > 0"),
+        ("site", "eject.patience", 5, "site.toml: eject: contains unknown field `patience`"),
         ("site", "radio.channel", "nowhere", "site.toml: radio.channel: 'nowhere': expected HOST:PORT"),
         ("site", "nodes.eject-1", None, "eject-1 is on the map, but has no addresses"),
         ("site", "nodes.eject-1.wire", None, "nodes.eject-1: missing required field `wire`"),
@@ -49,7 +51,7 @@ def test_a_wrong_config_is_named(folder, file, key, value, complaint):
     table = document = tomllib.loads(path.read_text())
     *tables, last = key.split(".")
     for name in tables:
-        table = table[name]
+        table = table.setdefault(name, {})
     if value is None:
         del table[last]
     else:

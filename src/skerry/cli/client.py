@@ -141,5 +141,5 @@ def retire(client: Client, station: str) -> Reply:
     """Give the tasks of an induct station that will never return their outcomes. There is no undo."""
     others = [name for name in client.inducts if name != station]
     if kind_of(id_of(station)) is not Kind.INDUCT or not others:
-        raise BadInput(f"{station}: expected an induct station that has a mirror")
+        raise BadInput(f"{station}: expected an induct station of a site that has another")
     return client.insist_at_any(others, "POST", f"/v1/nodes/{station}/retire")

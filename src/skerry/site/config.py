@@ -118,7 +118,7 @@ def read_file(path: Path, shape: type[_T]) -> _T:
     return convert(document, shape, path)
 
 
-def convert(table: Mapping[str, Any], shape: type[_T], path: Path, under: str = "") -> _T:
+def convert(table: object, shape: type[_T], path: Path, under: str = "") -> _T:
     def beside(_: type, value: object) -> Path:
         if not isinstance(value, str):
             raise TypeError("Expected a path")

@@ -14,7 +14,16 @@ from skerry.hub.names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.hub.ports import Setting
 from skerry.induct import InductRules
 from skerry.robot import RobotRules
-from skerry.site.config import Addresses, EjectFile, SiteFile, address_of, convert, read_file, read_key
+from skerry.site.config import (
+    Addresses,
+    EjectFile,
+    Positive,
+    SiteFile,
+    address_of,
+    convert,
+    read_file,
+    read_key,
+)
 from skerry.site.logs import LogRecorder
 from skerry.site.udp import Address
 from skerry.strategies import DEFAULT, strategy_named
@@ -67,6 +76,9 @@ class Plan:
             self.strategy = strategy_named(site.strategy or DEFAULT)
 
         mirrors = {"mirrors": plan_mirrors(hosts)}
+        for role, rules in (("robot", site.robot), ("induct", site.induct), ("eject", site.eject)):
+            for rule, value in rules.items():
+                convert(value, Positive, node.site, f"{role}.{rule}")
         self.robot_rules = convert(site.robot, RobotRules, node.site, "robot")
         self.induct_rules = convert({**site.induct, **mirrors}, InductRules, node.site, "induct")
         self.eject_rules = convert({**site.eject, **mirrors}, EjectRules, node.site, "eject")

@@ -8,7 +8,7 @@ from skerry.hub.ports import Setting
 from skerry.induct import InductRules
 from skerry.site.api.gate import OPEN_PATHS, Gate
 from skerry.site.api.metrics import Metrics
-from skerry.site.api.outcomes import add_outcome_routes
+from skerry.site.api.outcomes import EVENT_CONTENT, add_outcome_routes
 from skerry.site.api.problems import Problem, documented, on_bad_input, on_refusal
 from skerry.site.api.station import add_probe_routes, add_station_routes
 from skerry.site.api.tasks import add_task_routes
@@ -38,6 +38,7 @@ def build_app(clerk: Clerk, setting: Setting, rules: InductRules, metrics: Metri
     document = app.openapi()
     document["components"]["schemas"]["Problem"] = Problem.model_json_schema()
     document["components"]["securitySchemes"] = {"token": {"type": "http", "scheme": "bearer"}}
+    document["paths"]["/v1/outcomes"]["get"]["responses"]["200"]["content"] = EVENT_CONTENT
     for path, operations in document["paths"].items():
         for operation in operations.values():
             operation["security"] = [] if path in OPEN_PATHS else [{"token": []}]

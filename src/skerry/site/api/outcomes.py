@@ -15,10 +15,15 @@ from fastapi.responses import StreamingResponse
 from skerry.hub.floor import Floor
 from skerry.hub.names import NodeId
 from skerry.hub.orders import Verdict
-from skerry.site.api.bodies import Task
+from skerry.site.api.bodies import InductName, Task
 from skerry.site.api.problems import require
-from skerry.site.api.tasks import Whose, node_or_none
+from skerry.site.api.tasks import node_or_none
 from skerry.site.clerk import Clerk
+
+_TASK = {"contentMediaType": "application/json", "contentSchema": {"$ref": "#/components/schemas/Task"}}
+_EVENT = {"id": {"type": "string"}, "event": {"const": "outcome"}, "data": {"type": "string", **_TASK}}
+EVENT_CONTENT = {"text/event-stream": {"schema": {"type": "object", "properties": _EVENT}}}
+"""For the OpenAPI document: the framework can't tell what one event looks like."""
 
 _BATCH = 50
 _POLL_S = 0.1
@@ -48,7 +53,9 @@ def add_outcome_routes(router: APIRouter, clerk: Clerk, floor: Floor) -> None:
 
     @router.get("/outcomes", response_class=_EventStream)
     async def stream_outcomes(
-        induct: Whose = None,
+        induct: Annotated[
+            InductName | None, Query(description="A retired station that this mirrors.")
+        ] = None,
         follow: Annotated[bool, Query(description="False: end once there is nothing more to send.")] = True,
         last_event_id: Annotated[int, Header(ge=0, le=_CURSOR_MAX)] = 0,
     ) -> _EventStream:

@@ -16,6 +16,7 @@ from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 from skerry.site.api.problems import problem
 
 HEAD_BYTES = 16_384
+_PIECE_BYTES = 512
 _CONNECTIONS = 512
 _REQUEST_S = 10.0
 _KEEP_ALIVE_S = 75  # longer than clients' pools keep a connection, so that it is they who close it
@@ -83,15 +84,17 @@ class _Connection(HttpToolsProtocol):
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
-        self._await_request()
-        head, rest = data[:HEAD_BYTES], data[HEAD_BYTES:]
-        if self._head_bytes is not None:
-            self._head_bytes += len(head)
-        super().data_received(head)
-        if (self._head_bytes or 0) >= HEAD_BYTES:
-            self._refuse(431, f"a request's head may have {HEAD_BYTES} bytes at most")
-        elif rest and not self.transport.is_closing():
-            self.data_received(rest)
+        # In pieces, since the parser doesn't say where in a piece one request ends and the next begins.
+        for start in range(0, len(data), _PIECE_BYTES):
+            if self.transport.is_closing():
+                return
+            self._await_request()
+            piece = data[start : start + _PIECE_BYTES]
+            if self._head_bytes is not None:
+                self._head_bytes += len(piece)
+            super().data_received(piece)
+            if (self._head_bytes or 0) >= HEAD_BYTES:
+                self._refuse(431, f"a request's head may have {HEAD_BYTES} bytes at most")
 
     def on_headers_complete(self) -> None:
         self._head_bytes = None

@@ -38,6 +38,11 @@ def add_station_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules:
         mirrors = [name_of(mirror) for mirror in rules.mirrors[setting.me]]
         return Station(name=name_of(setting.me), queue=rules.queue, mirrors=mirrors, **health)
 
+    @router.post("/station/accept-loss")
+    async def accept_loss() -> Done:
+        """After too many disks were lost: take tasks again, though some may be missing."""
+        return done(await clerk.ask(station.accept_loss), "the loss is accepted")
+
     @router.put("/nodes/{name}/drain")
     async def drain_node(name: DrainableName) -> Done:
         """Takes this station, or any robot, out of service. It finishes what it has and takes no more."""
@@ -50,7 +55,7 @@ def add_station_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules:
 
     @router.post("/nodes/{name}/retire", responses=documented(409))
     async def retire_station(name: InductName) -> Done:
-        """Ask a mirror of a station that will never return. Its tasks get their outcomes. 409: it's alive."""
+        """Of another station, that will never return. Its tasks get their outcomes. 409: it's alive."""
         return done(await clerk.ask(partial(station.retire, id_of(name))), f"{name} is retired")
 
 

@@ -3,6 +3,7 @@
 A barcode may hold a slash, so the rest of the path is the id.
 """
 
+import asyncio
 from functools import partial
 from typing import Annotated
 from urllib.parse import quote
@@ -85,9 +86,9 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: lo
         """Looks among this station's tasks, then among those of the stations that it mirrors."""
         answer = await clerk.ask(partial(station.read, id_of(induct) if induct else setting.me, id))
         if induct is None and answer.verdict is Verdict.NOT_FOUND:
-            for other in mirrored:
-                copy = await clerk.ask(partial(station.read, other, id))
-                if copy.verdict is Verdict.OK:
+            reads = [clerk.ask(partial(station.read, other, id)) for other in mirrored]
+            for read in asyncio.as_completed(reads):
+                if (copy := await read).verdict is Verdict.OK:
                     return task_in(copy)
                 if copy.verdict is Verdict.UNAVAILABLE:
                     answer = copy  # it may be there, so "no such task" would be a guess

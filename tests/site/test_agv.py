@@ -1,0 +1,77 @@
+"""The VDA 5050 adapter against a real Mosquitto and the virtual AGV of vda-5050-lib. See .ci/run."""
+
+import json
+import shutil
+import socket
+import time
+from pathlib import Path
+
+import pytest
+
+from tests.site.bench import bench, eventually, own_address
+
+pytestmark = pytest.mark.full
+
+AGV = Path(__file__).parent / "agv" / "agv.js"
+STOPPED = ["cancel", "stands"]
+INDUCT_XY, EJECT_XY = (10, 20), (18, 16)
+
+
+def start_broker(site, port):
+    config = site.folder / "mosquitto.conf"
+    config.write_text(f"listener {port} {site.host}\nallow_anonymous true\n")
+    site.spawn("broker", [shutil.which("mosquitto") or "/usr/sbin/mosquitto", "-c", str(config)])
+
+    def listens():
+        with socket.socket() as probe:
+            return probe.connect_ex((site.host, port)) == 0
+
+    eventually(listens)
+
+
+def deeds(site, *kinds):
+    lines = [json.loads(line) for line in site.log("agv").splitlines() if line.endswith("}")]
+    return [(line["ev"], (line.get("x"), line.get("y"))) for line in lines if line["ev"] in kinds]
+
+
+@pytest.mark.parametrize(
+    ("version", "upset"), [("2.0.0", None), ("2.1.0", "broker restarts"), ("2.1.0", "robot crashes")]
+)
+def test_a_parcel_is_carried_by_a_third_partys_agv(tmp_path, version, upset):
+    with bench(tmp_path, inducts=1, ejects=2) as site:
+        port = own_address()[1]
+        with site.editing("site") as config:
+            config["handling_s"] = 2.0
+        with site.editing("robot-0") as robot:
+            robot["vehicle"] = {
+                "kind": "vda5050",
+                "broker": f"{site.host}:{port}",
+                "manufacturer": "virtual",
+                "serial_number": "agv-1",
+                "map_id": "hall",
+                "version": version,
+                "origin_m": INDUCT_XY,
+                "speed_m_s": 2.0,
+                "action_parameters": {"duration": 1},
+            }
+        start_broker(site, port)
+        site.spawn("agv", ["node", str(AGV), f"mqtt://{site.host}:{port}", version, "12", "19"])
+        site.start(*site.names)
+        assert site.submit("P", "eject-1").status_code == 201
+        eventually(lambda: [ev for ev, _ in deeds(site, "picked", "drives")][-2:] == ["picked", "drives"])
+
+        if upset == "broker restarts":
+            site.kill("broker")
+            time.sleep(3)
+            assert site.insist("GET", "/v1/tasks/P").json()["state"] == "picked_up"
+            start_broker(site, port)
+        elif upset == "robot crashes":
+            site.kill("robot-0")
+            eventually(lambda: [ev for ev, _ in deeds(site, "cancel", "drives", "stands")][-2:] == STOPPED)
+            assert deeds(site, "stands")[-1][1] != EJECT_XY
+            site.start("robot-0")
+
+        assert site.await_state("P", "delivered", "undeliverable")["state"] == "delivered"
+        eventually(lambda: deeds(site, "dropped"))
+        assert deeds(site, "picked", "dropped") == [("picked", INDUCT_XY), ("dropped", EJECT_XY)]
+        assert "validationError" not in site.log("agv")
