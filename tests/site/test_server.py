@@ -14,7 +14,9 @@ REQUEST = b"GET / HTTP/1.1\r\nHost: x\r\n\r\n"
 def talk(story, plugged=lambda: True):
     async def main():
         listener = socket.create_server(("127.0.0.1", 0))
-        serving = asyncio.create_task(server.serve(PlainTextResponse("hi"), server.Api(listener, "t"), plugged))
+        serving = asyncio.create_task(
+            server.serve(PlainTextResponse("hi"), server.Api(listener, "t"), plugged)
+        )
 
         async def say(data):
             reader, writer = await asyncio.open_connection(*listener.getsockname())
