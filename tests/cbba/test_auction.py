@@ -206,6 +206,19 @@ def test_an_awarded_parcel_stays_with_the_robot_at_the_dock_whoever_bids() -> No
     assert hall.agreed() == {"a": 0}
 
 
+def test_a_group_still_agrees_now_and_then_while_a_blocked_dock_is_tried_again_and_again() -> None:
+    hall = Corridor([0, 0])
+    hall.offer("a")
+    for _ in range(3):
+        assert hall.desks[WEST].award([1], hall.clock(WEST)) == ("a", 1)
+        hall.run(0.9)
+        hall.offer("a")
+        assert hall.desks[WEST].award([1], hall.clock(WEST)) is None
+        hall.run(0.06)
+        assert hall.agreed() == {}
+        hall.run(0.06)
+
+
 def test_a_robot_with_no_radio_learns_at_the_dock_that_its_parcel_has_gone() -> None:
     hall = Corridor([0])
     hall.offer("a")

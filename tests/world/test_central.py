@@ -99,6 +99,16 @@ def test_a_silent_robot_is_replaced_within_two_seconds() -> None:
     assert hall.goals_after(2)[1] == WEST
 
 
+def test_a_robot_sent_for_a_waiting_parcel_is_a_claimant_that_faults_can_aim_at() -> None:
+    hall = Corridor([5])
+    hall.offer("a", WEST)
+    hall.goals_after(2)
+    hall.desks[WEST].close("a", hall.now)
+    hall.goals_after(2)
+    lot = hall.recorder.lot.call_args.args[0]
+    assert [call.args for call in hall.recorder.view.call_args_list] == [(lot, 0), (lot, NOBODY)]
+
+
 def test_robots_leave_a_station_that_stays_silent() -> None:
     hall = Corridor([0])
     assert hall.goals_after(2) == [WEST]

@@ -18,6 +18,7 @@ from skerry.hub.ports import Radio, Setting
 from skerry.hub.strategy import NOTE_BYTES
 
 _RELIST_S = 5.0
+_REST_S = 0.1  # between tries at a blocked dock, in which the station too names nobody
 _LONGEST_WAIT_S = 0xFFFF
 
 
@@ -26,6 +27,7 @@ class _Parcel:
     serial: int
     eject: NodeId
     rank_s: float
+    rests_until: float
     awarded_to: NodeId | None = None
 
 
@@ -51,9 +53,10 @@ class CbbaDesk:
         if parcel is not None and parcel.awarded_to is None:
             parcel.rank_s = rank_s
         else:
+            rests_until = now if parcel is None else now + _REST_S
             self.close(task, now)
             self._serial += 1
-            parcel = self._parcels[task] = _Parcel(self._serial, eject, rank_s)
+            parcel = self._parcels[task] = _Parcel(self._serial, eject, rank_s, rests_until)
             self._setting.recorder.lot(self._lot_id(parcel), task)
         self._relist_at = now
 
@@ -77,7 +80,7 @@ class CbbaDesk:
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         """A robot gets the parcel that it won. If no winner has come, the most urgent parcel goes."""
-        waiting = self._waiting()
+        waiting = self._waiting(now)
         if not ready or not waiting:
             return None
         won = ((task, robot) for task in waiting if (robot := self.claimant(task)) in ready)
@@ -103,18 +106,19 @@ class CbbaDesk:
             self._relist(self._book, now)
         return self.peer.speak(now)
 
-    def _waiting(self) -> list[str]:
-        tasks = (task for task, parcel in self._parcels.items() if parcel.awarded_to is None)
+    def _waiting(self, now: float) -> list[str]:
+        tasks = (task for task, p in self._parcels.items() if p.awarded_to is None and p.rests_until <= now)
         return sorted(tasks, key=lambda task: self._parcels[task].rank_s)
 
     def _relist(self, book: Book, now: float) -> None:
-        parcels = (self._parcels[task] for task in self._waiting()[: most_lots(self._page_bytes)])
+        parcels = (self._parcels[task] for task in self._waiting(now)[: most_lots(self._page_bytes)])
         lots = tuple(
             Lot(p.serial, number_of(p.eject), int(min(max(now - p.rank_s, 0), _LONGEST_WAIT_S)))
             for p in parcels
         )
         book.relist(book.epoch, book.version + 1, lots, now)
-        self._relist_at = now + _RELIST_S
+        rests_until = [p.rests_until for p in self._parcels.values() if p.rests_until > now]
+        self._relist_at = min(rests_until, default=now + _RELIST_S)
 
     def _lot_id(self, parcel: _Parcel) -> int:
         assert self._book is not None, "a desk is opened before it is offered parcels"

@@ -4,7 +4,7 @@ Robots and induct stations report to the one `Dispatcher` over a perfect link, w
 radios (`link`). It learns each station's rate from the arrivals so far (`demand`), and once a second
 matches all robots, loaded ones included, to the parcels that wait and those that may come (`matching`).
 
-Robots are sent to stations, not to parcels, so no node names a claimant before a robot is at the dock.
+Nodes share no view: a robot names only itself, and a station only the robot that it is loading.
 Belt wait and throughput compare with other strategies'; allocation time and claims kept mean nothing here.
 """
 

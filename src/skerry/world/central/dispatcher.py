@@ -1,4 +1,4 @@
-"""The dispatcher: keeps every node's latest report, plans afresh each PLAN_S, and sends the changed goals.
+"""The dispatcher: keeps every node's latest report, plans afresh each PLAN_S, and sends the changed errands.
 
 Like node logic it is pure, so both drivers run it. It is told nothing of faults or of the load to come.
 """
@@ -12,8 +12,8 @@ from skerry.hub.floor import Floor
 from skerry.hub.names import Kind, NodeId, number_of
 from skerry.hub.ports import Line
 from skerry.world.central.demand import Demand
-from skerry.world.central.link import BEAT_S, RobotReport, StationReport, decode_report, encode
-from skerry.world.central.matching import Matcher, Queue, Robots
+from skerry.world.central.link import BEAT_S, Errand, RobotReport, StationReport, decode_report, encode
+from skerry.world.central.matching import Matcher, Queue, Robots, Turn
 
 PLAN_S = 1.0
 ROBOT_SILENCE_S = 1.5 * BEAT_S
@@ -31,7 +31,7 @@ class Dispatcher:
         self._matcher = Matcher(self._demand.rates, handling_s)
         self._robots: dict[NodeId, tuple[RobotReport, float]] = {}
         self._stations: dict[int, tuple[StationReport, float]] = {}
-        self._goals: dict[NodeId, NodeId | None] = {}
+        self._errands: dict[NodeId, Errand] = {}
         self._arrivals = np.zeros(len(floor.inducts))
         self._planned_at = -inf
 
@@ -41,7 +41,7 @@ class Dispatcher:
             report = decode_report(frame)
             if isinstance(report, RobotReport):
                 self._robots[report.robot] = report, now
-                self._goals[report.robot] = report.goal
+                self._errands[report.robot] = report.errand
             else:
                 self._stations[number_of(report.induct)] = report, now
                 self._arrivals[number_of(report.induct)] += report.arrivals
@@ -62,19 +62,24 @@ class Dispatcher:
             return
         steps = self._floor.to_inducts[[outlook.free_cell for outlook in outlooks.values()]]
         step_s = np.array([self._floor.cell_m / outlook.speed_m_s for outlook in outlooks.values()])
-        goals = [self._goals[robot] for robot in outlooks]
+        goals = [self._errands[robot].induct for robot in outlooks]
         robots = Robots(
             free_in_s=np.array([outlook.free_in_s for outlook in outlooks.values()]),
             drive_s=steps * step_s[:, None],
             goals=np.array([-1 if goal is None else goal - Kind.INDUCT for goal in goals]),
         )
         queues = [self._queue(station, now) for station in range(len(self._floor.inducts))]
-        stations = self._matcher.match(robots, queues, self._demand.beliefs()).tolist()
-        for robot, old, station in zip(outlooks, goals, stations, strict=True):
-            goal = None if station < 0 else Kind.INDUCT + station
-            if goal != old:
-                self._goals[robot] = goal
-                self._line.send(robot, encode(goal))
+        turns = self._matcher.match(robots, queues, self._demand.beliefs())
+        for robot, turn in zip(outlooks, turns, strict=True):
+            if (errand := self._errand(turn)) != self._errands[robot]:
+                self._errands[robot] = errand
+                self._line.send(robot, encode(errand))
+
+    def _errand(self, turn: Turn | None) -> Errand:
+        if turn is None:
+            return Errand()
+        lots = self._stations[turn.station][0].lots
+        return Errand(Kind.INDUCT + turn.station, lots[turn.place] if turn.place < len(lots) else None)
 
     def _queue(self, station: int, now: float) -> Queue | None:
         if station not in self._stations:

@@ -16,26 +16,32 @@ from skerry.hub.strategy import Outlook
 BEAT_S = 0.6
 """A little longer than the time between a moving vehicle's reports, which then do for beats."""
 
-MOST_PARCELS = 64
+MOST_PARCELS = 48
 """How many of a station's waiting parcels the dispatcher is told of."""
+
+
+class Errand(Struct, frozen=True, array_like=True):
+    induct: NodeId | None = None
+    lot: int | None = None  # if the robot's turn is for a parcel that is already waiting
 
 
 class RobotReport(Struct, frozen=True, array_like=True, tag=0):
     robot: NodeId
     outlook: Outlook
-    goal: NodeId | None
+    errand: Errand
 
 
 class StationReport(Struct, frozen=True, array_like=True, tag=1):
     induct: NodeId
     arrivals: int  # since the last report
-    waited_s: list[float]  # for each parcel, in the order in which they will go
+    lots: list[int]  # in the order in which they will go
+    waited_s: list[float]  # for each lot
     busy_s: float  # until the dock is free
 
 
 encode = msgpack.Encoder().encode
 decode_report = msgpack.Decoder(RobotReport | StationReport).decode
-_decode_goal = msgpack.Decoder(NodeId | None).decode
+_decode_errand = msgpack.Decoder(Errand).decode
 
 
 class _NoNotes:
@@ -48,11 +54,16 @@ class _NoNotes:
 
 class CentralBidder(_NoNotes):
     def __init__(self, setting: Setting, radio: Radio) -> None:
-        self.goal: NodeId | None = None
+        self._errand = Errand()
         self._me = setting.me
+        self._recorder = setting.recorder
         self._radio = radio
         self._outlook: Outlook | None = None
         self._report_at = inf
+
+    @property
+    def goal(self) -> NodeId | None:
+        return self._errand.induct
 
     def on_outlook(self, outlook: Outlook, now: float) -> None:
         self._outlook = outlook
@@ -63,11 +74,19 @@ class CentralBidder(_NoNotes):
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         if frames:
-            self.goal = _decode_goal(frames[-1])
+            self._take(_decode_errand(frames[-1]))
         if self._outlook is not None and now >= self._report_at:
-            self._radio.send(encode(RobotReport(self._me, self._outlook, self.goal)))
+            self._radio.send(encode(RobotReport(self._me, self._outlook, self._errand)))
             self._report_at = now + BEAT_S
         return self._report_at
+
+    def _take(self, errand: Errand) -> None:
+        """The robot names itself for its lot, or faults that aim at claimants would spare this strategy."""
+        if errand.lot != self._errand.lot:
+            for lot, claimant in ((self._errand.lot, NOBODY), (errand.lot, self._me)):
+                if lot is not None:
+                    self._recorder.view(lot, claimant)
+        self._errand = errand
 
 
 class _Parcel(Struct):
@@ -91,10 +110,13 @@ class CentralDesk(_NoNotes):
         self._report_at = now
 
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
-        self.close(task, now)
-        self._last_lot += 1
-        self._parcels[task] = _Parcel(self._last_lot, rank_s)
-        self._setting.recorder.lot(self._last_lot, task)
+        if old := self._parcels.get(task):
+            lot = old.lot
+            self.close(task, now)
+        else:
+            lot = self._last_lot = self._last_lot + 1
+            self._setting.recorder.lot(lot, task)
+        self._parcels[task] = _Parcel(lot, rank_s)
         self._arrivals += fresh
         self._report_at = now
 
@@ -119,9 +141,10 @@ class CentralDesk(_NoNotes):
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         if now >= self._report_at:
-            waited_s = [max(0.0, now - self._parcels[task].rank_s) for task in self._waiting()[:MOST_PARCELS]]
+            parcels = [self._parcels[task] for task in self._waiting()[:MOST_PARCELS]]
+            lots, waited_s = [p.lot for p in parcels], [max(0.0, now - p.rank_s) for p in parcels]
             busy_s = max(0.0, self._busy_until - now)
-            self._radio.send(encode(StationReport(self._setting.me, self._arrivals, waited_s, busy_s)))
+            self._radio.send(encode(StationReport(self._setting.me, self._arrivals, lots, waited_s, busy_s)))
             self._arrivals = 0
             self._report_at = now + BEAT_S
         return self._report_at

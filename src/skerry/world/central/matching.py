@@ -35,7 +35,7 @@ DRIVING = 0.02
 LOYALTY = 0.02
 """What a robot must gain to change its goal."""
 
-POOL_S = 90.0
+POOL_S = 60.0
 """Robots that will not be free for this long are left out."""
 
 _HORIZON_S = 300
@@ -54,6 +54,11 @@ class Queue(NamedTuple):
     busy_s: float
 
 
+class Turn(NamedTuple):
+    station: int
+    place: int  # 0 is the next to be loaded
+
+
 class Matcher:
     def __init__(self, rates: Floats, handling_s: float) -> None:
         self._handling_s = handling_s
@@ -65,13 +70,14 @@ class Matcher:
         pain = has_come + has_come.cumsum(axis=2) / DOUBLE_PAIN_S
         self._of_calls = _from_then_on(weight * pain)  # rates x turns x times
 
-    def match(self, robots: Robots, queues: Sequence[Queue | None], beliefs: Floats) -> NDArray[np.int64]:
-        """Each robot's station, or -1 if it gets no turn. A station with no queue is out of service."""
-        goals = np.full(len(robots.goals), -1)
+    def match(self, robots: Robots, queues: Sequence[Queue | None], beliefs: Floats) -> list[Turn | None]:
+        """Each robot's turn, if it gets one. A station with no queue is out of service."""
+        plan: list[Turn | None] = [None] * len(robots.goals)
         pool = np.flatnonzero(robots.free_in_s < POOL_S)
-        stations, worth = self._turns(queues, beliefs, len(pool))
-        if not len(pool) or not len(stations):
-            return goals
+        turns, worth = self._turns(queues, beliefs, len(pool))
+        if not len(pool) or not turns:
+            return plan
+        stations = np.array([turn.station for turn in turns])
         drive_s = robots.drive_s[pool]
         arrival_s = np.minimum(robots.free_in_s[pool, None] + drive_s, _HORIZON_S - 2)
         second = arrival_s.astype(np.intp)
@@ -79,20 +85,20 @@ class Matcher:
         places = second[:, stations] + _HORIZON_S * np.arange(len(stations))
         before, after = worth.take(places), worth.take(places + 1)
         cost = trouble[:, stations] - before - (after - before) * (arrival_s - second)[:, stations]
-        matched, turns = linear_sum_assignment(cost)
-        goals[pool[matched]] = stations[turns]
-        return goals
+        for row, column in zip(*linear_sum_assignment(cost), strict=True):
+            plan[pool[row]] = turns[column]
+        return plan
 
     def _turns(
         self, queues: Sequence[Queue | None], beliefs: Floats, robots: int
-    ) -> tuple[NDArray[np.intp], Floats]:
-        """Each turn's station, and its worth for each second of arrival. Unlikely calls are left out."""
+    ) -> tuple[list[Turn], Floats]:
+        """The turns, and each one's worth for each second of arrival. Unlikely calls are left out."""
         calls = np.tensordot(beliefs, self._of_calls, axes=1)
         in_service = np.array([queue is not None for queue in queues])
         promise = calls[in_service, :, 0].ravel()
         wanted = min(promise.size, int(_SPARE_TURNS * robots) + len(queues))
         least = np.sort(promise)[-wanted] if wanted else 0.0
-        stations: list[int] = []
+        turns: list[Turn] = []
         rows = [np.empty((0, _HORIZON_S))]
         seconds = np.arange(_HORIZON_S)
         for station, queue in enumerate(queues):
@@ -100,13 +106,13 @@ class Matcher:
                 continue
             waited_s = np.array(queue.waited_s).reshape(-1, 1)
             parcels = (1 + waited_s / DOUBLE_PAIN_S) * self._per_pain + self._of_ageing + SENIORITY * waited_s
-            turns = np.vstack([parcels, calls[station, calls[station, :, 0] >= least]])
+            worth = np.vstack([parcels, calls[station, calls[station, :, 0] >= least]])
             # It is no use to be there before the dock can have served the earlier turns.
-            opens_s = (queue.busy_s + self._handling_s * np.arange(len(turns))).astype(np.intp)
+            opens_s = (queue.busy_s + self._handling_s * np.arange(len(worth))).astype(np.intp)
             useful_from = np.clip(seconds, opens_s[:, None], None).clip(max=_HORIZON_S - 1)
-            rows.append(np.take_along_axis(turns, useful_from, axis=1))
-            stations += [station] * len(turns)
-        return np.array(stations, np.intp), np.vstack(rows)
+            rows.append(np.take_along_axis(worth, useful_from, axis=1))
+            turns += [Turn(station, place) for place in range(len(worth))]
+        return turns, np.vstack(rows)
 
 
 def _from_then_on(each_second: Floats) -> Floats:
