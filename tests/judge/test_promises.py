@@ -17,6 +17,7 @@ from skerry.history.events import (
     Lot,
     Mend,
     Outcome,
+    Positions,
     Refuse,
     Retire,
     Setup,
@@ -86,6 +87,19 @@ class TestSaved:
         assert story(Down(EJECT, "crash", t=101)) == {(1, "unconfirmed")}
         assert not story(Down(EJECT, "crash", t=10))
         assert not story(Down(EJECT, "crash", "empty", t=10), Up(EJECT, t=15))
+
+    def test_or_one_that_died_while_it_was_taking_the_parcel(self) -> None:
+        def story(cell: int, *events: Down | Drop) -> set[tuple[int, str]]:
+            seen = Positions.of([0], [cell], [True])
+            seen.t = 30
+            story = Story().picked_up().add(Setup("s", 1, "a", "sim", 3, ["E.S"], t=0), seen, *events)
+            return story.add(Down(EJECT, "crash", t=30), Up(EJECT, t=35), given_up("unconfirmed")).broken()
+
+        assert not story(2)
+        assert not story(2, Drop("a", 0, EJECT, t=29.9))
+        assert story(1) == {(1, "unconfirmed")}
+        assert story(2, Down(0, "pause", t=25)) == {(1, "unconfirmed")}
+        assert story(2, Drop("a", 0, EJECT, t=25)) == {(1, "unconfirmed")}
 
     def test_only_a_receipt_corrects_unconfirmed(self) -> None:
         story = Story().picked_up().add(Down(EJECT, "pause", t=10), given_up("unconfirmed"), Up(EJECT, t=110))

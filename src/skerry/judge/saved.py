@@ -6,8 +6,8 @@ it was decided, so an excuse (a station that was gone) counts if it held at any 
 
 from collections.abc import Iterator
 
-from skerry.history.events import Outcome, Retire, Submit
-from skerry.hub.names import NodeId, name_of
+from skerry.history.events import Outcome, Positions, Retire, Submit
+from skerry.hub.names import NodeId, name_of, number_of
 from skerry.hub.orders import OUTCOMES, State
 from skerry.judge.evidence import Evidence
 from skerry.judge.findings import Finding
@@ -21,6 +21,8 @@ RETAINED_S = 1800.0
 """A finished task must stay readable for this long after its submission. Then it may be pruned."""
 
 UNCONFIRMED = "unconfirmed"
+
+_TAKING_S = 2.0
 
 Breach = tuple[str, float, str]  # the clause, the time and the story
 
@@ -85,7 +87,7 @@ def _untruths(evidence: Evidence, parcel: Parcel, submit: Submit, read: Outcome)
             yield "no reason", "no reason is given"
         if read.reason != UNCONFIRMED and delivery:
             yield "untrue", _whereabouts(parcel)
-        if read.reason == UNCONFIRMED and not _evidence_lost(evidence, submit, by):
+        if read.reason == UNCONFIRMED and not _evidence_lost(evidence, parcel, submit, by):
             yield UNCONFIRMED, f"{eject} was neither gone nor had lost its disk"
         on_belt = not parcel.handover or parcel.handover.t > by
         if on_belt and not _stranded(evidence, submit, min(by, parcel.divert.t if parcel.divert else by)):
@@ -104,9 +106,31 @@ def _gone(evidence: Evidence, node: NodeId, start: float, end: float) -> bool:
     return False
 
 
-def _evidence_lost(evidence: Evidence, submit: Submit, by: float) -> bool:
-    outages = evidence.outages.during(submit.eject, submit.t, by)
-    return any(outage.disk != "kept" for outage in outages) or _gone(evidence, submit.eject, submit.t, by)
+def _evidence_lost(evidence: Evidence, parcel: Parcel, submit: Submit, by: float) -> bool:
+    return _gone(evidence, submit.eject, submit.t, by) or any(
+        outage.disk != "kept"
+        or (outage.kind == "crash" and _unloading(evidence, parcel, submit, outage.start))
+        for outage in evidence.outages.during(submit.eject, submit.t, by)
+    )
+
+
+def _unloading(evidence: Evidence, parcel: Parcel, submit: Submit, t: float) -> bool:
+    """Whether the eject station may just then have been taking this parcel.
+
+    It can't take a parcel and write that down in one step. If it dies between the two, no disk says which.
+    """
+    if parcel.drops and parcel.drops[0].t <= t:
+        return parcel.drops[0].t > t - _TAKING_S and parcel.delivery is not None
+    if not (handover := parcel.handover) or handover.t > t or not evidence.setup:
+        return False
+    stops = [outage for outage in evidence.outages.during(handover.robot, t, t) if outage.kind in STOPS]
+    if any(stop.start < t - _TAKING_S for stop in stops):
+        return False
+    ejects = [cell for cell, letter in enumerate("".join(evidence.setup.rows)) if letter == "S"]
+    near = (seen.arrays() for seen in evidence.history.of(Positions) if abs(seen.t - t) <= _TAKING_S)
+    return any(
+        ejects[number_of(submit.eject)] in cells[robots == handover.robot] for robots, cells, _ in near
+    )
 
 
 def _stranded(evidence: Evidence, submit: Submit, by: float) -> bool:

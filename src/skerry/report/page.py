@@ -77,7 +77,7 @@ def _tiles(record: Record) -> str:
         ("promises", "none broken" if kept else "BROKEN", "kept" if kept else "broken"),
         ("belt wait p99", number(service.belt_wait_s.p99, "s"), ""),
         ("dock bound p99", number(service.dock_bound_s.p99, "s"), ""),
-        ("allocation p99", number(service.allocation_s.p99, "s"), ""),
+        (f"allocation p99, of {service.allocation_s.count:,}", number(service.allocation_s.p99, "s"), ""),
         (f"delivered, of {flow.saved:,} saved", percent(flow.share_delivered), ""),
     ]
     cells = (f'<section><b class="{mood}">{value}</b>{name}</section>' for name, value, mood in tiles)
