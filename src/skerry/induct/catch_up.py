@@ -29,11 +29,10 @@ class Self(NamedTuple):
 
 
 class CatchUp:
-    def __init__(self, wire: Wire, owner: NodeId, peers: tuple[NodeId, ...], nonce: int) -> None:
+    def __init__(self, wire: Wire, call: RollCall, peers: tuple[NodeId, ...]) -> None:
         self._wire = wire
-        self._owner = owner
+        self._call = call
         self._peers = peers
-        self._nonce = nonce
         self._after: dict[NodeId, str] = dict.fromkeys(peers, "")  # of those not yet read to the end
         self._due = -inf
         self._retry_s = _FIRST_RETRY_S
@@ -60,18 +59,18 @@ class CatchUp:
 
     def ask(self, peer: NodeId) -> None:
         if peer not in self.rolls:
-            self._wire.send(peer, RollCall(self._owner, self._nonce))
+            self._wire.send(peer, self._call)
         elif peer in self._after and len(self.rolls) == len(self._peers):
-            self._wire.send(peer, Fetch(self._owner, self._nonce, self._after[peer]))
+            self._wire.send(peer, Fetch(self._call.owner, self._call.nonce, self._after[peer]))
 
     def on_roll(self, peer: NodeId, roll: Roll, now: float) -> None:
-        if roll.nonce == self._nonce and peer not in self.rolls:
+        if roll.nonce == self._call.nonce and peer not in self.rolls:
             self.rolls[peer] = roll
             if len(self.rolls) == len(self._peers):
                 self._due, self._retry_s = now, _FIRST_RETRY_S
 
     def on_fetched(self, peer: NodeId, page: Fetched, now: float) -> None:
-        if page.nonce != self._nonce or self._after.get(peer) != page.after:
+        if page.nonce != self._call.nonce or self._after.get(peer) != page.after:
             return
         self.head = self.head.join(page.head)
         self.copies[peer].update((row.task, row) for row in page.rows)

@@ -271,4 +271,5 @@ class Ledger:
         return Standing(self.head, self._shelf.mark._replace(life=self._wire.life), self._retired)
 
     def _new_catch_up(self) -> CatchUp:
-        return CatchUp(self._wire, self.owner, tuple(self.peers), self._setting.random.getrandbits(62))
+        call = RollCall(self.owner, self._setting.random.getrandbits(62), self._retired)
+        return CatchUp(self._wire, call, tuple(self.peers))

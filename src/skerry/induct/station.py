@@ -108,10 +108,9 @@ class Induct(Counter):
         self._heard(sender, life, now)
         match content:
             case wired.Copy() | wired.RollCall() | wired.Roll() | wired.Fetch() | wired.Fetched():
-                if isinstance(content, wired.Copy | wired.Roll):
-                    for node in content.standing.retired:
-                        self._board.learn(Notice(node, 1, Service.RETIRED))
-                    self._part_with_retired()
+                for node in _named_as_retired(content):
+                    self._board.learn(Notice(node, 1, Service.RETIRED))
+                self._part_with_retired()
                 if office := self._offices.get(content.owner):
                     office.ledger.on_message(sender, life, content, now)
             case wired.Clear(label) if office := self._offices.get(label.induct):
@@ -212,3 +211,9 @@ class Induct(Counter):
             self._parted.add(node)
             for office in self._offices.values():
                 office.ledger.part_with(node)
+
+
+def _named_as_retired(message: wired.KeeperMessage) -> tuple[NodeId, ...]:
+    if isinstance(message, wired.Copy | wired.Roll):
+        return message.standing.retired
+    return message.retired if isinstance(message, wired.RollCall) else ()

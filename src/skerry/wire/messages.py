@@ -40,6 +40,7 @@ class Copy(_Message, frozen=True, tag=1):
 class RollCall(_Message, frozen=True, tag=2):
     owner: NodeId
     nonce: int
+    retired: tuple[NodeId, ...]  # so that nothing settles with them after the answer
 
 
 class Roll(_Message, frozen=True, tag=3):

@@ -1,0 +1,210 @@
+/* One parcel, three keepers and an eject station: docs/ledger.md as a model for spin.
+ *
+ * Every timeout is a free choice, so the model gives up at every possible moment. Each step is at most one
+ * write, and any node may crash between any two steps. Copies wait in a pool from which they are delivered
+ * in any order, or lost. Requests and answers between keepers and the eject station are flags that stay
+ * set, so they arrive at any later time, any number of times, or never. A row is a set of facts.
+ *
+ * -DCRASHES, -DIN_FLIGHT and -DRETIRE set the size. The other options each plant one bug.
+ */
+#ifndef CRASHES
+#define CRASHES 1
+#endif
+#ifndef IN_FLIGHT
+#define IN_FLIGHT 1
+#endif
+
+#define SAVED 1
+#define VISIT(n) (1 << (n)) /* n is 1 or 2 */
+#define VOID 8
+#define UNCONFIRMED 16
+#define LOST 32
+#define CANCELLED 64
+#define DELIVERED 128
+#define ending(r) ((r) >= DELIVERED -> DELIVERED : ((r) >= CANCELLED -> CANCELLED : ((r) >= LOST -> LOST : (r) & UNCONFIRMED)))
+#define is_open(r) ((r) > 0 && (r) < UNCONFIRMED)
+#define deliverable(r) ((r) > 0 && (r) < LOST && !((r) & VOID))
+#define foreign(r, n, l) (((r) & VISIT(n)) && life_of[n] != (l))
+#define NOBODY 3
+
+mtype = { outside, belt, deck, chute, diverted };
+mtype parcel = outside;
+
+byte row[3], settled[3]; /* on the disk; the latest value that this keeper knows to have settled */
+bool whole[3] = true;
+byte awaits[3], found[3]; /* while it catches up: whom it has still to read, and what it has read */
+bool parted[3];           /* this keeper knows that the station, keeper 0, is retired */
+bool offered;             /* in the station's memory: a scan showed the parcel */
+byte lost = NOBODY, crashes;
+byte from[IN_FLIGHT], to[IN_FLIGHT], value[IN_FLIGHT]; /* a value of 0 is a free place */
+
+byte life = 1, visit, visits, life_of[3];
+bool took, granted[3], void_sent, voided[3];
+
+bool acked;
+byte told;
+
+#define steward(k) (whole[k] && k == (parted[k] -> 1 : 0))
+
+inline tell(outcome) {
+    assert(!told || outcome == told || (told == UNCONFIRMED && outcome == DELIVERED) ||
+           (told == DELIVERED && outcome == UNCONFIRMED)); /* stale: a real reader asks a second keeper first */
+    told = (outcome > told -> outcome : told)
+}
+
+inline start_catching_up(k) {
+    whole[k] = false;
+    found[k] = 0;
+    awaits[k] = (parted[k] -> 6 : 7) & ~(1 << k)
+}
+
+inline forget(i) { from[i] = 0; to[i] = 0; value[i] = 0 }
+
+inline fetch(k, p) {
+#ifndef NO_FENCE
+    for (i : 0 .. IN_FLIGHT - 1) { if :: value[i] && from[i] == k && to[i] == p -> forget(i) :: else fi }
+    i = 0;
+#endif
+    found[k] = found[k] | row[p];
+    awaits[k] = awaits[k] & ~(1 << p);
+#ifdef CATCH_UP_FROM_ONE
+    awaits[k] = 0;
+#endif
+}
+
+inline post(k, p) {
+    i = 0;
+    do :: value[i] -> i++ :: else -> break od;
+    from[i] = k; to[i] = p; value[i] = row[k];
+    i = 0
+}
+
+#define room (!value[0] || !value[IN_FLIGHT - 1])
+#define NEXT ((k + 1) % 3)
+#define LAST ((k + 2) % 3)
+#define may_read(p) ((awaits[k] & (1 << p)) && (parted[p] || !parted[k])) /* a roll call names the retired */
+#define may_write_to(p) (whole[k] && row[k] && room && !(parted[k] && p == 0))
+
+proctype keeper(byte k) {
+    byte i;
+end:
+    do
+    :: d_step { may_write_to(NEXT) -> post(k, NEXT) }
+    :: d_step { may_write_to(LAST) -> post(k, LAST) }
+
+    /* For the eject station. */
+    :: d_step { whole[k] && visits >= 1 && deliverable(row[k]) -> row[k] = row[k] | VISIT(1) }
+    :: d_step { whole[k] && visits >= 2 && deliverable(row[k]) -> row[k] = row[k] | VISIT(2) }
+#ifdef GRANT_ON_AN_OLD_VALUE
+    :: d_step { visit && deliverable(settled[k]) && (settled[k] & 6) -> granted[visit] = true }
+#else
+    :: d_step { visit && deliverable(settled[k]) && (settled[k] & VISIT(visit)) -> granted[visit] = true }
+#endif
+    :: d_step { whole[k] && took && row[k] -> row[k] = row[k] | DELIVERED }
+    :: d_step { ending(settled[k]) -> tell(ending(settled[k])) }
+
+    /* As the steward. */
+    :: d_step { steward(k) && is_open(row[k]) && (k || parcel == deck || parcel == chute) -> row[k] = row[k] | VOID }
+#ifdef VOID_BEFORE_IT_SETTLES
+#define void_is_safe (row[k] & VOID)
+#else
+#define void_is_safe (settled[k] & VOID)
+#endif
+    :: d_step { steward(k) && void_is_safe -> void_sent = true }
+#ifdef TRUST_ANY_LIFE
+#define verdict(l) LOST
+#else
+#define verdict(l) (foreign(row[k], 1, l) || foreign(row[k], 2, l) -> UNCONFIRMED : LOST)
+#endif
+    :: d_step { steward(k) && void_is_safe && is_open(row[k]) && voided[1] -> row[k] = row[k] | verdict(1) }
+    :: d_step { steward(k) && void_is_safe && is_open(row[k]) && voided[2] -> row[k] = row[k] | verdict(2) }
+    :: d_step { steward(k) && is_open(row[k]) && (parcel == deck || parcel == chute) -> row[k] = row[k] | UNCONFIRMED }
+
+    /* Crashes, with the disk kept or lost, and catching up. */
+    :: atomic {
+        crashes < CRASHES ->
+        crashes++; settled[k] = 0; offered = offered && k; start_catching_up(k);
+        if
+        :: skip
+        :: lost == NOBODY || lost == k -> lost = k; row[k] = 0
+        fi
+       }
+    :: d_step { may_read(NEXT) -> fetch(k, NEXT) }
+    :: d_step { may_read(LAST) -> fetch(k, LAST) }
+    :: d_step {
+        !whole[k] && !awaits[k] ->
+        row[k] = row[k] | found[k]; found[k] = 0; whole[k] = true;
+        lost = (lost == k && !parted[1] && !parted[2] -> NOBODY : lost)
+       }
+#ifdef RETIRE
+    /* The station doesn't learn of it, and goes on. Its mirrors learn one at a time. */
+    :: d_step { k && !parted[k] && (lost == NOBODY || lost == 0) -> lost = 0; parted[k] = true; start_catching_up(k) }
+#endif
+    od
+}
+
+proctype wire(byte i) {
+end:
+    do
+    :: d_step { value[i] -> forget(i) }
+    :: d_step {
+        value[i] && whole[to[i]] && !(parted[to[i]] && from[i] == 0) && (parted[to[i]] || !parted[from[i]]) ->
+        row[to[i]] = row[to[i]] | value[i];
+        settled[to[i]] = (row[to[i]] == value[i] -> value[i] : settled[to[i]]);
+        forget(i)
+       }
+    od
+}
+
+proctype station() {
+end:
+    do
+    :: d_step { whole[0] && !row[0] -> row[0] = SAVED }
+#ifdef ACK_BEFORE_IT_SETTLES
+    :: d_step { row[0] -> acked = true }
+#else
+    :: d_step { settled[0] -> acked = true }
+#endif
+    :: d_step { settled[0] && is_open(row[0]) && parcel == outside -> parcel = belt }
+#ifdef TRUST_THE_LEDGER_NOT_THE_BELT
+    :: d_step { whole[0] && !offered && is_open(row[0]) && parcel != outside -> offered = true }
+#else
+    :: d_step { whole[0] && !offered && parcel == belt -> offered = true }
+#endif
+    :: d_step { offered && is_open(row[0]) -> assert(parcel == belt); parcel = deck; offered = false }
+    :: d_step { offered && is_open(row[0]) -> row[0] = row[0] | CANCELLED }
+    :: d_step { offered && ending(settled[0]) -> parcel = diverted; offered = false }
+    od
+}
+
+proctype eject() {
+end:
+    do
+    :: d_step { parcel == deck && !visit && visits < 2 -> visits++; visit = visits; life_of[visit] = life }
+    :: d_step { visit && granted[visit] && parcel == deck -> parcel = chute; took = true; granted[visit] = false; visit = 0 }
+    :: d_step { void_sent && !took -> granted[visit] = false; visit = 0; voided[life] = true }
+    :: atomic { life == 1 -> life = 2; granted[visit] = false; visit = 0; if :: took = false :: skip fi }
+    od
+}
+
+proctype promises() {
+end:
+    atomic {
+        (acked && !row[0] && steward(0)) ||
+        (acked && !row[1] && steward(1)) ||
+        (told == DELIVERED && parcel != chute) ||
+        (told == LOST && parcel == chute) ||
+        (told == CANCELLED && (parcel == deck || parcel == chute)) -> assert(false)
+    }
+}
+
+init {
+    atomic {
+        run keeper(0); run keeper(1); run keeper(2);
+        run wire(0);
+#if IN_FLIGHT > 1
+        run wire(1);
+#endif
+        run station(); run eject(); run promises()
+    }
+}
