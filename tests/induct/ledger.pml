@@ -24,37 +24,45 @@
 #define ending(r) ((r) >= DELIVERED -> DELIVERED : ((r) >= CANCELLED -> CANCELLED : ((r) >= LOST -> LOST : (r) & UNCONFIRMED)))
 #define is_open(r) ((r) > 0 && (r) < UNCONFIRMED)
 #define deliverable(r) ((r) > 0 && (r) < LOST && !((r) & VOID))
-#define foreign(r, n, l) (((r) & VISIT(n)) && life_of[n] != (l))
+#define foreign(r, n, l) (((r) & VISIT(n)) && life_of[n] != (l) && !withdrawn[n])
 #define NOBODY 3
 
 mtype = { outside, belt, deck, chute, diverted };
 mtype parcel = outside;
 
-byte row[3], settled[3]; /* on the disk; the latest value that this keeper knows to have settled */
+byte row[3];              /* on the disk */
+byte settled[3];          /* what the steward remembers of the latest value that settled */
 bool whole[3] = true;
-byte awaits[3], found[3]; /* while it catches up: whom it has still to read, and what it has read */
+byte awaits[3];           /* while it catches up: whom it has still to read */
 bool parted[3];           /* this keeper knows that the station, keeper 0, is retired */
 bool offered;             /* in the station's memory: a scan showed the parcel */
 byte lost = NOBODY, crashes;
 byte from[IN_FLIGHT], to[IN_FLIGHT], value[IN_FLIGHT]; /* a value of 0 is a free place */
 
 byte life = 1, visit, visits, life_of[3];
-bool took, granted[3], void_sent, voided[3];
+bool took, granted, withdrawn[3], void_sent, voided[3];
 
 bool acked;
-byte told;
+byte told; /* every outcome that a client may have been told */
 
 #define steward(k) (whole[k] && k == (parted[k] -> 1 : 0))
 
-inline tell(outcome) {
-    assert(!told || outcome == told || (told == UNCONFIRMED && outcome == DELIVERED) ||
-           (told == DELIVERED && outcome == UNCONFIRMED)); /* stale: a real reader asks a second keeper first */
-    told = (outcome > told -> outcome : told)
+#ifdef GRANT_ON_AN_OLD_VALUE
+#define ASKED (VISIT(1) | VISIT(2))
+#else
+#define ASKED VISIT(visit)
+#endif
+
+/* Whatever a keeper may say on the strength of a settled value, it says at once. */
+inline settle(k) {
+    acked = acked || k == 0;
+    told = told | ending(row[k]);
+    granted = granted || (visit && deliverable(row[k]) && (row[k] & ASKED));
+    settled[k] = (steward(k) -> row[k] & (SAVED | VOID | CANCELLED) : 0)
 }
 
 inline start_catching_up(k) {
     whole[k] = false;
-    found[k] = 0;
     awaits[k] = (parted[k] -> 6 : 7) & ~(1 << k)
 }
 
@@ -65,7 +73,7 @@ inline fetch(k, p) {
     for (i : 0 .. IN_FLIGHT - 1) { if :: value[i] && from[i] == k && to[i] == p -> forget(i) :: else fi }
     i = 0;
 #endif
-    found[k] = found[k] | row[p];
+    row[k] = row[k] | row[p];
     awaits[k] = awaits[k] & ~(1 << p);
 #ifdef CATCH_UP_FROM_ONE
     awaits[k] = 0;
@@ -95,13 +103,7 @@ end:
     /* For the eject station. */
     :: d_step { whole[k] && visits >= 1 && deliverable(row[k]) -> row[k] = row[k] | VISIT(1) }
     :: d_step { whole[k] && visits >= 2 && deliverable(row[k]) -> row[k] = row[k] | VISIT(2) }
-#ifdef GRANT_ON_AN_OLD_VALUE
-    :: d_step { visit && deliverable(settled[k]) && (settled[k] & 6) -> granted[visit] = true }
-#else
-    :: d_step { visit && deliverable(settled[k]) && (settled[k] & VISIT(visit)) -> granted[visit] = true }
-#endif
     :: d_step { whole[k] && took && row[k] -> row[k] = row[k] | DELIVERED }
-    :: d_step { ending(settled[k]) -> tell(ending(settled[k])) }
 
     /* As the steward. */
     :: d_step { steward(k) && is_open(row[k]) && (k || parcel == deck || parcel == chute) -> row[k] = row[k] | VOID }
@@ -110,7 +112,7 @@ end:
 #else
 #define void_is_safe (settled[k] & VOID)
 #endif
-    :: d_step { steward(k) && void_is_safe -> void_sent = true }
+    :: d_step { steward(k) && void_is_safe && !void_sent -> void_sent = true }
 #ifdef TRUST_ANY_LIFE
 #define verdict(l) LOST
 #else
@@ -133,7 +135,7 @@ end:
     :: d_step { may_read(LAST) -> fetch(k, LAST) }
     :: d_step {
         !whole[k] && !awaits[k] ->
-        row[k] = row[k] | found[k]; found[k] = 0; whole[k] = true;
+        whole[k] = true;
         lost = (lost == k && !parted[1] && !parted[2] -> NOBODY : lost)
        }
 #ifdef RETIRE
@@ -150,7 +152,7 @@ end:
     :: d_step {
         value[i] && whole[to[i]] && !(parted[to[i]] && from[i] == 0) && (parted[to[i]] || !parted[from[i]]) ->
         row[to[i]] = row[to[i]] | value[i];
-        settled[to[i]] = (row[to[i]] == value[i] -> value[i] : settled[to[i]]);
+        if :: row[to[i]] == value[i] -> settle(to[i]) :: else fi;
         forget(i)
        }
     od
@@ -162,8 +164,6 @@ end:
     :: d_step { whole[0] && !row[0] -> row[0] = SAVED }
 #ifdef ACK_BEFORE_IT_SETTLES
     :: d_step { row[0] -> acked = true }
-#else
-    :: d_step { settled[0] -> acked = true }
 #endif
     :: d_step { settled[0] && is_open(row[0]) && parcel == outside -> parcel = belt }
 #ifdef TRUST_THE_LEDGER_NOT_THE_BELT
@@ -173,7 +173,7 @@ end:
 #endif
     :: d_step { offered && is_open(row[0]) -> assert(parcel == belt); parcel = deck; offered = false }
     :: d_step { offered && is_open(row[0]) -> row[0] = row[0] | CANCELLED }
-    :: d_step { offered && ending(settled[0]) -> parcel = diverted; offered = false }
+    :: d_step { offered && (settled[0] & CANCELLED) -> parcel = diverted; offered = false }
     od
 }
 
@@ -181,9 +181,10 @@ proctype eject() {
 end:
     do
     :: d_step { parcel == deck && !visit && visits < 2 -> visits++; visit = visits; life_of[visit] = life }
-    :: d_step { visit && granted[visit] && parcel == deck -> parcel = chute; took = true; granted[visit] = false; visit = 0 }
-    :: d_step { void_sent && !took -> granted[visit] = false; visit = 0; voided[life] = true }
-    :: atomic { life == 1 -> life = 2; granted[visit] = false; visit = 0; if :: took = false :: skip fi }
+    :: d_step { visit && granted && parcel == deck -> parcel = chute; took = true; granted = false; visit = 0 }
+    :: d_step { visit -> withdrawn[visit] = true; granted = false; visit = 0 }
+    :: d_step { void_sent && !took -> granted = false; visit = 0; voided[life] = true }
+    :: atomic { life == 1 -> life = 2; granted = false; visit = 0; if :: took = false :: skip fi }
     od
 }
 
@@ -192,9 +193,10 @@ end:
     atomic {
         (acked && !row[0] && steward(0)) ||
         (acked && !row[1] && steward(1)) ||
-        (told == DELIVERED && parcel != chute) ||
-        (told == LOST && parcel == chute) ||
-        (told == CANCELLED && (parcel == deck || parcel == chute)) -> assert(false)
+        ((told & DELIVERED) && parcel != chute) ||
+        ((told & LOST) && parcel == chute) ||
+        (told != (told & -told) && told != (UNCONFIRMED | DELIVERED)) ||
+        ((told & CANCELLED) && (parcel == deck || parcel == chute)) -> assert(false)
     }
 }
 

@@ -1,8 +1,8 @@
-"""An eject station's book: the parcels that it has taken, and the tokens that it has voided.
+"""An eject station's book: the parcels that it took, the tokens that it voided, the clearances left unused.
 
 A receipt is sent to the ledger's keepers until one says that it is filed, and is never dropped before.
-Filed receipts and voids stay for the retention time. Neither is needed for safety by then, because the
-ledger has them; they let the station answer at once, and help a ledger that has no mirror.
+Everything else stays for the retention time. The book only ever states what did happen, and nothing is
+concluded from what it lacks, so an old or empty disk can make an outcome `unconfirmed` but never untrue.
 """
 
 from collections.abc import Iterator
@@ -10,19 +10,23 @@ from dataclasses import dataclass
 from math import inf
 
 from msgspec import DecodeError, Struct, msgpack
+from msgspec.structs import replace
 
-from skerry.hub.names import NOBODY, NodeId
+from skerry.hub.names import NodeId
 from skerry.hub.ports import Disk, DiskError, Label, Recorder
+from skerry.wire.entries import Clearances, join_clearances
 
 ENTRIES_MAX = 4096
 _FIRST_RETRY_S = 0.15
 _LAST_RETRY_S = 5.0
 
 
-class _Stored(Struct, frozen=True, array_like=True):
+class Entry(Struct, frozen=True, array_like=True):
     label: Label
-    robot: NodeId  # NOBODY for a void
-    done: bool
+    taken_from: NodeId | None = None
+    filed: bool = False
+    void: bool = False
+    unused: Clearances = ()
 
 
 @dataclass(slots=True)
@@ -37,49 +41,45 @@ class Book:
         self._disk = disk
         self._recorder = recorder
         self._retention_s = retention_s
-        self.unfiled: dict[Label, _Unfiled] = {}
-        self._done: dict[Label, tuple[NodeId, float]] = {}  # oldest first, with when it may go
+        self._entries = {entry.label: entry for entry in self._load()}
+        self.unfiled = {
+            label: _Unfiled(entry.taken_from)
+            for label, entry in self._entries.items()
+            if entry.taken_from is not None and not entry.filed
+        }
+        self._expiry: dict[Label, float] = {}  # of all the others, soonest first
         self._unwritten: dict[str, bytes | None] = {}
-        self._loaded = list(self._load())
+        if self.unfiled:
+            recorder.count("receipt_recovered", len(self.unfiled))
 
     def __len__(self) -> int:
-        return len(self.unfiled) + len(self._done)
+        return len(self._entries)
 
-    def open(self, now: float) -> None:
-        for entry in self._loaded:
-            if entry.done:
-                self._done[entry.label] = (entry.robot, now + self._retention_s)
-            else:
-                self._recorder.count("receipt_recovered")
-                self.unfiled[entry.label] = _Unfiled(entry.robot)
-        self._loaded.clear()
+    def __getitem__(self, label: Label) -> Entry:
+        return self._entries.get(label) or Entry(label)
 
     @property
     def full(self) -> bool:
         return len(self.unfiled) >= ENTRIES_MAX
 
-    def taken_from(self, label: Label) -> NodeId | None:
-        if label in self.unfiled:
-            return self.unfiled[label].robot
-        robot, _ = self._done.get(label, (NOBODY, 0.0))
-        return None if robot == NOBODY else robot
-
-    def is_void(self, label: Label) -> bool:
-        return label in self._done and self._done[label][0] == NOBODY
-
-    def take(self, label: Label, robot: NodeId) -> None:
+    def take(self, label: Label, robot: NodeId, now: float) -> None:
         self.unfiled[label] = _Unfiled(robot)
-        self._note(_Stored(label, robot, done=False))
+        self._put(Entry(label, robot), now)
         self._commit()
 
     def file(self, label: Label, now: float) -> None:
         """Written with the next commit: if it is forgotten, the receipt is only sent once more."""
-        if unfiled := self.unfiled.pop(label, None):
-            self._finish(label, unfiled.robot, now)
+        if self.unfiled.pop(label, None):
+            self._put(replace(self[label], filed=True), now)
 
     def void(self, label: Label, now: float) -> None:
-        self._finish(label, NOBODY, now)
+        self._put(replace(self[label], void=True), now)
         self._commit()
+
+    def leave_unused(self, label: Label, life: int, number: int, now: float) -> None:
+        if (entry := self[label]).taken_from is None:
+            self._put(replace(entry, unused=join_clearances(entry.unused, ((life, number),))), now)
+            self._commit()
 
     def due(self, now: float) -> Iterator[tuple[Label, NodeId, int]]:
         """The receipts to send now, each with how often it has been sent before."""
@@ -91,26 +91,28 @@ class Book:
 
     def tidy(self, now: float) -> float:
         """Prunes, and says when there is next something to send or to prune."""
+        if len(self._expiry) + len(self.unfiled) < len(self._entries):  # read from the disk, of unknown age
+            loaded = (label for label in self._entries if label not in self.unfiled)
+            self._expiry = dict.fromkeys(loaded, now + self._retention_s)
         pruned, prune_at = False, inf
-        while self._done:
-            label, (_, expires_at) = next(iter(self._done.items()))
-            if now < expires_at and len(self._done) <= ENTRIES_MAX:
+        while self._expiry:
+            label, expires_at = next(iter(self._expiry.items()))
+            if now < expires_at and len(self._expiry) <= ENTRIES_MAX:
                 prune_at = expires_at
                 break
-            del self._done[label]
+            del self._expiry[label], self._entries[label]
             self._unwritten[_key(label)] = None
             pruned = True
-        if pruned and not self._done:  # otherwise a later commit takes the deletions along
+        if pruned and not self._expiry:  # otherwise a later commit takes the deletions along
             self._commit()
         return min([prune_at, *(unfiled.due for unfiled in self.unfiled.values())])
 
-    def _finish(self, label: Label, robot: NodeId, now: float) -> None:
-        self._done.pop(label, None)
-        self._done[label] = (robot, now + self._retention_s)
-        self._note(_Stored(label, robot, done=True))
-
-    def _note(self, entry: _Stored) -> None:
+    def _put(self, entry: Entry, now: float) -> None:
+        self._entries[entry.label] = entry
         self._unwritten[_key(entry.label)] = msgpack.encode(entry)
+        self._expiry.pop(entry.label, None)
+        if entry.label not in self.unfiled:
+            self._expiry[entry.label] = now + self._retention_s
 
     def _commit(self) -> None:
         """A failing disk stops nothing: the ledger knows that this life was cleared, and won't guess."""
@@ -122,10 +124,10 @@ class Book:
                 return
         self._unwritten = {}
 
-    def _load(self) -> Iterator[_Stored]:
+    def _load(self) -> Iterator[Entry]:
         try:
             for value in self._disk.load().values():
-                yield msgpack.decode(value, type=_Stored)
+                yield msgpack.decode(value, type=Entry)
         except (DiskError, DecodeError, UnicodeDecodeError):
             self._recorder.count("disk_unreadable")
 

@@ -23,7 +23,6 @@ from skerry.wire.messages import open_wire
 
 _ROBOTS_REMEMBERED = 256
 _QUEUE_MAX = 4096
-_FORGET_S = 3 * PRESENT_S
 _ASK_AHEAD_S = 0.05  # the clearance is here when the dock comes free
 _TURN_S = 0.3  # a robot that can't be served holds up those behind it for this long
 _FIRST_RETRY_S = 0.1
@@ -43,7 +42,7 @@ class EjectRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 class _Visit:
     label: Label
     token: str
-    nonce: int
+    number: int
     heard_at: float
     turn_at: float = inf  # when its turn came
     ask_at: float = -inf
@@ -63,17 +62,16 @@ class Eject:
         self._book = Book(disk, setting.recorder, rules.retention_s)
         self._rules = rules
         self._visits: dict[NodeId, _Visit] = {}  # in the order of arrival
+        self._visited = 0
         self._free_at = -inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
-        self._book.open(now)
         wake = self._serve(now)
         for label, robot, tries in self._book.due(now):
             self._tell_keepers(label, wired.Receipt(label, robot), everyone=tries > 0)
         return min(wake, self._book.tidy(now))
 
     def on_dock(self, message: bytes, now: float) -> None:
-        self._book.open(now)
         received = self._dock.receive(message)
         if received is None or kind_of(robot := received.sender) is not Kind.ROBOT:
             return
@@ -84,13 +82,12 @@ class Eject:
                 self._tell_keepers(label, wired.Receipt(label, robot, hearsay=True), everyone=True)
 
     def on_wire(self, message: bytes, now: float) -> None:
-        self._book.open(now)
         received = self._wire.receive(message)
         if received is None or kind_of(sender := received.sender) is not Kind.INDUCT:
             return
         match received.message:
             case wired.Clearance() as clearance:
-                self._answered(clearance)
+                self._answered(clearance, now)
             case wired.Filed(label, robot):
                 self._book.file(label, now)
                 self._dock.send(robot, said.Filed(label.task))
@@ -112,30 +109,30 @@ class Eject:
         }
 
     def _arrived(self, robot: NodeId, label: Label, token: str, now: float) -> None:
-        if self._book.is_void(label):
-            self._turn_away(robot, label, "voided_token")
+        if self._book[label].void:
+            self._turn_away(robot, label, "voided_token", now)
         elif label.eject != self._setting.me or label.induct not in self._rules.mirrors:
-            self._turn_away(robot, label, "stray_parcel")
-        elif self._book.taken_from(label) is None:
+            self._turn_away(robot, label, "stray_parcel", now)
+        elif self._book[label].taken_from is None:
             visit = self._visits.get(robot)
             if visit and visit.label == label:
                 visit.heard_at = now
             elif len(self._visits) < _QUEUE_MAX:
-                self._visits[robot] = _Visit(label, token, self._setting.random.getrandbits(62) + 1, now)
+                self._end_visit(robot, now)
+                self._visited += 1
+                self._visits[robot] = _Visit(label, token, self._visited, now)
             self._dock.send(robot, said.Hold(label.task))
 
     def _serve(self, now: float) -> float:
         """Gives robots their turns in order. Clearance is asked late, so few are cleared but not taken."""
+        for robot in [robot for robot, visit in self._visits.items() if now >= visit.heard_at + PRESENT_S]:
+            self._end_visit(robot, now)
         if not self._visits:
             return inf
         if now < self._free_at - _ASK_AHEAD_S:
             return self._free_at - _ASK_AHEAD_S
-        wake = now + _FORGET_S
+        wake = min(visit.heard_at for visit in self._visits.values()) + PRESENT_S
         for robot, visit in list(self._visits.items()):
-            if now > visit.heard_at + PRESENT_S:
-                if now > visit.heard_at + _FORGET_S:
-                    del self._visits[robot]
-                continue
             visit.turn_at = min(visit.turn_at, now)
             if not visit.cleared:
                 wake = min(wake, self._ask(robot, visit, now))
@@ -152,22 +149,22 @@ class Eject:
     def _ask(self, robot: NodeId, visit: _Visit, now: float) -> float:
         if now >= visit.ask_at:
             if visit.asks * _LAST_RETRY_S > self._rules.clearance_patience_s:
-                self._turn_away(robot, visit.label, "clearance_never_came")
+                self._turn_away(robot, visit.label, "clearance_never_came", now)
                 return inf
-            clear = wired.Clear(visit.label, robot, visit.token, visit.nonce)
+            clear = wired.Clear(visit.label, robot, visit.token, visit.number)
             self._tell_keepers(visit.label, clear, everyone=visit.asks > 0)
             visit.ask_at = now + min(_FIRST_RETRY_S * 2 ** min(visit.asks, 8), _LAST_RETRY_S)
             visit.asks += 1
         return visit.ask_at
 
-    def _answered(self, clearance: wired.Clearance) -> None:
+    def _answered(self, clearance: wired.Clearance, now: float) -> None:
         for robot, visit in self._visits.items():
-            if visit.nonce == clearance.nonce:
+            if (self._wire.life, visit.number) == (clearance.life, clearance.number):
                 if clearance.granted:
                     visit.cleared = True
                 else:
                     self._turn_away(
-                        robot, visit.label, "voided_token" if clearance.void else "uncleared_parcel"
+                        robot, visit.label, "voided_token" if clearance.void else "uncleared_parcel", now
                     )
                 return
 
@@ -177,21 +174,27 @@ class Eject:
             return False
         del self._visits[robot]
         self._free_at = now + self._setting.handling_s
-        self._book.take(label, robot)
+        self._book.take(label, robot, now)
         return True
 
-    def _turn_away(self, robot: NodeId, label: Label, why: str) -> None:
-        self._visits.pop(robot, None)
+    def _turn_away(self, robot: NodeId, label: Label, why: str, now: float) -> None:
+        self._end_visit(robot, now)
         self._recorder.count(why)
         self._recorder.event("turned_away", task=label.task, robot=name_of(robot), why=why)
         self._dock.send(robot, said.TurnedAway(label.task))
+
+    def _end_visit(self, robot: NodeId, now: float) -> None:
+        """With no unloading. A clearance for it is worth nothing from now on, and the book says so."""
+        if (visit := self._visits.pop(robot, None)) and visit.asks:
+            self._recorder.count("clearance_unused")
+            self._book.leave_unused(visit.label, self._wire.life, visit.number, now)
 
     def _report(self, steward: NodeId, owner: NodeId, tasks: Sequence[str]) -> None:
         waiting = {visit.label for visit in self._visits.values()}
         present, absent = [], []
         for task in tasks:
             label = Label(task, owner, self._setting.me)
-            if (robot := self._book.taken_from(label)) is not None:
+            if (robot := self._book[label].taken_from) is not None:
                 self._wire.send(steward, wired.Receipt(label, robot))
             elif label in waiting:
                 present.append(task)
@@ -200,16 +203,16 @@ class Eject:
         self._wire.send(steward, wired.Report(owner, tuple(present), tuple(absent)))
 
     def _void(self, steward: NodeId, label: Label, now: float) -> None:
-        if (robot := self._book.taken_from(label)) is not None:
+        if (robot := self._book[label].taken_from) is not None:
             self._recorder.count("void_met_receipt")
             self._wire.send(steward, wired.Receipt(label, robot))
             return
-        # With the visit goes its nonce, so a clearance that is still on its way is worth nothing.
-        self._visits = {robot: visit for robot, visit in self._visits.items() if visit.label != label}
-        if not self._book.is_void(label):
+        for robot in [robot for robot, visit in self._visits.items() if visit.label == label]:
+            self._end_visit(robot, now)
+        if not self._book[label].void:
             self._book.void(label, now)
             self._recorder.event("void", task=label.task)
-        self._wire.send(steward, wired.Voided(label))
+        self._wire.send(steward, wired.Voided(label, self._book[label].unused))
 
     def _tell_keepers(self, label: Label, message: wired.Message, *, everyone: bool) -> None:
         """The induct station is tried first, and its mirrors as well if it is slow to answer."""

@@ -11,7 +11,7 @@ from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Label, Setting
 from skerry.induct.ledger import Ledger
 from skerry.induct.waits import Waits
-from skerry.wire.entries import NO_LIFE, End, Ending, Row, Visit
+from skerry.wire.entries import End, Ending, Row
 from skerry.wire.messages import Clear, Clearance, Receipt, Wire
 
 _PATIENCE_S = 1.0  # the other end asks again
@@ -26,18 +26,19 @@ class Keeper:
         self._waits = waits
 
     def clear(self, eject: NodeId, life: int, request: Clear, now: float) -> None:
-        """Grants only once a value with this request's nonce has settled, and that value isn't void."""
+        """Grants only once a value with this very request in it has settled, and that value isn't void."""
         ledger, task = self._ledger, request.label.task
+        asked = (life, request.number)
 
         def answer(granted: bool, void: bool = False) -> bool:
-            self._wire.send(eject, Clearance(request.nonce, granted, void))
+            self._wire.send(eject, Clearance(life, request.number, granted, void))
             return True
 
         def attempt(now: float) -> bool:
             settled = ledger.settled.get(task)
             if settled and not settled.deliverable:
                 return answer(False, void=settled.end.ending is not Ending.DELIVERED)
-            if settled and settled.visit.nonce == request.nonce:
+            if settled and asked in settled.cleared:
                 if self._me != ledger.owner:
                     self._recorder.count("cleared_by_mirror")
                 return answer(True)
@@ -48,9 +49,8 @@ class Keeper:
                 self._recorder.count("clearance_unknown_task" if row is None else "clearance_wrong_carrier")
                 answer(False)
                 return
-            if row.deliverable and row.visit.nonce != request.nonce:
-                visit = Visit(row.visit.version + 1, request.nonce)
-                ledger.write(replace(row, picked=True, carrier=request.robot, visit=visit, cleared=life))
+            if row.deliverable:
+                ledger.write(replace(row, picked=True, carrier=request.robot, cleared=(asked,)))
             self._waits.add(now, _PATIENCE_S, attempt, _nothing)
 
         if request.label.eject == eject:
@@ -108,7 +108,7 @@ def _may_carry(row: Row, request: Clear) -> bool:
 def _credible(row: Row, receipt: Receipt) -> bool:
     """A robot's word counts only for an unloading that was cleared, and only where evidence is lacking."""
     doubtful = row.end.ending in (Ending.OPEN, Ending.UNCONFIRMED, Ending.DELIVERED)
-    return doubtful and row.cleared != NO_LIFE and row.carrier == receipt.robot
+    return doubtful and bool(row.cleared) and row.carrier == receipt.robot
 
 
 def _nothing() -> None:

@@ -5,8 +5,9 @@
 
 The void settles first, so no clearance is granted after it, and every one granted before shows in the row.
 Then the eject station is asked. Its `Voided` speaks for its present life only: if an earlier life was
-cleared, that one may have taken the parcel and lost the receipt, and the outcome is `unconfirmed`.
-So it is too when the eject station is gone. Parcels still on the belt for it are then diverted.
+cleared and left no note that it didn't use the clearance, it may have taken the parcel and lost the receipt,
+and the outcome is `unconfirmed`. So it is too when the eject station is gone. Parcels still on the belt for
+it are then diverted.
 """
 
 from collections.abc import Callable, Container
@@ -21,12 +22,16 @@ from skerry.induct.ledger import Ledger
 from skerry.induct.lookout import Lookout
 from skerry.induct.rules import InductRules
 from skerry.induct.steward import Steward
-from skerry.wire.entries import EPOCH_SHIFT, NO_LIFE, Ending, Row, Sighting
-from skerry.wire.messages import TASKS_A_MESSAGE, Inquiry, Report, Void, Wire
+from skerry.wire.entries import EPOCH_SHIFT, LIVES_MAX, NO_LIFE, Ending, Row, Sighting
+from skerry.wire.messages import TASKS_A_MESSAGE, Inquiry, Ping, Report, Void, Voided, Wire
 
 _TICK_S = 1.0
 _ASK_AHEAD_S = 10.0  # so that a robot in a long queue is seen there before it counts as overdue
 _ABSENT_S = 3.0  # an eject station that has just started or woken has yet to hear who is waiting
+_LAST_CALLS_S = (
+    12.0  # for this long before it counts as gone it is called more often, in case the wire is lossy
+)
+_LAST_CALLS = 6
 
 
 @dataclass(slots=True)
@@ -127,11 +132,13 @@ class Pursuit:
                 self._recorder.count("token_voided")
                 self._ledger.write(replace(row, void=True))
 
-    def on_voided(self, eject: NodeId, life: int, label: Label) -> None:
-        row = self._ledger.rows.get(label.task)
+    def on_voided(self, eject: NodeId, life: int, voided: Voided) -> None:
+        row = self._ledger.rows.get(voided.label.task)
         if not (row and row.open and row.order.eject == eject and self._is_void(row.task)):
             return
-        if row.cleared not in (NO_LIFE, life):
+        unused = dict(voided.unused)
+        unaccounted = any(other != life and unused.get(other, 0) < number for other, number in row.cleared)
+        if unaccounted or len(row.cleared) >= LIVES_MAX:
             self._end(row, Ending.UNCONFIRMED, "unconfirmed_eject_restarted")
         elif row.serial >> EPOCH_SHIFT <= self._ledger.head.doubt_epoch:
             self._end(row, Ending.UNCONFIRMED, "unconfirmed_ledger_damaged")
@@ -154,10 +161,14 @@ class Pursuit:
                     self._end(row, Ending.UNCONFIRMED, "unconfirmed_eject_gone")
 
     def _ask(self, eject: NodeId, now: float) -> None:
-        late = [row for row in self.open_rows() if row.order.eject == eject and self._is_late(row, now)]
+        waiting = [row for row in self.open_rows() if row.order.eject == eject]
+        late = [row for row in waiting if self._is_late(row, now)]
         tasks = [row.task for row in late if not self._is_void(row.task)]
         for first in range(0, max(1, len(tasks)), TASKS_A_MESSAGE):
             self._wire.send(eject, Inquiry(self._ledger.owner, tuple(tasks[first : first + TASKS_A_MESSAGE])))
+        if waiting and self.lookout.silent_s(eject) >= self._rules.give_up_s - _LAST_CALLS_S:
+            for _ in range(_LAST_CALLS):
+                self._wire.send(eject, Ping())
         for row in late:
             if self._is_void(row.task):
                 self._wire.send(eject, Void(self._label(row)))

@@ -127,7 +127,7 @@ class Induct(Counter):
                     office.pursuit.on_report(sender, life, content, now)
             case wired.Voided(label) if (office := self._offices.get(label.induct)) and office.pursuit:
                 if office.ledger.whole:
-                    office.pursuit.on_voided(sender, life, label)
+                    office.pursuit.on_voided(sender, life, content)
             case wired.Notices() if kind_of(sender) is Kind.INDUCT:
                 self._board.on_notices(sender, content)
             case wired.Ping(is_reply=False):

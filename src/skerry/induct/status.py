@@ -14,7 +14,7 @@ def status_of(ledger: Ledger, task: str, floor: Floor, claimant: NodeId | None =
     row, ending = ledger.rows[task], ledger.settled[task].end.ending
     order = Order(task, row.order.eject, row.order.cutoff, row.level)
     carrier = None if row.carrier == NOBODY else row.carrier
-    at_eject = row.sighting.at_eject or row.visit.version > 0
+    at_eject = row.sighting.at_eject or bool(row.cleared)
     seen = floor.cell_of(order.eject if at_eject else ledger.owner)
     if ending in _STATES:
         return TaskStatus(order, ledger.owner, _STATES[ending], carrier)

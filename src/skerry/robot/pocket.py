@@ -1,7 +1,5 @@
 """The little that a robot keeps on its disk. It can lose all of it and still finish its job."""
 
-from collections import deque
-
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
@@ -16,13 +14,13 @@ class _Kept(Struct, frozen=True):
     token: str = ""
     drained: bool = False
     notice: int = 0
+    drops: tuple[Label, ...] = ()
 
 
 class Pocket:
     def __init__(self, disk: Disk, recorder: Recorder) -> None:
         self._disk = disk
         self._recorder = recorder
-        self.drops: deque[Label] = deque(maxlen=_DROPS)  # unloaded, and not known to be in the ledger
         self._filed = ""
         try:
             stored = disk.load().get(_KEY)
@@ -30,6 +28,7 @@ class Pocket:
         except (DiskError, DecodeError, UnicodeDecodeError):
             recorder.count("disk_unreadable")
             self._kept = _Kept()
+        self.drops = self._kept.drops  # unloaded, and not known to be in the ledger
 
     @property
     def drained(self) -> bool:
@@ -53,11 +52,17 @@ class Pocket:
 
     def keep_drop(self, label: Label) -> None:
         if label.task != self._filed:  # the station's word can overtake the vehicle's report
-            self.drops.append(label)
+            self.drops = (*self.drops, label)[-_DROPS:]
 
     def forget_drop(self, task: str) -> None:
         self._filed = task
-        self.drops = deque((label for label in self.drops if label.task != task), _DROPS)
+        self.drops = tuple(label for label in self.drops if label.task != task)
+        if self._kept.drops:
+            self.write_drops()
+
+    def write_drops(self) -> None:
+        """Nearly every drop is filed within moments, so one is written only when that hasn't happened."""
+        self._keep(replace(self._kept, drops=self.drops))
 
     def _keep(self, kept: _Kept) -> None:
         if kept != self._kept:

@@ -209,6 +209,7 @@ class Robot:
     def _remind(self, station: NodeId, now: float) -> None:
         if now >= self._remind_at:
             self._remind_at = now + REPEAT_S
+            self._pocket.write_drops()
             for label in self._pocket.drops:
                 self._recorder.count("robot_vouched")
                 self._dock.send(station, said.Dropped(label))

@@ -17,7 +17,6 @@ EPOCH_SHIFT = 32
 """Serials and cursors are an epoch above a count, so a station that lost its disk never reuses one."""
 
 NO_LIFE = 0
-MANY_LIVES = -1
 
 
 class Ending(IntEnum):
@@ -48,11 +47,15 @@ class Sighting(NamedTuple):
     at_eject: bool = False
 
 
-class Visit(NamedTuple):
-    """The latest request for clearance. Its nonce makes each request a new value that has to settle."""
+Clearances = tuple[tuple[int, int], ...]
+"""Lives of an eject station, each with the number of its latest request to unload the parcel."""
 
-    version: int = 0
-    nonce: int = 0
+LIVES_MAX = 4
+"""A row with this many may have had more."""
+
+
+def join_clearances(some: Clearances, others: Clearances) -> Clearances:
+    return tuple(dict(sorted((*some, *others))).items())[:LIVES_MAX]
 
 
 class Row(Struct, frozen=True, array_like=True):
@@ -65,8 +68,7 @@ class Row(Struct, frozen=True, array_like=True):
     carrier: NodeId = NOBODY
     speed_m_s: float = 0.0  # the carrier's; 0 if it isn't known
     sighting: Sighting = Sighting()
-    visit: Visit = Visit()
-    cleared: int = NO_LIFE  # the life of the eject station that may have unloaded it
+    cleared: Clearances = ()
     void: bool = False
     end: End = End()
 
@@ -93,7 +95,6 @@ class Row(Struct, frozen=True, array_like=True):
     def join(self, other: "Row") -> "Row":
         if self.serial != other.serial:  # the barcode has been used again
             return self if self.serial > other.serial else other
-        lives = {self.cleared, other.cleared} - {NO_LIFE}
         return Row(
             self.order,
             self.serial,
@@ -104,8 +105,7 @@ class Row(Struct, frozen=True, array_like=True):
             min(self.carrier, other.carrier),
             max(self.speed_m_s, other.speed_m_s),
             max(self.sighting, other.sighting),
-            max(self.visit, other.visit),
-            MANY_LIVES if len(lives) > 1 else max(lives, default=NO_LIFE),
+            join_clearances(self.cleared, other.cleared),
             self.void or other.void,
             max(self.end, other.end),
         )

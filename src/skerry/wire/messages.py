@@ -6,7 +6,7 @@ from msgspec.msgpack import Decoder
 from skerry.channel import Channel
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Label, Line, Setting
-from skerry.wire.entries import Head, Mark, Notice, Row
+from skerry.wire.entries import Clearances, Head, Mark, Notice, Row
 
 ROWS_A_MESSAGE = 4
 TASKS_A_MESSAGE = 12
@@ -73,11 +73,12 @@ class Clear(_Message, frozen=True, tag=6):
     label: Label
     robot: NodeId
     token: str
-    nonce: int
+    number: int  # rises with each visit in this life, so that each is a new value that has to settle
 
 
 class Clearance(_Message, frozen=True, tag=7):
-    nonce: int
+    life: int
+    number: int
     granted: bool
     void: bool = False
 
@@ -117,6 +118,7 @@ class Voided(_Message, frozen=True, tag=13):
     """In this life I have not unloaded the parcel, and I never will."""
 
     label: Label
+    unused: Clearances  # nor did these earlier lives, up to these requests
 
 
 # Between any two stations.
