@@ -55,7 +55,8 @@ def test_the_integration_guide_and_the_runbook_are_true(tmp_path):
         follow_the_guide(site)
 
         # The runbook: a drained robot gets no parcel, and a saved one outlives a change of keys.
-        assert skerry("drain", "robot-0", "--site", site.folder).returncode == 0
+        time.sleep(3)  # it is back on the dock, where the station already counts on it
+        assert site.insist("PUT", "/v1/nodes/robot-0/drain").is_success
         assert site.submit("P-3").status_code == 201
         time.sleep(3)
         assert site.insist("GET", "/v1/tasks/P-3").json()["state"] in ("waiting", "claimed")

@@ -180,6 +180,9 @@ class Induct(Counter):
             wake = self._fence.step(now)
             self._digest(now)
             if self._serving:
+                for robot in list(self._bay.robots):  # it may have been drained while it waited here
+                    if self._board.about(robot).service is not Service.IN_SERVICE:
+                        self._bay.on_leaving(robot)
                 wake = min(wake, self._bay.load(now))
             else:
                 self._bay.call_off(now)

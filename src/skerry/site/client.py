@@ -4,6 +4,7 @@ import json
 import ssl
 import time
 from collections.abc import Mapping
+from http import HTTPStatus
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -13,7 +14,6 @@ from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 import msgspec
 
 from skerry.hub.errors import BadInput
-from skerry.hub.orders import Verdict
 
 NO_ANSWER = 0
 
@@ -34,11 +34,11 @@ class Reply(NamedTuple):
 
     @property
     def ok(self) -> bool:
-        return self.status in (Verdict.OK, Verdict.SAVED)
+        return self.status in (HTTPStatus.OK, HTTPStatus.CREATED)
 
     @property
     def unknown(self) -> bool:
-        return self.status in (NO_ANSWER, Verdict.UNAVAILABLE)
+        return self.status in (NO_ANSWER, HTTPStatus.SERVICE_UNAVAILABLE)
 
 
 class Client:
@@ -74,7 +74,7 @@ class Client:
             replies = []
             for induct in inducts:
                 replies.append(reply := self.ask(induct, method, path, body))
-                if reply.ok or reply.status == Verdict.CONFLICT:
+                if reply.ok or reply.status == HTTPStatus.CONFLICT:
                     return reply
             unknown = [reply for reply in replies if reply.unknown]
             if not unknown:
