@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 from skerry.cbba.bidder import CbbaBidder
 from skerry.cbba.bundle import Bundle
 from skerry.cbba.desk import CbbaDesk
-from skerry.cbba.page import Claim, Lot, Page, encode
+from skerry.cbba.page import Claim, Lot, Page, Stamp, encode
 from skerry.hub.floor import parse_floor
 from skerry.hub.names import NOBODY, Kind, NodeId
 from skerry.hub.ports import LEASE_S, Setting
@@ -171,6 +171,25 @@ def test_a_crashed_robots_claim_ends_with_its_lease_despite_the_echo() -> None:
     assert hall.agreed() == {"a": 0}
     hall.run(2)
     assert hall.agreed() == {"a": 1}
+
+
+def test_a_lease_that_has_ended_is_not_revived_by_a_neighbour_whose_copy_ends_later() -> None:
+    hall = Corridor([10])
+    robot, now = hall.robots[0], hall.clock(0)
+
+    def echo(count: int) -> bytes:
+        return encode([Page(0, 9, 1, (Lot(1, 0, 0),), [Claim(0xFFFF, 7)], [Stamp(7, count, lease_cs=5)])])
+
+    def named() -> NodeId:
+        return robot.peer.books[0].claims[1].robot
+
+    robot.on_note(echo(count=3), now)
+    assert named() == 7
+    robot.step(now + 0.1, [])
+    robot.on_note(echo(count=3), now + 0.1)
+    assert named() == 0
+    robot.on_note(echo(count=4), now + 0.1)
+    assert named() == 7
 
 
 def test_a_restarted_robot_disowns_its_old_claims_without_waiting_for_the_lease() -> None:

@@ -5,7 +5,8 @@ needs no tombstone. Each listed task has a claim. Each robot that has bid here l
 only that robot raises: whenever its claims change, and whenever it speaks while it holds one.
 
 The invariant: a book that names a robot does so as of its timestamp for that robot. The timestamp is also
-the lease. When it has not risen for LEASE_S, it is forgotten with the robot's claims.
+the lease. When it has not risen for LEASE_S, it is forgotten with the robot's claims. Neighbours' copies
+of a lease end a little apart, so a book remembers which timestamp lapsed, and won't take that one again.
 """
 
 from collections.abc import Iterator
@@ -15,6 +16,8 @@ from skerry.cbba.page import STAMP_BYTES, UNCLAIMED, Claim, Lot, Page, Stamp, en
 from skerry.cbba.rules import Action, decide
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import LEASE_S, Setting
+
+_HOP_S = 0.01  # taken off a lease for its time on the air, so that one passed to and fro can only shrink
 
 
 def lot_id(induct: int, epoch: int, serial: int) -> int:
@@ -39,6 +42,7 @@ class Book:
         self._my_count = 0
         self._counts: dict[NodeId, int] = {}
         self._lease_ends: dict[NodeId, float] = {}
+        self._lapsed: dict[NodeId, tuple[int, float]] = {}  # the count, and when
         self._no_expiry_before = inf
 
     def relist(self, epoch: int, version: int, lots: tuple[Lot, ...], now: float) -> None:
@@ -96,8 +100,10 @@ class Book:
         if now < self._no_expiry_before:
             return
         silent = {robot for robot, end in self._lease_ends.items() if end <= now}
+        self._lapsed = {robot: lapse for robot, lapse in self._lapsed.items() if now < lapse[1] + LEASE_S}
         for robot in silent:
-            del self._counts[robot], self._lease_ends[robot]
+            self._lapsed[robot] = self._counts.pop(robot), now
+            del self._lease_ends[robot]
         for serial in [serial for serial, claim in self.claims.items() if claim.robot in silent]:
             self._recorder.count("cbba_lease_ended")
             self.put(serial, UNCLAIMED, now)
@@ -110,6 +116,8 @@ class Book:
             # would believe what it says of itself, so it is heard as a mere relay.
             sender = NOBODY
         for serial, theirs, mine in list(self._disputes(page)):
+            if self._has_lapsed(theirs.robot, their_counts.get(theirs.robot, 0)):
+                theirs = UNCLAIMED
             action = decide(sender, theirs, their_counts, self._me, mine, self._counts)
             if action is not Action.LEAVE:
                 self.put(serial, theirs if action is Action.UPDATE else UNCLAIMED, now)
@@ -121,9 +129,13 @@ class Book:
             if theirs != mine:
                 yield serial, theirs, mine
 
+    def _has_lapsed(self, robot: NodeId, count: int) -> bool:
+        return robot in self._lapsed and self._lapsed[robot][0] == count
+
     def _restamp(self, stamp: Stamp, now: float) -> None:
         if stamp.robot != self._me:
-            self._lease(stamp.robot, stamp.count, now + min(LEASE_S, stamp.lease_cs / 100))
+            if not self._has_lapsed(stamp.robot, stamp.count):
+                self._lease(stamp.robot, stamp.count, now + min(LEASE_S, stamp.lease_cs / 100 - _HOP_S))
         elif stamp.count > self._my_count:
             # From before this robot's restart: counting on from there disowns that life's claims.
             self._recorder.count("cbba_count_resumed")
@@ -141,6 +153,5 @@ class Book:
             self._no_expiry_before = end
 
     def _stamps(self, robots: set[NodeId] | list[NodeId], now: float) -> list[Stamp]:
-        # Rounded down, so that a lease which is passed to and fro can only shrink.
         counts, ends = self._counts, self._lease_ends
         return [Stamp(robot, counts[robot], int((ends[robot] - now) * 100)) for robot in robots]
