@@ -1,6 +1,6 @@
 // What stands around the floor: islands, the three figures with their charts, and the promises.
 
-import { islandColour, sharp } from "./floor.js";
+import { islandColours, sharp } from "./floor.js";
 import { $, clock, count, element, list, seconds } from "./page.js";
 
 const TREND_POINTS = 61;
@@ -17,10 +17,10 @@ export function showFigures(frame, plan) {
   trend($("rates"), frame.deliveries_an_hour, "#4cd7a0");
   bars($("queues"), frame.queues, plan.queue);
 
-  const sizes = frame.island_sizes;
+  const [sizes, colours] = [frame.island_sizes, islandColours(frame)];
   const items = sizes.slice(0, ISLANDS_LISTED).map((robots, rank) => {
     const dot = element("i", { className: "dot loaded" });
-    dot.style.color = islandColour(rank);
+    dot.style.color = colours[rank];
     const item = element("li", {}, dot, robots ? count(robots) : "a station");
     item.dataset.robots = robots;
     return item;

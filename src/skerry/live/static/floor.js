@@ -8,10 +8,14 @@ const BAD = "#ff6474";
 const QUEUE = "#ffc552";
 const MARGIN_PX = 16;
 const TURN = 2 * Math.PI;
+const GOLDEN_ANGLE = 2.4;
 
-export function islandColour(rank) {
-  if (rank < 0) return NO_ISLAND;
-  return ISLANDS[rank && 1 + ((rank - 1) % (ISLANDS.length - 1))];
+/** By rank. Small islands change rank all the time, so they take their colour from their first robot. */
+export function islandColours({ islands, island_sizes: sizes }) {
+  return sizes.map((robots, rank) => {
+    if (rank === 0 || (rank === 1 && robots >= islands.length / 10)) return ISLANDS[rank];
+    return ISLANDS[2 + (Math.max(0, islands.indexOf(rank)) % (ISLANDS.length - 2))];
+  });
 }
 
 /** Sizes a canvas for the screen's pixels, and gives a context that counts in CSS pixels. */
@@ -48,7 +52,16 @@ export class Floor {
 
   show(frame, glideMs) {
     this.from.set(this.at);
-    frame.cells.forEach((cell, robot) => this.to.set(this.#xy(cell), 2 * robot));
+    // Robots that share a cell, as they do at a dock, are fanned out round it so that all can be seen.
+    const sharing = new Map();
+    frame.cells.forEach((cell, robot) => {
+      const before = sharing.get(cell) ?? 0;
+      sharing.set(cell, before + 1);
+      const [x, y] = this.#xy(cell);
+      const [away, angle] = [0.8 * Math.sqrt(before), before * GOLDEN_ANGLE];
+      this.to.set([x + away * Math.cos(angle), y + away * Math.sin(angle)], 2 * robot);
+    });
+    this.colours = islandColours(frame);
     this.#glide = { began: performance.now(), ms: this.frame ? glideMs : 0 };
     this.frame = frame;
   }
@@ -111,7 +124,7 @@ export class Floor {
     // One path for each colour and fill, since thousands of separate strokes would stutter.
     const paths = new Map();
     frame.islands.forEach((rank, robot) => {
-      const key = islandColour(rank) + frame.loaded[robot];
+      const key = (this.colours[rank] ?? NO_ISLAND) + frame.loaded[robot];
       if (!paths.has(key)) paths.set(key, new Path2D());
       const x = this.left + this.at[2 * robot] * this.scale;
       const y = this.top + this.at[2 * robot + 1] * this.scale;
@@ -135,7 +148,7 @@ export class Floor {
     this.plan.inducts.forEach((cell, number) => {
       const [x, y] = this.#screen(this.#xy(cell));
       const [queue, rank] = [frame.queues[number], frame.induct_islands[number]];
-      pen.strokeStyle = rank > 0 ? islandColour(rank) : STATION;
+      pen.strokeStyle = rank > 0 ? this.colours[rank] : STATION;
       pen.beginPath();
       pen.roundRect(x - half, y - half, 2 * half, 2 * half, half / 3);
       pen.stroke();
