@@ -47,7 +47,7 @@ def launch(
 def _tidy(stage: Stage) -> None:
     try:
         stage.logs.mkdir(parents=True, exist_ok=True)
-        for name in ("endpoints.json", "report.json", "report.html"):
+        for name in ("endpoints.json", "report.json", "report.html", "record.msgpack"):
             (stage.out / name).unlink(missing_ok=True)
         for path in stage.logs.glob("*.traceback"):
             path.unlink()

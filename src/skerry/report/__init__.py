@@ -7,6 +7,7 @@ it into words, once for both `summary` and `page`. `compare` lays several record
 from pathlib import Path
 
 from skerry.history import read_history
+from skerry.hub.errors import BadInput
 from skerry.report.page import page
 from skerry.report.record import Record, record_of
 from skerry.report.summary import summary
@@ -17,8 +18,11 @@ __all__ = ["Record", "conclude", "record_of"]
 def conclude(run: Path) -> int:
     """Judges a run's folder, writes its reports, prints the summary, and gives the exit status."""
     record = record_of(read_history(run))
-    record.save(run)
-    (run / "report.html").write_text(page(record), encoding="utf-8")
     print(summary(record))
+    try:
+        record.save(run)
+        (run / "report.html").write_text(page(record), encoding="utf-8")
+    except OSError as error:
+        raise BadInput(f"{error.filename or run}: can't write the report: {error.strerror}") from None
     print(f"\nReport: {(run / 'report.html').resolve()}", flush=True)
     return 0 if record.judgement.kept else 1

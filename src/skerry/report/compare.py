@@ -10,6 +10,7 @@ from statistics import fmean
 
 from matplotlib.figure import Figure
 
+from skerry.hub.errors import BadInput
 from skerry.judge.allocation import Fare
 from skerry.judge.figures import Service
 from skerry.report import plots
@@ -45,7 +46,10 @@ class Pool:
 def compare(runs: Sequence[Path], out: Path) -> int:
     """Writes compare.html, compare.json and the plots, prints the tables, and gives the exit status."""
     records = [load_record(run) for run in runs]
-    out.mkdir(parents=True, exist_ok=True)
+    try:
+        out.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise BadInput(f"--out {out}: expected a folder that can be written: {error.strerror}") from None
     notes = [
         f"The emulator fell behind in {run}: lag p99 {number(record.cost.emulator_lag_p99_ms, 'ms')}."
         for run, record in zip(runs, records, strict=True)

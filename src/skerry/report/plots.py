@@ -125,7 +125,7 @@ def tails(title: str, series: Mapping[str, Iterable[float | None]]) -> Figure:
     axes.yaxis.set_major_formatter("{x:g}%")
     axes.yaxis.set_minor_locator(NullLocator())
     axes.axhline(1, color=GREY, lw=0.6)
-    axes.annotate("p99", (0.01, 1), xycoords=("axes fraction", "data"), color=GREY, va="bottom")
+    axes.annotate("p99", (1.01, 1), xycoords=("axes fraction", "data"), color=GREY, va="center")
     if ranked:
         axes.legend()
     return figure
