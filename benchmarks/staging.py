@@ -64,7 +64,7 @@ class Hall:
         self.cast = cast = Cast(self.scenario, self.floor)
         self.physics = Physics(cast, lambda fact: None)
         self.handling_s = self.scenario.fleet.handling_s
-        self.book = Book(self.floor, Digest(1), self.on_view)
+        self.book = Book(self.floor, Digest(), self.on_view)
         self.notices = Notices()
         self.notices.near_since_s = dict.fromkeys(cast.inducts, -math.inf)
         self.notices.move_near = lambda inducts, beat_s: None  # type: ignore[method-assign]

@@ -9,7 +9,7 @@ from skerry.hub.strategy import Strategy
 STRATEGIES: Mapping[str, Strategy] = {
     strategy.name: strategy for strategy in (auction.STRATEGY, cbba.STRATEGY)
 }
-DEFAULT = cbba.STRATEGY.name
+DEFAULT = auction.STRATEGY.name
 
 
 def strategy_named(name: str, among: Mapping[str, Strategy] = STRATEGIES) -> Strategy:

@@ -30,7 +30,7 @@ histories = st.lists(entries().map(Entry.pack), max_size=12)
 
 
 def book_of(*parts: Iterable[bytes], views: dict[int, int] | None = None) -> Book:
-    book = Book(CORRIDOR, Digest(4), ({} if views is None else views).__setitem__)
+    book = Book(CORRIDOR, Digest(), ({} if views is None else views).__setitem__)
     for part in parts:
         for packed in part:
             book.merge(packed, NOW_S)

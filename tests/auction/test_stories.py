@@ -156,7 +156,7 @@ def test_a_quiet_fleet_says_little() -> None:
     rig = hall(*range(10, 190, 15))
     before = rig.sent_bytes
     rig.run(20)
-    assert (rig.sent_bytes - before) / 20 / len(rig.members) < 200
+    assert (rig.sent_bytes - before) / 20 / len(rig.members) < 250
 
 
 @pytest.mark.parametrize("epoch", [1, 2])

@@ -30,8 +30,8 @@ class End:
         return self.sent[-1]
 
 
-def acquainted(now: float = 0.0) -> tuple[End, End]:
-    a, b = End(1), End(2)
+def acquainted(now: float = 0.0, seed: int = 0) -> tuple[End, End]:
+    a, b = End(1, seed=seed), End(2, seed=seed)
     b.link.hear([a.say(b"", now)], now)
     a.link.hear(b.sent[-1:], now + 0.1)
     b.link.hear(a.sent[-1:], now + 0.1)
@@ -61,9 +61,20 @@ def test_a_restarted_node_believes_no_recording() -> None:
     assert restarted.link.hear([a.sent[-1], *recording, a.say(b"news", 30.0)], 0.5) == [(1, b"news")]
 
 
+def test_a_recording_from_an_earlier_life_of_the_whole_fleet_moves_nothing() -> None:
+    a, b = acquainted()
+    recording = [*a.sent, *b.sent, a.say(b"claim", 500.0)]
+    _, reborn = acquainted(seed=7)
+    before = reborn.link.beat.at(5.0)
+    assert reborn.link.hear(recording * 2, 5.0) == []
+    assert reborn.link.beat.at(5.0) == before
+
+
 def test_the_beat_follows_the_latest_and_never_goes_back() -> None:
     a, b = acquainted()
-    b.link.hear([a.say(b"", 500.0)], 1.0)
+    assert b.link.hear([a.say(b"", 500.0)], 1.0) == []
+    a.link.hear(b.sent[-1:], 500.0)
+    b.link.hear(a.sent[-1:], 1.0)
     assert abs(b.link.beat.at(2.0) - a.link.beat.at(501.0)) < 0.002
     before = a.link.beat.at(501.0)
     a.link.hear([End(3).say(b"", 0.0)], 501.0)

@@ -40,6 +40,7 @@ class Book:
         self.epochs: dict[NodeId, int] = {}
         self.news: list[Entry] = []
         """Changes other than renewals, for the bidder or the desk to take away at every step."""
+        self.renames = 0
         self.next_lapse_s = NEVER
         self._on_view = on_view
         self._inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
@@ -129,6 +130,7 @@ class Book:
         parcels[key] = entry
         renamed = entry.robot != (before.robot if before is not None and same_lot else NOBODY)
         if renamed:
+            self.renames += 1
             self._on_view(entry.lot, entry.robot)
         if renamed or not same_lot:
             self.named_s[key] = beat_s

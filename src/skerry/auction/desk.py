@@ -45,6 +45,7 @@ class AuctionDesk:
         self._gossip.notices.move_near(
             nearest(setting.floor, setting.floor.cell_of(setting.me), tuning.reach), 0
         )
+        self._gossip.neighbours.move_to(setting.floor, setting.floor.cell_of(setting.me))
         self._demand: Demand | None = None
         self._epoch = 0
         self._places: list[Entry] = []

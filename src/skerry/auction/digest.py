@@ -1,45 +1,76 @@
-"""Digests of a book, for finding out what a neighbour lacks without listing what either has.
+"""Summaries of a book, for finding out what a neighbour lacks without listing what either has.
 
-A digest is the XOR of its entries' hashes. So if two books differ by one change, their digests differ by
-that change's *delta*, and the node that made the change can look it up and send just that entry. Places
-are also dealt into buckets, each with a digest of its own, for when there is more than one difference.
+The digest is the XOR of the entries' hashes. So if two books differ by one change, their digests differ by
+that change's *delta*, and the node that made the change can look it up and send just that entry. For larger
+differences, places are dealt into buckets with a one-byte digest each, and an *inventory* lists two bytes
+of the hash of each entry in the buckets that differ. Which two bytes varies, so no collision lasts.
 """
 
 import struct
+from collections.abc import Iterable, Iterator
 from hashlib import blake2s
 
 from skerry.auction.entry import Place
 
+BUCKETS = 16
 _REMEMBERED = 256
+_INVENTORY_HEAD = struct.Struct(">BH")
+_PRINT_BYTES = 2
+_HASH_BYTES = 8
+SALTS = _HASH_BYTES // _PRINT_BYTES
 
 
 class Digest:
-    def __init__(self, buckets: int) -> None:
+    def __init__(self) -> None:
         self.whole = 0
-        self.buckets = [0] * buckets
-        self.changed_s = [0.0] * buckets
-        self.places: list[dict[Place, int]] = [{} for _ in range(buckets)]
-        """Each bucket's places, with their entries' hashes."""
+        self.buckets = bytearray(BUCKETS)
         self.deltas: dict[int, Place] = {}
         self.left_s: dict[int, float] = {}
         """Recent values of `whole`, and when each was left behind."""
-        self.layout = struct.Struct(f">{buckets}I")
+        self._hashes: list[dict[Place, bytes]] = [{} for _ in range(BUCKETS)]
 
     def swap(self, key: Place, packed: bytes, beat_s: float) -> None:
         """The place now holds this entry, or none if it is empty."""
-        bucket = (key[1] * 7 + key[2]) % len(self.buckets)
-        places = self.places[bucket]
-        delta = places.pop(key, 0)
+        bucket = (key[1] * 7 + key[2]) % BUCKETS
+        hashes = self._hashes[bucket]
+        change = int.from_bytes(hashes.pop(key, b""))
         if packed:
             # Not a CRC: that is linear, so two like changes to two places would cancel out.
-            places[key] = hashed = int.from_bytes(blake2s(packed, digest_size=4).digest())
-            delta ^= hashed
-        if len(self.deltas) >= _REMEMBERED:
-            self.deltas = dict(list(self.deltas.items())[_REMEMBERED // 2 :])
-        if len(self.left_s) >= _REMEMBERED:
-            self.left_s = dict(list(self.left_s.items())[_REMEMBERED // 2 :])
+            hashes[key] = hashed = blake2s(packed, digest_size=_HASH_BYTES).digest()
+            change ^= int.from_bytes(hashed)
+        if len(self.deltas) >= _REMEMBERED or len(self.left_s) >= _REMEMBERED:
+            self.deltas = dict(list(self.deltas.items())[-_REMEMBERED // 2 :])
+            self.left_s = dict(list(self.left_s.items())[-_REMEMBERED // 2 :])
+        delta = change >> 32
         self.deltas[delta] = key
         self.left_s[self.whole] = beat_s
         self.whole ^= delta
-        self.buckets[bucket] ^= delta
-        self.changed_s[bucket] = beat_s
+        self.buckets[bucket] ^= change & 0xFF
+
+    def differing(self, buckets: bytes) -> list[int]:
+        return [bucket for bucket in range(BUCKETS) if buckets[bucket] != self.buckets[bucket]]
+
+    def inventory(self, buckets: Iterable[int], salt: int, room: int) -> bytes:
+        """Of as many of the buckets as fit. A lone bucket is cut short, which only asks for more."""
+        room = (room - _INVENTORY_HEAD.size) // _PRINT_BYTES * _PRINT_BYTES
+        chosen, prints = 0, b""
+        for bucket in buckets:
+            if chosen and len(prints) + _PRINT_BYTES * len(self._hashes[bucket]) > room:
+                break
+            chosen |= 1 << bucket
+            prints += self._prints(bucket, salt).tobytes()
+        return _INVENTORY_HEAD.pack(salt, chosen) + prints[:room]
+
+    def lacking(self, inventory: bytes) -> Iterator[Place]:
+        """The places whose entries are not in a neighbour's inventory."""
+        if len(inventory) < _INVENTORY_HEAD.size or (len(inventory) - _INVENTORY_HEAD.size) % _PRINT_BYTES:
+            return
+        salt, chosen = _INVENTORY_HEAD.unpack_from(inventory)
+        theirs = set(memoryview(inventory[_INVENTORY_HEAD.size :]).cast("H"))
+        for bucket, hashes in enumerate(self._hashes):
+            if chosen >> bucket & 1:
+                prints = self._prints(bucket, salt % SALTS)
+                yield from [key for key, mine in zip(hashes, prints, strict=True) if mine not in theirs]
+
+    def _prints(self, bucket: int, salt: int) -> memoryview:
+        return memoryview(b"".join(self._hashes[bucket].values())).cast("H")[salt::SALTS]

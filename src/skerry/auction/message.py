@@ -1,32 +1,44 @@
-"""What one frame says: the sender's digest and number of neighbours, then entries, notices and buckets."""
+"""What one frame says: how the sender and its book stand, then entries, notices and perhaps an inventory."""
 
 import struct
 from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
+from skerry.auction.digest import BUCKETS
 from skerry.auction.entry import ENTRY_BYTES
 from skerry.auction.notices import NOTICE_BYTES
+from skerry.hub.names import NOBODY, NodeId
 
-_HEAD = struct.Struct(">IBBB")
+_HEAD = struct.Struct(f">I{BUCKETS}sHBBBH")
 HEAD_BYTES = _HEAD.size
 MOST_ITEMS = 255
 _BEHIND = 0x80
+_QUIET = 0x40
 
 
 class Message(NamedTuple):
-    digest: int
-    degree: int
-    behind: bool
-    """The sender has more to send, so a digest that differs means nothing yet."""
     entries: Sequence[bytes] = ()
     notices: Sequence[bytes] = ()
-    buckets: bytes = b""
+    digest: int = 0
+    buckets: bytes = bytes(BUCKETS)
+    spot: int = 0
+    """Roughly where the sender is: equal for nodes that stand together."""
+    degree: int = 0
+    """How many of the sender's neighbours pass news on."""
+    quiet: bool = False
+    """The sender leaves that to others on its spot."""
+    behind: bool = False
+    """The sender has more to send, so a digest that differs means nothing yet."""
+    asked: NodeId = NOBODY
+    """The one neighbour that is to send what the inventory lacks."""
+    inventory: bytes = b""
 
     def pack(self) -> bytes:
-        flags = min(self.degree, _BEHIND - 1) | _BEHIND * self.behind
-        head = _HEAD.pack(self.digest, flags, len(self.entries), len(self.notices))
-        return b"".join((head, *self.entries, *self.notices, self.buckets))
+        flags = min(self.degree, _QUIET - 1) | _QUIET * self.quiet | _BEHIND * self.behind
+        counts = len(self.entries), len(self.notices)
+        head = _HEAD.pack(self.digest, self.buckets, self.spot, flags, *counts, self.asked)
+        return b"".join((head, *self.entries, *self.notices, self.inventory))
 
 
 @lru_cache(maxsize=256)
@@ -34,14 +46,15 @@ def read(payload: bytes) -> Message | None:
     """Memoised for nodes that share a process, like `Seal.open`."""
     if len(payload) < HEAD_BYTES:
         return None
-    digest, flags, entries, notices = _HEAD.unpack_from(payload)
+    digest, buckets, spot, flags, entries, notices, asked = _HEAD.unpack_from(payload)
     body = _body(entries, notices)
     end = HEAD_BYTES + body.size
     if len(payload) < end:
         return None
     items = body.unpack_from(payload, HEAD_BYTES)
-    return Message(
-        digest, flags & ~_BEHIND, flags >= _BEHIND, items[:entries], items[entries:], payload[end:]
+    standing = flags % _QUIET, flags & _QUIET > 0, flags >= _BEHIND
+    return tuple.__new__(
+        Message, (items[:entries], items[entries:], digest, buckets, spot, *standing, asked, payload[end:])
     )
 
 

@@ -1,37 +1,53 @@
 """Who is in earshot, and what follows from that for how much to say.
 
-Every frame gives its sender's number of neighbours. The loneliest neighbour decides how often this node
-passes a change on: one with ten others to hear it from needs little, a lone bridge needs it twice. The most
-crowded neighbour decides how fast this node may talk, since they all share its airtime.
+Crowds form where robots stand in line, and those on one spot all reach the same nodes. So only a few on
+each spot pass news on, and the others keep quiet. Everyone else always does, because a node can't know that
+it is not the one bridge between two halves of the hall. It does so again if a neighbour has few others to
+hear from, and no faster than its share of the most crowded neighbour's airtime.
 """
 
+from skerry.auction.message import Message
 from skerry.auction.tuning import Tuning
+from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import NodeId
 
 _CENSUS_S = 0.5
 _MOST_SENDS = 3.0
 _FEW = 4
+_SPOT_M = 3.0
 
 
 class Neighbours:
-    def __init__(self, tuning: Tuning, kbit_s: float) -> None:
-        self.heard: dict[NodeId, int] = {}
-        """Those heard since the last census, with their own numbers of neighbours."""
+    def __init__(self, me: NodeId, tuning: Tuning, kbit_s: float) -> None:
+        self.heard: dict[NodeId, Message] = {}
+        """The last word of each since the last census."""
+        self.spot = 0
         self.degree = 0
+        self.quiet = False
         self.sends = _MOST_SENDS
         """How many times to pass each change on; a fraction is a chance."""
         self.beacon_s = tuning.beacon_s / 2
         self.census_s = 0.0
         self._airtime_bytes_s = kbit_s * 125 * tuning.airtime_share
         self.bytes_s = self._airtime_bytes_s / _FEW
+        self._me = me
         self._tuning = tuning
+
+    def move_to(self, floor: Floor, cell: Cell) -> None:
+        x, y = (int(part * floor.cell_m / _SPOT_M) & 0xFF for part in floor.xy(cell))
+        self.spot = x << 8 | y
 
     def census(self, beat_s: float) -> None:
         heard, self.heard = self.heard, {}
         self.census_s = beat_s + _CENSUS_S
-        self.degree = len(heard)
-        self.sends = min(_MOST_SENDS, self._tuning.copies / max(1, min(heard.values(), default=1)))
-        crowd = max(_FEW, self.degree, *heard.values())
-        self.bytes_s = self._airtime_bytes_s / crowd
+        tuning = self._tuning
+        self.degree = sum(not said.quiet for said in heard.values())
+        # Stations have the highest ids, and never leave.
+        self.quiet = (
+            sum(said.spot == self.spot and node > self._me for node, said in heard.items()) >= tuning.voices
+        )
+        degrees = [said.degree for said in heard.values()] or [0]
+        self.sends = 0.0 if self.quiet else max(1.0, min(_MOST_SENDS, tuning.copies / max(1, min(degrees))))
+        self.bytes_s = self._airtime_bytes_s / max(_FEW, self.degree, *degrees)
         # Few links mean few chances to hear of a difference, and the air around is free anyway.
-        self.beacon_s = self._tuning.beacon_s / (2 if self.degree <= _FEW else 1)
+        self.beacon_s = tuning.beacon_s * (0.5 if len(heard) <= _FEW else 1.5 if self.quiet else 1)

@@ -17,7 +17,7 @@ _MOST_ENTRIES = (NOTE_BYTES - _BEAT_MS.size - HEAD_BYTES - NOTICE_BYTES) // ENTR
 def write_note(gossip: Gossip, node: int, entries: Sequence[bytes], now: float) -> bytes:
     """The beat, these entries, and the node's own notice."""
     notice = gossip.notices.packed.get(node)
-    said = Message(0, 0, False, entries[:_MOST_ENTRIES], [notice] if notice else [])
+    said = Message(entries[:_MOST_ENTRIES], [notice] if notice else [])
     return _BEAT_MS.pack(int(gossip.beat.at(now) * 1000)) + said.pack()
 
 

@@ -18,7 +18,7 @@ class Tuning:
     """The wait before a bid from outside a station's line grows with the cost, up to this."""
     patience_s: float = 0.2
     """How long a parcel is left to the robots ahead in its station's line."""
-    settle_s: float = 0.6
+    settle_s: float = 1.0
     """How long a new claim is left in peace, so that the hall hears one name at a time."""
     approach_s: float = 9.0
     """This near to the dock, robots trade parcels so that the oldest leaves first."""
@@ -50,7 +50,13 @@ class Tuning:
 
     # Gossip.
     beacon_s: float = 0.2
-    copies: float = 7.0
-    """Neighbours pass on a change so that each node can expect to be sent it this many times."""
+    haste: float = 5.0
+    stirred: float = 10.0
+    """Beacons come twice as often when this many claims have just changed hands, and at most `haste` times."""
+    copies: float = 5.0
+    """Neighbours repeat a change so that each node can expect to be sent it this many times."""
+    voices: int = 3
+    """How many of the nodes on one spot pass news on."""
+    ask_gap_s: float = 0.04
     airtime_share: float = 0.9
     repair: bool = True

@@ -3,6 +3,7 @@
 A frame is recent if its beat is within FRESH_S of the hearer's, and the heads of recent frames are
 remembered, so a replay is either stale or a repeat. A node that has just started has no beat worth
 trusting: it sends greetings with a random nonce, and believes nothing until a neighbour has echoed it.
+A beat that is far ahead could be a recording from an earlier life of the fleet, and is challenged likewise.
 """
 
 from collections.abc import Sequence
@@ -28,7 +29,10 @@ class Transceiver:
         self._count = setting.recorder.count
         self._seal = seal_for(setting.site_key)
         self._stamp = 0
-        self._nonce: bytes | None = setting.random.randbytes(_NONCE_BYTES)
+        self._random = setting.random
+        self._greeted = False
+        self._nonce = _NO_NONCE
+        self._nonce_until = 0.0
         self._to_echo: dict[bytes, None] = {}
         self._greet_after = float("-inf")
         self._heads: set[int] = set()
@@ -37,10 +41,10 @@ class Transceiver:
 
     def send(self, payload: bytes, now: float) -> None:
         """Until a neighbour has answered, a greeting goes out in the payload's place."""
-        if self._nonce is None:
+        if self._greeted:
             self._transmit(payload, now, greeting=False)
         else:
-            self._greet(now)
+            self._challenge(now)
 
     def hear(self, frames: Sequence[bytes], now: float) -> list[tuple[NodeId, bytes]]:
         heard = []
@@ -56,13 +60,12 @@ class Transceiver:
             head, sender, sent_s, greeting, payload = opened
             if sender == self._me:
                 continue
-            if sent_s > beat_s:
-                self.beat.catch_up(sent_s, now)
-                beat_s = sent_s
             if greeting:
-                self._on_greeting(payload)
-            elif self._nonce is not None:
-                self._count("radio_before_greeting")
+                self._on_greeting(payload, sent_s, now)
+                beat_s = self.beat.at(now)
+            elif not self._greeted or sent_s >= beat_s + FRESH_S:
+                self._count("radio_unproven")
+                self._challenge(now)
             elif sent_s <= beat_s - FRESH_S:
                 self._count("radio_stale")
             elif head in self._heads or head in self._older_heads:
@@ -70,22 +73,31 @@ class Transceiver:
             else:
                 self._heads.add(head)
                 heard.append((sender, payload))
+                if sent_s > beat_s:
+                    self.beat.catch_up(beat_s := sent_s, now)
         if self._to_echo:
-            self._greet(now)
+            (self._greet if self._greeted else self._challenge)(now)
         return heard
 
-    def _on_greeting(self, payload: bytes) -> None:
+    def _on_greeting(self, payload: bytes, sent_s: float, now: float) -> None:
         nonces = [payload[at : at + _NONCE_BYTES] for at in range(0, len(payload), _NONCE_BYTES)]
-        if self._nonce in nonces[1:]:
-            self._nonce = None
+        if self._nonce != _NO_NONCE and self._nonce in nonces[1:] and now < self._nonce_until:
+            self.beat.catch_up(sent_s, now)
+            self._greeted, self._nonce = True, _NO_NONCE
         room = self.payload_bytes // _NONCE_BYTES - 1
         if len(payload) >= _NONCE_BYTES and nonces[0] != _NO_NONCE and len(self._to_echo) < room:
             self._to_echo[nonces[0]] = None
 
+    def _challenge(self, now: float) -> None:
+        if self._nonce == _NO_NONCE or now >= self._nonce_until:
+            self._nonce, self._nonce_until = self._random.randbytes(_NONCE_BYTES), now + FRESH_S
+        self._greet(now)
+
     def _greet(self, now: float) -> None:
         if now >= self._greet_after:
             self._greet_after = now + _GREETING_GAP_S
-            self._transmit((self._nonce or _NO_NONCE) + b"".join(self._to_echo), now, greeting=True)
+            nonce = self._nonce if now < self._nonce_until else _NO_NONCE
+            self._transmit(nonce + b"".join(self._to_echo), now, greeting=True)
             self._to_echo.clear()
 
     def _transmit(self, payload: bytes, now: float, *, greeting: bool) -> None:
