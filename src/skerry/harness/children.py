@@ -7,6 +7,7 @@ the whole tree, and reaches a process that is stopped. A child that raises leave
 import ctypes
 import gc
 import os
+import select
 import signal
 import socket
 import struct
@@ -81,6 +82,13 @@ def _leave_parent(keep: Iterable[int]) -> None:
     for fd in (*sorted(keep), _HIGHEST_FD):
         os.closerange(first, fd)
         first = fd + 1
+
+
+def await_data(fd: int, at_most_s: float) -> None:
+    """Not `select`, which fails on a descriptor above 1,023; a machine with many stations has those."""
+    poll = select.poll()
+    poll.register(fd, select.POLLIN)
+    poll.poll(1000 * at_most_s)
 
 
 class Channel(Generic[T]):

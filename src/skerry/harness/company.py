@@ -7,13 +7,13 @@ happened is settled by the machine itself when it is back (a gap in its own puls
 """
 
 import math
-import select
 import time
 from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
 from skerry.harness.annals import PULSE_S, SILENT_S, Annals, Entry, Pulse, Share, author
+from skerry.harness.children import await_data
 from skerry.harness.gossip import Gossip
 from skerry.harness.stage import Stage
 from skerry.harness.strikes import own_serial
@@ -81,7 +81,7 @@ class Company(Gossip):
         """Stays a moment, for peers that have missed our last words."""
         until = time.monotonic() + 3 * PULSE_S
         while time.monotonic() < until:
-            select.select([self], [], [], PULSE_S)
+            await_data(self.fileno(), PULSE_S)
             self.idle()
         self.hail()
 
@@ -133,7 +133,7 @@ class Company(Gossip):
             yield
             unheard = ", ".join(map(str, self.unheard()))
             wait_for(f"machine {unheard}" if unheard else "the other machines")
-            select.select([self], [], [], 0.005 if self.ready else PULSE_S)
+            await_data(self.fileno(), 0.005 if self.ready else PULSE_S)
         raise RunFailed(
             f"no run to join after {JOIN_S:g} s; not heard: machine {unheard or 'none'}. All machines need "
             "the same --machines, key, scenario, seed and strategy"

@@ -1,11 +1,11 @@
 """Under `--strategy central`, this process stands where the mast would: radios reach it, and nothing else."""
 
-import select
 import time
 from contextlib import suppress
 
 import msgspec
 
+from skerry.harness.children import await_data
 from skerry.harness.mast import SENT
 from skerry.harness.stage import LOOPBACK, Stage
 from skerry.hub.names import NodeId
@@ -37,4 +37,4 @@ def dispatch(stage: Stage) -> None:
                 frames.append(sock.recv(1 << 16)[SENT.size :])
         wake = dispatcher.step(now(), frames)
         time.sleep(_GATHER_S)
-        select.select([sock], [], [], min(max(wake - now(), 0.0), 1.0))
+        await_data(sock.fileno(), min(max(wake - now(), 0.0), 1.0))

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from skerry.harness import calls, notes, scribe, survey
 from skerry.harness.annals import Entry, Mark, Parting, pack, unpack
-from skerry.harness.children import Channel, obituary
+from skerry.harness.children import Channel, await_data, obituary
 from skerry.harness.company import Company
 from skerry.harness.nursery import Birth, Signal, Stilled
 from skerry.harness.roster import Roster
@@ -106,7 +106,7 @@ class Keeper:
             self._wait_for(f"{len(self._mine) - self._board.waiting} nodes to start")
             if self._company:
                 self._company.idle()
-            select.select([self._board], [], [], 0.02)
+            await_data(self._board.fileno(), 0.02)
             self._board.attend()
 
     def _wait_for(self, what: str) -> None:

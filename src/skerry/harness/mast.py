@@ -10,7 +10,6 @@ add up to a round trip, and half their difference is the clocks' offset, to with
 """
 
 import math
-import select
 import socket
 import struct
 import time
@@ -18,6 +17,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import lru_cache
 
+from skerry.harness.children import await_data
 from skerry.harness.machines import Port
 from skerry.harness.panel import CONTACT_S
 from skerry.harness.stage import Stage
@@ -94,7 +94,7 @@ class Mast:
                     self._drops += lost
                     writer.write(events.Lag([LOST_MS], [lost]))
             if not (busy or self._trunk):
-                select.select([self._sock], [], [], 1.0)
+                await_data(self._sock.fileno(), 1.0)
                 now = time.monotonic() - self._panel.origin[0]
             # Half a tick ahead of the shards, so that a batch is there when they wake.
             time.sleep(TICK_S if math.isnan(now) else (TICK_S / 2 - now) % TICK_S)

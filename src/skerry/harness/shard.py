@@ -14,7 +14,6 @@ anything.
 import bisect
 import math
 import pickle
-import select
 import socket
 import time
 from collections import defaultdict
@@ -24,6 +23,7 @@ from random import Random
 
 import msgspec
 
+from skerry.harness.children import await_data
 from skerry.harness.mast import LOST_MS, SENT, TALLY_S, TICK_S, dropped
 from skerry.harness.stage import LOOPBACK, Stage
 from skerry.history import events
@@ -72,7 +72,7 @@ class Shard:
                     writer.write(event)
                 tallied_at = now
             if not self._wheel:
-                select.select([self._sock], [], [], 1.0)
+                await_data(self._sock.fileno(), 1.0)
             elif not more:
                 time.sleep(-now % TICK_S)
 
