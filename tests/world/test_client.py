@@ -86,6 +86,13 @@ def test_unconfirmed_is_read_on_and_the_last_reading_records_whatever_is_said(sa
     assert saved.client.finished
 
 
+def test_a_station_that_returns_after_all_is_not_retired(saved):
+    saved.client.apply(Hit(20.0, 0, "crash", (saved.home,), endless=True))
+    saved.client.apply(Hit(30.0, 0, "crash", (saved.home,), on=False, endless=True))
+    saved.until(400, lambda request: None)
+    assert not saved.told(events.Retire)
+
+
 def test_only_a_station_that_never_returns_is_retired_after_five_minutes(saved):
     saved.client.apply(Hit(20.0, 0, "crash", (saved.mirrors[0],)))
     saved.client.apply(Hit(20.0, 1, "crash", (saved.home,), endless=True))

@@ -104,6 +104,9 @@ class Channel(Generic[T]):
     def fileno(self) -> int:
         return self._sock.fileno()
 
+    def close(self) -> None:
+        self._sock.close()
+
     def send(self, message: object) -> None:
         body = msgspec.msgpack.encode(message)
         self._unsent += _LENGTH.pack(len(body)) + body

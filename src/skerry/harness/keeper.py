@@ -93,6 +93,8 @@ class Keeper:
             except EOFError:
                 break
             self._do_what_is_due()
+        for nursery in self._nurseries.values():
+            nursery.close()
         if self._company:
             self._company.leave()
 

@@ -68,6 +68,7 @@ class Client:
         self._arrivals = list(load.arrivals)
         self._tasks: dict[str, _Task] = {}
         self._unsettled = {arrival.task for arrival in load.arrivals}
+        self._retire_s: dict[NodeId, float] = {}
         self._retiring: set[NodeId] = set()
         self._last_readings: int | None = None  # how many are still out
         self._order = itertools.count()
@@ -93,6 +94,8 @@ class Client:
         requests = []
         while self._agenda and self._agenda[0][0] <= now:
             request = heapq.heappop(self._agenda)[2]
+            if request.verb == "retire" and now < self._retire_s.get(request.induct, math.inf):
+                continue
             requests.append(request)
             if (arrival := request.arrival) and arrival.task not in self._tasks:
                 self._tasks[arrival.task] = _Task()
@@ -103,9 +106,12 @@ class Client:
         return requests
 
     def apply(self, hit: Hit) -> None:
-        if hit.on and hit.endless and hit.kind in ("crash", "pause", "wire_cut"):
+        if hit.endless and hit.kind in ("crash", "pause", "wire_cut"):
             for node in hit.nodes:
-                if mirrors := self._mirrors.get(node):
+                if not hit.on:
+                    self._retire_s.pop(node, None)  # it has come back after all
+                elif mirrors := self._mirrors.get(node):
+                    self._retire_s.setdefault(node, hit.t + self._rules.retire_after_s)
                     self._plan(hit.t + self._rules.retire_after_s, Request("retire", mirrors[0], node))
 
     def add(self, arrival: Arrival) -> None:
