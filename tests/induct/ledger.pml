@@ -5,10 +5,13 @@
  * in any order, or lost. Requests and answers between keepers and the eject station are flags that stay
  * set, so they arrive at any later time, any number of times, or never. A row is a set of facts.
  *
- * -DCRASHES, -DIN_FLIGHT and -DRETIRE set the size. The other options each plant one bug.
+ * -DCRASHES, -DVISITS, -DIN_FLIGHT and -DRETIRE set the size. The other options each plant one bug.
  */
 #ifndef CRASHES
 #define CRASHES 1
+#endif
+#ifndef VISITS
+#define VISITS 1
 #endif
 #ifndef IN_FLIGHT
 #define IN_FLIGHT 1
@@ -22,6 +25,9 @@
 #define CANCELLED 64
 #define DELIVERED 128
 #define ending(r) ((r) >= DELIVERED -> DELIVERED : ((r) >= CANCELLED -> CANCELLED : ((r) >= LOST -> LOST : (r) & UNCONFIRMED)))
+/* Once a parcel is delivered or lost, the facts that led there are never read again. */
+#define brief(r) ((r) >= DELIVERED -> SAVED | DELIVERED : ((r) & LOST -> (r) & ~6 : (r)))
+#define join(a, b) brief((a) | (b))
 #define is_open(r) ((r) > 0 && (r) < UNCONFIRMED)
 #define deliverable(r) ((r) > 0 && (r) < LOST && !((r) & VOID))
 #define foreign(r, n, l) (((r) & VISIT(n)) && life_of[n] != (l) && !withdrawn[n])
@@ -73,7 +79,7 @@ inline fetch(k, p) {
     for (i : 0 .. IN_FLIGHT - 1) { if :: value[i] && from[i] == k && to[i] == p -> forget(i) :: else fi }
     i = 0;
 #endif
-    row[k] = row[k] | row[p];
+    row[k] = join(row[k], row[p]);
     awaits[k] = awaits[k] & ~(1 << p);
 #ifdef CATCH_UP_FROM_ONE
     awaits[k] = 0;
@@ -103,7 +109,7 @@ end:
     /* For the eject station. */
     :: d_step { whole[k] && visits >= 1 && deliverable(row[k]) -> row[k] = row[k] | VISIT(1) }
     :: d_step { whole[k] && visits >= 2 && deliverable(row[k]) -> row[k] = row[k] | VISIT(2) }
-    :: d_step { whole[k] && took && row[k] -> row[k] = row[k] | DELIVERED }
+    :: d_step { whole[k] && took && row[k] -> row[k] = join(row[k], DELIVERED) }
 
     /* As the steward. */
     :: d_step { steward(k) && is_open(row[k]) && (k || parcel == deck || parcel == chute) -> row[k] = row[k] | VOID }
@@ -118,8 +124,8 @@ end:
 #else
 #define verdict(l) (foreign(row[k], 1, l) || foreign(row[k], 2, l) -> UNCONFIRMED : LOST)
 #endif
-    :: d_step { steward(k) && void_is_safe && is_open(row[k]) && voided[1] -> row[k] = row[k] | verdict(1) }
-    :: d_step { steward(k) && void_is_safe && is_open(row[k]) && voided[2] -> row[k] = row[k] | verdict(2) }
+    :: d_step { steward(k) && void_is_safe && is_open(row[k]) && voided[1] -> row[k] = join(row[k], verdict(1)) }
+    :: d_step { steward(k) && void_is_safe && is_open(row[k]) && voided[2] -> row[k] = join(row[k], verdict(2)) }
     :: d_step { steward(k) && is_open(row[k]) && (parcel == deck || parcel == chute) -> row[k] = row[k] | UNCONFIRMED }
 
     /* Crashes, with the disk kept or lost, and catching up. */
@@ -151,7 +157,7 @@ end:
     :: d_step { value[i] -> forget(i) }
     :: d_step {
         value[i] && whole[to[i]] && !(parted[to[i]] && from[i] == 0) && (parted[to[i]] || !parted[from[i]]) ->
-        row[to[i]] = row[to[i]] | value[i];
+        row[to[i]] = join(row[to[i]], value[i]);
         if :: row[to[i]] == value[i] -> settle(to[i]) :: else fi;
         forget(i)
        }
@@ -180,7 +186,7 @@ end:
 proctype eject() {
 end:
     do
-    :: d_step { parcel == deck && !visit && visits < 2 -> visits++; visit = visits; life_of[visit] = life }
+    :: d_step { parcel == deck && !visit && visits < VISITS -> visits++; visit = visits; life_of[visit] = life }
     :: d_step { visit && granted && parcel == deck -> parcel = chute; took = true; granted = false; visit = 0 }
     :: d_step { visit -> withdrawn[visit] = true; granted = false; visit = 0 }
     :: d_step { void_sent && !took -> granted = false; visit = 0; voided[life] = true }

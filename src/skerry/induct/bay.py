@@ -22,6 +22,7 @@ from skerry.wire.entries import EPOCH_SHIFT, Row
 _RETRY_S = 0.01
 _TRY_BRIEFLY_S = 0.05  # while another robot is waiting
 _TRY_LONG_S = 0.9  # the desk is owed an answer within a second
+_SWITCH_S = 120.0
 
 
 @dataclass(slots=True)
@@ -60,6 +61,8 @@ class Bay:
         self._rules = rules
         self._epoch = 0
         self._withheld: set[NodeId] = set()  # eject stations
+        self._to_withhold: set[NodeId] = set()  # what that is to become, at the next good moment
+        self._switch_by = inf
         self._award: _Award | None = None
         self._free_at = -inf
         self.parcels: dict[str, _Parcel] = {}
@@ -107,13 +110,12 @@ class Bay:
             del self.parcels[task]
 
     def withhold(self, eject: NodeId, on: bool) -> None:
-        """A robot sent to a dead eject station is lost to the fleet for minutes, so its parcels wait here."""
-        if on != (eject in self._withheld):
-            self._withheld ^= {eject}
-            for task in self.parcels:
-                if (row := self._ledger.rows.get(task)) and row.order.eject == eject:
-                    self._recorder.count("parcel_withheld" if on else "parcel_released")
-                    self._ledger.news[task] = None
+        """A robot sent to a dead eject station is lost to the fleet for minutes, so its parcels wait here.
+
+        It takes effect when a robot is at the dock or a parcel arrives. Until then it matters little, and
+        a fleet that stands still is spared a change of its views.
+        """
+        self._to_withhold = self._to_withhold | {eject} if on else self._to_withhold - {eject}
 
     def on_ready(self, robot: NodeId, speed_m_s: float, now: float) -> None:
         if waiter := self.robots.get(robot):
@@ -133,6 +135,12 @@ class Bay:
     def load(self, now: float) -> float:
         """Starts a loading if one can start, and says when to try next."""
         self.undecided = False
+        if self._withheld == self._to_withhold:
+            self._switch_by = inf
+        else:
+            self._switch_by = min(self._switch_by, now + _SWITCH_S)
+            if now >= self._switch_by or (now >= self._free_at and self._candidates(now)):
+                self._switch(now)
         if self._award and not self._still_stands(self._award, now):
             self.call_off(now)
         if self._award is None:
@@ -157,6 +165,15 @@ class Bay:
             waiter.failed_at = now
         if (parcel := self.parcels.get(award.task)) and parcel.rank_s is not None:
             self._offer(self._ledger.rows[award.task], parcel, now)
+
+    def _switch(self, now: float) -> None:
+        changed, self._withheld, self._switch_by = self._withheld ^ self._to_withhold, self._to_withhold, inf
+        for task in list(self.parcels) if changed else ():
+            if (row := self._ledger.rows.get(task)) and row.order.eject in changed:
+                self._recorder.count(
+                    "parcel_withheld" if row.order.eject in self._withheld else "parcel_released"
+                )
+                self.on_news(task, now)
 
     def _hand_over(self, award: _Award, now: float) -> float:
         task, robot = award.task, award.robot
@@ -200,6 +217,7 @@ class Bay:
         """The belt ignores a parcel that it has handed over, so the scan tells which kind this one is."""
         self._belt.admit(Label(row.task, self._setting.me, row.order.eject))
         if any(label.task == row.task for label in self._belt.scan()):
+            self._switch(now)
             self.parcels[row.task] = _Parcel(now, fresh=row.serial >> EPOCH_SHIFT == self._epoch)
         else:
             self._recorder.count("handover_inferred_from_scan")

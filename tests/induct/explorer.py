@@ -1,0 +1,241 @@
+"""Every way to strike a story with a few faults, on the real logic.
+
+A story is deterministic, so its *points* (see `hall.Point`) can be numbered. It is run once for each fault
+at each point, and each of those runs again for each fault at each later point, to the depth asked for.
+Messages are lost or held up; at a write, a belt or a chute the power is cut, and the disk comes back kept,
+old or empty. Meanwhile a client reads at every keeper, and what it is told is held against the world.
+
+    python -m tests.induct.explorer DEPTH [JOBS]
+"""
+
+import math
+import sys
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping
+from multiprocessing import Pool
+from typing import NamedTuple
+
+from skerry.hub.names import NodeId
+from skerry.hub.orders import OUTCOMES, Answer, Order, Verdict
+from skerry.robot import RobotRules
+from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, DiskFate, Hall, Point, PowerCut
+
+TASK = "p"
+_DISKS: tuple[DiskFate, ...] = ("kept", "old", "empty")
+_LATE_S = 3.0
+_PATIENCE_S = 150.0
+
+
+class Fault(NamedTuple):
+    delay_s: float = 0.0
+    disk: DiskFate | None = None
+
+
+Plan = Mapping[int, Fault]
+
+
+class Run:
+    def __init__(self, plan: Plan) -> None:
+        self.hall = Hall(
+            trip_m=4,
+            overdue_s=1.0,
+            grace_s=1.0,
+            give_up_s=16.0,
+            robot_rules=RobotRules(eject_patience_s=20.0),
+        )
+        self.hall.back_up()
+        self.hall.fate = self._fate
+        self.plan = plan
+        self.points: list[Point] = []
+        self.struck: list[tuple[NodeId, Fault]] = []
+        self.acked = False
+        self.told: list[str] = []
+        self._recent: dict[Point, float] = {}
+        self._lost: NodeId | None = None
+
+    def _fate(self, point: Point) -> float:
+        """Of a stream of messages, such as a robot's repeats, only a burst every few seconds is numbered."""
+        if OTHER_EJECT in (point.node, point.to):
+            return 0.0
+        if point.to is not None:
+            since_s = self.hall.now - self._recent.get(point, -math.inf)
+            self._recent[point] = self.hall.now
+            if 0.2 < since_s < 1.2:
+                return 0.0
+        fault = self.plan.get(len(self.points), Fault())
+        self.points.append(point)
+        if fault.disk is None:
+            return fault.delay_s
+        disk = fault.disk
+        if disk != "kept" and point.node in self.hall.inducts:
+            disk = disk if self.may_lose(point.node) else "kept"
+        self.struck.append((point.node, Fault(disk=disk)))
+        raise PowerCut(disk)
+
+    def may_lose(self, keeper: NodeId) -> bool:
+        """The failure bound: one keeper's disk a story, as often as it likes."""
+        self._lost = keeper if self._lost is None else self._lost
+        return self._lost == keeper
+
+    def save(self) -> None:
+        for _ in range(30):
+            if self.hall.submit(TASK) in (Verdict.SAVED, Verdict.OK):
+                self.acked = True
+                self.hall.back_up(*(node for node in self.hall.fittings if node != HOME))
+                return
+            self.hall.run(0.25)
+        raise AssertionError("the task was never saved")
+
+    def watch(self, until: Callable[[], object]) -> None:
+        """Reads at one keeper after another. Reading is not struck: it changes nothing."""
+        hall, end = self.hall, self.hall.now + _PATIENCE_S
+        while not until():
+            assert hall.now < end, f"it never ends: told {self.told}"
+            hall.run(2.0, until)
+            hall.fate = lambda point: 0.0 if point.to is not None else self._fate(point)
+            for keeper in hall.inducts:
+                answers = hall.send(keeper, "read", HOME, TASK)
+                hall.run(0.004)
+                for answer in answers:
+                    self.hear(answer)
+            hall.fate = self._fate
+
+    def hear(self, answer: Answer) -> None:
+        assert not (self.acked and answer.verdict is Verdict.NOT_FOUND), "a saved task was lost"
+        if answer.status is None:
+            return
+        said = answer.status.reason or answer.status.state.value
+        if self.told and said != self.told[-1]:
+            assert (self.told[-1], said) == ("unconfirmed", "delivered"), f"{self.told[-1]}, then {said}"
+        if answer.status.state in OUTCOMES:
+            self.told.append(said)
+        self.check()
+
+    def check(self) -> None:
+        hall = self.hall
+        for said in self.told:
+            if said == "unconfirmed":
+                assert any(node == EJECT for node, _ in self.struck), "unconfirmed, with the evidence at hand"
+            else:
+                assert (said == "delivered") == bool(hall.delivered), f"{said} is untrue"
+            assert not (said == "cancelled" and hall.handovers), "cancelled, yet picked up"
+
+    def finish(self) -> None:
+        self.watch(lambda: self.told and not self.hall.vehicles[0].deck)
+        end = self.hall.now + 4.0
+        self.watch(lambda: self.hall.now > end)
+        self.check()
+
+
+def delivery(run: Run) -> None:
+    run.save()
+    run.finish()
+
+
+def late_carrier(run: Run) -> None:
+    """The carrier stops on its way, and goes on once the token is void."""
+    hall = run.hall
+    run.save()
+    run.watch(lambda: hall.handovers)
+    hall.crash(0)
+    run.watch(lambda: hall.counts["token_voided"] or run.told)
+    hall.start(0)
+    run.finish()
+
+
+def photo_finish(run: Run) -> None:
+    """The carrier is at the eject station's dock in the very moment of the void."""
+    hall = run.hall
+    run.save()
+    run.watch(lambda: hall.handovers)
+    hall.crash(0)
+    hall.vehicles[0].cell = hall.floor.cell_of(EJECT)
+    run.watch(lambda: hall.counts["token_voided"] or run.told or hall.delivered)
+    hall.start(0)
+    run.finish()
+
+
+def cancel_race(run: Run) -> None:
+    """The robot comes to the dock a moment after the cancellation."""
+    hall = run.hall
+    hall.crash(0)
+    hall.run(2.0)
+    run.save()
+    hall.at(hall.now + 0.001, lambda: hall.start(0))
+    run.hear(hall.ask(HOME, "cancel", TASK))
+    run.finish()
+
+
+def retirement(run: Run) -> None:
+    """The station is cut off and retired. It hands the parcel out all the same."""
+    hall = run.hall
+    hall.crash(0)
+    hall.run(2.0)
+    run.may_lose(HOME)
+    run.save()
+    hall.run(2.0)
+    hall.cut.add(HOME)
+    while hall.ask(FIRST, "retire", HOME).verdict is not Verdict.OK:
+        hall.run(0.25)
+    hall.start(0)
+    run.finish()
+
+
+def refusal(run: Run) -> None:
+    """A task races others for the last place. If it gets a 429 in the end, it is never picked up."""
+    hall = run.hall
+    hall.crash(0)
+    hall.run(2.0)
+    hall.fate = lambda point: 0.0
+    for number in range(hall.rules.queue - 1):
+        hall.submit(f"filler-{number}")
+    hall.back_up()
+    hall.fate = run._fate
+    verdicts = {TASK: Verdict.UNAVAILABLE, "rival": Verdict.UNAVAILABLE}
+    for order in ([TASK, "rival"], *[["rival", TASK]] * 10):
+        for task in order:
+            if verdicts[task] is Verdict.UNAVAILABLE:
+                verdicts[task] = hall.ask(HOME, "submit", Order(task, EJECT)).verdict
+    hall.run(5.0)
+    refused = {task for task, verdict in verdicts.items() if verdict is Verdict.FULL}
+    assert len(refused) == 1 and Verdict.UNAVAILABLE not in verdicts.values(), verdicts
+    assert verdicts.keys() & hall.fittings[HOME].belt.keys() == verdicts.keys() - refused
+
+
+Story = Callable[[Run], None]
+STORIES: tuple[Story, ...] = (delivery, late_carrier, photo_finish, cancel_race, retirement, refusal)
+
+
+def faults_at(point: Point) -> list[Fault]:
+    if point.to is None:
+        return [Fault(disk=disk) for disk in _DISKS]
+    return [Fault(math.inf), Fault(_LATE_S)]
+
+
+def explore(story: Story, depth: int, plan: Plan | None = None) -> Iterator[Run]:
+    """Every run with `plan`'s faults and up to `depth` more after them. Raises if a promise is broken."""
+    run = Run(plan := plan or {})
+    try:
+        story(run)
+    except AssertionError as error:
+        faults = [(run.points[number], fault) for number, fault in plan.items() if number < len(run.points)]
+        error.add_note(f"in {story.__name__} with the plan {plan}: {faults}")
+        raise
+    yield run
+    for number in range(max(plan, default=-1) + 1, len(run.points) if depth else 0):
+        for fault in faults_at(run.points[number]):
+            yield from explore(story, depth - 1, {**plan, number: fault})
+
+
+def _branch(story: Story, depth: int, plan: Plan) -> Counter[str]:
+    return Counter(run.told[-1] if run.told else "refused" for run in explore(story, depth, plan))
+
+
+if __name__ == "__main__":
+    with Pool(int(sys.argv[2]) if sys.argv[2:] else None) as pool:
+        for story in STORIES:
+            points = next(explore(story, 0)).points
+            plans = [{number: fault} for number, point in enumerate(points) for fault in faults_at(point)]
+            branches = [(story, int(sys.argv[1]) - 1, plan) for plan in plans]
+            ends = sum(pool.starmap(_branch, branches, chunksize=1), Counter())
+            print(f"{story.__name__}: {len(points)} points, {ends.total():,} runs, {dict(ends)}", flush=True)
