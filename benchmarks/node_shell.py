@@ -91,6 +91,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder, bench(Path(folder), inducts=3) as site:
         with site.editing("site") as config:
             config["induct"]["queue"] = 32
+            config["strategy"] = "auction"
         site.start("induct-0", "induct-1", "induct-2", "eject-0")
         site.await_ready()
         station = psutil.Process(site.running["induct-0"].pid)

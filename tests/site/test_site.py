@@ -4,8 +4,11 @@ import json
 import re
 import secrets
 import shlex
+import shutil
 import subprocess
 import time
+
+import pytest
 
 from tests.site.bench import ENV, ROOT, SKERRY, bench, skerry
 
@@ -48,6 +51,7 @@ def test_two_stations_and_three_robots_deliver_parcels(tmp_path):
             assert lines and all(line["node"] == name and line["level"] != "error" for line in lines)
 
 
+@pytest.mark.skipif(not shutil.which("curl"), reason="the guide's examples need curl")
 def test_the_integration_guide_and_the_runbook_are_true(tmp_path):
     with bench(tmp_path, inducts=1, ejects=2) as site:
         site.start("induct-0", "eject-0", "eject-1")
