@@ -14,7 +14,7 @@
 | `test_api.py` | A 17 kB head was accepted. My count of a head's bytes restarted in the middle of a read that also held the end of the last request. | Counted in pieces of 512 bytes. |
 | Schemathesis | The document called an event of the stream a string. It showed only because a robot happened to deliver a parcel during the run. | The event has a schema. |
 | `test_site.py` | A robot was loaded *after* its drain got a 200. The station checked the notice only when a robot spoke, once a second. My test passed at first, since starting the command took about that long. | The station checks before each loading. The test drains by HTTP, with the robot on the dock. |
-| writing the threat model | A recorded radio frame is accepted by a fleet whose logical clock is behind it, as after a restart of the whole fleet. | See docs/threat-model.md. |
+| writing the threat model | A recorded radio frame was accepted by any fleet whose logical clock was behind it, as after a restart of the whole fleet. | A clock that leaps is challenged. A window of 2 s is left: see docs/threat-model.md. |
 
 Two of my own expectations were wrong, and I corrected the test: a mirror streams a station's outcomes only once
 that station is retired, and a station whose two mirrors lose their disks is not `lost`, since it has every row.
