@@ -3,6 +3,8 @@
 import json
 import shutil
 import signal
+import time
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import httpx
@@ -10,7 +12,7 @@ import psutil
 import pytest
 
 from skerry.history import events, read_history
-from skerry.hub.names import id_of
+from skerry.hub.names import NodeId, id_of
 from tests.harness.corner import Command, all_gone, eventually, loopback_hosts, scenario_in
 
 LOAD = "[[load]]\nper_hour = 3600\n"
@@ -91,16 +93,20 @@ def test_a_node_that_dies_by_itself_fails_the_run_with_its_traceback(tmp_path: P
     assert "failed: Traceback" in run.output
 
 
+def machines_in(folder: Path, count: int) -> Callable[[int], Command]:
+    scenario, hosts = scenario_in(folder, "duration_s = 20", LOAD), loopback_hosts(count)
+    (folder / "key").write_text("a key for this test only")
+    options = ("--machines", hosts, "--key-file", folder / "key", "--place")
+    return lambda place: Command("run", scenario, folder / f"out-{place}", *options, place)
+
+
+def nodes_in(family: Iterable[str]) -> set[NodeId]:
+    return {id_of(name) for name in family if name.startswith(("robot-", "induct-", "eject-"))}
+
+
 @pytest.mark.parametrize("disk", ["empty", pytest.param("kept", marks=pytest.mark.full)])
 def test_one_of_two_machines_is_killed_and_rejoins(tmp_path: Path, disk: str) -> None:
-    scenario = scenario_in(tmp_path, "duration_s = 20", LOAD)
-    (tmp_path / "key").write_text("a key for this test only")
-    hosts = loopback_hosts(2)
-
-    def machine(place: int) -> Command:
-        options = ("--machines", hosts, "--place", place, "--key-file", tmp_path / "key")
-        return Command("run", scenario, tmp_path / f"out-{place}", *options)
-
+    machine = machines_in(tmp_path, 2)
     with machine(1) as survivor:
         # The machine that began the run, and would have gathered it, is the one to go.
         with machine(0) as doomed:
@@ -114,7 +120,7 @@ def test_one_of_two_machines_is_killed_and_rejoins(tmp_path: Path, disk: str) ->
             assert (back.finish(), survivor.finish()) == (0, 0)
 
     history = read_history(back.out)
-    lost = {id_of(name) for name in family if name.startswith(("robot-", "induct-", "eject-"))}
+    lost = nodes_in(family)
     assert {(down.node, down.disk) for down in history.of(events.Down)} == {(node, disk) for node in lost}
     assert {up.node for up in history.of(events.Up)} == lost
     assert history.of(events.Unwitnessed)
@@ -123,3 +129,22 @@ def test_one_of_two_machines_is_killed_and_rejoins(tmp_path: Path, disk: str) ->
     assert sorted(picked) == sorted({ack.task for ack in history.of(events.Ack)})
     assert sorted(picked) == sorted(drop.task for drop in history.of(events.Drop))
     assert {drop.robot for drop in history.of(events.Drop) if drop.t > history.of(events.Up)[0].t} & lost
+
+
+@pytest.mark.full
+def test_a_paused_machine_says_so_but_a_stalled_keeper_does_not(tmp_path: Path) -> None:
+    machine = machines_in(tmp_path, 3)
+    with machine(0) as first, machine(1) as paused, machine(2) as stalled:
+        eventually(lambda: first.ask("control", "GET", "/v1/fleet").json().get("saved", 0) >= 2)
+        family = paused.family()
+        victims = [psutil.Process(paused.process.pid), *family.values(), stalled.family()["keeper"]]
+        for process in victims:
+            process.suspend()
+        time.sleep(1.5)
+        victims.pop().resume()
+        time.sleep(1.5)
+        for process in victims:
+            process.resume()
+        assert (first.finish(), paused.finish(), stalled.finish()) == (0, 0, 0)
+    downs = read_history(first.out).of(events.Down)
+    assert {(down.node, down.kind) for down in downs} == {(node, "pause") for node in nodes_in(family)}

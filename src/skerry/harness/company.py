@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from skerry.harness.annals import PULSE_S, SILENT_S, Annals, Entry, Pulse, Share, author
 from skerry.harness.children import await_data
 from skerry.harness.gossip import Gossip
+from skerry.harness.panel import PAUSE_S
 from skerry.harness.stage import Stage
 from skerry.harness.strikes import own_serial
 from skerry.hub.errors import RunFailed
@@ -24,7 +25,6 @@ from skerry.world.scenario import DiskFate
 
 JOIN_S = 600.0
 
-_PAUSE_S = 1.0
 _SETTLE_S = 1.0  # before a run's first moment, or a newcomer's: time enough to have heard every peer
 _CLOCK_EVERY_S = 5.0
 
@@ -42,7 +42,7 @@ class Company(Gossip):
         self._absent: dict[int, Hit] = {}
         self._pulse_s = self._clock_s = self._hailed_at = self._grace_s = -math.inf
         self._error_s = 0.0
-        self._turn = (math.inf, 0.0)
+        self._turned_at = math.inf
 
     def find_run(self, wait_for: Waiter) -> None:
         for _ in self._rounds(wait_for):
@@ -86,11 +86,13 @@ class Company(Gossip):
         self.hail()
 
     def paused_since(self) -> float | None:
-        """Call it first in each turn. Time that passed without this process using it was a pause."""
-        (last, last_cpu_s), self._turn = self._turn, (time.monotonic(), time.process_time())
-        if self._turn[0] - last - (self._turn[1] - last_cpu_s) < _PAUSE_S:
-            return None
-        return float(last - self._panel.origin[0] + SILENT_S)
+        """Call it first in each turn. A pause excuses the nodes, so it takes two witnesses: a keeper may
+        merely have been busy or waiting for the disk, but the mast does neither."""
+        panel, last, now = self._panel, self._turned_at, time.monotonic()
+        self._turned_at = now
+        if now - last > PAUSE_S and (now - panel.turned_at[0] > PAUSE_S / 2 or panel.woke_at[0] > last):
+            return float(last - panel.origin[0] + SILENT_S)
+        return None
 
     def news(self) -> list[Entry]:
         self.listen()
@@ -136,5 +138,5 @@ class Company(Gossip):
             await_data(self.fileno(), 0.005 if self.ready else PULSE_S)
         raise RunFailed(
             f"no run to join after {JOIN_S:g} s; not heard: machine {unheard or 'none'}. All machines need "
-            "the same --machines, key, scenario, seed and strategy"
+            "the same version of Skerry, --machines, key, scenario, seed and strategy"
         )

@@ -24,11 +24,10 @@ from numpy.typing import NDArray
 
 from skerry.harness import annals, scribe, survey
 from skerry.harness.annals import SILENT_S, Entry, Pulse, Share, StreamId, Synced
+from skerry.harness.panel import PAUSE_S
 from skerry.history import FileWriter, events, files
 from skerry.hub.errors import BadInput
 from skerry.hub.names import NOBODY, Kind, NodeId
-
-_GAP_S = 1.0  # in a pulse: the machine was paused
 
 
 @dataclass
@@ -57,7 +56,7 @@ def gather(run: Path, folders: Sequence[Path]) -> None:
     ends = [entry.t for life in lives for entry in life.entries if isinstance(entry, events.End)]
     end_s = min(ends, default=max(life.pulses[-1] for life in lives))
     for life in lives:
-        if life.pulses[-1] < end_s - _GAP_S:
+        if life.pulses[-1] < end_s - PAUSE_S:
             life.lost_at = life.pulses[-1] + SILENT_S
 
     shutil.rmtree(run / files.FOLDER, ignore_errors=True)
@@ -186,7 +185,7 @@ def _groups(lives: Sequence[_Life]) -> Iterator[events.Groups]:
         homes[list(life.nodes)] = life.machine
         own = [event for event in life.floor or () if isinstance(event, events.Groups)]
         changes += [(groups.t, life.machine, groups) for groups in own]
-        silences = [a for a, b in itertools.pairwise(life.pulses) if b - a > _GAP_S]
+        silences = [a for a, b in itertools.pairwise(life.pulses) if b - a > PAUSE_S]
         changes += [(t + SILENT_S, life.machine, None) for t in silences]
         if own and life.lost_at < math.inf:
             changes.append((max(own[-1].t + SILENT_S / 2, life.witnessed_until), life.machine, None))

@@ -14,15 +14,16 @@ import socket
 import struct
 import time
 from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import lru_cache
 
 from skerry.harness.children import await_data
 from skerry.harness.machines import Port
-from skerry.harness.panel import CONTACT_S
+from skerry.harness.panel import CONTACT_S, PAUSE_S
 from skerry.harness.stage import Stage
 from skerry.harness.trunk import PAYLOAD_BYTES, Trunk
-from skerry.history import events
+from skerry.history import FileWriter, events
 from skerry.site.udp import Address
 
 SENT = struct.Struct("<HHd")
@@ -41,6 +42,30 @@ _KEEPALIVE_S = 0.02
 _WINDOW_S = 2.0
 _DRAIN_LIMIT = 2048
 _SO_MEMINFO = 55
+
+
+class Tally:
+    """Records from a thread of its own: a write can wait long for a disk that hundreds of nodes sync."""
+
+    def __init__(self, stage: Stage, name: str) -> None:
+        self._stage = stage
+        self._name = name
+        self._now = stage.panel.true_clock()
+        self._thread = ThreadPoolExecutor(1)
+        self._writer: FileWriter | None = None
+        self._written: Future[None] | None = None
+
+    def record(self, *amounts: events.Event) -> None:
+        if self._written and self._written.done():
+            self._written.result()
+        for amount in amounts:
+            amount.t = self._now()
+        self._written = self._thread.submit(self._write, amounts)
+
+    def _write(self, amounts: Sequence[events.Event]) -> None:
+        self._writer = self._writer or self._stage.writer(self._name)
+        for amount in amounts:
+            self._writer.write(amount)
 
 
 class _Peer:
@@ -80,19 +105,17 @@ class Mast:
         self._drops = 0
 
     def serve(self) -> None:
-        writer = None
-        tallied_at = 0.0
+        tally, tallied_at = Tally(self._stage, "mast"), 0.0
         while True:
             busy = self.turn()
             now = time.monotonic() - self._panel.origin[0]
             if now >= tallied_at + TALLY_S and self._panel.serving[0]:
-                writer = writer or self._stage.writer("mast")
                 self._traffic.over_s, tallied_at = min(now - tallied_at, 2 * TALLY_S), now
-                writer.write(self._traffic)
+                tally.record(self._traffic)
                 self._traffic = events.Traffic(0.0)
                 if lost := dropped(self._sock) - self._drops:
                     self._drops += lost
-                    writer.write(events.Lag([LOST_MS], [lost]))
+                    tally.record(events.Lag([LOST_MS], [lost]))
             if not (busy or self._trunk):
                 await_data(self._sock.fileno(), 1.0)
                 now = time.monotonic() - self._panel.origin[0]
@@ -161,6 +184,9 @@ class Mast:
                     panel.heard_at[machine] = now
                     self._add(payload[_HEAD.size :])
         now = time.monotonic()
+        if now - panel.turned_at[0] > PAUSE_S - CONTACT_S:
+            panel.woke_at[0] = now
+        panel.turned_at[0] = now
         for peer in self._peers.values():
             if now - peer.sent_at >= (self._hold_s if peer.batch else _KEEPALIVE_S):
                 self._send(peer)

@@ -15,6 +15,9 @@ from typing import Any
 CONTACT_S = 0.25
 """A machine that has not been heard for this long is out of contact."""
 
+PAUSE_S = 1.0
+"""A machine on which nothing has run for this long was paused."""
+
 _BOARD_BYTES = 64 << 20  # only what is written is ever backed
 _BOARD_HEAD = struct.Struct("<QII")
 
@@ -40,7 +43,9 @@ class Panel:
         # By each node's drivers.
         self.radio_port = _dials("H", nodes)
         self.claiming = _dials("?", nodes)
-        # By the mast.
+        # By the mast, if there are other machines.
+        self.turned_at = _dials("d", 1)  # on the monotonic clock
+        self.woke_at = _dials("d", 1)  # its first turn after a gap of about `PAUSE_S` or more
         self.heard_at = _dials("d", machines)  # on the monotonic clock; only while it serves, and hears us
         self.offset_s = _dials("d", machines)  # our monotonic clock less theirs
         self.error_s = _dials("d", machines)  # what that may be wrong by; infinite until it is measured

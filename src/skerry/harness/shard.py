@@ -24,7 +24,7 @@ from random import Random
 import msgspec
 
 from skerry.harness.children import await_data
-from skerry.harness.mast import LOST_MS, SENT, TALLY_S, TICK_S, dropped
+from skerry.harness.mast import LOST_MS, SENT, TALLY_S, TICK_S, Tally, dropped
 from skerry.harness.stage import LOOPBACK, Stage
 from skerry.history import events
 from skerry.world.air import Air
@@ -59,7 +59,7 @@ class Shard:
         panel = self._stage.panel
         while not panel.serving[0]:
             time.sleep(0.01)
-        writer, tallied_at = self._stage.writer("shard"), self._now()
+        tally, tallied_at = Tally(self._stage, "shard"), self._now()
         while True:
             self.deliver()
             if notice := panel.links.news():
@@ -68,8 +68,7 @@ class Shard:
             self.deliver()
             now = self._now()
             if now >= tallied_at + TALLY_S:
-                for event in self.tally(now - tallied_at):
-                    writer.write(event)
+                tally.record(*self.tally(now - tallied_at))
                 tallied_at = now
             if not self._wheel:
                 await_data(self._sock.fileno(), 1.0)

@@ -88,7 +88,11 @@ class Stage:
         scenario = msgspec.to_builtins(cast.scenario)
         del scenario["floor"]["map"]  # the path may differ between machines; the floor may not
         floor = (cast.floor.free.tobytes(), cast.floor.inducts, cast.floor.ejects)
-        play = (scenario, floor, self.strategy.name, self.machines.count, self.endless)
+        package = Path(__file__).parents[1]
+        code = (
+            [path.read_bytes() for path in sorted(package.rglob("*.py"))] if self.machines.count > 1 else []
+        )
+        play = (code, scenario, floor, self.strategy.name, self.machines.count, self.endless)
         return hashlib.sha256(msgspec.msgpack.encode(play)).digest()
 
     def _give_addresses(self) -> None:

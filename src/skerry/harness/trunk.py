@@ -1,7 +1,7 @@
 """Datagrams between machines: sealed with the fleet's key, and small enough for a 1,500-byte MTU.
 
-The key is mixed with what is being run, so a machine that was given another scenario, seed or strategy is
-simply not heard.
+The key is mixed with what is being run, so a machine with another scenario, seed, strategy or version of the
+code is simply not heard.
 """
 
 import hashlib
