@@ -5,6 +5,7 @@ restart as at the first start. It reports a node stopped or ended only once the 
 the node can't have acted, which is what lets the history say `down`.
 """
 
+import ctypes
 import gc
 import os
 import select
@@ -22,6 +23,7 @@ from skerry.hub.names import NodeId, name_of
 from skerry.world.scenario import DiskFate
 
 _FLUSH_S = 0.01
+_PLUGGED_BYTES = 4 << 20
 
 
 class Birth(Struct, tag=True):
@@ -55,6 +57,7 @@ class Nursery:
         poll = select.poll()
         poll.register(bell, select.POLLIN)
         poll.register(self._keeper, select.POLLIN)
+        _plug_holes()
         gc.freeze()
         with suppress(EOFError):
             while True:
@@ -94,3 +97,15 @@ class Nursery:
             panel.pid[place] = 0
             panel.spent_cpu_s[place] += usage.ru_utime + usage.ru_stime
             self._keeper.send(Stilled(node, os.waitstatus_to_exitcode(status)))
+
+
+def _plug_holes() -> None:
+    """Fills the gaps that imports left in C's heap: a child that used one would copy its whole page."""
+    libc = ctypes.CDLL(None)
+    libc.malloc.restype = libc.sbrk.restype = ctypes.c_void_p
+    for size in (4000, 1000, 200, 24):
+        top = libc.sbrk(0)
+        for _ in range(_PLUGGED_BYTES // size):
+            if libc.sbrk(0) != top:
+                break
+            libc.malloc(size)
