@@ -1,10 +1,10 @@
-"""Authentic, fresh messages over a dock link or the wire, with no clock and nothing kept on disk.
+"""Authentic, fresh messages over a dock link or the wire, with no shared clock and nothing on disk.
 
 A packet names its sender and addressee and ends in a keyed BLAKE2b tag. That stops forgery; tickets stop
 replay. The receiver gives each sender a random *ticket*, and accepts each of the sender's counters once
 under it. A packet with any other ticket only earns a *challenge* that offers a new one, upon which a
-living sender repeats the message. A receiver that restarts has forgotten its tickets, so nothing
-recorded earlier is of use.
+living sender repeats the message, if it is under a second old. A receiver that restarts has forgotten its
+tickets, so nothing recorded earlier is of use.
 
 Every start of a node is a new *life*, a random number, and a ticket is bound to the life that first used
 it. So once a message from a new life has been accepted, no straggler from an earlier one ever is. The
@@ -28,6 +28,7 @@ M = TypeVar("M")
 _HEADER = struct.Struct("<HH?QQQ")  # sender, addressee, is a challenge, life, ticket, counter
 _TAG_BYTES = 16
 _WINDOW = 64  # how far a packet may be overtaken
+_REPEAT_S = 1.0
 _NO_TICKET = 0
 _encode = Encoder().encode
 
@@ -44,6 +45,7 @@ class _Sent(NamedTuple):
     to: NodeId
     ticket: int
     body: bytes
+    at: float
 
 
 @dataclass(slots=True)
@@ -72,18 +74,22 @@ class Channel(Generic[M]):
         self._sent: dict[int, _Sent] = {}
         self._counter = 0
         self.life = self._fresh()
+        self.now = 0.0
+        """Set by `receive`, and by the node before it sends of its own accord."""
 
     def __len__(self) -> int:
         return len(self._peers)
 
     def send(self, to: NodeId, message: M) -> None:
         body = _encode(message)
-        if len(body) > BODY_BYTES:
-            raise ValueError(f"a {type(message).__name__} of {len(body)} bytes doesn't fit the {self._name}")
-        self._transmit(to, body)
+        if len(body) <= BODY_BYTES:
+            self._transmit(to, body, self.now)
+        else:  # only by quoting an absurd message from somebody who has the key
+            self._drop("unsendable")
 
-    def receive(self, packet: bytes) -> Received[M] | None:
+    def receive(self, packet: bytes, now: float) -> Received[M] | None:
         """The message, if it is authentic, meant for this node, and has not been accepted before."""
+        self.now = now
         if len(packet) > WIRE_MTU:
             return self._drop("oversized")
         if len(packet) < _HEADER.size + _TAG_BYTES:
@@ -119,13 +125,14 @@ class Channel(Generic[M]):
         # A straggler from before the last change of ticket must not cause another, or they never end.
         if sent.ticket == peer.theirs:
             peer.theirs = offer
-        self._transmit(sender, sent.body)
+        if self.now < sent.at + _REPEAT_S:
+            self._transmit(sender, sent.body, sent.at)
         return None
 
-    def _transmit(self, to: NodeId, body: bytes) -> None:
+    def _transmit(self, to: NodeId, body: bytes, at: float) -> None:
         self._counter += 1
         ticket = self._peer(to).theirs
-        self._sent[self._counter] = _Sent(to, ticket, body)
+        self._sent[self._counter] = _Sent(to, ticket, body, at)
         self._sent.pop(self._counter - min(self._room, _WINDOW), None)
         self._emit(to, _HEADER.pack(self._me, to, False, self.life, ticket, self._counter) + body)
 

@@ -2,8 +2,9 @@
 
 A story is deterministic, so its *points* (see `hall.Point`) can be numbered. It is run once for each fault
 at each point, and each of those runs again for each fault at each later point, to the depth asked for.
-Messages are lost or held up; at a write, a belt or a chute the power is cut, and the disk comes back kept,
-old or empty. Meanwhile a client reads at every keeper, and what it is told is held against the world.
+Messages are lost or held up. The power is cut before and after each write and each act of a belt or chute,
+and of any station between two scenes; the disk comes back kept, old or empty.
+Meanwhile a client reads at every keeper, and what it is told is held against the world.
 
     python -m tests.induct.explorer DEPTH [JOBS]
 """
@@ -21,6 +22,7 @@ from skerry.robot import RobotRules
 from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, DiskFate, Hall, Point, PowerCut
 
 TASK = "p"
+_SPARE = 1  # a second robot, which only some stories start
 _DISKS: tuple[DiskFate, ...] = ("kept", "old", "empty")
 _LATE_S = 3.0
 _PATIENCE_S = 150.0
@@ -37,6 +39,9 @@ Plan = Mapping[int, Fault]
 class Run:
     def __init__(self, plan: Plan) -> None:
         self.hall = Hall(
+            robots=2,
+            late=[_SPARE],
+            queue=2,
             trip_m=4,
             overdue_s=1.0,
             grace_s=1.0,
@@ -55,7 +60,7 @@ class Run:
 
     def _fate(self, point: Point) -> float:
         """Of a stream of messages, such as a robot's repeats, only a burst every few seconds is numbered."""
-        if OTHER_EJECT in (point.node, point.to):
+        if {OTHER_EJECT, _SPARE} & {point.node, point.to}:
             return 0.0
         if point.to is not None:
             since_s = self.hall.now - self._recent.get(point, -math.inf)
@@ -99,6 +104,12 @@ class Run:
                 for answer in answers:
                     self.hear(answer)
             hall.fate = self._fate
+        for station in (*hall.inducts, EJECT):
+            try:
+                if hall.running(station):
+                    self._fate(Point(station, "between scenes"))
+            except PowerCut as cut:
+                hall.crash(station, cut.disk, cut.for_s)
 
     def hear(self, answer: Answer) -> None:
         assert not (self.acked and answer.verdict is Verdict.NOT_FOUND), "a saved task was lost"
@@ -121,24 +132,35 @@ class Run:
             assert not (said == "cancelled" and hall.handovers), "cancelled, yet picked up"
 
     def finish(self) -> None:
-        self.watch(lambda: self.told and not self.hall.vehicles[0].deck)
+        self.watch(lambda: self.told and not any(vehicle.deck for vehicle in self.hall.vehicles.values()))
         end = self.hall.now + 4.0
         self.watch(lambda: self.hall.now > end)
         self.check()
 
 
 def delivery(run: Run) -> None:
+    """A second robot stands ready, and would take the parcel if it were offered again."""
+    run.hall.start(_SPARE)
     run.save()
     run.finish()
 
 
+def no_witness(run: Run) -> None:
+    """The carrier dies as it is unloaded, so it can't vouch for the delivery."""
+    hall = run.hall
+    run.save()
+    hall.run(_PATIENCE_S, until=lambda: hall.delivered)
+    hall.crash(0, "empty")
+    run.finish()
+
+
 def late_carrier(run: Run) -> None:
-    """The carrier stops on its way, and goes on once the token is void."""
+    """The carrier stops on its way, and goes on once it has been given up on."""
     hall = run.hall
     run.save()
     run.watch(lambda: hall.handovers)
     hall.crash(0)
-    run.watch(lambda: hall.counts["token_voided"] or run.told)
+    run.watch(lambda: run.told)
     hall.start(0)
     run.finish()
 
@@ -186,11 +208,9 @@ def refusal(run: Run) -> None:
     hall = run.hall
     hall.crash(0)
     hall.run(2.0)
-    hall.fate = lambda point: 0.0
-    for number in range(hall.rules.queue - 1):
-        hall.submit(f"filler-{number}")
+    while hall.submit("filler") is Verdict.UNAVAILABLE:
+        hall.run(0.25)
     hall.back_up()
-    hall.fate = run._fate
     verdicts = {TASK: Verdict.UNAVAILABLE, "rival": Verdict.UNAVAILABLE}
     for order in ([TASK, "rival"], *[["rival", TASK]] * 10):
         for task in order:
@@ -203,7 +223,15 @@ def refusal(run: Run) -> None:
 
 
 Story = Callable[[Run], None]
-STORIES: tuple[Story, ...] = (delivery, late_carrier, photo_finish, cancel_race, retirement, refusal)
+STORIES: tuple[Story, ...] = (
+    delivery,
+    no_witness,
+    late_carrier,
+    photo_finish,
+    cancel_race,
+    retirement,
+    refusal,
+)
 
 
 def faults_at(point: Point) -> list[Fault]:

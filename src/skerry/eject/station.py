@@ -66,13 +66,15 @@ class Eject:
         self._free_at = -inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
+        self._dock.now = self._wire.now = now
         wake = self._serve(now)
         for label, robot, tries in self._book.due(now):
             self._tell_keepers(label, wired.Receipt(label, robot), everyone=tries > 0)
         return min(wake, self._book.tidy(now))
 
     def on_dock(self, message: bytes, now: float) -> None:
-        received = self._dock.receive(message)
+        self._wire.now = now
+        received = self._dock.receive(message, now)
         if received is None or kind_of(robot := received.sender) is not Kind.ROBOT:
             return
         match received.message:
@@ -82,7 +84,8 @@ class Eject:
                 self._tell_keepers(label, wired.Receipt(label, robot, hearsay=True), everyone=True)
 
     def on_wire(self, message: bytes, now: float) -> None:
-        received = self._wire.receive(message)
+        self._dock.now = now
+        received = self._wire.receive(message, now)
         if received is None or kind_of(sender := received.sender) is not Kind.INDUCT:
             return
         match received.message:

@@ -196,7 +196,7 @@ class Counter:
 
     def _stir(self, now: float) -> None:
         """Something has happened, so the next step has work to do."""
-        self._due = now
+        self._due = self._wire.now = now
         if self._fence.woke(now):
             for office in self._offices.values():
                 if office.pursuit is not None:

@@ -66,7 +66,7 @@ class Keeper:
             return done
 
         def begin(row: Row | None) -> None:
-            if row is None or (receipt.hearsay and not _credible(row, receipt)):
+            if row is None or not self._credible(row, receipt):
                 self._recorder.count("receipt_unmatched")
                 filed()
                 return
@@ -75,7 +75,8 @@ class Keeper:
                 ledger.write(replace(row, picked=True, carrier=receipt.robot, end=End(Ending.DELIVERED)))
             self._waits.add(now, _PATIENCE_S, attempt, _nothing)
 
-        self._look_up(receipt.label, begin, ask=receipt.hearsay)
+        known = ledger.rows.get(task)
+        self._look_up(receipt.label, begin, ask=receipt.hearsay or not (known and known.cleared))
 
     def _look_up(self, label: Label, then: Callable[[Row | None], None], *, ask: bool = False) -> None:
         """A mirror may lag, but it and any other keeper between them have all that has settled."""
@@ -91,6 +92,15 @@ class Keeper:
         else:
             found()
 
+    def _credible(self, row: Row, receipt: Receipt) -> bool:
+        """What was never cleared was never unloaded: such a receipt is for an earlier use of the barcode."""
+        if not receipt.hearsay:
+            may_have_forgotten = not self._ledger.peers or self._ledger.head.doubt_epoch > 0
+            return bool(row.cleared) or may_have_forgotten
+        # A robot's word counts only where evidence is lacking.
+        doubtful = row.end.ending in (Ending.OPEN, Ending.UNCONFIRMED, Ending.DELIVERED)
+        return doubtful and bool(row.cleared) and row.carrier == receipt.robot
+
     def _count(self, row: Row, receipt: Receipt) -> None:
         if receipt.hearsay:
             self._recorder.count("receipt_from_robot")
@@ -103,12 +113,6 @@ class Keeper:
 
 def _may_carry(row: Row, request: Clear) -> bool:
     return row.carrier in (NOBODY, request.robot) and request.token in ("", row.token(request.robot))
-
-
-def _credible(row: Row, receipt: Receipt) -> bool:
-    """A robot's word counts only for an unloading that was cleared, and only where evidence is lacking."""
-    doubtful = row.end.ending in (Ending.OPEN, Ending.UNCONFIRMED, Ending.DELIVERED)
-    return doubtful and bool(row.cleared) and row.carrier == receipt.robot
 
 
 def _nothing() -> None:

@@ -22,7 +22,6 @@ from skerry.induct.peer import Peer
 from skerry.induct.shelf import Shelf
 from skerry.wire.entries import Head, Mark, Row
 from skerry.wire.messages import (
-    ROWS_A_MESSAGE,
     Copy,
     Fetch,
     Fetched,
@@ -141,7 +140,7 @@ class Ledger:
                 if self._catch_up and sender not in self._catch_up.rolls and is_new:
                     self._catch_up.ask(sender)  # it has only just started: no need to wait for our timer
             case Fetch(_, nonce, after):
-                rows = self._held(sorted(task for task in self.rows if task > after)[:ROWS_A_MESSAGE])
+                rows = self._held(peer.page(nonce, after, self.rows))
                 self._wire.send(sender, Fetched(self.owner, nonce, after, self.head, rows, self._shelf.clean))
             case Roll() if self._catch_up:
                 self._catch_up.on_roll(sender, message, now)

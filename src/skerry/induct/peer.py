@@ -1,6 +1,8 @@
 """What one keeper still owes another: the rows that the other is not known to hold as they are now."""
 
-from collections.abc import Iterator
+from bisect import bisect_right
+from collections.abc import Collection, Iterator
+from itertools import islice
 from math import inf
 
 from skerry.wire.messages import ROWS_A_MESSAGE
@@ -17,6 +19,7 @@ class Peer:
         self._sent: dict[str, None] = {}
         self._retry_s = _FIRST_RETRY_S
         self.retry_at = inf
+        self._listing: tuple[int, list[str]] | None = None
 
     @property
     def size(self) -> int:
@@ -39,6 +42,17 @@ class Peer:
         if self.silent:
             self.retry_at = now
         self._retry_s = _FIRST_RETRY_S
+
+    def page(self, nonce: int, after: str, tasks: Collection[str]) -> list[str]:
+        """The next tasks for it to catch up on. Those added since it began owe nothing to its old disk."""
+        if self._listing is None or self._listing[0] != nonce:
+            self._listing = (nonce, sorted(tasks))
+        listing = self._listing[1]
+        rest = (listing[place] for place in range(bisect_right(listing, after), len(listing)))
+        page = list(islice((task for task in rest if task in tasks), ROWS_A_MESSAGE))  # some may be pruned
+        if not page:
+            self._listing = None
+        return page
 
     def batches(self, now: float) -> Iterator[list[str]]:
         """The keys to send now. The newest go first, since a client may be waiting on them."""

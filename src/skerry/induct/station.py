@@ -29,6 +29,7 @@ from skerry.wire.entries import Notice, Service
 from skerry.wire.messages import open_wire
 
 _ROBOTS_REMEMBERED = 1024
+_SLOWEST_M_S = 0.01  # a carrier's deadline comes from its speed; a drained robot gives none
 
 
 class Induct(Counter):
@@ -68,7 +69,7 @@ class Induct(Counter):
         return wake if wake < self._due else self._due
 
     def on_dock(self, message: bytes, now: float) -> None:
-        received = self._dock.receive(message)
+        received = self._dock.receive(message, now)
         if received is None or kind_of(robot := received.sender) is not Kind.ROBOT:
             return
         self._stir(now)
@@ -76,7 +77,7 @@ class Induct(Counter):
             case said.Ready(speed_m_s, note):
                 if note:
                     self._desk.on_note(note, now)
-                if 0 < speed_m_s < inf and self._board.about(robot).service is Service.IN_SERVICE:
+                if _SLOWEST_M_S <= speed_m_s < inf and self._board.about(robot).service is Service.IN_SERVICE:
                     self._bay.on_ready(robot, speed_m_s, now)
                 else:
                     self._bay.on_leaving(robot)
@@ -97,7 +98,8 @@ class Induct(Counter):
                         )
 
     def on_wire(self, message: bytes, now: float) -> None:
-        received = self._wire.receive(message)
+        self._dock.now = now
+        received = self._wire.receive(message, now)
         if received is None or self._retired:
             return
         self._stir(now)
@@ -163,6 +165,7 @@ class Induct(Counter):
     def _turn(self, now: float) -> None:
         """Does all that is due. The dock comes before any disk, since belt wait is what counts."""
         self._stir(now)
+        self._dock.now = now
         self._part_with_retired()
         self._due = self._turn_retired(now) if self._retired else self._turn_in_service(now)
         for robot in self._greeted:

@@ -62,7 +62,7 @@ class Robot:
         if now < self._due and self._bidder.goal == self._goal:
             return wake if wake < self._due else self._due
         self._goal = self._bidder.goal
-        self._due = inf
+        self._due, self._dock.now = inf, now
         if self._state is not None and self._act(self._state, now):
             wake = self._bidder.step(now, ())
             if self._bidder.goal != self._goal:
@@ -82,7 +82,7 @@ class Robot:
         self._due = now
 
     def on_dock(self, message: bytes, now: float) -> None:
-        received = self._dock.receive(message)
+        received = self._dock.receive(message, now)
         if received is None or kind_of(received.sender) is Kind.ROBOT:
             return
         stay = self._stay if self._stay and self._stay.station == received.sender else None
@@ -127,8 +127,8 @@ class Robot:
             self._order = None
             self._vehicle.drive(state.cell)
         here = self._station_at(state.cell) if state.goal is None else None
-        if here is not None and self._pocket.drops:
-            self._remind(here, now)
+        if self._pocket.drops:
+            self._remind(state, now)
         if state.deck and state.handling and self._pocket.token(state.deck.task) == "":
             self._ask_token(state.deck, now)
         wanted = here is not None and not state.handling and station in (here, None)
@@ -206,13 +206,15 @@ class Robot:
         elif self._state and self._state.cell == self._floor.cell_of(label.induct):
             self._dock.send(label.induct, said.AskToken(label.task))
 
-    def _remind(self, station: NodeId, now: float) -> None:
+    def _remind(self, state: VehicleState, now: float) -> None:
         if now >= self._remind_at:
             self._remind_at = now + REPEAT_S
             self._pocket.write_drops()
-            for label in self._pocket.drops:
-                self._recorder.count("robot_vouched")
-                self._dock.send(station, said.Dropped(label))
+            stands = state.goal is None or state.handling
+            if stands and (station := self._station_at(state.cell)) is not None:
+                for label in self._pocket.drops:
+                    self._recorder.count("robot_vouched")
+                    self._dock.send(station, said.Dropped(label))
         self._due = min(self._due, self._remind_at)
 
     def _deck_changed(self, before: VehicleState, now: float) -> None:

@@ -1,0 +1,123 @@
+"""The protocol explored exhaustively, twice over, and each exploration shown to catch planted bugs.
+
+The real logic is run under every placing of a few faults (`explorer`). A model of it is run under every
+interleaving (`ledger.pml`, which needs spin and a C compiler).
+"""
+
+import re
+import shutil
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from skerry.induct.bay import Bay, _Parcel
+from skerry.induct.catch_up import CatchUp
+from skerry.induct.ledger import Ledger
+from skerry.induct.pursuit import Pursuit
+from skerry.wire.entries import Ending, Row
+from tests.induct import explorer
+from tests.induct.explorer import STORIES, Story, explore
+
+Plant = Callable[[pytest.MonkeyPatch], None]
+QUICK = (explorer.delivery, explorer.no_witness, explorer.cancel_race, explorer.refusal)
+
+
+@pytest.mark.parametrize(
+    "story", [pytest.param(s, marks=[pytest.mark.full] * (s not in QUICK)) for s in STORIES]
+)
+def test_no_single_fault_breaks_a_promise(story: Story) -> None:
+    assert sum(1 for _ in explore(story, 1)) > 25
+
+
+@pytest.mark.full
+def test_no_two_faults_make_a_refusal_untrue() -> None:
+    assert sum(1 for _ in explore(explorer.refusal, 2)) > 500
+
+
+def settle_without_a_mirror(patch: pytest.MonkeyPatch) -> None:
+    def write(self: Ledger, row: Row, real: Callable[..., None] = Ledger.write) -> None:
+        real(self, row)
+        self._settle(row.task)
+
+    patch.setattr(Ledger, "write", write)
+
+
+def trust_the_disk(patch: pytest.MonkeyPatch) -> None:
+    patch.setattr(CatchUp, "on_fetched", lambda self, peer, page, now: self._after.pop(peer, None))
+
+
+def trust_the_ledger_and_not_the_belt(patch: pytest.MonkeyPatch) -> None:
+    def admit(self: Bay, row: Row, now: float, real: Callable[..., None] = Bay._admit) -> None:
+        real(self, row, now)
+        self.parcels.setdefault(row.task, _Parcel(now))
+
+    patch.setattr(Bay, "_admit", admit)
+
+
+def leave_the_void_to_the_eject_stations_disk(patch: pytest.MonkeyPatch) -> None:
+    patch.setattr(Row, "deliverable", True)
+
+
+def believe_an_eject_station_about_its_earlier_lives(patch: pytest.MonkeyPatch) -> None:
+    def end(self: Pursuit, row: Row, ending: Ending, counter: str) -> None:
+        self._steward.end(row.task, Ending.CARRIER_LOST)
+
+    patch.setattr(Pursuit, "_end", end)
+
+
+@pytest.mark.parametrize(
+    ("plant", "story", "breach"),
+    [
+        (settle_without_a_mirror, explorer.refusal, "belt|FULL"),
+        (trust_the_disk, explorer.delivery, "never saved|was lost"),
+        (trust_the_ledger_and_not_the_belt, explorer.delivery, "handed over twice"),
+        (leave_the_void_to_the_eject_stations_disk, explorer.late_carrier, "untrue|then delivered"),
+        (believe_an_eject_station_about_its_earlier_lives, explorer.no_witness, "untrue|then delivered"),
+    ],
+)
+def test_a_planted_bug_is_caught(
+    plant: Plant, story: Story, breach: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    plant(monkeypatch)
+    with pytest.raises(AssertionError, match=breach):
+        list(explore(story, 1))
+
+
+def spin(folder: Path, *options: str) -> str:
+    if not (shutil.which("spin") and shutil.which("cc")):
+        pytest.skip("needs spin and a C compiler")
+    model = Path(__file__).with_name("ledger.pml")
+    for command in (
+        ["spin", *(f"-D{option}" for option in options), "-a", shutil.copy(model, folder)],
+        ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"],
+        ["./pan", "-E", "-n"],
+    ):
+        report = subprocess.run(command, cwd=folder, check=True, capture_output=True, text=True).stdout
+    return report
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("size", ["CRASHES=1", "CRASHES=0 VISITS=2", "CRASHES=0 RETIRE"])
+def test_the_model_keeps_the_promises_in_every_state(size: str, tmp_path: Path) -> None:
+    report = spin(tmp_path, *size.split())
+    assert "errors: 0" in report
+    assert not re.search("Search not completed|too small", report)
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    "bug",
+    [
+        "ACK_BEFORE_IT_SETTLES",
+        "CATCH_UP_FROM_ONE",
+        "NO_FENCE",
+        "VOID_BEFORE_IT_SETTLES",
+        "TRUST_ANY_LIFE",
+        "TRUST_THE_LEDGER_NOT_THE_BELT",
+        "GRANT_ON_AN_OLD_VALUE VISITS=2",
+    ],
+)
+def test_the_model_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:
+    assert "pan:1: assertion violated" in spin(tmp_path, *bug.split())

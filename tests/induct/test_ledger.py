@@ -1,0 +1,268 @@
+"""Promise 1, as far as disks go: what was acknowledged is never lost, and nothing is guessed."""
+
+import math
+
+import pytest
+
+from skerry.hub.orders import Order, Verdict
+from skerry.induct import Protection, Query
+from tests.induct.hall import EJECT, FIRST, HOME, SECOND, DiskFate, Hall, Point
+
+
+@pytest.mark.parametrize(("inducts", "protection"), list(enumerate(reversed(Protection), 1)))
+def test_a_site_of_any_size_works_and_is_told_what_it_lacks(inducts: int, protection: Protection) -> None:
+    hall = Hall(inducts)
+    health = hall.get(HOME, "health")
+    assert (health.ready, health.protection, bool(health.detail)) == (True, protection, inducts < 3)
+    assert hall.submit("p") is Verdict.SAVED
+    hall.run(14)
+    assert hall.outcome("p") == "delivered"
+
+
+def test_a_new_site_waits_for_a_late_station_and_no_longer() -> None:
+    hall = Hall(late=[SECOND])
+    hall.run(20)
+    assert "induct-2" in hall.ask(HOME, "submit", Order("p", EJECT)).detail
+    hall.start(SECOND)
+    hall.run(0.1)
+    assert all(hall.get(station, "health").ready for station in hall.inducts)
+
+
+def test_a_task_is_acknowledged_with_one_mirror_but_not_with_none() -> None:
+    hall = Hall(robots=0)
+    hall.crash(FIRST)
+    assert hall.submit("p") is Verdict.SAVED
+    hall.crash(SECOND)
+    assert hall.submit("q") is Verdict.UNAVAILABLE
+    assert list(hall.fittings[HOME].belt) == ["p"]
+    assert not hall.get(HOME, "health").ready
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_station_that_lost_its_disk_waits_for_both_mirrors(disk: DiskFate) -> None:
+    hall = Hall()
+    hall.back_up()
+    hall.parted.add(frozenset((HOME, SECOND)))
+    hall.crash(0)
+    hall.submit("p")  # on FIRST only
+    hall.crash(FIRST)
+    hall.parted.clear()
+    hall.restart(HOME, disk)
+    hall.start(0)
+    assert hall.ask(HOME, "read", HOME, "p").verdict is Verdict.UNAVAILABLE
+    assert not hall.handovers
+    hall.start(FIRST)
+    hall.run(15)
+    assert (hall.outcome("p"), hall.submit("p")) == ("delivered", Verdict.OK)
+    assert hall.counts[f"disk_found_{disk}"]
+    assert hall.desks[HOME].epoch == 2
+
+
+def test_disks_may_be_lost_one_after_another() -> None:
+    hall = Hall(robots=0, queue=100)
+    for number in range(50):
+        hall.submit(f"p{number:02}")
+    for station in (HOME, FIRST, SECOND, HOME):
+        hall.restart(station, "empty")
+    assert len(hall.get(HOME, "page", Query()).tasks) == 50
+    assert not hall.counts["ledger_damaged"]
+
+
+def test_an_unreadable_disk_counts_as_an_empty_one() -> None:
+    hall = Hall(robots=0)
+    hall.submit("p")
+    hall.fittings[HOME].table = dict.fromkeys(hall.fittings[HOME].table, b"\xc1")
+    hall.restart(HOME)
+    assert hall.outcome("p") == "waiting"
+
+
+def test_a_write_still_on_its_way_from_a_lost_disk_is_fenced_off() -> None:
+    hall = Hall(robots=0)
+    hall.submit("p")
+    hall.run(1)
+    hall.fate = lambda point: 5.0
+    hall.send(HOME, "cancel", "p")
+    hall.fate = lambda point: 0.0
+    hall.restart(HOME, "empty")
+    hall.run(10)
+    assert [hall.outcome("p", at) for at in hall.inducts] == ["waiting"] * 3
+
+
+def test_a_cut_off_station_hands_out_what_it_has_and_its_belt_settles_the_rest() -> None:
+    hall = Hall(late=[0])
+    hall.submit("p")
+    hall.submit("q")
+    hall.cut.add(HOME)
+    hall.start(0)
+    hall.run(1)
+    hall.crash(0)
+    hall.cut.clear()
+    hall.restart(HOME, "empty")
+    assert (hall.outcome("p"), hall.status("p").robot, hall.outcome("q")) == ("picked_up", None, "waiting")
+    hall.start(0)
+    hall.run(60)
+    assert hall.delivered == ["p", "q"]
+    assert hall.status("p").robot == 0
+
+
+@pytest.mark.parametrize("failure", ["unwritten", "written"])
+def test_a_failing_disk_means_503(failure: str) -> None:
+    hall = Hall(robots=0)
+    hall.fittings[HOME].failing = failure
+    assert (hall.submit("p"), hall.submit("q")) == (Verdict.UNAVAILABLE,) * 2
+    assert "disk" in hall.get(HOME, "health").detail
+    assert not hall.fittings[HOME].belt
+    hall.fittings[HOME].failing = ""
+    assert (hall.submit("p"), hall.submit("q")) == (Verdict.SAVED,) * 2
+
+
+def test_mirrors_clear_file_and_answer_while_the_station_is_down() -> None:
+    hall = Hall()
+    hall.submit("p")
+    hall.run(1)
+    hall.crash(HOME)
+    assert hall.outcome("p", FIRST) == "picked_up"
+    hall.run(14)
+    assert [hall.outcome("p", mirror) for mirror in (FIRST, SECOND)] == ["delivered"] * 2
+    assert hall.ask(FIRST, "read", HOME, "other").verdict is Verdict.NOT_FOUND
+
+
+def test_a_station_that_wakes_does_not_go_back_on_what_its_mirrors_said() -> None:
+    """Found by the fuzzer: it answered from its own rows."""
+    hall = Hall()
+    hall.submit("p")
+    hall.run(1)
+    hall.pause(HOME)
+    hall.cut.add(HOME)
+    hall.run(20)
+    assert hall.outcome("p", FIRST) == "delivered"
+    hall.cut.clear()
+    hall.resume(HOME)
+    assert hall.outcome("p") == "delivered"
+
+
+def test_a_mirror_that_lags_and_is_alone_does_not_guess() -> None:
+    hall = Hall()
+    hall.submit("p")
+    hall.run(1)
+    hall.cut.add(SECOND)
+    hall.run(20)
+    hall.crash(HOME)
+    hall.crash(FIRST)
+    hall.cut.clear()
+    assert hall.ask(SECOND, "read", HOME, "p").verdict is Verdict.UNAVAILABLE
+
+
+def test_beyond_the_bound_a_station_says_so_until_an_operator_accepts_the_loss() -> None:
+    hall = Hall()
+    hall.submit("known")
+    hall.run(30)
+    hall.cut.add(SECOND)
+    hall.submit("forgotten")
+    hall.run(30)
+    hall.crash(HOME, "empty", for_s=1)
+    hall.crash(FIRST, "empty", for_s=1)
+    hall.cut.clear()
+    hall.run(3)
+    assert hall.get(HOME, "health").phase == "lost"
+    assert hall.outcome("known") == "delivered"
+    for keeper in hall.inducts:
+        assert hall.ask(keeper, "read", HOME, "forgotten").verdict is Verdict.UNAVAILABLE
+    assert hall.submit("new") is Verdict.UNAVAILABLE
+    assert hall.ask(HOME, "accept_loss").verdict is Verdict.OK
+    assert hall.submit("new") is Verdict.SAVED
+
+
+def test_a_lone_station_with_an_empty_disk_adopts_the_parcels_on_its_belt() -> None:
+    hall = Hall(inducts=1, late=[0])
+    hall.submit("p", cutoff=2e9)
+    hall.restart(HOME, "empty")
+    assert hall.submit("p", cutoff=2e9) is Verdict.OK
+    hall.start(0)
+    hall.run(15)
+    assert hall.outcome("p") == "delivered"
+
+
+class TestRetirement:
+    def test_a_living_station_is_not_retired(self) -> None:
+        assert Hall().ask(FIRST, "retire", HOME).verdict is Verdict.CONFLICT
+
+    def test_it_gives_the_tasks_their_outcomes_and_frees_the_neighbours(self) -> None:
+        hall = Hall()
+        hall.submit("carried")
+        hall.submit("waiting")
+        hall.run(1)
+        hall.crash(HOME)
+        hall.restart(SECOND)
+        assert not hall.get(SECOND, "health").ready
+        assert hall.ask(SECOND, "retire", HOME).verdict is Verdict.OK
+        hall.run(20)
+        assert [hall.outcome(task, SECOND) for task in ("carried", "waiting")] == [
+            "delivered",
+            "induct_retired",
+        ]
+        assert hall.get(SECOND, "health").ready
+        assert hall.get(SECOND, "health").protection is Protection.ONE_MIRROR
+
+    def test_a_paused_station_that_was_retired_hands_nothing_over(self) -> None:
+        hall = Hall(late=[0])
+        hall.submit("p")
+        hall.pause(HOME)
+        hall.cut.add(HOME)
+        hall.ask(FIRST, "retire", HOME)
+        hall.start(0)
+        hall.run(60)
+        hall.resume(HOME)
+        hall.run(10)
+        hall.cut.clear()
+        hall.run(2)
+        assert (hall.handovers, hall.fittings[HOME].belt) == ([], {})
+        assert hall.get(HOME, "health").phase == "retired"
+        assert hall.submit("q") is Verdict.UNAVAILABLE
+
+    def test_it_is_not_forgotten_with_a_disk(self) -> None:
+        hall = Hall(inducts=4)
+        hall.crash(HOME)
+        hall.ask(FIRST, "retire", HOME)
+        hall.run(5)
+        hall.restart(SECOND, "empty")
+        assert hall.get(SECOND, "health").ready
+        assert not hall.counts["ledger_damaged"]
+
+
+def test_finished_tasks_are_pruned_everywhere_and_a_stale_mirror_cannot_revive_them() -> None:
+    hall = Hall(retention_s=30.0)
+    hall.submit("p")
+    hall.run(1)
+    hall.crash(SECOND)
+    hall.run(70)
+    hall.start(SECOND)
+    hall.run(3)
+    for keeper in hall.inducts:
+        assert hall.ask(keeper, "read", HOME, "p").verdict is Verdict.NOT_FOUND
+        assert not [key for key in hall.fittings[keeper].table if key.endswith("/p")]
+
+
+def test_a_ledger_stays_within_its_bound() -> None:
+    hall = Hall(robots=0, rows_max=20)
+    for number in range(100):
+        assert hall.submit(f"p{number}") is Verdict.SAVED
+        hall.ask(HOME, "cancel", f"p{number}")
+        hall.run(6)
+        assert max(hall.nodes[HOME].tables().values()) <= 20
+
+
+def test_idle_stations_send_and_write_nothing() -> None:
+    hall = Hall()
+    hall.submit("p")
+    hall.run(60)
+    commits, heard = sum(fittings.commits for fittings in hall.fittings.values()), []
+
+    def listen(point: Point) -> float:
+        heard.append(point.what)
+        return math.inf if point.what == "wire" else 0.0
+
+    hall.fate = listen
+    hall.run(600)
+    assert set(heard) == {"dock"}
+    assert sum(fittings.commits for fittings in hall.fittings.values()) == commits

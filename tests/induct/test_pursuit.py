@@ -1,0 +1,171 @@
+"""Outcomes that are true and final, with the default timeouts."""
+
+import math
+from random import Random
+
+import pytest
+
+from skerry.hub.orders import Verdict
+from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, DiskFate, Hall, Point, PowerCut
+
+
+def loaded(**settings: int) -> Hall:
+    hall = Hall(**settings)
+    hall.submit("p")
+    hall.run(1)
+    return hall
+
+
+def cut_power_at(hall: Hall, what: str) -> None:
+    def fate(point: Point) -> float:
+        if point.what == what:
+            hall.fate = lambda point: 0.0
+            hall.crash(0)
+            raise PowerCut
+        return 0.0
+
+    hall.fate = fate
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_overdue_then_void_then_the_reject_lane(disk: DiskFate) -> None:
+    hall = loaded()
+    hall.pause(0)
+    hall.run(60)
+    status = hall.status("p", FIRST)
+    assert (status.state, status.overdue, status.robot) == ("picked_up", True, 0)
+    assert status.last_seen == hall.floor.cell_of(HOME)
+    hall.restart(EJECT, disk)  # it was never cleared, so its disk doesn't matter
+    hall.run(235)
+    assert hall.outcome("p") == "carrier_lost"
+    hall.restart(EJECT, disk)
+    hall.resume(0)
+    hall.run(20)
+    assert (hall.delivered, hall.rejected, hall.counts["voided_token"]) == ([], ["p"], 1)
+
+
+def test_a_long_trip_and_a_long_freeze_are_not_given_up_on() -> None:
+    hall = loaded(trip_m=1500)
+    hall.pause(0)
+    hall.run(112)
+    hall.resume(0)
+    hall.run(760)
+    assert hall.outcome("p") == "delivered"
+
+
+def test_nor_is_a_long_queue_at_the_eject_station() -> None:
+    hall = loaded()
+    hall.fittings[EJECT].busy_until = 900
+    hall.run(890)
+    status = hall.status("p")
+    assert (status.overdue, status.last_seen) == (False, hall.floor.cell_of(EJECT))
+    hall.run(15)
+    assert hall.outcome("p") == "delivered"
+
+
+def test_a_station_that_is_cut_off_blames_nobody() -> None:
+    hall = Hall(robots=0)
+    hall.submit("p")
+    hall.cut.add(HOME)
+    hall.run(900)
+    hall.cut.clear()
+    hall.run(30)
+    assert hall.outcome("p") == "waiting"
+
+
+def test_an_eject_station_that_stays_dead_leaves_no_task_open_and_no_robot_loaded() -> None:
+    hall = loaded()
+    hall.crash(EJECT)
+    hall.submit("on the belt")
+    hall.run(298)
+    assert (hall.outcome("p"), hall.outcome("on the belt")) == ("unconfirmed", "eject_down")
+    assert (hall.rejected, hall.fittings[HOME].belt) == (["p"], {})
+    hall.submit("later")
+    hall.submit("elsewhere", OTHER_EJECT)
+    hall.run(30)
+    assert (hall.outcome("later"), hall.outcome("elsewhere")) == ("eject_down", "delivered")
+
+
+def test_parcels_wait_on_the_belt_for_a_silent_eject_station_and_go_when_it_is_back() -> None:
+    hall = Hall(late=[0, EJECT])
+    hall.submit("p")
+    hall.run(100)
+    assert "p" in hall.desks[HOME].ranks  # a fleet that stands still sees no change
+    hall.start(0)
+    hall.run(100)
+    assert not hall.handovers
+    hall.start(EJECT)
+    hall.run(20)
+    assert hall.outcome("p") == "delivered"
+
+
+def test_a_lossy_wire_is_not_taken_for_a_dead_eject_station() -> None:
+    """Found by the fuzzer, with short timeouts: a few questions in a row were lost."""
+    hall, dice = Hall(robots=0, give_up_s=16.0), Random(0)
+    hall.submit("p")
+    hall.fate = lambda point: math.inf if EJECT in (point.node, point.to) and dice.random() < 0.3 else 0.0
+    hall.run(1500)
+    assert hall.outcome("p") == "waiting"
+
+
+def test_a_receipt_lost_with_the_eject_station_and_the_carrier_is_unconfirmed() -> None:
+    hall = loaded()
+    cut_power_at(hall, "after chute")
+    hall.run(298)
+    assert (hall.delivered, hall.outcome("p")) == (["p"], "unconfirmed")
+
+
+def test_the_carrier_vouches_for_an_unloading_that_the_eject_station_forgot() -> None:
+    hall = loaded()
+
+    def fate(point: Point) -> float:
+        if point.what == "after chute":
+            raise PowerCut("empty", math.inf)
+        return 0.0
+
+    hall.fate = fate
+    hall.run(14)
+    hall.restart(0)  # found by the fuzzer: it had kept its word in memory only
+    hall.run(20)
+    assert (hall.outcome("p"), hall.counts["receipt_from_robot"] > 0) == ("delivered", True)
+
+
+def test_a_clearance_that_was_left_unused_casts_no_doubt() -> None:
+    """Found by the fuzzer: the carrier stopped at the dock, and the eject station restarted later."""
+    hall = loaded()
+    hall.fittings[EJECT].busy_until = 30
+    hall.run(15)
+    hall.crash(0)
+    hall.run(5)
+    hall.restart(EJECT)
+    hall.run(290)
+    assert hall.outcome("p") == "carrier_lost"
+
+
+def test_a_late_receipt_corrects_unconfirmed_and_is_streamed_again() -> None:
+    hall = loaded()
+
+    def fate(point: Point) -> float:
+        if point == (EJECT, "after disk", None):
+            hall.fate = lambda point: 0.0
+            hall.crash(0)
+            raise PowerCut(for_s=400)
+        return 0.0
+
+    hall.fate = fate
+    hall.run(320)
+    [first] = hall.nodes[HOME].outcomes(0, 9, 0.0).outcomes
+    hall.run(100)
+    [second] = hall.nodes[HOME].outcomes(first.cursor, 9, 0.0).outcomes
+    assert (first.status.reason, second.status.state) == ("unconfirmed", "delivered")
+
+
+def test_a_carrier_that_waited_for_the_keepers_is_not_given_up_on_when_they_return() -> None:
+    hall = loaded()
+    hall.cut |= {FIRST, SECOND, HOME}
+    hall.run(350)
+    assert not hall.delivered
+    hall.cut.clear()
+    hall.run(3)
+    assert hall.outcome("p") == "delivered"
+    assert hall.submit("q") is Verdict.SAVED

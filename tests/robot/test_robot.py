@@ -1,0 +1,86 @@
+"""A robot finishes its job whatever it forgets, and is quiet in between."""
+
+import math
+from unittest.mock import patch
+
+from skerry.robot import Robot
+from tests.induct.hall import EJECT, FIRST, HOME, Hall
+
+
+def test_it_finishes_the_job_after_a_restart_with_an_empty_disk() -> None:
+    hall = Hall()
+    hall.submit("p")
+    hall.run(5)
+    hall.restart(0, "empty")
+    hall.run(15)
+    assert hall.outcome("p") == "delivered"
+
+
+def test_its_outlook_says_where_and_when_it_will_be_free() -> None:
+    hall = Hall()
+    assert (hall.bidders[0].outlook.free_in_s, hall.bidders[0].outlook.available) == (0, True)
+    with patch.object(hall.vehicles[0], "drive"):
+        hall.submit("p")
+        hall.run(0.01)
+    outlook = hall.bidders[0].outlook
+    assert (outlook.free_cell, round(outlook.free_in_s)) == (hall.floor.cell_of(EJECT), 3 + 10 + 3)
+
+
+def test_it_is_unavailable_while_it_waits_at_an_eject_station_that_is_down() -> None:
+    hall = Hall(late=[EJECT])
+    hall.submit("p")
+    hall.run(20)
+    assert not hall.bidders[0].outlook.available
+    hall.start(EJECT)
+    hall.run(5)
+    assert (hall.delivered, hall.bidders[0].outlook.available) == (["p"], True)
+
+
+def test_its_own_pause_is_not_held_against_the_eject_station() -> None:
+    hall = Hall(late=[EJECT], give_up_s=math.inf)
+    hall.submit("p")
+    hall.run(20)
+    hall.pause(0)
+    hall.run(400)
+    hall.resume(0)
+    hall.run(5)
+    assert not hall.rejected
+
+
+def test_it_is_not_loaded_once_it_is_leaving_for_another_goal() -> None:
+    hall = Hall()
+    hall.bidders[0].goal = FIRST
+    hall.call(0)
+    hall.submit("p")
+    hall.run(5)
+    assert (hall.vehicles[0].cell, hall.counts["belt_refused"]) == (hall.floor.cell_of(FIRST), 0)
+
+
+def test_it_tells_its_bidder_of_a_station_that_does_not_answer() -> None:
+    hall = Hall()
+    hall.run(10)
+    assert not hall.bidders[0].silent_docks
+    hall.crash(HOME)
+    hall.run(5)
+    assert hall.bidders[0].silent_docks == [HOME]
+
+
+def test_it_speaks_once_a_second_at_a_dock_and_radio_frames_cost_it_nothing() -> None:
+    hall = Hall()
+    hall.run(5)
+    sent = hall.counts["sent on the dock"]
+    with patch.object(Robot, "_act", autospec=True, side_effect=Robot._act) as act:
+        for _ in range(600):
+            hall.run(1 / 60)
+            hall.call(0)
+    assert (hall.counts["sent on the dock"] - sent, act.call_count) == (20, 20)
+
+
+def test_being_drained_survives_a_restart_and_a_parcel_is_still_delivered() -> None:
+    hall = Hall()
+    hall.submit("p")
+    hall.submit("q")
+    hall.call(0, lambda robot, now: robot.drain(True, now))
+    hall.restart(0)
+    hall.run(60)
+    assert hall.delivered == ["p"]

@@ -1,0 +1,107 @@
+"""The laws that let keepers exchange rows in any order, and the sizes that let rows fit the wire."""
+
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec import msgpack
+
+from skerry.channel import BODY_BYTES
+from skerry.hub.names import NOBODY, Kind
+from skerry.hub.orders import Order
+from skerry.wire import plan_mirrors
+from skerry.wire.entries import (
+    LIVES_MAX,
+    End,
+    Ending,
+    Head,
+    Mark,
+    Notice,
+    Priority,
+    Row,
+    Service,
+    Sighting,
+    join_clearances,
+)
+from skerry.wire.messages import (
+    NOTICES_A_MESSAGE,
+    ROWS_A_MESSAGE,
+    TASKS_A_MESSAGE,
+    Copy,
+    Fetched,
+    Notices,
+    Report,
+    Standing,
+)
+
+small = st.integers(0, 2)
+rows = st.builds(
+    Row,
+    st.just(Order("p", Kind.EJECT)),
+    st.integers(1, 2),
+    st.just(b"salt"),
+    st.just(False),
+    st.builds(Priority, small, small),
+    st.booleans(),
+    st.sampled_from([NOBODY, 1, 2]),
+    st.sampled_from([0.0, 1.5]),
+    st.builds(Sighting, small, st.booleans(), st.booleans()),
+    st.lists(st.tuples(st.integers(1, 7), small)).map(lambda pairs: join_clearances((), tuple(pairs))),
+    st.booleans(),
+    st.builds(End, st.sampled_from(Ending), small),
+)
+heads = st.builds(Head, small, small, small, small, small, st.sets(small).map(sorted).map(tuple))
+notices = st.builds(Notice, st.just(1), small, st.sampled_from(Service))
+
+
+@given(st.one_of(*(st.tuples(entries, entries, entries) for entries in (rows, heads, notices))))
+def test_join_is_commutative_associative_and_idempotent(three: tuple[Row, Row, Row]) -> None:
+    a, b, c = three
+    assert a.join(b) == b.join(a)
+    assert a.join(b).join(c) == a.join(b.join(c))
+    assert a.join(a) == a
+
+
+@given(rows)
+def test_a_row_is_the_same_after_the_wire(row: Row) -> None:
+    assert msgpack.decode(msgpack.encode(row), type=Row) == row
+
+
+def test_a_token_belongs_to_one_parcel_and_one_robot() -> None:
+    row, other = (Row(Order("p", Kind.EJECT), 1, salt) for salt in (b"one", b"two"))
+    assert row.token(1) == row.token(1)
+    assert len({row.token(1), row.token(2), other.token(1)}) == 3
+
+
+def test_the_largest_messages_fit() -> None:
+    big, count, task, node = 2**62, 2**31, "x" * 64, Kind.EJECT
+    cleared = ((big, count),) * LIVES_MAX
+    row = Row(
+        Order(task, node, 1e9, 9),
+        big,
+        bytes(16),
+        True,
+        Priority(count, 9),
+        True,
+        NOBODY,
+        1.1,
+        Sighting(count),
+        cleared,
+        True,
+        End(Ending.DELIVERED, big),
+    )
+    head = Head(count, big, count, count, count, (node, node))
+    standing = Standing(head, Mark(count, big, big), (node, node))
+    for message in (
+        Copy(node, standing, True, (row,) * ROWS_A_MESSAGE, big),
+        Fetched(node, big, task, head, (row,) * ROWS_A_MESSAGE, True),
+        Report(node, (task,) * TASKS_A_MESSAGE, ()),
+        Notices(True, (Notice(node, count),) * NOTICES_A_MESSAGE),
+    ):
+        assert len(msgpack.encode(message)) <= BODY_BYTES
+
+
+def test_mirrors_are_on_other_machines_where_there_are_enough() -> None:
+    machine_of = {Kind.INDUCT + number: number // 3 for number in range(9)}
+    for station, mirrors in plan_mirrors(machine_of).items():
+        assert len({machine_of[node] for node in (station, *mirrors)}) == 3
+    assert plan_mirrors({1: "a", 2: "a"}) == {1: (2,), 2: (1,)}
+    assert plan_mirrors({1: "a"}) == {1: ()}
