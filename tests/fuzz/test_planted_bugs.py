@@ -1,0 +1,102 @@
+"""A fuzzer that finds nothing may be blind. Each bug here is planted in the real code, and must be caught.
+
+Seeds are tried in order from 0, and the first to break the expected promise in the expected way ends the search.
+"""
+
+import math
+
+import pytest
+
+from skerry.auction import STRATEGY
+from skerry.auction.book import Book
+from skerry.fuzz import run_trial
+from skerry.hub.orders import Answer, Verdict
+from skerry.hub.ports import Label
+from skerry.induct import Induct
+from skerry.induct.bay import Bay
+from skerry.induct.catch_up import CatchUp
+from skerry.induct.intake import Intake
+from skerry.radio import Transceiver
+from skerry.radio.beat import FIRST_BEAT_S
+from skerry.sim.exchange import START_UNIX_S
+from skerry.sim.ports import Machinery
+
+MOST_SEEDS = 300
+
+
+def acknowledging_before_the_write_is_durable(patch):
+    submit = Intake.submit
+
+    def eager(self, order, *rest):
+        return submit(self, order, *rest) or (Answer(Verdict.SAVED) if order.task in self._saving else None)
+
+    patch.setattr(Intake, "submit", eager)
+
+
+def a_second_token_after_a_restart(patch):
+    """A station that restarts takes every open task in its ledger to be still on its belt."""
+    open_bay = Bay.open
+
+    def credulous(self, *args):
+        me, rows = self._setting.me, self._ledger.rows.values()
+        labels = [Label(row.task, me, row.order.eject) for row in rows if row.open]
+        with patch.context() as inner:
+            inner.setattr(Machinery, "scan", lambda belt: labels)
+            return open_bay(self, *args)
+
+    patch.setattr(Bay, "open", credulous)
+
+
+def comparing_wall_clocks(patch):
+    """Leases and the age of frames go by each node's wall clock, in place of the beat."""
+    start = Transceiver.__init__
+
+    class WallBeat:
+        def __init__(self, wall):
+            self.at = lambda now: max(wall() - START_UNIX_S + FIRST_BEAT_S, 0.0)
+            self.catch_up = lambda heard_s, now: None
+
+    def on_the_wall(self, setting, radio):
+        start(self, setting, radio)
+        self.beat = WallBeat(setting.wall)
+
+    patch.setattr(Transceiver, "__init__", on_the_wall)
+
+
+def a_lease_that_never_ends(patch):
+    patch.setattr(Book, "lapse", lambda self, beat_s: setattr(self, "next_lapse_s", math.inf))
+
+
+def answering_from_an_old_disk(patch):
+    patch.setattr(CatchUp, "done", True)
+
+
+def a_silent_drop_on_a_full_queue(patch):
+    submit = Induct.submit
+
+    def mute(self, order, now, reply):
+        submit(self, order, now, lambda answer: None if answer.verdict is Verdict.FULL else reply(answer))
+
+    patch.setattr(Induct, "submit", mute)
+
+
+BUGS = {
+    acknowledging_before_the_write_is_durable: {"lost"},
+    a_second_token_after_a_restart: {"twice"},
+    comparing_wall_clocks: {"steady", "merged"},
+    a_lease_that_never_ends: {"stale"},
+    answering_from_an_old_disk: {"lost", "not final"},
+    a_silent_drop_on_a_full_queue: {"silent"},
+}
+
+
+@pytest.mark.parametrize("plant", BUGS, ids=lambda plant: plant.__name__)
+def test_the_fuzzer_catches(plant):
+    for seed in range(MOST_SEEDS):
+        with pytest.MonkeyPatch.context() as patch:
+            plant(patch)
+            clauses = {failure.clause for failure in run_trial(seed, STRATEGY).failures}
+        if clauses & BUGS[plant]:
+            assert not run_trial(seed, STRATEGY).failures, "that seed fails without the bug too"
+            return
+    pytest.fail(f"not caught in {MOST_SEEDS} seeds")
