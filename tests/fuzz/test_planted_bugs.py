@@ -1,6 +1,7 @@
 """A fuzzer that finds nothing may be blind. Each bug here is planted in the real code, and must be caught.
 
-Seeds are tried in order from 0, and the first to break the expected promise in the expected way ends the search.
+Seeds are tried in order from 0, and the first to break the expected promise in the expected way ends the
+search.
 """
 
 import math

@@ -1,33 +1,29 @@
 """The failure bound: of a station and its mirrors, only one may lose its disk until it has caught up.
 
 On these small floors every two induct stations share a ledger, so it is one for the whole site. A station
-that never returns takes its disk with it, and so uses up the allowance for good; a lone station has none. A
+that is retired takes its disk with it, and so uses up the allowance for good; a lone station has none. A
 crash that would go beyond the bound still happens, with the disk kept. Robots and eject stations are not
 bound.
 """
 
 import math
 
+from skerry.fuzz.case import Case
 from skerry.hub.names import NodeId
 from skerry.hub.orders import Verdict
 from skerry.induct import Induct
 from skerry.induct.answers import Query
 from skerry.sim import Simulation
-from skerry.world.scenario import DiskFate, target_of
+from skerry.world.scenario import DiskFate
 
-_ENDS = ("crash", "pause", "wire_cut")
 _NOTICE_S = 3.0  # for the others to notice that a mirror which they thought in step has restarted
 
 
 class Bound:
-    def __init__(self, simulation: Simulation) -> None:
+    def __init__(self, simulation: Simulation, case: Case) -> None:
         self._simulation = simulation
-        cast = simulation.cast
-        self._inducts = cast.inducts
-        self._spent = len(cast.inducts) == 1 or any(
-            fault.for_s is None and fault.kind in _ENDS and target_of(fault) == "induct"
-            for fault in cast.scenario.fault
-        )
+        self._inducts = simulation.cast.inducts
+        self._spent = len(self._inducts) == 1 or case.loses_a_station
         self._behind: NodeId | None = None
         self._well_since_s = math.inf
 

@@ -28,8 +28,10 @@ from skerry.world.scenario import (
 )
 
 DISK_FATES: tuple[DiskFate, ...] = ("kept", "old", "empty")
+ABSENCES: tuple[FaultKind, ...] = ("crash", "pause", "wire_cut")
 
 _FAULTS: tuple[tuple[FaultKind, Target], ...] = (
+    ("crash", "robot"),
     ("crash", "robot"),
     ("crash", "induct"),
     ("crash", "eject"),
@@ -47,7 +49,7 @@ _FAULTS: tuple[tuple[FaultKind, Target], ...] = (
     ("clock_jump", "eject"),
     ("freeze", "robot"),
 )
-_ROBOT_WHENS: tuple[When, ...] = ("any", "claiming", "carrying", "docked")
+_ROBOT_WHENS: tuple[When, ...] = ("any", "claiming", "claiming", "carrying", "docked")
 _STATION_WHENS: tuple[When, ...] = ("any", "busiest")
 
 # Nobody gives up sooner than the checker allows: it takes a station for gone only after 20 s.
@@ -64,6 +66,11 @@ class Case:
     scenario: Scenario
     floor: Floor
     rules: Rules
+    retires_rashly: bool  # the operator retires a station that is only away for a while
+
+    @property
+    def loses_a_station(self) -> bool:
+        return self.retires_rashly or _ends_an_induct(self.scenario)
 
 
 def draw_case(seed: int) -> Case:
@@ -98,12 +105,17 @@ def draw_case(seed: int) -> Case:
         burst=tuple(bursts),
         fault=_faults(dice, duration_s, robots, len(floor.inducts)),
     )
-    return Case(scenario, floor, _HASTY)
+    rash = len(floor.inducts) > 1 and not _ends_an_induct(scenario) and dice.random() < 0.1
+    return Case(scenario, floor, _HASTY, rash)
 
 
 def outage_s(dice: Random) -> float:
     """From a blink, through the lease, to longer than anybody's patience."""
     return dice.uniform(*dice.choice(((0.01, 0.5), (0.5, 5), (0.5, 5), (5, 15), (12, 25), (25, 70))))
+
+
+def _ends_an_induct(scenario: Scenario) -> bool:
+    return any(f.for_s is None and f.kind in ABSENCES and f.target == "induct" for f in scenario.fault)
 
 
 def _floor(dice: Random) -> Floor:

@@ -61,11 +61,12 @@ class Gremlins(Hazards):
         self._traps: dict[Port, list[_Trap]] = {}
         self._failing: dict[NodeId, float] = {}  # the share of commits that fail
         self._lines = {"dock": self._line(), "wire": self._line()}
+        self.report_lag_ms = dice.choice((0, 0, 3, 80))
 
-    def haunt(self, simulation: Simulation) -> None:
+    def haunt(self, simulation: Simulation, bound: Bound) -> None:
         """Plans the mischief. Like a scenario's faults, none starts after the duration."""
         self._simulation = simulation
-        self.bound = Bound(simulation)
+        self._bound = bound
         dice, cast, after = self._dice, simulation.cast, simulation.timeline.after
         duration_ms = ms_of(cast.scenario.duration_s)
         nodes = {Kind.ROBOT: cast.robots, Kind.INDUCT: cast.inducts, Kind.EJECT: cast.ejects}
@@ -101,7 +102,7 @@ class Gremlins(Hazards):
         return "failed" if self._dice.random() < 0.5 else "failed but written"
 
     def disk_after(self, node: NodeId, crash: Hit) -> DiskFate:
-        return self.bound.allow(node, crash.disk)
+        return self._bound.allow(node, crash.disk)
 
     def _line(self) -> _Line:
         choice = self._dice.choice

@@ -1,8 +1,8 @@
-"""What people do while a fleet runs: cancel tasks, hurry them, and take nodes out of service and back."""
+"""What people do while a fleet runs: cancel and hurry tasks, drain nodes, and retire a station too soon."""
 
 from functools import partial
-from random import Random
 
+from skerry.fuzz.case import ABSENCES, Case
 from skerry.history import events
 from skerry.hub.names import NodeId
 from skerry.hub.orders import Answer
@@ -11,12 +11,13 @@ from skerry.robot import Robot
 from skerry.sim import Simulation
 from skerry.sim.timeline import ms_of
 from skerry.world.load import Arrival
+from skerry.world.scenario import FaultSpec
 
 
 class Operator:
-    def __init__(self, simulation: Simulation, dice: Random) -> None:
+    def __init__(self, simulation: Simulation, case: Case) -> None:
         self._simulation = simulation
-        self._dice = dice
+        self._dice = dice = case.scenario.dice("operator")
         self._drained: dict[NodeId, bool] = {}  # what is wanted of each node that ever was drained
         cast, after = simulation.cast, simulation.timeline.after
         cancels, hurries = dice.choice((0, 0, 0.1, 0.4)), dice.choice((0, 0, 0.3))
@@ -30,6 +31,8 @@ class Operator:
             from_ms = dice.randrange(ms_of(cast.scenario.duration_s))
             after(from_ms, partial(self._want, node, True))
             after(from_ms + dice.randint(2, 20_000), partial(self._want, node, False))
+        if case.retires_rashly:
+            after(dice.randrange(ms_of(cast.scenario.duration_s)), self._retire_rashly)
 
     def watch(self) -> None:
         """Call it every second: a node may have been down when it was asked, or forgotten with its disk."""
@@ -45,6 +48,14 @@ class Operator:
             self._simulation.hosts[arrival.induct].call(
                 lambda station, now: station.prioritise(arrival.task, priority, now, _ignore)
             )
+
+    def _retire_rashly(self) -> None:
+        """The station comes back to find its tasks decided. One that was cut off never even stopped."""
+        simulation, dice = self._simulation, self._dice
+        induct = dice.choice(simulation.cast.inducts)
+        if simulation.physics.health.running(induct):
+            simulation.strike(FaultSpec(kind=dice.choice(ABSENCES), for_s=dice.uniform(3, 45)), [induct])
+        simulation.client.retire(induct, simulation.timeline.now + dice.uniform(0, 3))
 
     def _want(self, node: NodeId, drained: bool) -> None:
         self._drained[node] = drained

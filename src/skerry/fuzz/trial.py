@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from skerry.fuzz.bound import Bound
 from skerry.fuzz.case import draw_case
 from skerry.fuzz.gremlins import Gremlins
 from skerry.fuzz.operator import Operator
@@ -42,11 +43,12 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None) -> Trial:
     gremlins = Gremlins(case.scenario.dice("gremlins"))
     writer = partial(FileWriter, out, "sim") if out else MemoryWriter
     simulation = Simulation(Cast(case.scenario, case.floor), strategy, writer, case.rules, gremlins)
-    gremlins.haunt(simulation)
-    operator = Operator(simulation, case.scenario.dice("operator"))
+    bound = Bound(simulation, case)
+    gremlins.haunt(simulation, bound)
+    operator = Operator(simulation, case)
 
     def watch(second: int) -> None:
-        gremlins.bound.watch()
+        bound.watch()
         operator.watch()
 
     reached, judged = gremlins.counts, {}

@@ -18,6 +18,9 @@ class PowerCut(BaseException):
 
 
 class Hazards:
+    report_lag_ms = 0
+    """How much later than the world a robot learns of its vehicle's state."""
+
     def touch(self, node: NodeId, port: Port) -> None:
         """Called before and after each effect that a node has on the world. May raise `PowerCut`."""
 

@@ -12,7 +12,6 @@ from skerry.hub.floor import Floor
 from skerry.hub.names import NodeId
 from skerry.hub.ports import VehicleState
 from skerry.hub.strategy import Strategy
-from skerry.robot import Robot
 from skerry.sim.exchange import Exchange
 from skerry.sim.fleet import Fleet, Rules
 from skerry.sim.hazards import Hazards, PowerCut
@@ -101,7 +100,7 @@ class Simulation:
                     self._suffer(hit)
             if report_s <= now:
                 for robot, state in physics.reports(now):
-                    self.hosts[robot].call(partial(_report, state))
+                    self._report(robot, state)
             for call in calls.pop(ms, ()):
                 call()
             if request_s <= now:
@@ -114,6 +113,13 @@ class Simulation:
     def strike(self, fault: FaultSpec, nodes: list[NodeId]) -> None:
         """A fault that is not in the scenario, now, on nodes that are running."""
         self._suffer(self._faults.strike(fault, nodes, self.timeline.now))
+
+    def _report(self, robot: NodeId, state: VehicleState) -> None:
+        deliver = partial(self.hosts[robot].call, lambda node, now: node.on_vehicle(state, now))
+        if self._hazards.report_lag_ms:
+            self.timeline.after(self._hazards.report_lag_ms, deliver)
+        else:
+            deliver()
 
     def _cut_power(self, node: NodeId, cut: PowerCut) -> None:
         self.strike(cut.fault, [node])
@@ -145,10 +151,6 @@ class Simulation:
     def _record_amounts(self) -> None:
         self._chronicle.driven(self.physics, self.timeline.now)
         self.writer.write(self._network.traffic())
-
-
-def _report(state: VehicleState, robot: Robot, now: float) -> None:
-    robot.on_vehicle(state, now)
 
 
 def simulate(

@@ -110,9 +110,14 @@ class Client:
             for node in hit.nodes:
                 if not hit.on:
                     self._retire_s.pop(node, None)  # it has come back after all
-                elif mirrors := self._mirrors.get(node):
-                    self._retire_s.setdefault(node, hit.t + self._rules.retire_after_s)
-                    self._plan(hit.t + self._rules.retire_after_s, Request("retire", mirrors[0], node))
+                else:
+                    self.retire(node, hit.t + self._rules.retire_after_s)
+
+    def retire(self, node: NodeId, at_s: float) -> None:
+        """From then on, asks an induct station's mirrors in turn until one has retired it."""
+        if mirrors := self._mirrors.get(node):
+            self._retire_s.setdefault(node, at_s)
+            self._plan(at_s, Request("retire", mirrors[0], node))
 
     def add(self, arrival: Arrival) -> None:
         """A task that is not in the load."""
