@@ -1,7 +1,7 @@
 """A fuzzer that finds nothing may be blind. Each bug here is planted in the real code, and must be caught.
 
-Seeds are tried in order from 0, and the first to break the expected promise in the expected way ends the
-search.
+Seeds are tried in order, from one that caught the bug when this was written, until one breaks the expected
+promise in the expected way. So the test is quick while seeds keep their meaning, and right when they lose it.
 """
 
 import math
@@ -10,6 +10,7 @@ import pytest
 
 from skerry.auction import STRATEGY
 from skerry.auction.book import Book
+from skerry.auction.gossip import Gossip
 from skerry.fuzz import run_trial
 from skerry.hub.orders import Answer, Verdict
 from skerry.hub.ports import Label
@@ -17,7 +18,6 @@ from skerry.induct import Induct
 from skerry.induct.bay import Bay
 from skerry.induct.catch_up import CatchUp
 from skerry.induct.intake import Intake
-from skerry.radio import Transceiver
 from skerry.radio.beat import FIRST_BEAT_S
 from skerry.sim.exchange import START_UNIX_S
 from skerry.sim.ports import Machinery
@@ -49,19 +49,19 @@ def a_second_token_after_a_restart(patch):
 
 
 def comparing_wall_clocks(patch):
-    """Leases and the age of frames go by each node's wall clock, in place of the beat."""
-    start = Transceiver.__init__
+    """Leases go by each node's wall clock, in place of the beat."""
+    start = Gossip.__init__
 
     class WallBeat:
         def __init__(self, wall):
             self.at = lambda now: max(wall() - START_UNIX_S + FIRST_BEAT_S, 0.0)
             self.catch_up = lambda heard_s, now: None
 
-    def on_the_wall(self, setting, radio):
-        start(self, setting, radio)
+    def on_the_wall(self, setting, *rest):
+        start(self, setting, *rest)
         self.beat = WallBeat(setting.wall)
 
-    patch.setattr(Transceiver, "__init__", on_the_wall)
+    patch.setattr(Gossip, "__init__", on_the_wall)
 
 
 def a_lease_that_never_ends(patch):
@@ -81,23 +81,24 @@ def a_silent_drop_on_a_full_queue(patch):
     patch.setattr(Induct, "submit", mute)
 
 
-BUGS = {
-    acknowledging_before_the_write_is_durable: {"lost"},
-    a_second_token_after_a_restart: {"twice"},
-    comparing_wall_clocks: {"steady", "merged"},
-    a_lease_that_never_ends: {"stale"},
-    answering_from_an_old_disk: {"lost", "not final"},
-    a_silent_drop_on_a_full_queue: {"silent"},
+BUGS = {  # the checker's clauses that give each away, and where to start looking
+    acknowledging_before_the_write_is_durable: ({"lost"}, 0),
+    a_second_token_after_a_restart: ({"twice"}, 0),
+    comparing_wall_clocks: ({"steady", "merged"}, 0),
+    a_lease_that_never_ends: ({"stale"}, 9),
+    answering_from_an_old_disk: ({"lost", "not final"}, 5),
+    a_silent_drop_on_a_full_queue: ({"silent"}, 2),
 }
 
 
 @pytest.mark.parametrize("plant", BUGS, ids=lambda plant: plant.__name__)
 def test_the_fuzzer_catches(plant):
-    for seed in range(MOST_SEEDS):
+    signs, first = BUGS[plant]
+    for seed in range(first, first + MOST_SEEDS):
         with pytest.MonkeyPatch.context() as patch:
             plant(patch)
             clauses = {failure.clause for failure in run_trial(seed, STRATEGY).failures}
-        if clauses & BUGS[plant]:
+        if clauses & signs:
             assert not run_trial(seed, STRATEGY).failures, "that seed fails without the bug too"
             return
     pytest.fail(f"not caught in {MOST_SEEDS} seeds")

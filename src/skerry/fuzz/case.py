@@ -53,7 +53,7 @@ _ROBOT_WHENS: tuple[When, ...] = ("any", "claiming", "claiming", "carrying", "do
 _STATION_WHENS: tuple[When, ...] = ("any", "busiest")
 
 # Nobody gives up sooner than the checker allows: it takes a station for gone only after 20 s.
-_HASTY = Rules(
+HASTY = Rules(
     robot={"eject_patience_s": 30.0},
     induct={"overdue_s": 5.0, "grace_s": 10.0, "give_up_s": 28.0, "withhold_s": 12.0},
     eject={"clearance_patience_s": 45.0},
@@ -106,7 +106,7 @@ def draw_case(seed: int) -> Case:
         fault=_faults(dice, duration_s, robots, len(floor.inducts)),
     )
     rash = len(floor.inducts) > 1 and not _ends_an_induct(scenario) and dice.random() < 0.1
-    return Case(scenario, floor, _HASTY, rash)
+    return Case(scenario, floor, HASTY, rash)
 
 
 def outage_s(dice: Random) -> float:

@@ -24,6 +24,7 @@ from skerry.wire.entries import Service
 from skerry.wire.messages import Ping, Wire
 
 _PING_S = 0.1
+_CLIENT_VOUCHES_S = 5.0  # a client can't be pinged, so its request has to count for a while
 _LACKS = {
     Protection.FULL: "",
     Protection.ONE_MIRROR: "one mirror only: while either station is down, nothing is saved or unloaded",
@@ -221,8 +222,9 @@ class Counter:
             reply(Answer(Verdict.UNAVAILABLE, detail=self._trouble(office or self._own)))
 
         self._stir(now)
-        if self._own.pursuit is not None and not self._own.ledger.peers:  # its only sign that the wire works
-            self._own.pursuit.lookout.wire_works(now)
+        for kept in self._offices.values():
+            if kept.pursuit is not None and not kept.ledger.peers:  # its only sign that the wire works
+                kept.pursuit.lookout.wire_works(now + _CLIENT_VOUCHES_S)
         self._waits.add(now, for_s or self._rules.answer_s, finished, give_up)
 
     def _ask_intake(

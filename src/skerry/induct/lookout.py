@@ -40,8 +40,8 @@ class Lookout:
     def silent_s(self, eject: NodeId) -> float:
         return self._watches[eject].silent_s if eject in self._watches else 0.0
 
-    def wire_works(self, now: float) -> None:
-        self._wire_heard_at = now
+    def wire_works(self, until: float) -> None:
+        self._wire_heard_at = max(self._wire_heard_at, until)
 
     def heard(self, eject: NodeId) -> bool:
         """True if it had been silent."""

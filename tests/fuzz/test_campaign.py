@@ -1,0 +1,66 @@
+import re
+
+import pytest
+from click.testing import CliRunner
+
+from skerry.auction import STRATEGY
+from skerry.cli import skerry
+from skerry.fuzz import Tally, campaign, run_trial
+from skerry.fuzz.case import draw_case
+from skerry.robot import Robot
+from skerry.world.scenario import FaultKind
+
+RARE_PATHS = (
+    "down: induct crash, disk old",
+    "down: induct crash, disk empty",
+    "power cut at a port: induct disk",
+    "power cut at a port: induct belt",
+    "power cut at a port: eject chute",
+    "failed commit: induct",
+    "operator: drain",
+    "operator: retire",
+    "outcome: cancelled",
+    "outcome: undeliverable (carrier_lost)",
+    "outcome: undeliverable (unconfirmed)",
+    "refused: 429",
+    "refused: 503",
+    "cancel_too_late",
+    "fenced",
+    "voided_token",
+)
+
+
+def tally_of(seeds, jobs):
+    tally = Tally()
+    for trial in campaign(seeds, STRATEGY.name, jobs):
+        assert not trial.failures, f"skerry fuzz --seed {trial.seed}"
+        tally.add(trial)
+    return tally
+
+
+def test_a_small_fixed_sample_passes_and_every_promise_was_judged():
+    tally = tally_of(range(12), jobs=2)
+    assert {what[0] for what, count in tally.judged.items() if count} >= set("12346")
+
+
+@pytest.mark.full
+def test_a_larger_fixed_sample_passes_and_reaches_the_rare_paths():
+    tally = tally_of(range(200), jobs=4)
+    assert not [path for path in RARE_PATHS if not tally.reached[path]]
+    assert all(tally.judged.values())
+
+
+def test_cases_cover_every_fault_and_small_sites():
+    cases = [draw_case(seed) for seed in range(100)]
+    assert {fault.kind for case in cases for fault in case.scenario.fault} == set(FaultKind.__args__)
+    assert {len(case.floor.inducts) for case in cases} == {1, 2, 3, 4, 5}
+
+
+def test_a_failure_prints_the_command_that_replays_it(monkeypatch, tmp_path):
+    monkeypatch.setattr(Robot, "on_dock", lambda self, message, now: 1 / 0)
+    monkeypatch.setattr("skerry.cli.fuzz.campaign", lambda seeds, *_: [run_trial(seeds[0], STRATEGY)])
+    found = CliRunner().invoke(skerry, ["fuzz", "--first", "3", "--seeds", "1"])
+    story, command = re.search(r"FAILED seed 3: (.*)\n +replay: skerry (.*)", found.output).groups()
+    replayed = CliRunner().invoke(skerry, [*command.split(), "--out", str(tmp_path)])
+    assert found.exit_code == replayed.exit_code == 1
+    assert "ZeroDivisionError" in story and story in replayed.output
