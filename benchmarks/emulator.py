@@ -27,7 +27,7 @@ from skerry.history import MemoryWriter, events, read_history
 from skerry.site.udp import bind_udp
 from skerry.strategies import DEFAULT, STRATEGIES
 from skerry.world.cast import Cast
-from skerry.world.links import Links
+from skerry.world.links import TICK_S, Links
 from skerry.world.physics import Physics
 from skerry.world.scenario import read_scenario
 
@@ -40,6 +40,13 @@ def listen(antennas: list[Antenna]) -> None:
         for antenna in antennas:
             antenna.drain()
         time.sleep(0.01)
+
+
+def post_links(stage: Stage) -> None:
+    survey = Survey(stage, Links(stage.cast), Physics(stage.cast, print), MemoryWriter(float))
+    while True:
+        survey.tick(0.0, 0)
+        time.sleep(-time.monotonic() % TICK_S)
 
 
 def serve(stage: Stage, *shard: object) -> None:
@@ -56,9 +63,9 @@ def measure(cast: Cast, folder: Path, shards: int, frames_s: int, size: int, for
         body = partial(serve, stage, sock, range(number, len(antennas), shards))
         pids.append(fork_helper("shard", folder, body, [sock.fileno()]))
     ear = fork_helper("ear", folder, partial(listen, antennas), [antenna.fileno() for antenna in antennas])
-    Survey(stage, Links(cast), Physics(cast, print), MemoryWriter(float)).tick(0.0, 0)
+    keeper = fork_helper("keeper", folder, partial(post_links, stage))
     stage.panel.origin[0], stage.panel.serving[0] = time.monotonic(), True
-    time.sleep(0.2)
+    time.sleep(1.0)
 
     def cpu_s() -> float:
         return sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids)
@@ -71,7 +78,7 @@ def measure(cast: Cast, folder: Path, shards: int, frames_s: int, size: int, for
         time.sleep(0.000_2)
     time.sleep(2 * TALLY_S + 1.5 - for_s if for_s >= TALLY_S else TALLY_S + 1.5 - for_s)
     cores = (cpu_s() - before_s) / for_s
-    for pid in (*pids, ear):
+    for pid in (*pids, ear, keeper):
         os.kill(pid, signal.SIGKILL)
         os.waitpid(pid, 0)
 

@@ -30,8 +30,8 @@ class Bench:
         self.shard = Shard(stage, sock, range(len(stage.cast.radios)))
         self.radios = [Antenna(stage, robot) for robot in range(3)]
         everyone = np.ones(len(stage.cast.radios), bool)
-        mesh = Mesh(np.array([0]), np.array([1]), np.array([loss]), everyone, everyone)
-        self.shard.tune(pickle.dumps(mesh))
+        self.mesh = Mesh(np.array([0]), np.array([1]), np.array([loss]), everyone, everyone)
+        self.shard.tune(pickle.dumps(self.mesh))
 
     def advance(self, to: float) -> list[bytes]:
         self.now = to
@@ -76,10 +76,20 @@ def test_the_airtime_cap_loses_frames_and_counts_them(
 def test_lag_counts_from_the_senders_stamp(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     bench = Bench(tmp_path, monkeypatch)
     bench.radios[0].send(b"left waiting in the mast's socket")
+    bench.now = 0.5
+    bench.shard.tune(pickle.dumps(bench.mesh))
     assert bench.advance(0.5)
     _, lag = bench.shard.tally(1.0)
     assert lag.counts == [1]
     assert 496 <= lag.ms[0] <= 550
+
+
+def test_stale_links_count_as_lag(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    bench = Bench(tmp_path, monkeypatch)
+    bench.now = 0.595
+    bench.radios[0].send(b"on time, over links that were due to change half a second ago")
+    assert bench.advance(0.6)
+    assert 499 <= bench.shard.tally(1.0)[1].ms[0] <= 550
 
 
 def test_a_frame_above_the_mtu_is_the_senders_error(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -7,8 +7,8 @@ fuller datagrams, and catches up the faster.
 Jitter is drawn on the wheel's own grid: a frame is due at one of the slots' instants within the scenario's
 range of delays. Senders don't keep time with the wheel, so delays are as uniform as the scenario asks, and
 rounding adds nothing to a hop. *Lag* runs from that instant, which is reckoned from the sender's own
-timestamp, to the end of the batch of sends in which the frame left. It is recorded, and never subtracted from
-anything.
+timestamp, to the end of the batch of sends in which the frame left. While the keeper is late with the links,
+frames count as that late too. Lag is recorded, and never subtracted from anything.
 """
 
 import bisect
@@ -27,6 +27,7 @@ from skerry.harness.children import await_data
 from skerry.harness.mast import LOST_MS, SENT, TALLY_S, TICK_S, Tally, dropped
 from skerry.harness.stage import LOOPBACK, Stage
 from skerry.history import events
+from skerry.world import links
 from skerry.world.air import Air
 
 _LAG_MS = (*(round(0.1 * 1.1**step, 2) for step in range(130)), LOST_MS, math.inf)
@@ -54,6 +55,7 @@ class Shard:
         self._wheel: defaultdict[int, _Slot] = defaultdict(lambda: defaultdict(list))
         self._lags = [0] * len(_LAG_MS)
         self._drops = 0
+        self._links_due_s = math.inf
 
     def serve(self) -> None:
         panel = self._stage.panel
@@ -77,6 +79,7 @@ class Shard:
 
     def tune(self, notice: bytes) -> None:
         self._air.tune(pickle.loads(notice))
+        self._links_due_s = self._now() + links.TICK_S
 
     def receive(self) -> bool:
         """True if more may be waiting."""
@@ -110,12 +113,8 @@ class Shard:
         for slot in slots[1:]:
             for receiver, frames in slot.items():
                 post[receiver] += frames
-        send, ports, most, host = (
-            self._sock.sendto,
-            self._stage.panel.radio_port,
-            self._frames_a_datagram,
-            LOOPBACK[0],
-        )
+        send, most = self._sock.sendto, self._frames_a_datagram
+        host, ports = LOOPBACK[0], self._stage.panel.radio_port
         for receiver, frames in post.items():
             try:
                 while len(frames) > most:
@@ -126,9 +125,8 @@ class Shard:
                 self._lags[-2] += len(frames)
         now = self._now()
         for number, count in zip(due, counts, strict=True):
-            self._lags[bisect.bisect_left(_LAG_MS, 1000 * (now - number * TICK_S) + self._grid_lag_ms)] += (
-                count
-            )
+            late_s = now - min(number * TICK_S, self._links_due_s)
+            self._lags[bisect.bisect_left(_LAG_MS, 1000 * late_s + self._grid_lag_ms)] += count
 
     def tally(self, over_s: float) -> tuple[events.Traffic, events.Lag]:
         traffic = events.Traffic(
