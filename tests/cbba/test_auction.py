@@ -36,6 +36,7 @@ class Ports:
 
     def send(self, frame: bytes) -> None:
         assert len(frame) <= self.mtu
+        self.counts["bytes"] += len(frame)
         self.sent.append(frame)
 
     def view(self, lot: int, claimant: NodeId) -> None:
@@ -54,7 +55,10 @@ class Ports:
 class Corridor:
     """Each node hears the next one on either side. Every clock is different."""
 
-    def __init__(self, cells: Iterable[int], loss: float = 0.0, seed: int = 1, mtu: int = 1200) -> None:
+    def __init__(
+        self, cells: Iterable[int], loss: float = 0.0, seed: int = 1, mtu: int = 1200, kbit_s: float = 6000
+    ) -> None:
+        self.kbit_s = kbit_s
         self.now, self.loss, self.mtu, self.random = 0.0, loss, mtu, Random(seed)
         self.cells = dict(enumerate(cells))
         self.order = [WEST, *self.cells, EAST]
@@ -71,7 +75,7 @@ class Corridor:
         self.run(1)
 
     def start(self, node: NodeId, epoch: int = 1) -> None:
-        ports = self.ports[node] = Ports(self.tasks, self.counts, self.mtu)
+        ports = self.ports[node] = Ports(self.tasks, self.counts, self.mtu, self.kbit_s)
         skew_s = self.origins[node] = self.random.uniform(0, 7200)
         setting = Setting(node, FLOOR, 3.0, b"k" * 32, Random(skew_s), lambda: self.now + skew_s, ports)
         self.settings[node] = setting
@@ -280,6 +284,18 @@ def test_a_long_queue_is_cut_to_the_mtu_with_the_oldest_parcels_first() -> None:
     assert {"p0", "p1", "p2"} <= set(hall.agreed()) and "p99" not in hall.agreed()
     assert hall.counts["cbba_page_cut"]
     assert len(hall.desks[WEST].note(hall.clock(WEST))) <= NOTE_BYTES
+
+
+def test_nodes_slow_down_to_share_a_narrow_radio() -> None:
+    hall = Corridor([10, 20, 30], kbit_s=40)
+    for number in range(20):
+        hall.offer(f"p{number}")
+    hall.run(5)
+    before = hall.counts["bytes"]
+    hall.run(10)
+    each_bytes_s = (hall.counts["bytes"] - before) / 10 / len(hall.order)
+    assert 2 * each_bytes_s * 8 < 40_000  # what a robot hears of its two neighbours
+    assert len(hall.agreed()) == 9
 
 
 def test_a_page_that_makes_no_sense_is_counted_and_dropped() -> None:

@@ -19,11 +19,16 @@ BEAT_S = 0.1
 """Twenty tries in the 2 s that a group has to agree: enough for a dozen lossy hops."""
 
 FRAME_S = 0.05
-"""The mean time between frames, at least. Thirty such neighbours fill a 6 Mbit/s radio."""
+"""The mean time between frames, at least. It bounds what a node's neighbours spend on reading them."""
+
+AIR_SHARE = 0.6
+"""In a crowd, nodes slow down until together they use this much of the airtime."""
 
 _BURST_S = 3 * FRAME_S
 _HEAD_START_S = 0.5
 _LIST_BYTES = 3
+_FRAME_OVERHEAD_BYTES = 80
+_CENSUS_S = 1.0
 
 
 class Peer:
@@ -32,6 +37,10 @@ class Peer:
         self._transceiver = Transceiver(setting, radio)
         self.page_bytes = self._transceiver.payload_bytes - _LIST_BYTES
         self.books: dict[int, Book] = {}  # by the station's number; only those that have been heard of
+        self._air_bytes_s = AIR_SHARE * radio.kbit_s * 1000 / 8
+        self._heard: set[NodeId] = set()  # since the last census
+        self._neighbours = 0
+        self._census_at = float("-inf")
         self._beat_at = float("-inf")
         self._air_spent_until = float("-inf")
         self._quiet_until = float("-inf")
@@ -45,7 +54,12 @@ class Peer:
         for book in self.books.values():
             book.expire(now)
         for sender, payload in self._transceiver.hear(frames, now):
+            self._heard.add(sender)
             self.read(sender, payload, now)
+        if now >= self._census_at:
+            self._census_at = now + _CENSUS_S
+            self._neighbours = len(self._heard)
+            self._heard.clear()
 
     def read(self, sender: NodeId, payload: bytes, now: float) -> None:
         try:
@@ -83,8 +97,10 @@ class Peer:
                 break
             pages.append(Raw(page))
             book.spoken_at, book.news = now, False
-        self._transceiver.send(encode(pages), now)
-        self._air_spent_until = max(self._air_spent_until, now) + FRAME_S
+        payload = encode(pages)
+        self._transceiver.send(payload, now)
+        my_turn_s = self._neighbours * (len(payload) + _FRAME_OVERHEAD_BYTES) / self._air_bytes_s
+        self._air_spent_until = max(self._air_spent_until, now) + max(FRAME_S, my_turn_s)
         self._quiet_until = max(now + RADIO_GAP_S, self._air_spent_until - _BURST_S)
 
     def _makes_sense(self, page: Page) -> bool:
