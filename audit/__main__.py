@@ -1,0 +1,102 @@
+"""`python -m audit SCENARIO --out DIR`: starts the fleet, puts it through the ordeal, and checks the record.
+
+Exit status: 0 no finding, 1 a finding, 3 only deadlines were missed, and the machine was starved just then.
+"""
+
+import asyncio
+import subprocess
+import sys
+import tomllib
+from collections import Counter
+from pathlib import Path
+
+import click
+
+from audit.answers import check_answers
+from audit.fleet import SKERRY, fleet_up
+from audit.ordeal import Plan, undergo
+from audit.record import Record
+from audit.truth import Truth, read_truth
+from audit.verdict import Finding, Verdict
+from audit.views import check_views
+
+_STARVED_STALL_S = 0.5
+_STARVED_LOAD = 2.0
+_SHOWN = 4
+
+
+@click.command(help=__doc__)
+@click.argument("scenario", type=click.Path(exists=True, path_type=Path))
+@click.option("--out", required=True, type=click.Path(path_type=Path), metavar="DIR")
+@click.option("--load", "load_s", default=240.0, show_default=True, help="Seconds of load and faults.")
+@click.option("--drain", "drain_s", default=420.0, show_default=True, help="Seconds to wait for outcomes.")
+@click.option("--seed", default=1, show_default=True)
+@click.option("--losses/--no-losses", default=True, help="Nodes that never return. They take 6 minutes.")
+@click.option("--only", type=click.Choice(["drive", "check"]), help="One half: make the record, or check it.")
+def main(
+    scenario: Path, out: Path, load_s: float, drain_s: float, seed: int, losses: bool, only: str
+) -> None:
+    if only != "check":
+        record = Record()
+        out.mkdir(parents=True, exist_ok=True)
+        robots, ejects = _size(scenario)
+        try:
+            with fleet_up(scenario, out / "fleet", seed) as endpoints:
+                asyncio.run(undergo(endpoints, Plan(robots, ejects, load_s, drain_s, seed, losses), record))
+        finally:
+            record.write(out / "record.json")
+    if only != "drive":
+        sys.exit(_conclude(Record.read(out / "record.json"), _truth(out / "fleet")))
+
+
+def _size(path: Path) -> tuple[int, int]:
+    """Robots and eject stations."""
+    scenario = tomllib.loads(path.read_text())
+    floor = scenario.get("floor", {})
+    across, down = floor.get("tile", [1, 1])
+    on_map = (path.parent / floor.get("map", "hallbrook.map")).read_text().count("S")
+    return scenario.get("fleet", {}).get("robots", 600), floor.get("ejects", on_map) * across * down
+
+
+def _truth(run: Path) -> Truth:
+    with subprocess.Popen([*SKERRY, "history", run], stdout=subprocess.PIPE) as printer:
+        assert printer.stdout
+        return read_truth(printer.stdout)
+
+
+def _starved(record: Record, finding: Finding) -> bool:
+    near = [pulse for pulse in record.pulses if finding.t - 12 <= pulse.t <= finding.t + 1]
+    return finding.timed and any(p.stall_s > _STARVED_STALL_S or p.load > _STARVED_LOAD for p in near)
+
+
+def _conclude(record: Record, truth: Truth) -> int:
+    verdict = Verdict()
+    check_answers(record, truth, verdict)
+    check_views(truth, verdict)
+    print(f"{len(record.parcels):,} parcels in {truth.end_s:.0f} s; {len(record.exchanges):,} answers:")
+    print(" ", dict(sorted(Counter(f"{one.purpose} {one.code}" for one in record.exchanges).items())))
+    ends = {one.task: one.status for one in record.exchanges if one.status}
+    print(" ", dict(Counter(status.reason or status.state for status in ends.values())))
+    outages = (
+        f"{node.split('-')[0]} {o.kind} {o.disk}" for node in truth.outages for o in truth.outages[node]
+    )
+    print(" ", dict(sorted(Counter(outages).items())))
+    loads = sorted(pulse.load for pulse in record.pulses)
+    stall_s = max(pulse.stall_s for pulse in record.pulses)
+    print(
+        f"load a core: median {loads[len(loads) // 2]:.2f}, most {loads[-1]:.2f}; worst stall {stall_s:.2f} s"
+    )
+    print(f"\n{'check':40}{'judged':>8}{'broken':>8}{'starved':>8}")
+    for check in sorted(verdict.judged):
+        found = [finding for finding in verdict.findings if finding.check == check]
+        broken = [finding for finding in found if not _starved(record, finding)]
+        print(f"{check:40}{verdict.judged[check]:8,}{len(broken):8,}{len(found) - len(broken):8,}")
+        for finding in (broken or found)[:_SHOWN]:
+            print(f"    at {finding.t:.3f} s: {finding.story}")
+    if not all(_starved(record, finding) for finding in verdict.findings):
+        return 1
+    return 3 if verdict.findings else 0
+
+
+if __name__ == "__main__":
+    main()

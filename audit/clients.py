@@ -1,0 +1,149 @@
+"""The audit's clients: impatient, repetitive and of two minds, as a warehouse system on a bad day.
+
+Each parcel has a client of its own, which follows it to its outcome at the station and at its mirrors.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+from datetime import UTC, datetime, timedelta
+from random import Random
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+
+from audit.fleet import ANSWER_S, Fleet
+from audit.record import OUTCOMES, Exchange, Parcel, Purpose, Status
+
+_PATIENCE_S = 30.0
+_READ_EVERY_S = 5.0
+_SURGE_TASKS = 30
+
+
+class Clients:
+    def __init__(self, fleet: Fleet, group: asyncio.TaskGroup, ejects: Sequence[str], dice: Random) -> None:
+        self._fleet = fleet
+        self._group = group
+        self._dice = dice
+        self.inducts = dice.sample(list(fleet.urls), len(fleet.urls))  # the busiest first
+        self.ejects = dice.sample(ejects, len(ejects))
+        self.open = 0
+
+    async def arrive(self, per_hour: float, for_s: float) -> None:
+        until_s = self._fleet.now() + for_s
+        while self._fleet.now() < until_s:
+            self.start(self._zipf(self.inducts, 0.5))
+            await asyncio.sleep(self._dice.expovariate(per_hour / 3600))
+
+    async def surge(self, induct: str) -> None:
+        """More than a queue holds, in three seconds."""
+        for _ in range(_SURGE_TASKS):
+            self.start(induct)
+            await asyncio.sleep(self._dice.uniform(0, 0.2))
+
+    def start(self, induct: str, fickle: bool = True) -> None:
+        parcels = self._fleet.record.parcels
+        task = self._dice.choice(["A{}", "A{}", "a/{} %2F?#"]).format(len(parcels))
+        cutoff = datetime.now(UTC) + timedelta(seconds=self._dice.uniform(60, 1800))
+        parcels[task] = Parcel(task, induct, self._zipf(self.ejects, 0.6), cutoff.isoformat())
+        self.open += 1
+        self._group.create_task(self._follow(parcels[task], Random(self._dice.random()), fickle))
+
+    async def read_all(self) -> None:
+        """Once more, when all is over: each task at each of its keepers, and each station's list."""
+        await asyncio.gather(*map(self._read_all_of, self.inducts))
+
+    async def listen(self, induct: str) -> None:
+        """Follows a station's outcomes through whatever happens to it."""
+        fleet, cursor, last_id = self._fleet, "0", "0"
+        timeout = aiohttp.ClientTimeout(sock_connect=ANSWER_S, sock_read=20)
+        while True:
+            station = self._steward(induct)
+            url = f"{fleet.urls[station]}/v1/outcomes" + ("" if station == induct else f"?induct={induct}")
+            headers, sent_s = {**fleet.headers, "Last-Event-ID": last_id}, fleet.now()
+            with suppress(aiohttp.ClientError, TimeoutError):
+                async with fleet.session.get(url, headers=headers, timeout=timeout) as response:
+                    async for line in response.content:
+                        field, _, value = line.decode().partition(": ")
+                        if field == "id":
+                            cursor = value.strip()
+                        elif field == "data" and line.endswith(b"\n"):
+                            self._note("stream", station, sent_s, msgspec.json.decode(value, type=Status))
+                            last_id = cursor
+            await asyncio.sleep(1)
+
+    async def _follow(self, parcel: Parcel, dice: Random, fickle: bool) -> None:
+        if fickle and dice.random() < 0.12:
+            # A parcel that finds a robot waiting is loaded within milliseconds.
+            wait_s = dice.choice([0.005, 0.03, 1.0, 6.0]) * dice.random()
+            self._group.create_task(self._cancel(parcel, wait_s))
+        answers = await asyncio.gather(*(self._submit(parcel) for _ in range(1 + (dice.random() < 0.1))))
+        refused = all(answer.code == 429 for answer in answers)
+        while not refused:
+            await asyncio.sleep(dice.uniform(0, 2 * _READ_EVERY_S))
+            read = await self._read(parcel, dice.choice(self._keepers(parcel)))
+            refused = read.code == 404 and not any(answer.saved for answer in answers)
+            if read.status and dice.random() < 0.08:
+                await self._meddle(parcel, dice)
+            if read.status and read.status.state in OUTCOMES:
+                break
+        self.open -= 1
+
+    async def _submit(self, parcel: Parcel) -> Exchange:
+        until_s = self._fleet.now() + _PATIENCE_S
+        while (answer := await self._post("submit", parcel, parcel.eject)).code in (0, 503):
+            if self._fleet.now() > until_s:
+                break
+            await asyncio.sleep(0.5)
+        return answer
+
+    async def _meddle(self, parcel: Parcel, dice: Random) -> None:
+        """With a task that is known to be saved."""
+        other = next(eject for eject in self.ejects if eject != parcel.eject)
+        tricks: list[tuple[Purpose, str]] = [("submit", parcel.eject), ("conflict", other)] * 3
+        tricks += [("no_token", parcel.eject), ("bad_input", "eject-9999")]
+        purpose, eject = dice.choice(tricks)
+        await self._post(purpose, parcel, eject)
+
+    async def _post(self, purpose: Purpose, parcel: Parcel, eject: str) -> Exchange:
+        body = {"id": parcel.task, "eject": eject, "cutoff": parcel.cutoff}
+        return await self._fleet.ask(purpose, parcel.task, parcel.induct, "/v1/tasks", body)
+
+    async def _cancel(self, parcel: Parcel, wait_s: float) -> None:
+        await asyncio.sleep(wait_s)
+        await self._fleet.ask("cancel", parcel.task, parcel.induct, f"{_path(parcel)}/cancel")
+
+    async def _read(self, parcel: Parcel, station: str) -> Exchange:
+        return await self._fleet.ask("read", parcel.task, station, _path(parcel))
+
+    async def _read_all_of(self, induct: str) -> None:
+        fleet = self._fleet
+        for parcel in fleet.record.parcels.values():
+            if parcel.induct == induct:
+                await asyncio.gather(*(self._read(parcel, keeper) for keeper in self._keepers(parcel)))
+        after: str | None = ""
+        while after is not None:
+            sent_s, station = fleet.now(), self._steward(induct)
+            page = await fleet.get(station, "/v1/tasks", {"induct": induct, "after": after, "limit": "7"})
+            for status in msgspec.convert(page.get("tasks", []), list[Status]):
+                self._note("list", station, sent_s, status)
+            after = page.get("next")
+
+    def _note(self, purpose: Purpose, station: str, sent_s: float, status: Status) -> None:
+        exchange = Exchange(purpose, status.id, station, sent_s, self._fleet.now(), 200, status)
+        self._fleet.record.exchanges.append(exchange)
+
+    def _keepers(self, parcel: Parcel) -> list[str]:
+        keepers = [parcel.induct, *self._fleet.record.mirrors[parcel.induct]]
+        return [keeper for keeper in keepers if keeper not in self._fleet.retired]
+
+    def _steward(self, induct: str) -> str:
+        return self._fleet.record.mirrors[induct][0] if induct in self._fleet.retired else induct
+
+    def _zipf(self, ranked: Sequence[str], power: float) -> str:
+        return self._dice.choices(ranked, [1 / rank**power for rank in range(1, len(ranked) + 1)])[0]
+
+
+def _path(parcel: Parcel) -> str:
+    return f"/v1/tasks/{quote(parcel.task, safe='')}"

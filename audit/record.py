@@ -1,0 +1,71 @@
+"""What the clients sent and got, and how busy the machine was. Times are on the true clock."""
+
+from pathlib import Path
+from typing import Literal, Self
+
+import msgspec
+from msgspec import Struct
+
+Purpose = Literal["submit", "conflict", "cancel", "read", "list", "stream", "retire", "no_token", "bad_input"]
+
+OUTCOMES = ("delivered", "undeliverable", "cancelled")
+UNCONFIRMED = "unconfirmed"
+
+
+class Status(Struct, frozen=True):
+    """A task, as the API shows it."""
+
+    id: str
+    eject: str
+    state: str
+    robot: str | None = None
+    overdue: bool = False
+    last_seen: dict[str, int] | None = None
+    reason: str | None = None
+
+
+class Parcel(Struct, frozen=True):
+    task: str
+    induct: str
+    eject: str
+    cutoff: str | None = None
+
+
+class Exchange(Struct, frozen=True):
+    """One request and its answer. An item of a list or a stream is one too, sent when that was asked for."""
+
+    purpose: Purpose
+    task: str
+    station: str
+    sent_s: float
+    got_s: float
+    code: int  # 0: no answer
+    status: Status | None = None
+    retry_after: bool = False
+    is_problem: bool = False
+    detail: str = ""
+
+    @property
+    def saved(self) -> bool:
+        return self.purpose == "submit" and self.code in (200, 201)
+
+
+class Pulse(Struct, frozen=True):
+    t: float
+    load: float  # the load average, a core
+    stall_s: float  # how late the audit's own timer was
+
+
+class Record(Struct):
+    mirrors: dict[str, list[str]] = {}
+    parcels: dict[str, Parcel] = {}
+    exchanges: list[Exchange] = []
+    pulses: list[Pulse] = []
+    clock_error_s: float = 0.0
+
+    def write(self, path: Path) -> None:
+        path.write_bytes(msgspec.json.encode(self))
+
+    @classmethod
+    def read(cls, path: Path) -> Self:
+        return msgspec.json.decode(path.read_bytes(), type=cls)
