@@ -9,6 +9,7 @@ import sys
 import tomllib
 from collections import Counter
 from pathlib import Path
+from statistics import fmean
 
 import click
 
@@ -21,7 +22,7 @@ from audit.verdict import Finding, Verdict
 from audit.views import check_views
 
 _STARVED_STALL_S = 0.5
-_STARVED_LOAD = 2.0
+_STARVED_RUNNABLE = 2.0
 _SHOWN = 4
 
 
@@ -65,8 +66,12 @@ def _truth(run: Path) -> Truth:
 
 
 def _starved(record: Record, finding: Finding) -> bool:
-    near = [pulse for pulse in record.pulses if finding.t - 12 <= pulse.t <= finding.t + 1]
-    return finding.timed and any(p.stall_s > _STARVED_STALL_S or p.load > _STARVED_LOAD for p in near)
+    """The load average trails by a minute, so it is only shown. This goes by the five seconds before."""
+    near = [pulse for pulse in record.pulses if pulse.t <= finding.t <= pulse.t + pulse.stall_s + 5]
+    if not (finding.timed and near):
+        return False
+    stalled = max(pulse.stall_s for pulse in near) > _STARVED_STALL_S
+    return stalled or fmean(pulse.runnable for pulse in near) > _STARVED_RUNNABLE
 
 
 def _conclude(record: Record, truth: Truth) -> int:

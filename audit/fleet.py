@@ -125,5 +125,7 @@ class Fleet:
         while True:
             due_s = self.now() + _PULSE_S
             await asyncio.sleep(_PULSE_S)
-            load = os.getloadavg()[0] / (os.cpu_count() or 1)
-            self.record.pulses.append(Pulse(due_s, load, self.now() - due_s))
+            stall_s, cores = self.now() - due_s, os.cpu_count() or 1
+            load, _, _, threads, _ = Path("/proc/loadavg").read_text().split()
+            runnable = int(threads.partition("/")[0])
+            self.record.pulses.append(Pulse(due_s, float(load) / cores, stall_s, runnable / cores))

@@ -54,6 +54,7 @@ class Pulse(Struct, frozen=True):
     t: float
     load: float  # the load average, a core
     stall_s: float  # how late the audit's own timer was
+    runnable: float = 0.0  # threads that want a core just now, a core
 
 
 class Record(Struct):
