@@ -56,6 +56,7 @@ def line(records: list[Record]) -> str:
         f" | changes {shown(service.settled_changes_in_5_s, 2)}, kept {shown(service.claims_kept, 3)}"
         f" | {fmean(record.figures.flow.deliveries_an_hour or 0 for record in records):.0f}/h"
         f" | {fmean(record.cost.robot_tx_bytes_s or 0 for record in records):.0f} B/s"
+        f" ({fmean(record.cost.robot_air_bytes_s or 0 for record in records):.0f} on the air)"
         + "".join(f" | merge {merge.merge_s:.2f} s of {merge.conflicting_claims}" for merge in merges)
         + "".join(f"\n    BROKEN: {violation}" for violation in broken[:3])
     )

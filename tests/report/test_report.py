@@ -18,13 +18,15 @@ def run_of(strategy: str = "auction", seed: int = 1, wait_s: float = 4) -> Story
 
 def test_a_run_s_three_reports(tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:
     story = run_of().add(Submit("c", INDUCT, EJECT, t=9), Refuse("c", 503, t=39))
-    story.add(Usage(200, "robot", 3, 100, 12, t=200), Traffic(200, 6000, t=200), Lag([1, 50], [9, 1], t=9))
+    story.add(Usage(200, "robot", 3, 100, 12, t=200), Lag([1, 50], [9, 1], t=9))
+    story.add(Traffic(200, 6000, robot_air_bytes=15_000, t=200))
     story.add(Fault(1, "split", [0], 2, t=60), Mend(1, t=70))
     assert conclude(story.save(tmp_path)) == 0
 
     report = json.loads((tmp_path / "report.json").read_text())
     costs = [report[key] for key in ("cores", "robot_pss_mb", "robot_tx_bytes_s", "emulator_lag_p99_ms")]
     assert costs == [0.5, 4, 10, 50]
+    assert report["robot_air_bytes_s"] == 25
     assert report["belt_wait_s"] == {"count": 3, "infinite": 1, "p50": 4, "p99": "inf", "max": "inf"}
     summary, page = capsys.readouterr().out, (tmp_path / "report.html").read_text()
     assert summary.startswith("THE EMULATOR FELL BEHIND")

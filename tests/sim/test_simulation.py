@@ -71,3 +71,18 @@ def test_bad_input_is_status_2_and_no_traceback(scenario, tmp_path):
     scenario.write_text("[radio]\nloss = 2")
     done = skerry("sim", scenario, "--out", tmp_path)
     assert (done.returncode, done.stderr) == (2, f"skerry: {scenario}: radio.loss: expected float <= 1.0\n")
+
+
+@pytest.mark.parametrize("strategy", ["auction", "cbba", "central"])
+def test_a_fault_that_aims_at_claimants_spares_no_strategy(scenario, strategy):
+    crash = '{at_s = 3, kind = "crash", when = "claiming", count = 2, for_s = 2}'
+    scenario.write_text(f"{SCENARIO.split('fault')[0]}burst = [{{at_s = 1, tasks = 12}}]\nfault = [{crash}]")
+    (fault,) = simulate(read_scenario(scenario), any_strategy(strategy), drain_s=0).of(events.Fault)
+    assert len(fault.nodes) == 2
+
+
+def test_every_frame_is_charged_its_overhead(scenario):
+    traffic = simulate(read_scenario(scenario), any_strategy("auction"), drain_s=0).of(events.Traffic)
+    robot_frames, odd_bytes = divmod(sum(t.robot_air_bytes - t.robot_tx_bytes for t in traffic), 60)
+    assert odd_bytes == 0
+    assert 0 < robot_frames < sum(t.frames_sent for t in traffic)

@@ -25,6 +25,7 @@ from skerry.harness.stage import Stage
 from skerry.harness.trunk import PAYLOAD_BYTES, Trunk
 from skerry.history import FileWriter, events
 from skerry.site.udp import Address
+from skerry.world.air import OVERHEAD_BYTES
 
 SENT = struct.Struct("<HHd")
 """What comes before each frame: its sender's place, its length, and the true time at which it was sent."""
@@ -146,6 +147,7 @@ class Mast:
                 traffic.frames_sent += 1
                 if sender < robots:
                     traffic.robot_tx_bytes += length
+                    traffic.robot_air_bytes += length + OVERHEAD_BYTES
                 else:
                     traffic.station_tx_bytes += length
                 self._add(record)

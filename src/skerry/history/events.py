@@ -240,6 +240,7 @@ class Traffic(Event):
     frames_sent: int = 0
     frames_heard: int = 0  # one for each receiver
     lost_to_airtime: int = 0  # likewise
+    robot_air_bytes: int = 0  # `robot_tx_bytes` and each frame's overhead
 
 
 class Lag(Event):

@@ -25,7 +25,7 @@ class Cost(Struct, frozen=True):
 
     cores: float | None
     robot_pss_mb: float | None
-    robot_tx_bytes_s: float | None
+    robot_tx_bytes_s: float | None  # payload
     frames_sent_s: float | None
     frames_heard: int
     frames_lost_to_airtime: int
@@ -33,6 +33,7 @@ class Cost(Struct, frozen=True):
     emulator_lag_max_ms: float | None
     emulator_fell_behind: bool
     by_kind: dict[str, KindCost]
+    robot_air_bytes_s: float | None = None  # with each frame's overhead, which short frames would hide
 
 
 def share(amount: Usage | Traffic | Driven, start: float, end: float) -> float:
@@ -46,10 +47,12 @@ def cost(evidence: Evidence, start: float, end: float) -> Cost:
     history = evidence.history
     by_kind = _by_kind(history.of(Usage), start, end)
     traffic = history.of(Traffic)
-    sent_bytes_s = frames_s = None
+    sent_bytes_s = air_bytes_s = frames_s = None
     if span_s := _covered_s(traffic, start, end):
         robots = evidence.setup.robots if evidence.setup else evidence.roster.robots
-        sent_bytes_s = sum(t.robot_tx_bytes * share(t, start, end) for t in traffic) / span_s / max(robots, 1)
+        robot_s = span_s * max(robots, 1)
+        sent_bytes_s = sum(t.robot_tx_bytes * share(t, start, end) for t in traffic) / robot_s
+        air_bytes_s = sum(t.robot_air_bytes * share(t, start, end) for t in traffic) / robot_s or None
         frames_s = sum(t.frames_sent * share(t, start, end) for t in traffic) / span_s
     lags: Counter[float] = Counter()
     for lag in history.of(Lag):
@@ -67,6 +70,7 @@ def cost(evidence: Evidence, start: float, end: float) -> Cost:
         emulator_lag_max_ms=max(+lags, default=None),
         emulator_fell_behind=p99_ms is not None and p99_ms > LAG_BUDGET_MS,
         by_kind=by_kind,
+        robot_air_bytes_s=air_bytes_s,
     )
 
 

@@ -127,7 +127,8 @@ def _pooled(scenario: str, pools: Sequence[Pool]) -> Table:
         "Deliveries an hour": lambda p: number(p.mean(lambda r: r.figures.flow.deliveries_an_hour)),
         "Cores": lambda p: number(p.mean(lambda r: r.cost.cores)),
         "A robot's PSS": lambda p: number(p.mean(lambda r: r.cost.robot_pss_mb), "MB"),
-        "A robot sends": lambda p: number(p.mean(lambda r: r.cost.robot_tx_bytes_s), "bytes/s"),
+        "A robot sends, payload": lambda p: number(p.mean(lambda r: r.cost.robot_tx_bytes_s), "bytes/s"),
+        "A robot sends, on the air": lambda p: number(p.mean(lambda r: r.cost.robot_air_bytes_s), "bytes/s"),
         "Emulator lag p99, worst": lambda p: number(p.worst(lambda r: r.cost.emulator_lag_p99_ms), "ms"),
     }
     rows: list[Row] = [(name, *map(cell, pools)) for name, cell in cells.items()]

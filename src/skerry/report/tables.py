@@ -152,7 +152,8 @@ def _cost(record: Record) -> Table:
     if cost.robot_tx_bytes_s is not None:
         arriving = cost.frames_heard + cost.frames_lost_to_airtime
         lost = cost.frames_lost_to_airtime / max(arriving, 1)
-        rows.append(("A robot sends", number(cost.robot_tx_bytes_s, "bytes/s")))
+        rows.append(("A robot sends, payload", number(cost.robot_tx_bytes_s, "bytes/s")))
+        rows.append(("A robot sends, on the air", number(cost.robot_air_bytes_s, "bytes/s")))
         rows.append(("Frames lost to the airtime cap", f"{cost.frames_lost_to_airtime:,} ({lost:.2%})"))
     if cost.emulator_lag_p99_ms is not None:
         lags = (number(ms, "ms") for ms in (cost.emulator_lag_p99_ms, cost.emulator_lag_max_ms))

@@ -101,9 +101,8 @@ class Fleet:
                 self.boot(node)
 
     def claiming(self, robot: NodeId) -> bool:
-        # Under the dispatcher only stations have views.
-        viewers = self._cast.inducts if self._dispatcher else (robot,)
-        return any(robot in self._witnesses[node].claimants.values() for node in viewers)
+        """Under the dispatcher too: a robot names itself for the waiting parcel that it is matched to."""
+        return robot in self._witnesses[robot].claimants.values()
 
     def _build(self, setting: Setting) -> Steps:
         me, disk = setting.me, self._disks[setting.me]

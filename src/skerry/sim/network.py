@@ -12,7 +12,7 @@ from skerry.hub.ports import WIRE_MTU
 from skerry.sim.hazards import Hazards, PowerCut
 from skerry.sim.host import Host
 from skerry.sim.timeline import Agenda, Timeline
-from skerry.world.air import Air
+from skerry.world.air import OVERHEAD_BYTES, Air
 from skerry.world.physics import Physics
 
 
@@ -52,6 +52,7 @@ class Network:
         traffic.frames_heard += len(deliveries)
         if sender < Kind.INDUCT:
             traffic.robot_tx_bytes += len(frame)
+            traffic.robot_air_bytes += len(frame) + OVERHEAD_BYTES
         else:
             traffic.station_tx_bytes += len(frame)
 
