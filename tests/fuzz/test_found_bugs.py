@@ -28,3 +28,14 @@ def test_the_last_station_left_gives_up_on_a_dead_eject_for_the_ledger_it_inheri
     history = run(["E.E..S"], toml, [(0, 0)])
     assert history.counters["ledger_inherited"] == 1
     assert len({submit.induct for submit in history.of(events.Submit)}) == 2
+
+
+def test_a_robot_that_gets_rid_of_its_parcel_does_not_stir_a_long_frozen_fleet():
+    toml = """
+    duration_s = 10
+    radio.fade_share = 0
+    burst = [{at_s = 1, tasks = 2}]
+    fault = [{at_s = 2, target = "eject", for_s = 22}, {at_s = 9, kind = "freeze", for_s = 30}]
+    """
+    history = run(["E.S"], toml, [(0, 0)])
+    assert 9 + 12 < history.of(events.Drop)[0].t < 39

@@ -41,14 +41,18 @@ class AuctionBidder:
         return now + min(self._review_s, self._chance_s, gossip.speak(now, beat_s)) - beat_s + 1e-6
 
     def on_outlook(self, outlook: Outlook, now: float) -> None:
-        before, self._outlook = self._outlook, outlook
+        before = self._outlook
         if before is None:
             self._listen_until = now + _LISTEN_S
-        elif (outlook.halted, outlook.available) != (
-            before.halted,
-            before.available,
-        ) or outlook.free_in_s > before.free_in_s + self._setting.handling_s:
+        elif (
+            outlook.halted != before.halted or outlook.free_in_s > before.free_in_s + self._setting.handling_s
+        ):
             self._review_s = 0.0
+        elif outlook.halted:
+            return  # it can fetch nothing anyway, and only a pickup may stir a fleet that stands still
+        elif outlook.available != before.available:
+            self._review_s = 0.0
+        self._outlook = outlook
 
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         if induct != self._silent_dock or now > self._silent_last + _SILENCE_BROKEN_S:
