@@ -103,7 +103,7 @@ def test_a_lossy_wire_is_not_taken_for_a_dead_eject_station() -> None:
     """Found by the fuzzer, with short timeouts: a few questions in a row were lost."""
     hall, dice = Hall(robots=0, give_up_s=16.0), Random(0)
     hall.submit("p")
-    hall.fate = lambda point: math.inf if EJECT in (point.node, point.to) and dice.random() < 0.3 else 0.0
+    hall.fate = lambda point: math.inf if EJECT in (point.node, point.to) and dice.random() < 0.45 else 0.0
     hall.run(1500)
     assert hall.outcome("p") == "waiting"
 
@@ -169,3 +169,15 @@ def test_a_carrier_that_waited_for_the_keepers_is_not_given_up_on_when_they_retu
     hall.run(3)
     assert hall.outcome("p") == "delivered"
     assert hall.submit("q") is Verdict.SAVED
+
+
+def test_an_heir_that_is_the_last_station_left_still_gives_outcomes() -> None:
+    """Found by the fuzzer: with nobody to answer, it took itself for cut off, though clients reached it."""
+    hall = loaded(inducts=2)
+    for node in (HOME, EJECT, OTHER_EJECT):
+        hall.crash(node)
+    hall.ask(FIRST, "retire", HOME)
+    for _ in range(58):
+        hall.run(5)
+        outcome = hall.outcome("p", FIRST)
+    assert outcome == "unconfirmed"
