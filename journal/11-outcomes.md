@@ -39,5 +39,6 @@ voided token. In merge.toml, likewise, all 785 were delivered.
 | fuzzer | With 20% loss on the wire and short timeouts, a living eject station was taken for gone. The last rounds now call it seven times each. | `test_a_lossy_wire_is_not_taken_for_a_dead_eject_station` |
 | fuzzer | Withholding a parcel, or releasing it, changed views in a long freeze, against promise 3. It now waits for a robot or a parcel to arrive; a release waits 120 s at most. | `test_parcels_wait_on_the_belt_for_a_silent_eject_station_and_go_when_it_is_back` |
 | fuzzer | The heir of a retired station, itself the last station alive, took itself for cut off and never gave up on a dead eject station. Its clients now count as a sign that the wire works. | `test_an_heir_that_is_the_last_station_left_still_gives_outcomes` |
+| audit | An emergency stop of 330 s, with no node down, made every parcel in transit `carrier_lost`: true, but wasteful. Robots at a dock now say that they are halted, and the stop is added to each trip. (Our first try heard only robots that were ready to load, and that busy floor had none.) With no robot on any dock it still goes unnoticed. | `test_an_emergency_stop_of_the_fleet_is_not_held_against_a_carrier` |
 | writing the model | A roll call didn't name the retired, so a row could settle with a retired station behind its heir's back. | `RETIRE` in `ledger.pml` |
 | reading | An eject station's old receipt could finish a new task with the same barcode. A receipt now needs a clearance in the row. | `test_a_barcode_used_again_after_pruning_is_not_handed_over_unless_the_belt_has_it` |

@@ -15,7 +15,7 @@ texts = st.one_of(st.text(max_size=4), st.just("p"), st.integers(1050, 1150).map
 nodes = st.one_of(st.sampled_from([HOME, EJECT]), st.integers(-(2**63), 2**63))
 labels = st.builds(Label, texts, nodes, nodes)
 messages = st.one_of(
-    st.builds(said.Ready, st.floats(), st.just(b"bidder")),
+    st.builds(said.Ready, st.floats(), st.just(b"bidder"), st.booleans()),
     st.builds(said.Welcome, st.booleans(), st.just(bytes(NOTE_BYTES)), nodes, st.booleans()),
     st.builds(said.AskToken, texts),
     st.builds(said.Arrived, labels, texts),

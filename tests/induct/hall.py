@@ -116,6 +116,7 @@ class Vehicle:
         self.deck: Label | None = None
         self.busy_until = 0.0
         self.speed_m_s = 2.0
+        self.halted = False  # only reported
         self.trips = 0
 
     def drive(self, goal: Cell) -> None:
@@ -145,7 +146,7 @@ class Vehicle:
 
     def report(self) -> None:
         handling = self.hall.now < self.busy_until
-        state = VehicleState(self.cell, self.goal, 0.0, self.speed_m_s, self.deck, handling, False)
+        state = VehicleState(self.cell, self.goal, 0.0, self.speed_m_s, self.deck, handling, self.halted)
         if self.hall.running(self.robot):
             self.hall.call(self.robot, lambda robot, now: robot.on_vehicle(state, now))
 

@@ -181,3 +181,24 @@ def test_an_heir_that_is_the_last_station_left_still_gives_outcomes() -> None:
         hall.run(5)
         outcome = hall.outcome("p", FIRST)
     assert outcome == "unconfirmed"
+
+
+@pytest.mark.parametrize(("others_drive", "outcome"), [(False, "delivered"), (True, "carrier_lost")])
+def test_an_emergency_stop_of_the_fleet_is_not_held_against_a_carrier(
+    others_drive: bool, outcome: str
+) -> None:
+    """Found by the audit. The only halted robot that can be heard stands at an eject station."""
+    hall = loaded(robots=3)
+    hall.bidders[1].goal = None
+    hall.vehicles[1].cell = hall.floor.cell_of(OTHER_EJECT)
+    hall.vehicles[1].report()
+    hall.run(1)
+    hall.pause(0)
+    hall.vehicles[1].halted = True
+    hall.vehicles[1].report()
+    if not others_drive:
+        hall.crash(2)
+    hall.run(600)
+    hall.resume(0)
+    hall.run(15)
+    assert hall.outcome("p") == outcome

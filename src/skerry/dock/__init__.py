@@ -7,6 +7,7 @@
                                               station: Filed   once the ledger has the receipt
 
 A robot that unloaded but heard no `Filed` says `Dropped` at every station that it stands on, until it does.
+One that an emergency stop has caught on a station's cell says `Halted`.
 Robots repeat themselves and stations only answer, so any message may be lost.
 """
 
@@ -30,6 +31,7 @@ class _Message(Struct, frozen=True, array_like=True):
 class Ready(_Message, frozen=True, tag=1):
     speed_m_s: float
     note: bytes
+    halted: bool
 
 
 class Welcome(_Message, frozen=True, tag=2):
@@ -73,7 +75,13 @@ class Filed(_Message, frozen=True, tag=10):
     task: str
 
 
-Message = Ready | Welcome | Leaving | AskToken | Grant | Arrived | Hold | TurnedAway | Dropped | Filed
+class Halted(_Message, frozen=True, tag=11):
+    pass
+
+
+Message = (
+    Ready | Welcome | Leaving | AskToken | Grant | Arrived | Hold | TurnedAway | Dropped | Filed | Halted
+)
 Dock = Channel[Message]
 
 _DECODER: Decoder[Message] = Decoder(Message)

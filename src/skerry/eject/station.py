@@ -80,6 +80,8 @@ class Eject:
         match received.message:
             case said.Arrived(label, token):
                 self._arrived(robot, label, token, now)
+            case said.Halted():
+                self._wire.send(self._setting.random.choice(sorted(self._rules.mirrors)), wired.Halted())
             case said.Dropped(label):
                 self._tell_keepers(label, wired.Receipt(label, robot, hearsay=True), everyone=True)
 

@@ -101,6 +101,11 @@ class Gremlins(Hazards):
         self.counts[f"failed commit: {kind_of(node).name.lower()}"] += 1
         return "failed" if self._dice.random() < 0.5 else "failed but written"
 
+    def old_disk_s(self) -> float:
+        """Faults end within a minute, so a disk of a scenario's age would always be an empty one."""
+        dice = Random(self._simulation.timeline.ms)
+        return dice.uniform(0, dice.choice((0.1, 3, 30)))
+
     def disk_after(self, node: NodeId, crash: Hit) -> DiskFate:
         return self._bound.allow(node, crash.disk)
 

@@ -69,8 +69,8 @@ class Office:
         if self.steward and self.pursuit:
             self.steward.step(now)
 
-    def pursue(self, now: float) -> float:
-        return self.pursuit.step(now) if self.pursuit and self.ledger.whole else inf
+    def pursue(self, now: float, halted: bool) -> float:
+        return self.pursuit.step(now, halted) if self.pursuit and self.ledger.whole else inf
 
     def _take_office(self, steward: Steward, now: float) -> None:
         ledger, bay = self.ledger, self._bay

@@ -37,9 +37,15 @@ _LAST_CALLS = 6
 @dataclass(slots=True)
 class _Trail:
     overdue_at: float
-    void_at: float
+    late_at: float  # the end of its trip and its grace, if the fleet never stands still
+    void_from: float
+    stood_s: float = 0.0
     absent_since: float = inf
     eject_life: int = NO_LIFE
+
+    @property
+    def void_at(self) -> float:
+        return max(self.late_at + self.stood_s, self.void_from)
 
 
 class Pursuit:
@@ -63,7 +69,7 @@ class Pursuit:
         self._withhold = withhold
         self._open: dict[str, None] = {}
         self._trails: dict[str, _Trail] = {}  # for those that have left the belt, or whose station is retired
-        self._due = -inf
+        self._due = self._ticked_at = -inf
         self.lookout = Lookout(setting, wire, self._ask)
 
     @property
@@ -86,11 +92,14 @@ class Pursuit:
         if self._is_void(task):
             self._wire.send(row.order.eject, Void(self._label(row)))
 
-    def step(self, now: float) -> float:
+    def step(self, now: float, halted: bool) -> float:
         if not self._open and not self.lookout:
             return inf
         if now < self._due:
             return self._due
+        stood_s, self._ticked_at = min(now - self._ticked_at, _TICK_S) if halted else 0.0, now
+        for stopped in self._trails.values():
+            stopped.stood_s = min(stopped.stood_s + stood_s, self._rules.standstill_max_s)
         rows = self.open_rows()
         for row in rows:
             trail = self._trails.get(row.task)
@@ -175,22 +184,23 @@ class Pursuit:
 
     def _first_trail(self, row: Row, now: float) -> _Trail:
         if not row.picked:  # on the belt of a retired station, as far as is known
-            return _Trail(now, now)
+            return _Trail(now, -inf, now)
         floor = self._setting.floor
         speeds = (other.speed_m_s for other in self._ledger.rows.values() if other.speed_m_s)
         speed_m_s = row.speed_m_s or min(speeds, default=self._rules.slow_m_s)
         trip_m = floor.induct_m(floor.cell_of(row.order.eject), self._ledger.owner)
         trail = self._trail(0.0 if row.sighting.at_eject else trip_m / speed_m_s, now)
         if row.sighting.overdue:  # an earlier life has done that much of the waiting
-            return _Trail(now, now + trail.void_at - trail.overdue_at)
+            waited_s = trail.overdue_at - now
+            return _Trail(now, trail.late_at - waited_s, trail.void_from - waited_s)
         return trail
 
     def _trail(self, drive_s: float, now: float) -> _Trail:
         rules = self._rules
         trip_s = drive_s + 2 * self._setting.handling_s
         overdue_s = trip_s + rules.overdue_s
-        void_s = max(rules.give_up_s, trip_s + max(rules.grace_s, trip_s / 4), overdue_s + _ASK_AHEAD_S)
-        return _Trail(now + overdue_s, now + void_s)
+        late_s = max(trip_s + max(rules.grace_s, trip_s / 4), overdue_s + _ASK_AHEAD_S)
+        return _Trail(now + overdue_s, now + late_s, now + rules.give_up_s)
 
     def _is_late(self, row: Row, now: float) -> bool:
         trail = self._trails.get(row.task)

@@ -22,6 +22,8 @@ class InductRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """Its token is voided this long after it should have arrived (or a quarter of the trip, if more) ..."""
     give_up_s: float = 270.0
     """... but no sooner than this after the carrier was last seen. An eject silent so long is gone."""
+    standstill_max_s: float = 1800.0
+    """An emergency stop of the fleet is added to a trip, up to this much."""
     withhold_s: float = 60.0
     """Parcels stay on the belt while their eject station has been silent for longer than this."""
     slow_m_s: float = 0.5

@@ -22,6 +22,7 @@ from skerry.induct.notices import NoticeBoard
 from skerry.induct.office import Office
 from skerry.induct.rules import InductRules
 from skerry.induct.shelf import Shelf
+from skerry.induct.standstill import Standstill
 from skerry.induct.waits import Waits
 from skerry.wire import keepers_of
 from skerry.wire import messages as wired
@@ -54,6 +55,7 @@ class Induct(Counter):
         }
         board = NoticeBoard(setting, channel, disk, stored, rules.mirrors)
         super().__init__(setting, rules, channel, offices, board, Fence(own, setting.recorder), waits)
+        self._standstill = Standstill(channel, sorted(rules.mirrors.keys() - {setting.me}))
         self._parted: set[NodeId] = set()
         self._greeted: dict[NodeId, None] = {}  # robots that are owed a welcome
         self._part_with_retired()
@@ -74,7 +76,8 @@ class Induct(Counter):
             return
         self._stir(now)
         match received.message:
-            case said.Ready(speed_m_s, note):
+            case said.Ready(speed_m_s, note, halted):
+                self._standstill.on_robot(halted, now)
                 if note:
                     self._desk.on_note(note, now)
                 if _SLOWEST_M_S <= speed_m_s < inf and self._board.about(robot).service is Service.IN_SERVICE:
@@ -82,6 +85,8 @@ class Induct(Counter):
                 else:
                     self._bay.on_leaving(robot)
                 self._greeted[robot] = None
+            case said.Halted():
+                self._standstill.on_robot(True, now)
             case said.Leaving():
                 self._bay.on_leaving(robot)
             case said.AskToken(task) if self._serving:
@@ -132,6 +137,10 @@ class Induct(Counter):
                     office.pursuit.on_voided(sender, life, content)
             case wired.Notices() if kind_of(sender) is Kind.INDUCT:
                 self._board.on_notices(sender, content)
+            case wired.Halted() if kind_of(sender) is Kind.EJECT:
+                self._standstill.on_robot(True, now)
+            case wired.Halted():
+                self._standstill.on_word(now)
             case wired.Ping(is_reply=False):
                 self._wire.send(sender, wired.Ping(is_reply=True))
 
@@ -191,7 +200,7 @@ class Induct(Counter):
                 self._bay.call_off(now)
                 self._bay.undecided = False
             if not self._fence.up:
-                wake = min(wake, *(office.pursue(now) for office in offices))
+                wake = min(wake, *(office.pursue(now, self._standstill.holds(now)) for office in offices))
             wake = min(wake, self._board.step(now))
             self._digest(now)
             wake = min(wake, self._waits.poll(now))

@@ -55,7 +55,7 @@ class Robot:
         self._stay: Stay | None = None
         self._rejected: Label | None = None
         self._handled_at = -inf  # when the current loading or unloading will be over
-        self._remind_at = 0.0
+        self._remind_at = self._say_halted_at = -inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         wake = self._bidder.step(now, frames)
@@ -127,6 +127,8 @@ class Robot:
             self._order = None
             self._vehicle.drive(state.cell)
         here = self._station_at(state.cell) if state.goal is None else None
+        if state.halted:
+            self._say_halted(state, now)
         if self._pocket.drops:
             self._remind(state, now)
         if state.deck and state.handling and self._pocket.token(state.deck.task) == "":
@@ -183,7 +185,7 @@ class Robot:
             stay.answered()
         # A drained robot goes on asking, with no speed, so that it hears when it is put back.
         speed_m_s = 0.0 if self._pocket.drained else state.speed_m_s
-        self._dock.send(stay.station, said.Ready(speed_m_s, self._bidder.note(now)))
+        self._dock.send(stay.station, said.Ready(speed_m_s, self._bidder.note(now), state.halted))
         stay.spoke(now)
 
     def _wait_to_unload(self, stay: Stay, label: Label, now: float) -> None:
@@ -216,6 +218,13 @@ class Robot:
                     self._recorder.count("robot_vouched")
                     self._dock.send(station, said.Dropped(label))
         self._due = min(self._due, self._remind_at)
+
+    def _say_halted(self, state: VehicleState, now: float) -> None:
+        if (station := self._station_at(state.cell)) is not None:
+            if now >= self._say_halted_at:
+                self._say_halted_at = now + REPEAT_S
+                self._dock.send(station, said.Halted())
+            self._due = min(self._due, self._say_halted_at)
 
     def _deck_changed(self, before: VehicleState, now: float) -> None:
         label, state = before.deck, self._state

@@ -37,7 +37,7 @@ class MemoryDisk:
         if fate == "empty":
             self._write(dict.fromkeys(self._table))
         elif fate == "old":
-            since_s = self._timeline.now - OLD_DISK_S
+            since_s = self._timeline.now - self._hazards.old_disk_s()
             self._write({key: value for at_s, key, value in reversed(self._undo) if at_s >= since_s})
 
     def _write(self, changes: Mapping[str, bytes | None]) -> None:

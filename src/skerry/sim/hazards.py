@@ -5,6 +5,7 @@ from typing import Literal
 
 from skerry.hub.names import NodeId
 from skerry.world.facts import Hit
+from skerry.world.faults import OLD_DISK_S
 from skerry.world.scenario import DiskFate, FaultSpec
 
 Port = Literal["radio", "dock", "wire", "vehicle", "belt", "chute", "disk", "client"]
@@ -30,6 +31,10 @@ class Hazards:
 
     def commit(self, node: NodeId) -> Literal["written", "failed", "failed but written"]:
         return "written"
+
+    def old_disk_s(self) -> float:
+        """How far back a disk goes that comes back old now."""
+        return OLD_DISK_S
 
     def disk_after(self, node: NodeId, crash: Hit) -> DiskFate:
         return crash.disk

@@ -133,9 +133,24 @@ class Notices(_Message, frozen=True, tag=15):
     notices: tuple[Notice, ...]
 
 
+class Halted(_Message, frozen=True, tag=16):
+    """A robot is under an emergency stop. An eject station tells one induct station, which tells all."""
+
+
 KeeperMessage = Copy | RollCall | Roll | Fetch | Fetched
 Message = (
-    KeeperMessage | Clear | Clearance | Receipt | Filed | Inquiry | Report | Void | Voided | Ping | Notices
+    KeeperMessage
+    | Clear
+    | Clearance
+    | Receipt
+    | Filed
+    | Inquiry
+    | Report
+    | Void
+    | Voided
+    | Ping
+    | Notices
+    | Halted
 )
 Wire = Channel[Message]
 
