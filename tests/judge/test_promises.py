@@ -8,6 +8,7 @@ from skerry.history.events import (
     Clock,
     Divert,
     Down,
+    Drain,
     Drop,
     Fault,
     Freeze,
@@ -17,7 +18,6 @@ from skerry.history.events import (
     Lot,
     Mend,
     Outcome,
-    Positions,
     Refuse,
     Retire,
     Setup,
@@ -32,6 +32,10 @@ from tests.judge.story import EJECT, INDUCT, RADIOS, ROBOTS, Story
 
 def given_up(reason: str | None = "carrier silent", t: float = 100) -> Outcome:
     return Outcome("a", "undeliverable", reason, t=t)
+
+
+def carrier_silent() -> Story:
+    return Story().picked_up().add(Down(0, "pause", t=10), Up(0, t=140))
 
 
 def test_a_good_run_keeps_every_promise_and_says_how_much_was_judged() -> None:
@@ -67,11 +71,11 @@ class TestSaved:
         assert undropped().add(Drop("a", 0, EJECT + 1, t=15)).broken() == {(1, "untrue"), (1, "wrong eject")}
 
     def test_a_late_carrier_must_go_to_a_reject_lane(self) -> None:
-        assert not Story().picked_up().add(given_up(), Drop("a", 0, None, t=150)).broken()
-        assert Story().picked_up().add(given_up(), Drop("a", 0, EJECT, t=150)).broken() == {(1, "untrue")}
+        assert not carrier_silent().add(given_up(), Drop("a", 0, None, t=150)).broken()
+        assert carrier_silent().add(given_up(), Drop("a", 0, EJECT, t=150)).broken() == {(1, "untrue")}
 
     def test_undeliverable_needs_a_reason(self) -> None:
-        assert Story().picked_up().add(given_up(None)).broken() == {(1, "no reason")}
+        assert carrier_silent().add(given_up(None)).broken() == {(1, "no reason")}
 
     @pytest.mark.parametrize("later", ["waiting", "cancelled", "undeliverable"])
     def test_an_outcome_is_final(self, later: str) -> None:
@@ -87,19 +91,6 @@ class TestSaved:
         assert story(Down(EJECT, "crash", t=101)) == {(1, "unconfirmed")}
         assert not story(Down(EJECT, "crash", t=10))
         assert not story(Down(EJECT, "crash", "empty", t=10), Up(EJECT, t=15))
-
-    def test_or_one_that_died_while_it_was_taking_the_parcel(self) -> None:
-        def story(cell: int, *events: Down | Drop) -> set[tuple[int, str]]:
-            seen = Positions.of([0], [cell], [True])
-            seen.t = 30
-            story = Story().picked_up().add(Setup("s", 1, "a", "sim", 3, ["E.S"], t=0), seen, *events)
-            return story.add(Down(EJECT, "crash", t=30), Up(EJECT, t=35), given_up("unconfirmed")).broken()
-
-        assert not story(2)
-        assert not story(2, Drop("a", 0, EJECT, t=29.9))
-        assert story(1) == {(1, "unconfirmed")}
-        assert story(2, Down(0, "pause", t=25)) == {(1, "unconfirmed")}
-        assert story(2, Drop("a", 0, EJECT, t=25)) == {(1, "unconfirmed")}
 
     def test_only_a_receipt_corrects_unconfirmed(self) -> None:
         story = Story().picked_up().add(Down(EJECT, "pause", t=10), given_up("unconfirmed"), Up(EJECT, t=110))
@@ -281,7 +272,19 @@ class TestOpenRefusal:
         assert story.broken() == {(6, "picked up")}
 
     def test_a_task_that_got_503_may_have_been_saved(self) -> None:
-        assert not self.refused(3, 503).view(8, RADIOS, 1, "c").add(Handover("c", 1, "token-c", t=9)).broken()
+        story = self.refused(3, 503).add(Down(INDUCT + 1, "pause", t=0))
+        assert not story.view(8, RADIOS, 1, "c").add(Handover("c", 1, "token-c", t=9)).broken()
+
+    def test_503_needs_a_station_in_trouble(self) -> None:
+        def story(*events: Down | Up | Drain) -> set[tuple[int, str]]:
+            return Story().add(Submit("a", INDUCT, EJECT, t=10), Refuse("a", 503, t=40), *events).broken()
+
+        assert story() == {(6, "needless 503")}
+        assert story(Down(EJECT, "crash", t=1)) == {(6, "needless 503")}
+        assert story(Down(INDUCT + 1, "crash", t=1), Up(INDUCT + 1, t=5)) == {(6, "needless 503")}
+        assert story(Drain(INDUCT + 1, True, t=1)) == {(6, "needless 503")}
+        assert not story(Drain(INDUCT, True, t=1))
+        assert not story(Down(INDUCT + 1, "crash", t=1))
 
     def test_a_full_station_must_refuse(self) -> None:
         assert Story(queue=1).delivered("a").delivered("b", t=2).broken() == {(6, "over queue")}

@@ -95,6 +95,7 @@ class Retire(Event):
     """An operator asks for a station that never returned to be retired."""
 
     node: NodeId
+    mirrors: Sequence[NodeId] = ()
 
 
 class Drain(Event):
@@ -152,6 +153,7 @@ class Outcome(Event):
     task: str
     state: str  # a `State`, or "missing" for a 404
     reason: str | None = None
+    unseen_s: float | None = None  # since its own station was last known to have it open
 
 
 # The world and the emulator.

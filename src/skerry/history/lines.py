@@ -46,8 +46,8 @@ def shown(event: Event) -> dict[str, Any]:
     for key in _NODE_FIELDS:
         if fields.get(key) is not None:
             fields[key] = _name(fields[key])
-    if "nodes" in fields:
-        fields["nodes"] = [_name(node) for node in fields["nodes"]]
+    for key in fields.keys() & {"nodes", "mirrors"}:
+        fields[key] = [_name(node) for node in fields[key]]
     if isinstance(event, Drop) and event.at is None:
         fields["at"] = "reject"
     return head | fields

@@ -10,8 +10,8 @@ from collections import defaultdict
 
 import numpy as np
 
-from skerry.history.events import Refuse, Submit
-from skerry.hub.names import NodeId, name_of
+from skerry.history.events import Refuse, Retire, Submit
+from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.hub.orders import State, Verdict
 from skerry.judge.evidence import Evidence
 from skerry.judge.findings import Finding
@@ -76,6 +76,18 @@ def _check_refusal(
             add("silent", f"{station} was running and on the wire, and never answered")
     elif refuse.status != Verdict.UNAVAILABLE:
         add("other answer", f"{station} answered {refuse.status}, not 201, 429 or 503")
+    elif not _may_be_unsafe(evidence, submit, refuse):
+        add("needless 503", f"{station} kept answering 503, though no induct station was in trouble")
+
+
+def _may_be_unsafe(evidence: Evidence, submit: Submit, refuse: Refuse) -> bool:
+    """Any station may be a mirror of this one. A retired one stays shut, as does a ledger that was lost."""
+    outages = [o for o in evidence.outages if kind_of(o.node) is Kind.INDUCT and o.start <= refuse.t]
+    return (
+        any(o.end >= submit.t and (o.kind != "drain" or o.node == submit.induct) for o in outages)
+        or any(event.node == submit.induct and event.t <= refuse.t for event in evidence.history.of(Retire))
+        or sum(o.disk != "kept" for o in outages) > 1
+    )
 
 
 def _check_room(evidence: Evidence, finding: Finding, induct: NodeId, parcels: list[Parcel]) -> None:

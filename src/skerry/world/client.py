@@ -51,6 +51,7 @@ class Request(Struct, frozen=True):
 
 @dataclass(slots=True)
 class _Task:
+    open_s: float  # it had no outcome yet at this time
     saved: bool = False  # acknowledged, or seen in a ledger
     acked: bool = False
     told: tuple[str, str | None] | None = None  # the state and reason last recorded
@@ -98,11 +99,11 @@ class Client:
                 continue
             requests.append(request)
             if (arrival := request.arrival) and arrival.task not in self._tasks:
-                self._tasks[arrival.task] = _Task()
+                self._tasks[arrival.task] = _Task(now)
                 self._write(events.Submit(arrival.task, arrival.induct, arrival.eject, arrival.cutoff_s))
             elif request.verb == "retire" and request.induct not in self._retiring:
                 self._retiring.add(request.induct)
-                self._write(events.Retire(request.induct))
+                self._write(events.Retire(request.induct, self._mirrors[request.induct]))
         return requests
 
     def apply(self, hit: Hit) -> None:
@@ -128,7 +129,7 @@ class Client:
     def adopt(self, arrival: Arrival, now: float, *, acked: bool, saved: bool) -> None:
         """Follows a task that somebody else submitted."""
         self._arrivals.append(arrival)
-        self._tasks[arrival.task] = _Task(saved, acked)
+        self._tasks[arrival.task] = _Task(arrival.at_s, saved, acked)
         self._plan(now, Request("read", arrival.induct, arrival.induct, arrival))
 
     def cancel(self, arrival: Arrival, now: float) -> None:
@@ -190,9 +191,11 @@ class Client:
         at_home = request.to == request.induct
         if at_home:
             task.hearsay = None
+        if at_home and status and status.state not in OUTCOMES:
+            task.open_s = max(task.open_s, now - ANSWER_S)  # the request is no older than that
         if at_home and answer and answer.verdict is Verdict.NOT_FOUND:
             if task.acked and self._retained(task, now):
-                self._tell(arrival.task, "missing", None, request.last)
+                self._tell(arrival.task, "missing", None, now, request.last)
         elif status and (at_home or status.state in OUTCOMES):
             self._learn(arrival.task, status, now, request.last)
         else:
@@ -220,13 +223,13 @@ class Client:
         elif task.finished_s > now:
             self._unsettled.add(name)
         if last or task.finished_s <= now:
-            self._tell(name, status.state.value, status.reason, last)
+            self._tell(name, status.state.value, status.reason, now, last)
 
-    def _tell(self, name: str, state: str, reason: str | None, last: bool) -> None:
+    def _tell(self, name: str, state: str, reason: str | None, now: float, last: bool) -> None:
         task = self._tasks[name]
         if last or task.told != (state, reason):
             task.told = state, reason
-            self._write(events.Outcome(name, state, reason))
+            self._write(events.Outcome(name, state, reason, round(now - task.open_s, 3)))
 
     def _retained(self, task: _Task, now: float) -> bool:
         # The client learns of an outcome later than the station does, hence the margin.

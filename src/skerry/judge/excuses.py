@@ -1,0 +1,142 @@
+"""When may a station give a parcel up? Only with one of these excuses, each shown by the world's own record.
+
+The history shows when an outcome was read, not when it was decided. The client also records when the station
+last told it that the task was open, so the decision lies between the two, and the excuse must hold there.
+
+    on the belt      its eject station is gone, a station was retired, or no robot runs
+    carried          it has had time to arrive, and something held it up
+    unconfirmed      its eject station is gone, or lost what it knew, or died together with the carrier
+"""
+
+import math
+from collections.abc import Iterator
+
+from skerry.history.events import Freeze, Handover, Outcome, Positions, Retire, Submit
+from skerry.hub.names import Kind, NodeId, kind_of, number_of
+from skerry.judge.evidence import Evidence
+from skerry.judge.outages import STOPS, Outage
+from skerry.judge.parcels import Parcel
+
+GONE_S = 20.0
+"""A station that is back within this time was only restarting. No parcel is lost sooner, either."""
+
+HELD_UP_S = 5.0
+"""Delays that add up to less than this don't explain a parcel that never arrived."""
+
+_READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
+_NOTICE_S = 5.0  # for a station to hear that another is back
+_MOMENT_S = 2.0  # for a step at a dock, and for a robot to speak to a station that has just started
+
+
+class Excuses:
+    """For one reading of one parcel as undeliverable."""
+
+    def __init__(self, evidence: Evidence, parcel: Parcel, submit: Submit, read: Outcome) -> None:
+        self._evidence = evidence
+        self._outages = evidence.outages
+        self._parcel = parcel
+        self._submit = submit
+        unseen_s = _READING_S if read.unseen_s is None else read.unseen_s
+        self._since = max(submit.t, read.t - unseen_s - evidence.doubt_s)
+        self._by = read.t + evidence.doubt_s
+        handover = parcel.handover
+        self.handover = handover if handover and handover.t <= self._by else None
+
+    def stranded(self) -> bool:
+        """Nobody could fetch it, or it had nowhere to go."""
+        by = min(self._by, self._parcel.divert.t) if self._parcel.divert else self._by
+        if self._retired(by).keys() & {self._submit.induct, self._submit.eject} or self._eject_gone(by):
+            return True
+        roster = self._evidence.roster
+        robots = roster.nodes[: roster.robots].tolist()
+        return bool(robots) and all(
+            any(outage.kind in (*STOPS, "drain") for outage in self._outages.during(robot, by, by))
+            for robot in robots
+        )
+
+    def held_up(self, handover: Handover) -> bool:
+        """By its carrier, its eject station, an e-stop, or keepers that could not clear the unloading."""
+        start, by = handover.t, self._by
+        if self._retired(by).keys() & {self._submit.induct, self._submit.eject} or self._eject_gone(by):
+            return True
+        delays = list(self._freezes())
+        for outage in self._outages:
+            if outage.kind == "drain":
+                continue
+            keeper_gone = kind_of(outage.node) is Kind.INDUCT and outage.end - outage.start >= GONE_S
+            if keeper_gone or outage.node in (handover.robot, self._submit.eject):
+                delays.append((outage.start, outage.end))
+        held_s = sum(max(0.0, min(until, by) - max(since, start)) for since, until in delays)
+        return by - start >= GONE_S and held_s >= HELD_UP_S
+
+    def evidence_lost(self) -> bool:
+        if self._eject_gone(self._by) or self._beyond_the_bound():
+            return True
+        if not (handover := self.handover):
+            return False
+        start = handover.t - self._evidence.doubt_s
+        outages = self._outages.during(self._submit.eject, start, self._by)
+        failing = [outage for outage in outages if outage.kind == "failing_disk"]
+        return any(
+            crash.disk != "kept"
+            or any(disk.start <= crash.start for disk in failing)
+            or (self._unloading(handover.robot, crash.start) and self._unheard(handover.robot, crash))
+            for crash in outages
+            if crash.kind == "crash" and crash.start >= start
+        )
+
+    def _eject_gone(self, by: float) -> bool:
+        """Away for GONE_S already, when the outcome may have been decided. Short gaps don't count as back."""
+        since = until = -math.inf
+        for outage in self._outages.during(self._submit.eject, -math.inf, by):
+            if outage.start > until + 1.0:
+                since = outage.start
+            until = max(until, outage.end)
+            if min(until, by) - since >= GONE_S and until >= min(self._since, by) - _NOTICE_S:
+                return True
+        return False
+
+    def _beyond_the_bound(self) -> bool:
+        """A retired station has taken its disk with it, so with one of its mirrors that makes two."""
+        retired = self._retired(self._by)
+        own = retired.get(self._submit.induct)
+        return own is not None and any(mirror in retired for mirror in own.mirrors)
+
+    def _unloading(self, carrier: NodeId, t: float) -> bool:
+        """Whether the eject station may just then have been taking this parcel.
+
+        It can't take a parcel and write that down in one step. If it dies between them, no disk says which.
+        """
+        parcel, setup = self._parcel, self._evidence.setup
+        if parcel.drops and parcel.drops[0].t <= t:
+            return parcel.drops[0].t > t - _MOMENT_S and parcel.delivery is not None
+        stops = [outage for outage in self._outages.during(carrier, t, t) if outage.kind in STOPS]
+        before = [seen for seen in self._evidence.history.of(Positions) if t - _MOMENT_S <= seen.t <= t]
+        if not setup or not before or any(stop.start < t - _MOMENT_S for stop in stops):
+            return False
+        # Positions come once a second, so the carrier may have driven the last few cells since.
+        top_m_s = max(setup.scenario.get("fleet", {}).get("speed_m_s", [0]))
+        reach = math.ceil((t - before[-1].t) * top_m_s / setup.cell_m)
+        ejects = [cell for cell, letter in enumerate("".join(setup.rows)) if letter == "S"]
+        y, x = divmod(ejects[number_of(self._submit.eject)], width := len(setup.rows[0]))
+        robots, cells, _ = before[-1].arrays()
+        return any(
+            abs(cell // width - y) + abs(cell % width - x) <= reach
+            for cell in cells[robots == carrier].tolist()
+        )
+
+    def _unheard(self, carrier: NodeId, crash: Outage) -> bool:
+        """A carrier that lives is evidence: it vouches for the drop, or it still has the parcel."""
+        stops = self._outages.during(carrier, crash.start - _MOMENT_S, min(crash.end + _MOMENT_S, self._by))
+        return any(stop.kind in STOPS for stop in stops)
+
+    def _retired(self, by: float) -> dict[NodeId, Retire]:
+        return {event.node: event for event in self._evidence.history.of(Retire) if event.t <= by}
+
+    def _freezes(self) -> Iterator[tuple[float, float]]:
+        since = math.inf
+        for freeze in self._evidence.history.of(Freeze):
+            if not freeze.on:
+                yield since, freeze.t
+            since = freeze.t if freeze.on else math.inf
+        yield since, math.inf

@@ -1,0 +1,129 @@
+"""False stories in which a station gives a parcel up, each beside the nearest true one."""
+
+import pytest
+
+from skerry.history.events import (
+    Down,
+    Drop,
+    Event,
+    Fault,
+    Freeze,
+    Mend,
+    Outcome,
+    Positions,
+    Retire,
+    Setup,
+    Up,
+)
+from skerry.hub.names import NodeId
+from tests.judge.story import EJECT, INDUCT, Story
+
+FETCHABLE, UNCONFIRMED, HASTY = ({(1, clause)} for clause in ("fetchable", "unconfirmed", "hasty"))
+Broken = set[tuple[int, str]]
+
+
+def given_up(reason: str, t: float = 900, unseen_s: float | None = None) -> Outcome:
+    return Outcome("a", "undeliverable", reason, unseen_s, t=t)
+
+
+def paused(node: NodeId, start: float, end: float) -> tuple[Event, Event]:
+    return Down(node, "pause", t=start), Up(node, t=end)
+
+
+def crashed(node: NodeId, start: float, end: float, disk: str = "kept") -> tuple[Event, Event]:
+    return Down(node, "crash", disk, t=start), Up(node, t=end)
+
+
+def on_belt(*events: Event) -> Broken:
+    return Story(end=1000).saved().add(*events).broken()
+
+
+def carried(*events: Event) -> Broken:
+    """Robot 0 picks it up at 5 s."""
+    return Story(end=1000).picked_up().add(*events).broken()
+
+
+class TestGone:
+    def test_an_outage_long_ago_is_no_excuse(self) -> None:
+        assert on_belt(*paused(EJECT, 10, 30), given_up("eject_down")) == FETCHABLE
+        assert carried(*paused(EJECT, 10, 30), given_up("unconfirmed")) == UNCONFIRMED
+        assert not on_belt(*paused(EJECT, 870, 898), given_up("eject_down"))
+        assert not carried(*paused(EJECT, 870, 898), given_up("unconfirmed"))
+
+    def test_unless_the_client_has_not_been_told_anything_since(self) -> None:
+        assert not on_belt(*paused(EJECT, 10, 30), given_up("eject_down", unseen_s=870))
+        assert on_belt(*paused(EJECT, 10, 30), given_up("eject_down", unseen_s=860)) == FETCHABLE
+
+    def test_nor_is_one_that_has_only_just_begun(self) -> None:
+        assert on_belt(*paused(EJECT, 99.9, 121), given_up("eject_down", 100)) == FETCHABLE
+        assert on_belt(*paused(EJECT, 81, 121), given_up("eject_down", 100)) == FETCHABLE
+        assert not on_belt(*paused(EJECT, 79, 121), given_up("eject_down", 100))
+
+
+class TestEvidenceLost:
+    def test_a_disk_that_was_lost_before_the_pickup_held_no_receipt(self) -> None:
+        assert carried(*crashed(EJECT, 2, 3, "empty"), given_up("unconfirmed")) == UNCONFIRMED
+        assert not carried(*crashed(EJECT, 6, 7, "empty"), given_up("unconfirmed"))
+
+    def test_a_failing_disk_loses_something_only_in_a_crash(self) -> None:
+        failing = Fault(1, "failing_disk", [EJECT], t=10), Mend(1, t=15), given_up("unconfirmed")
+        assert carried(*failing) == UNCONFIRMED
+        assert carried(*failing, *crashed(EJECT, 6, 7)) == UNCONFIRMED
+        assert not carried(*failing, *crashed(EJECT, 14, 16))
+
+    def test_a_station_and_its_mirror_that_are_both_retired_are_beyond_the_bound(self) -> None:
+        own = Retire(INDUCT, [INDUCT + 1, INDUCT + 2], t=300), given_up("unconfirmed")
+        assert on_belt(*own) == UNCONFIRMED
+        assert on_belt(*own, Retire(INDUCT + 3, t=300)) == UNCONFIRMED
+        assert not on_belt(*own, Retire(INDUCT + 1, t=300))
+
+
+class TestCrashInTheActOfTaking:
+    """The eject station, on cell 9, crashes at 30 s and is back at 35 s with its disk."""
+
+    CARRIER_DIES = Down(0, "crash", t=30.5)
+
+    def story(self, *events: Event, cell: int = 9, seen_at: float = 29.5) -> Broken:
+        seen = Positions.of([0], [cell], [True])
+        seen.t = seen_at
+        setup = Setup("s", 1, "a", "sim", 3, ["E........S"], scenario={"fleet": {"speed_m_s": [1, 2]}}, t=0)
+        return carried(setup, seen, *crashed(EJECT, 30, 35), given_up("unconfirmed"), *events)
+
+    @pytest.mark.parametrize("drops", [(), (Drop("a", 0, EJECT, t=28.1),)])
+    def test_is_an_excuse_only_if_the_carrier_could_not_speak_either(self, drops: tuple[Drop, ...]) -> None:
+        assert not self.story(*drops, self.CARRIER_DIES)
+        assert self.story(*drops) == UNCONFIRMED
+        assert self.story(*drops, Down(0, "crash", t=40)) == UNCONFIRMED
+        assert self.story(*drops, Down(1, "crash", t=30.5)) == UNCONFIRMED
+
+    def test_the_carrier_must_have_been_there_before_the_crash(self) -> None:
+        assert self.story(seen_at=31.9) == UNCONFIRMED
+        assert self.story(Down(0, "crash", t=32), seen_at=31.9) == UNCONFIRMED
+        assert self.story(self.CARRIER_DIES, cell=7) == UNCONFIRMED
+        assert not self.story(self.CARRIER_DIES, cell=8)
+
+    def test_there_was_time_to_write_down_what_happened_earlier(self) -> None:
+        assert self.story(Down(0, "pause", t=25)) == UNCONFIRMED
+        assert self.story(Drop("a", 0, EJECT, t=25), self.CARRIER_DIES) == UNCONFIRMED
+
+
+class TestCarrierLost:
+    def test_not_if_nothing_held_it_up(self) -> None:
+        assert carried(given_up("carrier_lost", 6), Drop("a", 0, None, t=30)) == HASTY
+        assert carried(given_up("carrier_lost")) == HASTY
+        assert carried(given_up("carrier_lost"), *paused(0, 10, 12), *paused(1, 10, 800)) == HASTY
+
+    def test_nor_at_once(self) -> None:
+        assert carried(given_up("carrier_lost", 20), *paused(0, 6, 800)) == HASTY
+
+    @pytest.mark.parametrize(
+        "delay",
+        [
+            paused(0, 10, 800),
+            paused(EJECT, 10, 300),
+            paused(INDUCT + 1, 10, 800),
+            (Freeze(True, t=10), Freeze(False, t=800)),
+        ],
+    )
+    def test_what_may_hold_it_up(self, delay: tuple[Event, ...]) -> None:
+        assert not carried(given_up("carrier_lost"), *delay)
