@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 
 from skerry.history import History
-from skerry.history.events import Drop, Fault, Groups, Mend, Outcome, Refuse, Start, Submit, Usage
+from skerry.history.events import Drop, Fault, Groups, Handover, Mend, Outcome, Refuse, Start, Submit, Usage
 from skerry.history.lines import lines
 from skerry.hub.names import NOBODY
 from skerry.judge import Evidence
@@ -133,3 +133,14 @@ def hold_against_the_lines(history: History) -> None:
 def test_a_whole_run_s_figures_are_those_that_its_printed_history_gives() -> None:
     scenario = read_scenario(Path(__file__).parents[2] / "scenarios/small.toml")
     hold_against_the_lines(simulate(scenario, STRATEGIES["cbba"], None))
+
+
+def test_a_parcel_that_no_robot_heard_of_is_also_counted_apart() -> None:
+    story = Story().delivered().add(Groups.of([[*range(10), INDUCT]], t=0.5)).view(1.1, range(10), 0)
+    story.saved("b", t=50).view(50.01, [INDUCT], 1, "b").add(Handover("b", 1, "token-b", t=50.01))
+    service = figures_of(story).service
+    assert (service.allocation_s.count, service.allocation_s.p50) == (2, pytest.approx(0))
+    assert (service.allocation_by_radio_s.count, service.allocation_by_radio_s.p50) == (
+        1,
+        pytest.approx(0.09),
+    )

@@ -29,6 +29,10 @@ _LENGTH = struct.Struct("<I")
 _HIGHEST_FD = 1 << 20
 
 
+class Orphaned(SystemExit):
+    """Ends a child whose keeper has gone, as at the end of every run. That is worth no traceback."""
+
+
 def fork(name: str, logs: Path, body: Callable[[], object], keep: Iterable[int] = ()) -> int:
     """Runs `body` in a child that has, of its parent's open files, only `keep`."""
     prctl, parent = _libc.prctl, os.getpid()
@@ -42,6 +46,8 @@ def fork(name: str, logs: Path, body: Callable[[], object], keep: Iterable[int] 
             _leave_parent(keep)
             body()
             status = 0
+    except Orphaned:
+        pass
     except BaseException as error:
         told = isinstance(error, BadInput | RunFailed)
         (logs / f"{name}.traceback").write_text(str(error) if told else traceback.format_exc())

@@ -8,6 +8,7 @@ from typing import Generic, TypeVar
 import msgspec
 
 from skerry.harness import calls
+from skerry.harness.children import Orphaned
 from skerry.harness.mast import SENT
 from skerry.harness.stage import LOOPBACK, Stage
 from skerry.history import NodeRecorder, Writer
@@ -75,14 +76,14 @@ class Tether:
     def wait(self, most_bytes: int = _NEWS_BYTES) -> bytes:
         if answer := self._sock.recv(most_bytes):
             return answer
-        raise SystemExit("the keeper has gone")
+        raise Orphaned
 
     def listen(self) -> None:
         with suppress(BlockingIOError):
             for _ in range(_DRAIN_LIMIT):
                 data = self._sock.recv(_NEWS_BYTES, socket.MSG_DONTWAIT)
                 if not data:
-                    raise SystemExit("the keeper has gone")
+                    raise Orphaned
                 news = _decode_news(data)
                 if isinstance(news, bytes):
                     self.messages.append(news)

@@ -33,6 +33,7 @@ class Fare(Struct):
     changes: int | None = None  # of the robot that its station named
     settled_changes: int | None = None  # those after allocation and within 5 s of the acknowledgement
     kept: bool | None = None
+    unheard: bool = False  # picked up without any robot's ever naming a claimant: there was no auction
 
 
 def fares(evidence: Evidence) -> list[Fare]:
@@ -75,6 +76,8 @@ def _fare(evidence: Evidence, parcel: Parcel, submit: Submit, dock_bound_s: floa
     if handover and fare.belt_wait_s > KEPT_S:
         fare.kept = [robot for t, robot in views if t <= picked - KEPT_S][-1:] == [handover.robot]
 
+    track = evidence.tracks.get(parcel.task)
+    fare.unheard = bool(handover) and (track is None or not (track.seat < evidence.roster.robots).any())
     at = allocated(evidence, parcel, submit, ack)
     # A task that was cancelled before it had a robot never needed one.
     if math.isfinite(at) or not parcel.cancel:

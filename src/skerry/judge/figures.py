@@ -49,6 +49,7 @@ class Service(Struct, frozen=True):
     settled_changes_in_5_s: float | None
     claims_kept: float | None
     submission_to_delivery_s: Spread
+    allocation_by_radio_s: Spread = Spread(0)  # without the parcels that went straight to a robot at the dock
 
     @classmethod
     def of(cls, fares: Sequence[Fare]) -> Self:
@@ -65,6 +66,9 @@ class Service(Struct, frozen=True):
             settled_changes_in_5_s=_mean(fare.settled_changes for fare in fares),
             claims_kept=_mean(fare.kept for fare in fares),
             submission_to_delivery_s=Spread.of(fare.delivery_s for fare in fares),
+            allocation_by_radio_s=Spread.of(
+                fare.allocation_s for fare in fares if not (fare.small_group or fare.unheard)
+            ),
         )
 
 

@@ -117,6 +117,8 @@ def _pooled(scenario: str, pools: Sequence[Pool]) -> Table:
         "Dock bound p99": lambda p: number(p.service.dock_bound_s.p99, "s"),
         "Allocation p50": lambda p: number(p.service.allocation_s.p50, "s"),
         "Allocation p99": lambda p: number(p.service.allocation_s.p99, "s"),
+        "Allocation p50, by radio": lambda p: number(p.service.allocation_by_radio_s.p50, "s"),
+        "Allocation p99, by radio": lambda p: number(p.service.allocation_by_radio_s.p99, "s"),
         "Changes of claimant a task": lambda p: number(p.service.claimant_changes_a_task),
         "  once settled, in its first 5 s": lambda p: number(p.service.settled_changes_in_5_s),
         "Claims kept": lambda p: percent(p.service.claims_kept),

@@ -92,6 +92,8 @@ def _times(record: Record) -> Table:
             )
         )
     rows += [row("Dock bound", service.dock_bound_s), row("Allocation", service.allocation_s)]
+    if 0 < service.allocation_by_radio_s.count < service.allocation_s.count:
+        rows.append(row("  of those that a robot heard of", service.allocation_by_radio_s))
     if service.allocation_in_small_groups_s.count:
         rows.append(row("  in groups of under 10 robots", service.allocation_in_small_groups_s))
     rows.append(row("Submission to delivery", service.submission_to_delivery_s))
