@@ -4,7 +4,7 @@ import math
 from unittest.mock import patch
 
 from skerry.robot import Robot
-from tests.induct.hall import EJECT, FIRST, HOME, Hall
+from tests.induct.hall import EJECT, FIRST, HOME, Fittings, Hall, PowerCut
 
 
 def test_it_finishes_the_job_after_a_restart_with_an_empty_disk() -> None:
@@ -45,6 +45,16 @@ def test_its_own_pause_is_not_held_against_the_eject_station() -> None:
     hall.resume(0)
     hall.run(5)
     assert not hall.rejected
+
+
+def test_it_waits_longer_for_a_station_that_may_have_been_cleared_to_unload_it() -> None:
+    """Found by the fuzzer: it left just before the station was back, and the parcel ended `unconfirmed`."""
+    hall = Hall(give_up_s=290)
+    with patch.object(Fittings, "take", side_effect=PowerCut("kept", for_s=280)):
+        hall.submit("p")
+        hall.run(20)
+    hall.run(600)
+    assert hall.outcome("p") == "delivered"
 
 
 def test_it_is_not_loaded_once_it_is_leaving_for_another_goal() -> None:

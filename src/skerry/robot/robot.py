@@ -23,6 +23,7 @@ from skerry.robot.stay import Stay
 _STATIONS_REMEMBERED = 16
 _SILENT_S = 3.0
 _REORDER_S = 0.5
+_OUTWAITING = 1.5
 
 
 class RobotRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -189,7 +190,10 @@ class Robot:
         stay.spoke(now)
 
     def _wait_to_unload(self, stay: Stay, label: Label, now: float) -> None:
-        if stay.turned_away or stay.silent_s >= self._rules.eject_patience_s:
+        # A station that answered may have been cleared to unload it. Leaving just before that station is
+        # back would take away the only proof that it didn't, so the robot outwaits the ledger.
+        patience_s = self._rules.eject_patience_s * (_OUTWAITING if stay.was_answered else 1)
+        if stay.turned_away or stay.silent_s >= patience_s:
             if self._rejected != label:
                 self._recorder.count("robot_turned_away" if stay.turned_away else "robot_gave_up_waiting")
             self._rejected = label

@@ -12,6 +12,7 @@ class Stay:
         self.task = task  # what it has come to unload; None if it has come to load
         self.due = now
         self.turned_away = False
+        self.was_answered = False
         self._gap_s = _FIRST_REPEAT_S
         # Summed from the waits between its own words, so a pause of the robot isn't held against the station.
         self.silent_s = 0.0
@@ -26,7 +27,7 @@ class Stay:
         if self._gap_s < REPEAT_S:
             self.due += REPEAT_S - self._gap_s
             self._gap_s = REPEAT_S
-        self.silent_s = 0.0
+        self.silent_s, self.was_answered = 0.0, True
 
     def turn_away(self, now: float) -> None:
         if not self.turned_away:

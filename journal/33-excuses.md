@@ -1,0 +1,38 @@
+# 33. An excuse has to hold when the decision was made
+
+The audit wrote eight false stories, and the checker passed them all. An eject station that paused for 20 s
+excused a give-up 870 s later. A healthy carrier could be declared lost a second after its pickup. A station could
+answer 503 to everything. The fuzzer's clean record for promise 1 therefore said less than it seemed to.
+
+The cause was one shortcut: the history shows when an outcome was read and not when it was decided, so any excuse
+between submission and reading counted.
+
+## Options
+1. **A fixed window before the reading,** since the client reads every 5 s. Wrong whenever a station is away: the
+   fuzzer's seed 624 had an outcome read 57 s after its station had last answered.
+2. **Have the station record its decision.** The checker would be taking a node's word.
+3. **Have the client record when the task's own station last said that it was open** (`unseen_s`). Chosen. A mirror's
+   "open" doesn't count, as it may lag.
+
+The rules are in [checker.md](../docs/checker.md); each story is in `tests/judge/test_excuses.py` (the 503 in `test_promises.py`).
+Two excuses are new, and both were found by reading. A crash after a spell of failed writes is a lost disk, which the old
+rule had let through as "in the act of taking". A station and its mirror that are both retired are beyond the bound.
+
+## What the stricter check found
+`skerry fuzz --seeds 900`: one failure of promise 1, seed 624. An eject station was cleared to take a parcel and crashed. The
+carrier waited out its patience and used the reject lane. Seven seconds later the station was back, while the ledger, itself
+paused for a while, had not yet taken it for gone. So the parcel ended `unconfirmed` with both station and carrier alive.
+
+- *Let the carrier vouch for a reject, as it does for a drop.* Not built: it can't tell its own reject from a take in the
+  same instant, so a rare honest `unconfirmed` would be traded for a rarer false `carrier_lost`.
+- *Let a carrier that the station had answered wait half as long again,* so that the ledger decides first. Chosen; the seed
+  passes, and `tests/robot` has the story. This narrows the window and does not close it: a longer outage of the induct
+  station opens it again, and the checker will then say so.
+
+## Three figures that flattered
+- **Faults spared the dispatcher in `sim`.** "Claiming" was looked up in the stations' views, which name a robot only at the dock.
+  In `skerry sim scenarios/peak.toml --strategy central --seed 1`, 1 of 15 pauses found a victim; by the robot's own view, as
+  `run` had it all along, 15 do. On small.toml, where a parcel seldom waits, the crash still often finds nobody (of seeds 1 to 6:
+  4 under central, 2 under the auction), and the report says so.
+- **Radio bytes** left out the 60 bytes that each frame costs, which favours many short frames. Both are reported now.
+- **Allocation time** counts a parcel that goes straight to a robot at the dock as no time at all. It is now also given without them.
