@@ -5,15 +5,16 @@ Those that can be told without a world are tested beside the code that had them.
 
 from skerry.auction import STRATEGY
 from skerry.fuzz.case import HASTY
-from skerry.history import events
+from skerry.history import MemoryWriter, events
 from skerry.judge import judge
-from skerry.sim import simulate
+from skerry.sim import Simulation
 from tests.world.floors import cast_of
 
 
 def run(rows, toml, robots):
-    cast = cast_of(rows, toml, robots)
-    history = simulate(cast.scenario, STRATEGY, floor=cast.floor, rules=HASTY)
+    simulation = Simulation(cast_of(rows, toml, robots), STRATEGY, MemoryWriter, HASTY)
+    simulation.run()
+    history = simulation.writer.history()
     assert not judge(history).violations
     return history
 
@@ -39,3 +40,14 @@ def test_a_robot_that_gets_rid_of_its_parcel_does_not_stir_a_long_frozen_fleet()
     """
     history = run(["E.S"], toml, [(0, 0)])
     assert 9 + 12 < history.of(events.Drop)[0].t < 39
+
+
+def test_views_in_a_long_frozen_fleet_change_no_sooner_than_a_parcel_leaves_the_belt():
+    toml = """
+    duration_s = 5
+    radio.fade_share = 0
+    burst = [{at_s = 3, tasks = 1}]
+    fault = [{at_s = 0, kind = "freeze", for_s = 45}, {at_s = 1, target = "eject"}]
+    """
+    history = run(["EE...S"], toml, [(4, 0)])
+    assert 3 + 12 < history.of(events.Divert)[0].t < 45

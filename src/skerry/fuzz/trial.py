@@ -21,6 +21,9 @@ from skerry.sim import Simulation
 from skerry.sim.host import NodeFailed
 from skerry.world.cast import Cast
 
+_LINGER_S = 5
+"""When the last fault ends, a task whose client was told "unknown" may yet turn out to have been saved."""
+
 
 class Failure(Struct, frozen=True):
     clause: str  # a violation's, or "exception", or "stuck"
@@ -53,7 +56,7 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None) -> Trial:
 
     reached, judged = gremlins.counts, {}
     try:
-        simulation.run(each_second=watch)
+        drained = simulation.run(each_second=watch, linger_s=_LINGER_S)
     except NodeFailed as error:
         trace = "\n" + "".join(traceback.format_exception(error.__cause__)) if out else ""
         failures = [Failure("exception", f"{error}{trace}")]
@@ -65,6 +68,7 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None) -> Trial:
         failures += [
             Failure("stuck", f"{name_of(robot)} runs, but never got rid of its parcel")
             for robot in simulation.physics.carriers()
+            if not drained
         ]
         reached += history.counters + Counter(_seen_from_outside(history))
         judged = {

@@ -17,7 +17,7 @@ from skerry.hub.ports import Belt, Label, Setting
 from skerry.hub.strategy import Desk
 from skerry.induct.ledger import Ledger
 from skerry.induct.rules import InductRules
-from skerry.wire.entries import EPOCH_SHIFT, Row
+from skerry.wire.entries import EPOCH_SHIFT, Ending, Row
 
 _RETRY_S = 0.01
 _TRY_BRIEFLY_S = 0.05  # while another robot is waiting
@@ -102,9 +102,9 @@ class Bay:
         if settled and row.open and row.order.eject not in self._withheld:
             if parcel.rank_s is None or parcel.level != row.level:
                 self._offer(row, parcel, now)
-        elif parcel.rank_s is not None:
-            parcel.rank_s = None
-            self._desk.close(task, now)
+        elif not (settled and settled.open and row.end.ending is Ending.EJECT_DOWN):
+            # One that is being given up stays in the views until it is diverted, or a robot comes (`load`).
+            self._take_off_offer(task, now)
         if settled and not settled.open:
             self._belt.divert(task)
             del self.parcels[task]
@@ -141,6 +141,9 @@ class Bay:
             self._switch_by = min(self._switch_by, now + _SWITCH_S)
             if now >= self._switch_by or (now >= self._free_at and self._candidates(now)):
                 self._switch(now)
+        for task in self.parcels if self.robots or self._award else ():
+            if (row := self._ledger.rows.get(task)) and not row.open:
+                self._take_off_offer(task, now)
         if self._award and not self._still_stands(self._award, now):
             self.call_off(now)
         if self._award is None:
@@ -165,6 +168,11 @@ class Bay:
             waiter.failed_at = now
         if (parcel := self.parcels.get(award.task)) and parcel.rank_s is not None:
             self._offer(self._ledger.rows[award.task], parcel, now)
+
+    def _take_off_offer(self, task: str, now: float) -> None:
+        if self.parcels[task].rank_s is not None:
+            self.parcels[task].rank_s = None
+            self._desk.close(task, now)
 
     def _switch(self, now: float) -> None:
         changed, self._withheld, self._switch_by = self._withheld ^ self._to_withhold, self._to_withhold, inf

@@ -60,12 +60,17 @@ class Simulation:
         )
         self.client = Client(self.load, self.fleet.mirrors, self.writer, rules.client)
 
-    def run(self, drain_s: float | None = None, each_second: Callable[[int], None] | None = None) -> None:
-        """`drain_s` overrides the scenario's."""
+    def run(
+        self,
+        drain_s: float | None = None,
+        each_second: Callable[[int], None] | None = None,
+        linger_s: int = 0,
+    ) -> bool:
+        """Says whether the run drained, and stayed so for `linger_s`. `drain_s` overrides the scenario's."""
         scenario, timeline = self.cast.scenario, self.timeline
         end_s = scenario.duration_s + (scenario.drain_s if drain_s is None else drain_s)
         self.start()
-        done, second = False, 0
+        done, second, idle_s = False, 0, 0
         while not done and timeline.now < end_s:
             second += 1
             self.run_until(min(second, end_s))
@@ -74,13 +79,15 @@ class Simulation:
                 self._record_amounts()
             if each_second:
                 each_second(second)
-            done = drained(timeline.now, self.client, self._faults, self.physics)
+            idle_s = idle_s + 1 if drained(timeline.now, self.client, self._faults, self.physics) else 0
+            done = idle_s > linger_s
         self.client.read_all(timeline.now)
         while not self.client.finished:
             self.run_until(timeline.now + TICK_S)
         if second % _AMOUNTS_EVERY_S:
             self._record_amounts()
         self.writer.write(events.End(drained=done or drain_s is None or drain_s >= scenario.drain_s))
+        return done
 
     def start(self) -> None:
         self._chronicle.start(self._strategy.name, "sim")
