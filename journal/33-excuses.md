@@ -15,8 +15,11 @@ between submission and reading counted.
    "open" doesn't count, as it may lag.
 
 The rules are in [checker.md](../docs/checker.md); each story is in `tests/judge/test_excuses.py` (the 503 in `test_promises.py`).
-Two excuses are new, and both were found by reading. A crash after a spell of failed writes is a lost disk, which the old
+Two excuses are new. A crash after a spell of failed writes is a lost disk, which the old
 rule had let through as "in the act of taking". A station and its mirror that are both retired are beyond the bound.
+
+A wrong guess: that the history held every outage. A partition between machines was off the record, so the new rule for
+503s would have failed an honest run on a cluster. Each machine now records whom it misses (`apart`).
 
 ## What the stricter check found
 `skerry fuzz --seeds 900`: one failure of promise 1, seed 624. An eject station was cleared to take a parcel and crashed. The
@@ -33,6 +36,6 @@ paused for a while, had not yet taken it for gone. So the parcel ended `unconfir
 - **Faults spared the dispatcher in `sim`.** "Claiming" was looked up in the stations' views, which name a robot only at the dock.
   In `skerry sim scenarios/peak.toml --strategy central --seed 1`, 1 of 15 pauses found a victim; by the robot's own view, as
   `run` had it all along, 15 do. On small.toml, where a parcel seldom waits, the crash still often finds nobody (of seeds 1 to 6:
-  4 under central, 2 under the auction), and the report says so.
+  2 under central, 4 under the auction), and the report says so.
 - **Radio bytes** left out the 60 bytes that each frame costs, which favours many short frames. Both are reported now.
 - **Allocation time** counts a parcel that goes straight to a robot at the dock as no time at all. It is now also given without them.

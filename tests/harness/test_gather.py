@@ -8,7 +8,7 @@ import pytest
 from skerry.harness.annals import Annals, Entry, Pulse, Share, Synced, pack
 from skerry.harness.gather import gather
 from skerry.history import FileWriter, History, read_history
-from skerry.history.events import Ack, Down, End, Groups, Refuse, Submit, Unwitnessed
+from skerry.history.events import Ack, Apart, Down, End, Groups, Refuse, Submit, Unwitnessed
 from skerry.hub.errors import BadInput
 
 WHOLE = Groups.of([[0, 1, 2, 3]], t=0.0)
@@ -19,7 +19,7 @@ def life(
     machine: int,
     seconds: float,
     entries: Sequence[Entry] = (),
-    groups: Sequence[Groups] | None = (WHOLE,),
+    groups: Sequence[Groups | Apart] | None = (WHOLE,),
 ) -> None:
     """With no groups, its disk is gone, and only the other machine has its stream."""
     folder = run / f"machine-{machine if groups else 1 - machine}"
@@ -48,6 +48,12 @@ def test_each_side_of_a_partition_gives_its_own_groups(tmp_path: Path) -> None:
     assert [groups.lists() for groups in history.of(Groups)][-2:] == [[[0, 1], [2, 3]], [[0, 1, 2], [3]]]
     assert not history.of(Down)
     assert not history.of(Unwitnessed)
+
+
+def test_a_partition_is_on_record_but_does_not_outlive_its_witness(tmp_path: Path) -> None:
+    life(tmp_path, 0, 4, [], [WHOLE, Apart([2, 3], True, t=3.0)])
+    life(tmp_path, 1, 10, [End(True, t=10.0)])
+    assert [(apart.on, apart.t) for apart in gathered(tmp_path).of(Apart)] == [(True, 3.0), (False, 4.2)]
 
 
 @pytest.mark.parametrize(("groups", "since"), [((WHOLE,), 2.5), (None, -0.2)])

@@ -3,6 +3,7 @@
 import pytest
 
 from skerry.history.events import (
+    Apart,
     Down,
     Drop,
     Event,
@@ -11,8 +12,10 @@ from skerry.history.events import (
     Mend,
     Outcome,
     Positions,
+    Refuse,
     Retire,
     Setup,
+    Submit,
     Up,
 )
 from skerry.hub.names import NodeId
@@ -58,6 +61,14 @@ class TestGone:
         assert on_belt(*paused(EJECT, 99.9, 121), given_up("eject_down", 100)) == FETCHABLE
         assert on_belt(*paused(EJECT, 81, 121), given_up("eject_down", 100)) == FETCHABLE
         assert not on_belt(*paused(EJECT, 79, 121), given_up("eject_down", 100))
+
+
+def test_a_partition_between_machines_is_an_excuse_while_it_lasts() -> None:
+    cut, healed = (Apart([INDUCT + 1, EJECT], on, t=t) for on, t in ((True, 10), (False, 500)))
+    assert not on_belt(cut, healed, given_up("eject_down", 400))
+    assert on_belt(cut, healed, given_up("eject_down")) == FETCHABLE
+    assert not carried(cut, healed, given_up("carrier_lost"))
+    assert not Story().add(cut, Submit("b", INDUCT, EJECT, t=20), Refuse("b", 503, t=50)).broken()
 
 
 class TestEvidenceLost:

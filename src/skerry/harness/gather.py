@@ -176,6 +176,14 @@ def _floor(lives: Sequence[_Life]) -> Iterator[events.Event]:
             seconds.add(int(event.t))
             yield event
     yield from _groups(lives)
+    for life in lives:
+        missed = {}
+        for event in life.floor or ():
+            if isinstance(event, events.Apart):
+                missed[tuple(event.nodes)] = event.on
+                yield event
+        if life.lost_at < math.inf:  # it will never say that it has contact again
+            yield from (events.Apart(nodes, False, t=life.lost_at) for nodes, on in missed.items() if on)
 
 
 def _groups(lives: Sequence[_Life]) -> Iterator[events.Groups]:

@@ -224,6 +224,7 @@ class Keeper:
             self._learn(entry)
         for hit in company.absences(self._now()):
             self._apply(hit)
+            self._writer.write(events.Apart(hit.nodes, hit.on))
         company.pass_on_docked()
         if (error_s := company.pulse(self._now())) is not None:
             self._writer.write(events.Clock(0.0, error_s))

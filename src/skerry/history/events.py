@@ -112,6 +112,13 @@ class Unwitnessed(Event):
     for_s: float
 
 
+class Apart(Event):
+    """One machine has lost contact with the machine of these nodes, or has it again. They may be running."""
+
+    nodes: Sequence[NodeId]
+    on: bool
+
+
 class Clock(Event):
     """True time is this folder's time plus `offset_s`. Between two measurements it is interpolated."""
 

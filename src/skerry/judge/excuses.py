@@ -10,6 +10,7 @@ last told it that the task was open, so the decision lies between the two, and t
 
 import math
 from collections.abc import Iterator
+from operator import attrgetter
 
 from skerry.history.events import Freeze, Handover, Outcome, Positions, Retire, Submit
 from skerry.hub.names import Kind, NodeId, kind_of, number_of
@@ -60,7 +61,7 @@ class Excuses:
         if self._retired(by).keys() & {self._submit.induct, self._submit.eject} or self._eject_gone(by):
             return True
         delays = list(self._freezes())
-        for outage in self._outages:
+        for outage in (*self._outages, *self._outages.partitions):
             if outage.kind == "drain":
                 continue
             keeper_gone = kind_of(outage.node) is Kind.INDUCT and outage.end - outage.start >= GONE_S
@@ -88,7 +89,9 @@ class Excuses:
     def _eject_gone(self, by: float) -> bool:
         """Away for GONE_S already, when the outcome may have been decided. Short gaps don't count as back."""
         since = until = -math.inf
-        for outage in self._outages.during(self._submit.eject, -math.inf, by):
+        eject = self._submit.eject
+        apart = [outage for outage in self._outages.partitions if outage.node == eject and outage.start <= by]
+        for outage in sorted(self._outages.during(eject, -math.inf, by) + apart, key=attrgetter("start")):
             if outage.start > until + 1.0:
                 since = outage.start
             until = max(until, outage.end)

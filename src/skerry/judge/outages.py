@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from skerry.history import History
-from skerry.history.events import Down, Drain, Fault, Life, Mend, Up
+from skerry.history.events import Apart, Down, Drain, Fault, Life, Mend, Up
 from skerry.hub.names import NodeId
 
 STOPS = ("crash", "pause")
@@ -26,6 +26,9 @@ class Outage:
 class Outages:
     def __init__(self, history: History) -> None:
         self._of: defaultdict[NodeId, list[Outage]] = defaultdict(list)
+        self.partitions: list[Outage] = []
+        """When a node's machine was out of some other's reach. That is no outage of the node's own."""
+        apart: defaultdict[NodeId, list[Outage]] = defaultdict(list)
         by_fault: dict[int, list[Outage]] = {}
         for event in history.events:
             match event:
@@ -46,6 +49,14 @@ class Outages:
                     by_fault[event.number] = [Outage(node, event.kind, event.t) for node in event.nodes]
                     for outage in by_fault[event.number]:
                         self._of[outage.node].append(outage)
+                case Apart(on=True):
+                    for node in event.nodes:
+                        apart[node].append(Outage(node, "partition", event.t))
+                        self.partitions.append(apart[node][-1])
+                case Apart():
+                    for node in event.nodes:
+                        if apart[node]:
+                            apart[node].pop().end = event.t
                 case Mend():
                     for outage in by_fault.pop(event.number, ()):
                         outage.end = event.t

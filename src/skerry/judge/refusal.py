@@ -82,7 +82,8 @@ def _check_refusal(
 
 def _may_be_unsafe(evidence: Evidence, submit: Submit, refuse: Refuse) -> bool:
     """Any station may be a mirror of this one. A retired one stays shut, as does a ledger that was lost."""
-    outages = [o for o in evidence.outages if kind_of(o.node) is Kind.INDUCT and o.start <= refuse.t]
+    troubles = (*evidence.outages, *evidence.outages.partitions)
+    outages = [o for o in troubles if kind_of(o.node) is Kind.INDUCT and o.start <= refuse.t]
     return (
         any(o.end >= submit.t and (o.kind != "drain" or o.node == submit.induct) for o in outages)
         or any(event.node == submit.induct and event.t <= refuse.t for event in evidence.history.of(Retire))
