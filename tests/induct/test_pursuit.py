@@ -82,7 +82,7 @@ def test_an_eject_station_that_stays_dead_leaves_no_task_open_and_no_robot_loade
     assert (hall.rejected, hall.fittings[HOME].belt) == (["p"], {})
     hall.submit("later")
     hall.submit("elsewhere", OTHER_EJECT)
-    hall.run(30)
+    hall.run(40)
     assert (hall.outcome("later"), hall.outcome("elsewhere")) == ("eject_down", "delivered")
 
 
@@ -202,3 +202,16 @@ def test_an_emergency_stop_of_the_fleet_is_not_held_against_a_carrier(
     hall.resume(0)
     hall.run(15)
     assert hall.outcome("p") == outcome
+
+
+def test_an_eject_station_that_keeps_returning_briefly_is_not_gone() -> None:
+    """Found by the fuzzer: it was up only between the questions."""
+    hall = Hall(robots=0, late=[EJECT])
+    hall.submit("p")
+    for _ in range(8):
+        hall.run(1.5)
+        hall.start(EJECT)
+        hall.run(1.0)
+        hall.crash(EJECT)
+        hall.run(97.5)
+    assert hall.outcome("p") == "waiting"

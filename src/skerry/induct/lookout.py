@@ -1,7 +1,8 @@
 """For how long has each eject station been silent? Only those with open tasks, or silent already, are asked.
 
 Silence proves nothing to a station that is itself cut off or paused. So it is not measured by the clock, but
-summed over questions that went unanswered *while somebody else on the wire did answer*.
+summed over questions that went unanswered *while somebody else on the wire did answer*. While tasks
+hang on it, a silent station is also called twice a second, so neither loss nor a brief return is overlooked.
 """
 
 from collections.abc import Callable, Iterable
@@ -24,6 +25,7 @@ class _Watch:
     judge_at: float = inf  # while an answer is awaited
     missed: bool = False
     silent_s: float = 0.0
+    watched_s: float = 0.0  # the last part of that, in which it had open tasks
 
 
 class Lookout:
@@ -32,13 +34,16 @@ class Lookout:
         self._wire = wire
         self._ask = ask
         self._watches: dict[NodeId, _Watch] = {}
-        self._wire_heard_at = -inf
+        self._wire_heard_at = self._call_at = -inf
 
     def __len__(self) -> int:
         return len(self._watches)
 
     def silent_s(self, eject: NodeId) -> float:
         return self._watches[eject].silent_s if eject in self._watches else 0.0
+
+    def watched_s(self, eject: NodeId) -> float:
+        return self._watches[eject].watched_s if eject in self._watches else 0.0
 
     def wire_works(self, until: float) -> None:
         self._wire_heard_at = max(self._wire_heard_at, until)
@@ -49,6 +54,7 @@ class Lookout:
         if watch is None:
             return False
         was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
+        watch.watched_s = 0.0
         return was_silent
 
     def woke(self) -> None:
@@ -66,6 +72,7 @@ class Lookout:
             if now >= watch.judge_at:
                 if watch.missed and self._wire_heard_at >= watch.asked_at:
                     watch.silent_s += _KEEN_S
+                    watch.watched_s = watch.watched_s + _KEEN_S if eject in wanted else 0.0
                     silent.append(eject)
                 watch.judge_at, watch.missed = inf, True
             if now >= watch.asked_at + (_KEEN_S if watch.missed or eject in keen else _QUIET_S):
@@ -76,6 +83,12 @@ class Lookout:
                 in_doubt |= watch.missed
                 self._ask(eject, now)
             wake = min(wake, watch.judge_at, watch.asked_at + _KEEN_S if watch.missed else inf)
+        if missing := [eject for eject, watch in self._watches.items() if watch.missed and eject in wanted]:
+            if now >= self._call_at:
+                self._call_at = now + _ANSWER_S
+                for eject in missing:
+                    self._wire.send(eject, Ping())
+            wake = min(wake, self._call_at)
         if in_doubt:
             ejects = len(self._setting.floor.ejects)
             others = (Kind.EJECT + self._setting.random.randrange(ejects) for _ in range(_REFERENCES))

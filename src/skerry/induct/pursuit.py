@@ -23,15 +23,14 @@ from skerry.induct.lookout import Lookout
 from skerry.induct.rules import InductRules
 from skerry.induct.steward import Steward
 from skerry.wire.entries import EPOCH_SHIFT, LIVES_MAX, NO_LIFE, Ending, Row, Sighting
-from skerry.wire.messages import TASKS_A_MESSAGE, Inquiry, Ping, Report, Void, Voided, Wire
+from skerry.wire.messages import TASKS_A_MESSAGE, Inquiry, Report, Void, Voided, Wire
 
 _TICK_S = 1.0
 _ASK_AHEAD_S = 10.0  # so that a robot in a long queue is seen there before it counts as overdue
 _ABSENT_S = 3.0  # an eject station that has just started or woken has yet to hear who is waiting
-_LAST_CALLS_S = (
-    12.0  # for this long before it counts as gone it is called more often, in case the wire is lossy
+_WATCHED_S = (
+    24.0  # even one that has long been silent is watched closely for this long before a task is ended
 )
-_LAST_CALLS = 6
 
 
 @dataclass(slots=True)
@@ -160,7 +159,7 @@ class Pursuit:
         silent_s = self.lookout.silent_s(eject)
         if silent_s >= self._rules.withhold_s:
             self._withhold(eject, True)
-        if silent_s >= self._rules.give_up_s:
+        if silent_s >= self._rules.give_up_s and self.lookout.watched_s(eject) >= _WATCHED_S:
             for row in rows:
                 if row.order.eject != eject:
                     continue
@@ -170,14 +169,10 @@ class Pursuit:
                     self._end(row, Ending.UNCONFIRMED, "unconfirmed_eject_gone")
 
     def _ask(self, eject: NodeId, now: float) -> None:
-        waiting = [row for row in self.open_rows() if row.order.eject == eject]
-        late = [row for row in waiting if self._is_late(row, now)]
+        late = [row for row in self.open_rows() if row.order.eject == eject and self._is_late(row, now)]
         tasks = [row.task for row in late if not self._is_void(row.task)]
         for first in range(0, max(1, len(tasks)), TASKS_A_MESSAGE):
             self._wire.send(eject, Inquiry(self._ledger.owner, tuple(tasks[first : first + TASKS_A_MESSAGE])))
-        if waiting and self.lookout.silent_s(eject) >= self._rules.give_up_s - _LAST_CALLS_S:
-            for _ in range(_LAST_CALLS):
-                self._wire.send(eject, Ping())
         for row in late:
             if self._is_void(row.task):
                 self._wire.send(eject, Void(self._label(row)))
