@@ -1,0 +1,84 @@
+# 90. An audit from outside
+
+By somebody who wrote none of the system. [audit/README.md](../audit/README.md) lists the promises and the checks.
+
+## The full-size run: no promise was broken
+`python -m audit scenarios/peak.toml --out runs/audit`, at c93db7a, seed 1, once. 600 robots, 240 s of load, 526 s in all.
+
+| | |
+| --- | --- |
+| parcels; answers | 1,565; 38,831 |
+| saved | 1,087: 978 delivered, 78 cancelled, 15 `induct_retired`, 10 `unconfirmed`, 6 `carrier_lost` |
+| 429s; conflicting repeats refused; cancels too late | 523; 691; 36 |
+| reads at a mirror while the station was away | 1,270 |
+| robots crashed (a third each kept, old, empty); paused | 159; 83 |
+| induct stations crashed (3 old, 3 empty); paused; cut off; retired | 13; 3; 2; 1 |
+| eject stations crashed (12 old, 12 empty); paused | 37; 23 |
+| splits | 200 robots for 90 s, 300 for 36 s |
+| tasks on which views differed, judged for agreement; for merge | 170; 801 |
+| claims left by a crashed robot; frozen (task, group) pairs | 82; 154 |
+| the machine (32 cores, shared) | load average 82, at most 157; the audit's timer at most 0.07 s late; emulator lag p99 1.4 ms |
+
+The checks can fail. `tests/audit` has a lie for each of the 36. And three bugs planted in a copy of the system
+(429 one place early, no gossip repair, leases 5 s too long) made a run of small.toml fail "429 only when full" 141
+times, agreement 85, merge 85, frozen views 65 and lease 5.
+
+My wrong guess: that the load average tells a starved machine. At 9.5 a core the audit's timer was 0.01 s late, and
+every deadline was kept. So it goes by that timer and by runnable threads, and "starved" is an exit status of its own,
+not a pass: on a busy machine most of the planted bugs' missed deadlines were put down to it.
+
+## Findings, worst first
+Those from `skerry sim` use small.map, 30 robots, 3,000 parcels an hour for 60 s (`induct_zipf = 0.6`) and the fault named.
+
+1. **The project's checker excused false outcomes.** Each of these stories passed `judge()`:
+   - An eject station pauses for 20 s. 870 s after it is back, a parcel on the belt is `eject_down`, or a carried one `unconfirmed`.
+   - The same, with an outage that began 0.1 s before the outcome was read.
+   - `unconfirmed`, because a disk was lost before the parcel was even picked up.
+   - `carrier_lost` 1 s after the pickup, with a healthy carrier.
+   - A healthy station answers 503 for 30 s (docs/checker.md admits this one).
+
+   The stations wait 270 s, and the run above kept the stricter reading in `audit/answers.py`. But the fuzzer could not have seen such a bug.
+2. **An emergency stop of five minutes loses every parcel in transit.** `freeze` at 40 s for 330 s, no node down: 19 of
+   47 parcels end `carrier_lost` (18 of 52 with seed 2). Their carriers were running and on the air. The outcomes are
+   true, since the tokens are voided, but promise 1 speaks of a *silent* carrier.
+3. **Two induct stations of one ledger that never return break promise 1 as the checker reads it.** `crash`, `target = "induct"`,
+   `count = 2`, no `for_s`: a parcel that never left the belt ends `unconfirmed` with a healthy eject station, and the run exits 1.
+   With `count = 3`, seed 2, 11 saved tasks get no outcome. That is beyond the bound only if a retired station counts as a lost disk, which promises.md didn't say.
+4. **One dead station can stop two healthy ones for five minutes.** One never returns; its neighbours restart for 2 s with
+   their disks kept. The two that it mirrors then take no task until it is retired, 290 s later. The runbook admits it.
+5. **"Its mirrors answer reads" needs both mirrors.** With a station and one mirror down, the other answered 503 to 20 reads in
+   the run above. That is a refusal to guess, but the promise is made for any number of failures.
+6. **Figures that flatter.**
+   - `robot_tx_bytes_s` leaves out the 60 bytes a frame that the air is charged. The auction's frames averaged 96 bytes at full size and 42 on small.toml, so the air carries 1.6 and 2.4 times the figure. (Mended: `robot_air_bytes_s`.)
+   - 245 of the 994 pickups were awarded at the dock before any robot had heard of the parcel. They count as allocated in
+     about no time, and for them "the robot that the station names" is true by construction.
+   - `cbba` jammed itself: 35% of its frames were lost to the airtime cap on peak.toml, at a rate that we chose. (Mended: it backs off.)
+   - On a small floor the gain over `cbba` is slight, and is staging's, not the auction's. Belt wait p50 and p99, by
+     `benchmarks/trials.py scenarios/small.toml --seeds 1-12 --drain 240`: auction 0.6 and 34.4 s, `calls=False` 9.8 and 93.2, `cbba` 0.0 and 42.2, `central` 0.0 and 14.6.
+   - A robot's PSS is that of a fork that shares its interpreter with 600 others, not what one on its own vehicle needs.
+7. Interrupting `skerry up` left a "the keeper has gone" traceback in the logs of 278 nodes.
+
+## The change to `_unloading` (71a474c): needed, but looser than need be
+Taking a parcel and writing that down can't be one step, and a chute can't be scanned. So if the carrier dies too, no
+evidence exists, and promise 1 as worded can't be kept. But a carrier that lives *is* evidence: it vouches for the drop, or
+still has the parcel. The check didn't ask about that. It passed a drop 1.9 s before the crash, and a carrier that reached
+the cell 1.9 s *after* it, both with the carrier alive. And promises.md went on promising the strict form.
+
+The other readings in docs/checker.md: "gone after 20 s, at any time" is finding 1. Counting a cancel or a drain as news in a
+freeze is fair, and my check passed without it. Thirty minutes' retention is half of what integration.md promises. The rest are as strict as the promises.
+
+## Tests that were changed (to a190fed)
+No fault test had its limits, timing, workload or seed changed to make it pass. Three changes come near:
+- 85e85b8 raised the limit of `test_a_quiet_fleet_says_little` from 200 to 250 bytes a second, along with the gossip that it measures. No fault is in it.
+- 77718ac lowered the model's default from two visits to an eject station to one (`VISITS` in ledger.pml).
+- 13f0df7 has the fuzzer give up after 28 s, not 270. More stories reach that code, but the shipped timeouts are not fuzzed, and the checker's 20 s fits the fuzzer rather than the product.
+
+## Looked for, and not found
+- **A node that reads what it couldn't hear.** A dock note holds only the sender's own entries, notice and beat. The beat moves only by
+  what is heard. The caches that nodes share in `sim` are functions of a frame's bytes. The ledger's rows name a carrier, never a claimant.
+- **A kinder radio.** Range, shelving, loss, fades, jitter, MTU and airtime are as in FORMAT.md. The scenarios and maps are unchanged.
+  In real runs the dock link and the wire lose nothing; only the fuzzer makes them.
+- **A wait left out.** Belt wait starts at the first attempt, and a refusal counts as infinite.
+- **A handicapped `central`.** It is spared radio faults, by design, which can only favour it.
+- Nine more stories in `sim`, with two seeds each, kept every promise: all induct stations cut off, paused or down for 290 s, every
+  node crashed at once, every eject station crashing every 3 s, and the like.
