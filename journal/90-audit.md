@@ -70,7 +70,7 @@ freeze is fair, and my check passed without it. Thirty minutes' retention is hal
 ## Tests that were changed (to a190fed)
 No fault test had its limits, timing, workload or seed changed to make it pass. Three changes come near:
 - 85e85b8 raised the limit of `test_a_quiet_fleet_says_little` from 200 to 250 bytes a second, along with the gossip that it measures. No fault is in it.
-- 77718ac lowered the model's default from two visits to an eject station to one (`VISITS` in ledger.pml).
+- 77718ac lowered the model's default from two visits to an eject station to one. Two visits are now tried only with no crash (`CRASHES=0 VISITS=2`).
 - 13f0df7 has the fuzzer give up after 28 s, not 270. More stories reach that code, but the shipped timeouts are not fuzzed, and the checker's 20 s fits the fuzzer rather than the product.
 
 ## Looked for, and not found
@@ -82,3 +82,12 @@ No fault test had its limits, timing, workload or seed changed to make it pass. 
 - **A handicapped `central`.** It is spared radio faults, by design, which can only favour it.
 - Nine more stories in `sim`, with two seeds each, kept every promise: all induct stations cut off, paused or down for 290 s, every
   node crashed at once, every eject station crashing every 3 s, and the like.
+
+## After the first mends (to cb57e19)
+- **1 is mended.** All eight false stories, `_unloading`'s two among them, now fail the checker. I have read `judge/excuses.py`: its exception
+  asks that the carrier stopped too, and promises.md states it. *Gone* is still 20 s, where the stations wait 270.
+- **2 is mended.** The same stop now delivers 47 of 47, and 52 of 52.
+- **3 is mended in the promise, not in the system:** a retired station now counts as a lost disk. With all three keepers gone, tasks still get no outcome.
+- **4, 5 and 7** were not checked again.
+- `python -m audit scenarios/small.toml --out runs/audit --load 120 --seed 2` at a190fed, before those mends: 392 parcels, no finding, at a load average of 400.
+  **The full-size audit has not been repeated since c93db7a.**
