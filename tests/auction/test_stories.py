@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.hub.ports import LEASE_S
-from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
+from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Member, Rig
 
 
 def hall(*cells: int, halted: bool = True, **options: object) -> Rig:
@@ -239,3 +239,22 @@ def test_a_parcel_that_is_offered_again_is_never_in_a_view_twice() -> None:
     rig.split([])
     rig.run(1)
     assert rig.agreed() == {"b": 0}
+
+
+def test_nonsense_from_a_node_that_has_the_key_crashes_nobody(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Member, "view", lambda self, lot, claimant: None)  # it makes lots up
+    rig = hall(10, 50, 70, halted=False)
+    rig.offer(*"abc")
+    captured = rig.members[2]
+    link = captured.party._gossip._link
+    send = link.send
+
+    def garble(payload: bytes, now: float) -> None:
+        for _ in range(20):
+            mutant = bytearray(payload + rig.dice.randbytes(rig.dice.choice((0, 0, 7, 40))))
+            mutant[rig.dice.randrange(len(mutant))] = rig.dice.randrange(256)
+            send(bytes(mutant[: rig.dice.choice((link.payload_bytes, 30, 10))]), now)
+
+    link.send = garble
+    rig.run(30)
+    assert rig.counts["radio_malformed"] > 1000
