@@ -258,3 +258,21 @@ def test_nonsense_from_a_node_that_has_the_key_crashes_nobody(monkeypatch: pytes
     link.send = garble
     rig.run(30)
     assert rig.counts["radio_malformed"] > 1000
+
+
+def test_a_claimant_that_does_not_come_holds_up_no_parcel() -> None:
+    rig = hall(1, 2, 3)
+    station = rig.members[INDUCT]
+    rig.offer(*"abc")
+    rig.run(1)
+    assert rig.agreed() == {"a": 0, "b": 1, "c": 2}
+    assert station.party.award([1, 2], station.now) == ("a", 2)
+
+
+def test_robots_behind_the_first_two_wait_short_of_the_dock() -> None:
+    rig = hall(0, 0, 4, 7, 30, halted=False)
+    rig.run(3)
+    assert [rig.members[robot].party.goal for robot in range(5)] == [INDUCT, INDUCT, None, None, INDUCT]
+    rig.place(0, 100, halted=False, free_in_s=90)
+    rig.run(1)
+    assert rig.members[2].party.goal == INDUCT

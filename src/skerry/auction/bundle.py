@@ -24,7 +24,7 @@ from skerry.auction.tuning import Tuning
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import LEASE_S
 
-_APPROACH_MARGIN_S = 2.0
+_APPROACH_MARGIN_S = 1.0
 _HALF_BACKOFF_COST_S = 60.0
 _RESTART_GRACE_S = 2.0
 """When a halt ends it ends for many, so a halted claim gets this long to say that it moves again."""
@@ -92,7 +92,7 @@ class Bundle:
                     continue
                 cost_s = self._legs[-1].cost_s(entry.induct)
             if entry.robot == NOBODY:
-                in_line = not self.places and me in self._notices.lines.get(entry.induct, ())
+                in_line = not self.places and self._notices.bound.get(me) == entry.induct
                 heappush(self._chances, (beat_s if in_line else beat_s + self._backoff_s(cost_s), entry))
             elif cost_s + tuning.margin_s < entry.cost_s:
                 heappush(self._chances, (beat_s + tuning.settle_s + self._backoff_s(cost_s), entry))
@@ -194,13 +194,13 @@ class Bundle:
 
     def _earlier(self, induct: NodeId, cost_s: float, mine: Entry | None) -> Entry | None:
         """The dock goes to whoever comes first, so a robot about to arrive names the parcel it will get."""
-        if self._me not in self._notices.lines.get(induct, ()) or (mine and mine.induct != induct):
+        if self._notices.bound.get(self._me) != induct or (mine and mine.induct != induct):
             return None
         for entry in sorted(self._book.parcels[induct].values(), key=order_of):
             if entry.robot == self._me or (entry.robot == NOBODY and mine is None):
                 return None
             if entry.robot == NOBODY or self._remaining_s(entry) > cost_s + _APPROACH_MARGIN_S:
-                settled = self._beat_s >= self._book.named_s[entry.key] + self._tuning.settle_s
+                settled = self._beat_s >= self._book.named_s[entry.key] + self._tuning.settle_s / 2
                 return entry if settled else None
         return None
 
@@ -222,10 +222,8 @@ class Bundle:
         return Choice(weakest, cost_s, named_s + self._tuning.settle_s + self._backoff_s(cost_s))
 
     def _in_turn(self, induct: NodeId, unclaimed: list[Entry], cost_s: float) -> Choice:
-        line = self._notices.lines.get(induct, {})
         served = {entry.robot for entry in self._book.parcels[induct].values()}
-        free = sorted((eta_s, robot) for robot, eta_s in line.items() if robot not in served)
-        robots = [robot for _, robot in free]
+        robots = [robot for _, robot in self._notices.line(induct, self._beat_s) if robot not in served]
         in_line = not self.places and self._me in robots
         ahead = robots.index(self._me) if in_line else len(robots)
         if ahead >= len(unclaimed):

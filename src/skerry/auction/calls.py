@@ -33,7 +33,7 @@ class Calls:
         self._saved = array("f")
         seconds = np.arange(_HORIZON_S + 1, dtype=float)
         unmet_s = seconds - tuning.backfill_share * np.maximum(0, seconds - tuning.backfill_s)
-        weight = np.exp(-seconds / tuning.foresight_s)
+        weight = np.exp(-seconds / tuning.foresight_s) + tuning.far_sight
         weight[-1] = 0
         arrivals = np.arange(4 * _DEEPEST_STOCK)
         spare = np.arange(-_DEEPEST_BACKLOG, _DEEPEST_STOCK + 1)

@@ -99,30 +99,27 @@ class AuctionDesk:
         return entry.robot if entry and entry.robot != NOBODY else None
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
-        """The first parcel in order goes: to its claimant if that is here, else to a robot that has no
-        parcel of its own here. If all that are here have, the first of their parcels goes."""
+        """The first parcel in order goes: to its claimant if that is here, else to the robot here that has
+        the least to lose. So a claimant that has stopped, or is late, holds up nothing."""
         if not ready or not self._parcels:
             return None
         tasks = sorted(self._parcels, key=lambda task: self._parcels[task].rank_s)
-        named = {task: self.claimant(task) for task in tasks}
-        spare = next((robot for robot in ready if robot not in named.values()), None)
-        for task, claimant in named.items():
-            robot = claimant if claimant in ready else spare
-            if robot is None:
-                continue
-            parcel = self._parcels[task]
-            self._end_quiet_award(parcel)
-            parcel.awarded = robot
-            if parcel.listed is not None:
-                self._name_winner(parcel.listed, robot, self._gossip.beat.at(now))
-            else:
-                self._awards += 1
-                parcel.quiet_lot = _UNLISTED | self._me << 40 | self._awards
-                self._recorder.lot(parcel.quiet_lot, task)
-                self._recorder.view(parcel.quiet_lot, robot)
-                self._quiet_until = now + _QUIET_AWARD_S
-            return task, robot
-        return None
+        claimants = [self.claimant(task) for task in tasks]
+        if (robot := claimants[0]) is None or robot not in ready:
+            robot = max(ready, key=lambda robot: claimants.index(robot) if robot in claimants else len(tasks))
+        task = tasks[0]
+        parcel = self._parcels[task]
+        self._end_quiet_award(parcel)
+        parcel.awarded = robot
+        if parcel.listed is not None:
+            self._name_winner(parcel.listed, robot, self._gossip.beat.at(now))
+        else:
+            self._awards += 1
+            parcel.quiet_lot = _UNLISTED | self._me << 40 | self._awards
+            self._recorder.lot(parcel.quiet_lot, task)
+            self._recorder.view(parcel.quiet_lot, robot)
+            self._quiet_until = now + _QUIET_AWARD_S
+        return task, robot
 
     def note(self, now: float) -> bytes:
         book = self._gossip.book

@@ -27,9 +27,10 @@ _IN_FLIGHT_S = 0.025
 _REPEAT_GAP_S = 0.012
 _QUIET_PATIENCE = 3
 """A quiet node lets the others on its spot try first."""
+_QUIET_ASK_S = 0.15
 _FADE_EVERY_S = 2.0
 _AIR_OVERHEAD_BYTES = 76
-_CREDIT_S = 0.04
+_CREDIT_S = 0.03
 _MOST_NOTICES_WAITING = 512
 _STIR_FADE_S = 0.5
 
@@ -93,7 +94,7 @@ class Gossip:
                 self.take_entries(said.entries, beat_s)
             if said.notices and not self.notices.current.issuperset(said.notices):
                 self.take_notices(said.notices, beat_s)
-            if said.digest != self._digest.whole:
+            if said.digest != self._digest.whole or self._unequal:
                 unequal.append((sender, said))
         if unequal and self._tuning.repair:
             for sender, said in unequal:
@@ -180,14 +181,18 @@ class Gossip:
             self._count("gossip_inventory_answered")
             for key in digest.lacking(said.inventory):
                 self._mend(key, beat_s, asked=True)
+        elif said.asked in self._unequal and said.digest == digest.whole:
+            del self._unequal[said.asked]
         if said.behind or said.digest == digest.whole:
+            self._unequal.pop(sender, None)
             return
         if (changed := digest.deltas.get(said.digest ^ digest.whole)) is not None:
             self._mend(changed, beat_s)
         elif digest.left_s.get(said.digest, 0.0) < beat_s - _IN_FLIGHT_S:
             self._unequal[sender] = said
             if self._ask_s == NEVER:
-                wait_s = _IN_FLIGHT_S / 2 * (_QUIET_PATIENCE if self.neighbours.quiet else 1)
+                wait_s = _QUIET_ASK_S if self.neighbours.quiet else _IN_FLIGHT_S
+                wait_s *= 0.25 + 0.75 * self._random.random()
                 self._ask_s = max(beat_s + wait_s, self._asked_s + self._tuning.ask_gap_s)
                 self._due_s = min(self._due_s, self._ask_s)
 
@@ -196,10 +201,14 @@ class Gossip:
         digest, unequal = self._digest, self._unequal
         self._unequal, self._ask_s = {}, NEVER
         differences = [
-            (len(buckets := digest.differing(said.buckets)), self._random.random(), sender, buckets)
+            (
+                len(buckets := digest.differing(said.buckets)) - said.quiet * 1.5,
+                self._random.random(),
+                sender,
+                buckets,
+            )
             for sender, said in unequal.items()
-            if said.digest != digest.whole
-            and digest.left_s.get(said.digest, 0.0) < beat_s - _QUIET_PATIENCE * _IN_FLIGHT_S
+            if said.digest != digest.whole and digest.left_s.get(said.digest, 0.0) < beat_s - _QUIET_ASK_S
         ]
         if not differences:
             return NOBODY, b""

@@ -13,7 +13,9 @@ from skerry.hub.names import NodeId
 
 _CENSUS_S = 0.5
 _MOST_SENDS = 3.0
+_DEGREE_KEPT = 0.85
 _FEW = 4
+_QUIET_SHARE = 6
 _SPOT_M = 3.0
 
 
@@ -41,7 +43,8 @@ class Neighbours:
         heard, self.heard = self.heard, {}
         self.census_s = beat_s + _CENSUS_S
         tuning = self._tuning
-        self.degree = sum(not said.quiet for said in heard.values())
+        # A jammed radio hears nobody. If it took that for loneliness, it and all around would shout louder.
+        self.degree = max(sum(not said.quiet for said in heard.values()), int(self.degree * _DEGREE_KEPT))
         # Stations have the highest ids, and never leave.
         self.quiet = (
             sum(said.spot == self.spot and node > self._me for node, said in heard.items()) >= tuning.voices
@@ -49,5 +52,7 @@ class Neighbours:
         degrees = [said.degree for said in heard.values()] or [0]
         self.sends = 0.0 if self.quiet else max(1.0, min(_MOST_SENDS, tuning.copies / max(1, min(degrees))))
         self.bytes_s = self._airtime_bytes_s / max(_FEW, self.degree, *degrees)
+        if self.quiet:  # nobody has counted it in
+            self.bytes_s /= _QUIET_SHARE
         # Few links mean few chances to hear of a difference, and the air around is free anyway.
-        self.beacon_s = tuning.beacon_s * (0.5 if len(heard) <= _FEW else 1.5 if self.quiet else 1)
+        self.beacon_s = tuning.beacon_s * (0.5 if max(self.degree, len(heard)) <= _FEW else 1.5 if self.quiet else 1)

@@ -31,7 +31,7 @@ class Notice(NamedTuple):
     node: NodeId
     stamp: int
     induct: NodeId  # the station that it is about, or NOBODY
-    former: NodeId  # the station whose line the robot has just left, whose neighbours must hear too
+    former: NodeId  # the line that the robot has just left, which must hear too; `induct` if it stands still
     figure: int  # a robot's time to the dock, from the stamp; a station's rate
 
     def pack(self) -> bytes:
@@ -56,8 +56,6 @@ class Notices:
     def __init__(self) -> None:
         self.packed: dict[NodeId, bytes] = {}
         self.current: set[bytes] = set()
-        self.lines: dict[NodeId, dict[NodeId, float]] = {}
-        """For each station, the robots bound for it and the beat at which each arrives, or arrived."""
         self.rates: dict[NodeId, float] = {}
         """Parcels a second. Kept when the notice fades: an old rate is better than none."""
         self.heard_s: dict[NodeId, float] = {}
@@ -66,7 +64,14 @@ class Notices:
         self.silent: set[NodeId] = set()
         self.near_since_s: dict[NodeId, float] = {}
         """The stations whose notices this node passes on, and since when."""
-        self._bound: dict[NodeId, NodeId] = {}
+        self.bound: dict[NodeId, NodeId] = {}
+        """The station in whose line each robot is."""
+        self._lines: dict[NodeId, dict[NodeId, tuple[float, bool]]] = {}
+
+    def line(self, induct: NodeId, beat_s: float) -> list[tuple[float, NodeId]]:
+        """The robots bound for a station, each after its time to the dock; negative if it is there."""
+        line = self._lines.get(induct, {})
+        return sorted([(time_s - beat_s * driving, robot) for robot, (time_s, driving) in line.items()])
 
     def move_near(self, inducts: Iterable[NodeId], beat_s: float) -> None:
         self.near_since_s = {induct: self.near_since_s.get(induct, beat_s) for induct in inducts}
@@ -86,8 +91,9 @@ class Notices:
             left = self._leave(node)
             if induct == NOBODY:
                 return former in near or left in near
-            self._bound[node] = induct
-            self.lines.setdefault(induct, {})[node] = stamp_s + figure / _ETA_STEPS
+            self.bound[node] = induct
+            driving = former != induct
+            self._lines.setdefault(induct, {})[node] = stamp_s * driving + figure / _ETA_STEPS, driving
             # Everyone wonders about a station that isn't heard, so everyone is told who has gone to look.
             unheard = self.heard_s.get(induct, 0.0) < beat_s - UNHEARD_S
             return induct in near or former in near or left in near or unheard
@@ -116,7 +122,7 @@ class Notices:
                 self._leave(node)
 
     def _leave(self, robot: NodeId) -> NodeId:
-        induct = self._bound.pop(robot, NOBODY)
+        induct = self.bound.pop(robot, NOBODY)
         if induct != NOBODY:
-            del self.lines[induct][robot]
+            del self._lines[induct][robot]
         return induct

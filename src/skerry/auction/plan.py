@@ -21,6 +21,9 @@ from skerry.hub.strategy import Outlook
 _REVIEW_S = 1.0
 _CALL_REVIEW_S = 3.0
 _ETA_SLIP_S = 3.0
+_HOLD_REVIEW_S = 0.5
+_HOLD_SLACK_S = 1.5
+_HOLD_TIE_S = 0.2
 
 
 class Plan:
@@ -34,6 +37,8 @@ class Plan:
         tuning: Tuning,
     ) -> None:
         self.goal: NodeId | None = None
+        self.holding = False
+        """It is to stand where it is for now, though it is in the goal's line."""
         self.bundle = Bundle(setting.me, book, notices, publish, tuning, setting.random)
         self._staging = Staging(setting, book, notices, tuning)
         self._setting = setting
@@ -46,6 +51,7 @@ class Plan:
         self._call_review_s = 0.0
         self._posted_induct = NOBODY
         self._posted_eta_s = 0.0
+        self._posted_standing = False
         self._repost_s = 0.0
 
     def review(self, outlook: Outlook, beat_s: float) -> float:
@@ -79,16 +85,15 @@ class Plan:
                 self.goal = self._staging.best_call(
                     self.goal, outlook.free_cell, trips, self._shunned, beat_s
                 )
-        self._announce(trips, beat_s, halted=outlook.halted)
+        self.holding = self._holds_short(trips, beat_s)
+        self._announce(trips, beat_s, standing=self.holding or outlook.halted)
+        if self.goal is not None and 0 < trips.cost_s(self.goal) <= self._tuning.hold_s:
+            again_s = min(again_s, beat_s + _HOLD_REVIEW_S)
         return again_s
 
     def _search(self, trips: Trips, beat_s: float) -> NodeId | None:
         if self._searching is not None and self._staging.is_unheard(self._searching, beat_s):
-            eta_s = beat_s + trips.cost_s(self._searching)
-            line = self._notices.lines.get(self._searching, {})
-            if not any(
-                other_s < eta_s - _ETA_SLIP_S and robot != self._setting.me for robot, other_s in line.items()
-            ):
+            if not self._staging.ahead(self._searching, trips.cost_s(self._searching) - _ETA_SLIP_S, beat_s):
                 return self._searching
         if trips.free_in_s > self._setting.handling_s:
             return None
@@ -101,18 +106,32 @@ class Plan:
         """Robots that looked round in step would all answer the same call."""
         return seconds * (0.5 + self._setting.random.random())
 
-    def _announce(self, trips: Trips, beat_s: float, *, halted: bool) -> None:
+    def _holds_short(self, trips: Trips, beat_s: float) -> bool:
+        """The dock serves one robot at a time, so one with others ahead of it loses nothing by waiting a little
+        way off. There it links its station to the next, instead of adding to a crowd."""
+        if self.goal is None or trips.free_in_s or self.bundle.places or self._searching is not None:
+            return False
+        cost_s = trips.cost_s(self.goal)
+        if not 0 < cost_s <= self._tuning.hold_s:
+            return False
+        ahead = self._staging.ahead(self.goal, cost_s - _HOLD_TIE_S, beat_s)
+        return ahead >= self._tuning.at_dock and cost_s <= ahead * self._setting.handling_s - _HOLD_SLACK_S
+
+    def _announce(self, trips: Trips, beat_s: float, *, standing: bool) -> None:
         induct = NOBODY if self.goal is None else self.goal
         cost_s = 0.0 if self.goal is None else trips.cost_s(self.goal)
         eta_s = beat_s + cost_s
+        standing = standing and cost_s > 0 and induct == self._posted_induct
         if induct == self._posted_induct:
             if cost_s == 0:
                 eta_s = min(eta_s, self._posted_eta_s)  # it keeps its place among those at the dock
-            slipped = abs(eta_s - self._posted_eta_s) > _ETA_SLIP_S and not halted
-            if induct == NOBODY or (beat_s < self._repost_s and not slipped):
+            slipped = abs(eta_s - self._posted_eta_s) > _ETA_SLIP_S and not standing
+            if induct == NOBODY or (
+                beat_s < self._repost_s and not slipped and standing == self._posted_standing
+            ):
                 return
         me = self._setting.me
-        former = NOBODY if induct == self._posted_induct else self._posted_induct
+        former = self._posted_induct if standing or induct != self._posted_induct else NOBODY
         self._post(bound_for(me, self._notices.next_stamp(me, beat_s), induct, former, eta_s), beat_s)
-        self._posted_induct, self._posted_eta_s = induct, eta_s
+        self._posted_induct, self._posted_eta_s, self._posted_standing = induct, eta_s, standing
         self._repost_s = beat_s + RENEW_S * (0.75 + 0.25 * self._setting.random.random())

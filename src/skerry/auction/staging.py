@@ -4,6 +4,7 @@ A robot that answers a call says so in a notice, which takes that call off the m
 expected waiting of the whole hall, so the lines settle without anyone being in charge.
 """
 
+from bisect import bisect_right
 from collections.abc import Collection
 
 from skerry.auction.book import Book
@@ -49,16 +50,18 @@ class Staging:
 
         The nearest robot notices first, since each adds its own time to get there to "too long".
         """
-        me, stations = self._setting.me, len(self._setting.floor.inducts)
+        stations = len(self._setting.floor.inducts)
         best, best_s = None, UNHEARD_S + longer_than_s
         for induct in range(Kind.INDUCT, Kind.INDUCT + stations):
             if (unheard_s := self._unheard_s(induct, beat_s)) > best_s:
                 cost_s = trips.cost_s(induct)
-                line = self._notices.lines.get(induct, {})
-                nobody_nearer = all(robot == me or eta_s > beat_s + cost_s for robot, eta_s in line.items())
-                if unheard_s - cost_s > best_s and nobody_nearer:
+                if unheard_s - cost_s > best_s and not self.ahead(induct, cost_s, beat_s):
                     best, best_s = induct, unheard_s - cost_s
         return best
+
+    def ahead(self, induct: NodeId, cost_s: float, beat_s: float) -> int:
+        """How many other robots will be at the dock within this time."""
+        return bisect_right(self._others_s(induct, beat_s), cost_s)
 
     def is_unheard(self, induct: NodeId, beat_s: float) -> bool:
         return self._unheard_s(induct, beat_s) > UNHEARD_S
@@ -66,10 +69,11 @@ class Staging:
     def _unheard_s(self, induct: NodeId, beat_s: float) -> float:
         return beat_s - self._notices.heard_s.get(induct, self._notices.listening_since_s)
 
+    def _others_s(self, induct: NodeId, beat_s: float) -> list[float]:
+        return [time_s for time_s, robot in self._notices.line(induct, beat_s) if robot != self._setting.me]
+
     def _worth_s(self, induct: NodeId, trips: Trips, beat_s: float) -> float:
-        me = self._setting.me
-        line = self._notices.lines.get(induct, {})
-        line_s = sorted([eta_s - beat_s for robot, eta_s in line.items() if robot != me])
+        line_s = self._others_s(induct, beat_s)
         rate = self._notices.rates.get(induct, USUAL_RATE)
         waiting = len(self._book.parcels.get(induct, ()))
         if (unheard_s := self._unheard_s(induct, beat_s)) > _OUT_OF_TOUCH_S and not line_s:

@@ -32,12 +32,17 @@ class Tuning:
     """A robot weighs the calls of this many of the nearest stations ..."""
     reach: int = 16
     """... and passes on news of this many."""
+    at_dock: int = 2
+    hold_s: float = 12.0
+    """Robots behind the first `at_dock` of a line wait short of the dock, at most this far."""
     loyalty: float = 1.3
     """Another station's call must be worth this many times as much as the one in hand."""
     toll: float = 0.02
     """What a second of empty driving costs, in seconds of waiting."""
     foresight_s: float = 25.0
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
+    far_sight: float = 0.0
+    """What is left of that, however far ahead: it moves spare robots between distant groups of stations."""
     backfill_s: float = 35.0
     """From here on, robots that have not chosen yet are expected to meet most new demand."""
     backfill_share: float = 0.8
@@ -58,5 +63,5 @@ class Tuning:
     voices: int = 3
     """How many of the nodes on one spot pass news on."""
     ask_gap_s: float = 0.04
-    airtime_share: float = 0.9
+    airtime_share: float = 0.75
     repair: bool = True
