@@ -56,7 +56,7 @@ class Gossip:
         self._postbox: dict[bytes, bytes] = {}
         self._unequal: dict[NodeId, Message] = {}
         self._repeat_s = self._ask_s = NEVER
-        self._asked_s = self._beacon_s = self._fade_s = self._due_s = 0.0
+        self._ask_after_s = self._beacon_s = self._fade_s = self._due_s = 0.0
         self._credit_s = 0.0
         """The beat up to which this node has used its share of the air."""
         self._stir = 0.0
@@ -193,7 +193,7 @@ class Gossip:
             if self._ask_s == NEVER:
                 wait_s = _QUIET_ASK_S if self.neighbours.quiet else _IN_FLIGHT_S
                 wait_s *= 0.25 + 0.75 * self._random.random()
-                self._ask_s = max(beat_s + wait_s, self._asked_s + self._tuning.ask_gap_s)
+                self._ask_s = max(beat_s + wait_s, self._ask_after_s)
                 self._due_s = min(self._due_s, self._ask_s)
 
     def _question(self, beat_s: float) -> tuple[NodeId, bytes]:
@@ -215,8 +215,11 @@ class Gossip:
         *_, sender, buckets = max(differences)
         buckets = buckets or list(range(BUCKETS))
         self._random.shuffle(buckets)
-        self._asked_s = beat_s
-        return sender, digest.inventory(buckets, self._random.randrange(SALTS), self._room)
+        inventory = digest.inventory(buckets, self._random.randrange(SALTS), self._room)
+        # A large book is always changing somewhere, and asking about it must not crowd out the news.
+        rest_s = len(inventory) / (self._tuning.ask_share * self.neighbours.bytes_s)
+        self._ask_after_s = beat_s + max(self._tuning.ask_gap_s, rest_s)
+        return sender, inventory
 
     def _mend(self, key: Place, beat_s: float, *, asked: bool = False) -> None:
         """A neighbour is behind on this place."""

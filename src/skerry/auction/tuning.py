@@ -28,9 +28,9 @@ class Tuning:
     calls: bool = True
     commit_s: float = 30.0
     """A loaded robot answers a call once it will be free within this time."""
-    choices: int = 10
+    choices: int = 30
     """A robot weighs the calls of this many of the nearest stations ..."""
-    reach: int = 16
+    reach: int = 40
     """... and passes on news of this many."""
     at_dock: int = 2
     hold_s: float = 12.0
@@ -41,13 +41,15 @@ class Tuning:
     """What a second of empty driving costs, in seconds of waiting."""
     foresight_s: float = 25.0
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
-    far_sight: float = 0.0
+    far_sight: float = 0.04
     """What is left of that, however far ahead: it moves spare robots between distant groups of stations."""
     backfill_s: float = 35.0
     """From here on, robots that have not chosen yet are expected to meet most new demand."""
     backfill_share: float = 0.8
     doubt: float = 5.0
     """A station's rate is trusted like an average over this many parcels."""
+    shrink: float = 0.0
+    """A few parcels say little, so each station's rate is drawn this far towards the mean of all."""
     tail_weight: float = 0.3
     """How much more each further parcel in a backlog counts than the first."""
     memory_s: float = 120.0
@@ -63,5 +65,7 @@ class Tuning:
     voices: int = 3
     """How many of the nodes on one spot pass news on."""
     ask_gap_s: float = 0.04
+    ask_share: float = 0.2
+    """Inventories are at least this far apart, and take at most this much of a node's share of the air."""
     airtime_share: float = 0.75
     repair: bool = True
