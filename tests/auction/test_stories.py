@@ -207,12 +207,12 @@ def test_idle_robots_share_themselves_out_by_demand() -> None:
 
 
 def test_one_robot_goes_to_look_at_a_station_that_nobody_hears() -> None:
-    rig = hall(0, 1, 20, halted=False)
+    rig = hall(0, 1, 20, halted=False, calls=False)
     robots = [rig.members[robot].party for robot in range(3)]
     rig.run(200)
-    assert [robot.goal for robot in robots] == [INDUCT] * 3
+    assert [robot.goal for robot in robots] == [None] * 3
     rig.run(70)
-    assert [robot.goal for robot in robots] == [INDUCT, INDUCT, OTHER_INDUCT]
+    assert [robot.goal for robot in robots] == [None, None, OTHER_INDUCT]
 
 
 @pytest.mark.parametrize("listed", [False, True])
@@ -276,3 +276,13 @@ def test_robots_behind_the_first_two_wait_short_of_the_dock() -> None:
     rig.place(0, 100, halted=False, free_in_s=90)
     rig.run(1)
     assert rig.members[2].party.goal == INDUCT
+
+
+def test_a_deaf_stations_parcels_reach_a_robot_that_missed_their_listing() -> None:
+    rig = hall(10, 50)
+    rig.split([INDUCT])
+    rig.offer("a")
+    rig.run(3)
+    rig.hears = lambda sender, hearer: hearer != INDUCT
+    rig.run(10)
+    assert rig.view(0) == {"a": 0}

@@ -38,11 +38,12 @@ class Calls:
         arrivals = np.arange(4 * _DEEPEST_STOCK)
         spare = np.arange(-_DEEPEST_BACKLOG, _DEEPEST_STOCK + 1)
         backlog = arrivals[None, :] - spare[:, None]
-        harm = np.where(backlog > 0, 1 + tuning.tail_weight * (backlog - 1), 0)
         for rung in range(_RUNGS):
-            chances = _negative_binomial(
-                _LEAST_RATE * _RATE_RUNG**rung * unmet_s, tuning.doubt, arrivals.size
-            )
+            rate = _LEAST_RATE * _RATE_RUNG**rung
+            # The first of a backlog has waited for as long as it took the others to come.
+            gap_s = min(1 / rate, tuning.gap_s)
+            harm = np.where(backlog > 0, 1 + (backlog - 1) * gap_s / tuning.tail_s, 0)
+            chances = _negative_binomial(rate * unmet_s, tuning.doubt, arrivals.size)
             from_then_on = np.cumsum((harm @ chances * weight)[:, ::-1], axis=1)[:, ::-1]
             self._saved.frombytes(from_then_on.astype(np.float32).tobytes())
 

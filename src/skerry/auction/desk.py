@@ -144,6 +144,8 @@ class AuctionDesk:
                 stamp = gossip.notices.next_stamp(self._me, beat_s)
                 gossip.post(expecting(self._me, stamp, self._demand.rate(now)), beat_s)
                 self._posted, self._post_at = now, now + RENEW_S
+                # A deaf station is heard, so nobody comes to look, but it can't hear what they lack.
+                gossip.repeat(entry.key for entry in self._places if entry.eject != NOBODY)
         gossip.book.news.clear()
         return min(self._post_at, self._list_at, now + gossip.speak(now, beat_s) - beat_s + 1e-6)
 

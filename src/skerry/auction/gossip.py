@@ -7,7 +7,7 @@ A digest that differs by one known change is answered with that entry. Otherwise
 most is shown an inventory, and sends what is missing from it.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import islice
 
 from skerry.auction import message
@@ -68,6 +68,9 @@ class Gossip:
         packed = entry.pack()
         if self.book.merge(packed, beat_s):
             self._outbox[packed[:PLACE_BYTES]] = 2
+
+    def repeat(self, places: Iterable[Place]) -> None:
+        self._outbox = dict.fromkeys(places, 1) | self._outbox
 
     def post(self, notice: Notice, beat_s: float) -> None:
         """A notice of this node's own goes out at once."""

@@ -29,14 +29,11 @@ class Staging:
         self._notices = notices
         self._tuning = tuning
         self._calls = calls_for(tuning)
-        self._mean_rate = USUAL_RATE
 
     def best_call(
         self, goal: NodeId | None, free_cell: Cell, trips: Trips, shunned: Collection[NodeId], beat_s: float
     ) -> NodeId | None:
         best, best_s = goal, 0.0
-        rates = self._notices.rates
-        self._mean_rate = sum(rates.values()) / len(rates) if rates else USUAL_RATE
         if goal is not None:
             best_s = self._worth_s(goal, trips, beat_s) * self._tuning.loyalty - self._toll_s(goal, trips)
         for induct in nearest(self._setting.floor, free_cell, self._tuning.choices):
@@ -77,8 +74,7 @@ class Staging:
 
     def _worth_s(self, induct: NodeId, trips: Trips, beat_s: float) -> float:
         line_s = self._others_s(induct, beat_s)
-        rate = self._notices.rates.get(induct, self._mean_rate)
-        rate += self._tuning.shrink * (self._mean_rate - rate)
+        rate = self._notices.rates.get(induct, USUAL_RATE)
         waiting = len(self._book.parcels.get(induct, ()))
         if (unheard_s := self._unheard_s(induct, beat_s)) > _OUT_OF_TOUCH_S and not line_s:
             waiting = min(0, round(rate * (unheard_s - _OUT_OF_TOUCH_S)) - _HIDDEN_STOCK)

@@ -26,7 +26,7 @@ class Tuning:
 
     # Calls.
     calls: bool = True
-    commit_s: float = 30.0
+    commit_s: float = 50.0
     """A loaded robot answers a call once it will be free within this time."""
     choices: int = 30
     """A robot weighs the calls of this many of the nearest stations ..."""
@@ -35,24 +35,23 @@ class Tuning:
     at_dock: int = 2
     hold_s: float = 12.0
     """Robots behind the first `at_dock` of a line wait short of the dock, at most this far."""
-    loyalty: float = 1.3
+    loyalty: float = 1.15
     """Another station's call must be worth this many times as much as the one in hand."""
     toll: float = 0.02
     """What a second of empty driving costs, in seconds of waiting."""
     foresight_s: float = 25.0
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
-    far_sight: float = 0.04
+    far_sight: float = 0.025
     """What is left of that, however far ahead: it moves spare robots between distant groups of stations."""
-    backfill_s: float = 35.0
+    backfill_s: float = 25.0
     """From here on, robots that have not chosen yet are expected to meet most new demand."""
     backfill_share: float = 0.8
-    doubt: float = 5.0
+    doubt: float = 3.0
     """A station's rate is trusted like an average over this many parcels."""
-    shrink: float = 0.0
-    """A few parcels say little, so each station's rate is drawn this far towards the mean of all."""
-    tail_weight: float = 0.3
-    """How much more each further parcel in a backlog counts than the first."""
-    memory_s: float = 120.0
+    tail_s: float = 6.0
+    """Waiting counts double for a parcel that has already waited this long: the tail is what matters."""
+    gap_s: float = 30.0
+    memory_s: float = 150.0
     """The time constant of a station's moving average."""
 
     # Gossip.
