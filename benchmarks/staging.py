@@ -113,7 +113,7 @@ class Hall:
                 if belt.waiting and belt.ready and now >= belt.free_s - 1e-6:
                     self.load(belt, now, counted)
                 if tick % 20 == 0:
-                    self.notices.merge(expecting(belt.induct, tick, belt.demand.rate(now)).pack(), now)
+                    self.notices.merge(expecting(belt.induct, tick, belt.demand.rate(now), 0).pack(), now)
             self.think(now)
         hours = (scenario.duration_s - scenario.warmup_s) / 3600
         served = [belt.served for belt in self.belts.values()]

@@ -25,6 +25,7 @@ _UNLISTED = 1 << 56
 _QUIET_AWARD_S = 0.05
 _AWARD_LEASE_S = 3.0
 _RATE_NEWS_GAP_S = 2.0
+_AT_HAND_S = 30.0
 
 
 @dataclass(slots=True)
@@ -142,7 +143,10 @@ class AuctionDesk:
                 self._list(now, beat_s)
             if now >= self._post_at:
                 stamp = gossip.notices.next_stamp(self._me, beat_s)
-                gossip.post(expecting(self._me, stamp, self._demand.rate(now)), beat_s)
+                at_hand = sum(time_s <= _AT_HAND_S for time_s, _ in gossip.notices.line(self._me, beat_s))
+                gossip.post(
+                    expecting(self._me, stamp, self._demand.rate(now), at_hand - len(self._parcels)), beat_s
+                )
                 self._posted, self._post_at = now, now + RENEW_S
                 # A deaf station is heard, so nobody comes to look, but it can't hear what they lack.
                 gossip.repeat(entry.key for entry in self._places if entry.eject != NOBODY)

@@ -158,6 +158,12 @@ class Gossip:
         nodes = list(islice(self._postbox, min(MOST_ITEMS, room // NOTICE_BYTES)))
         notices = [self._postbox.pop(node) for node in nodes]
         near, digest = self.neighbours, self._digest
+        if (
+            len(notices) < min(MOST_ITEMS, room // NOTICE_BYTES)
+            and near.degree <= self._tuning.carry
+            and (kept := self.notices.keepsake())
+        ):
+            notices.append(kept)
         standing = near.spot, near.degree, near.quiet, bool(self._outbox)
         payload = Message(
             entries, notices, digest.whole, bytes(digest.buckets), *standing, asked, inventory

@@ -55,4 +55,6 @@ class Neighbours:
         if self.quiet:  # nobody has counted it in
             self.bytes_s /= _QUIET_SHARE
         # Few links mean few chances to hear of a difference, and the air around is free anyway.
-        self.beacon_s = tuning.beacon_s * (0.5 if max(self.degree, len(heard)) <= _FEW else 1.5 if self.quiet else 1)
+        self.beacon_s = tuning.beacon_s * (
+            0.5 if max(self.degree, len(heard)) <= _FEW else 1.5 if self.quiet else 1
+        )

@@ -1,10 +1,11 @@
 """Notices: what stations expect, and where robots are heading. Twelve bytes each, one per node.
 
-A station's notice gives its rate of arrivals. A robot's names the station that it is bound for and when it
+A station's notice gives its rate of arrivals and its stock of robots. A robot's names the station that it is bound for and when it
 will be there; those bound for one station are its *line*. Notices are not tasks, so no promise covers
-them: they ride on beacons, go only as far as they matter, are never repaired, and fade unless renewed.
+them: they ride on beacons, go only as far as they matter, and are never repaired. A robot's fades unless renewed.
 """
 
+import math
 import struct
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -31,7 +32,7 @@ class Notice(NamedTuple):
     node: NodeId
     stamp: int
     induct: NodeId  # the station that it is about, or NOBODY
-    former: NodeId  # the line that the robot has just left, which must hear too; `induct` if it stands still
+    former: int  # the line that a robot has just left, or `induct` if it stands still; a station's stock
     figure: int  # a robot's time to the dock, from the stamp; a station's rate
 
     def pack(self) -> bytes:
@@ -43,8 +44,8 @@ def bound_for(robot: NodeId, stamp: int, induct: NodeId, former: NodeId, eta_s: 
     return Notice(robot, stamp, induct, former, max(-_LARGEST, min(_LARGEST, steps)))
 
 
-def expecting(induct: NodeId, stamp: int, rate: float) -> Notice:
-    return Notice(induct, stamp, induct, NOBODY, min(_LARGEST, round(rate * _RATE_STEPS)))
+def expecting(induct: NodeId, stamp: int, rate: float, stock: int) -> Notice:
+    return Notice(induct, stamp, induct, _LARGEST + stock, min(_LARGEST, round(rate * _RATE_STEPS)))
 
 
 def found_silent(induct: NodeId, stamp: int) -> Notice:
@@ -58,6 +59,8 @@ class Notices:
         self.current: set[bytes] = set()
         self.rates: dict[NodeId, float] = {}
         """Parcels a second. Kept when the notice fades: an old rate is better than none."""
+        self.stocks: dict[NodeId, int] = {}
+        """Robots at hand less parcels waiting, by each station's own last count."""
         self.heard_s: dict[NodeId, float] = {}
         """When there was last any word of each station."""
         self.listening_since_s = 0.0
@@ -66,6 +69,7 @@ class Notices:
         """The stations whose notices this node passes on, and since when."""
         self.bound: dict[NodeId, NodeId] = {}
         """The station in whose line each robot is."""
+        self._round: list[NodeId] = []
         self._lines: dict[NodeId, dict[NodeId, tuple[float, bool]]] = {}
 
     def line(self, induct: NodeId, beat_s: float) -> list[tuple[float, NodeId]]:
@@ -81,7 +85,8 @@ class Notices:
         node, stamp, induct, former, figure = _LAYOUT.unpack(packed)
         held = self.packed.get(node, b"")
         stamp_s = stamp / TENTHS
-        if packed <= held or not -1 < beat_s - stamp_s < _FADE_S:
+        lasts_s = _FADE_S if node < Kind.INDUCT else _SILENCE_FADE_S if figure == _SILENT else math.inf
+        if packed <= held or not -1 < beat_s - stamp_s < lasts_s:
             return False
         self.current.discard(held)
         self.current.add(packed)
@@ -98,14 +103,21 @@ class Notices:
             unheard = self.heard_s.get(induct, 0.0) < beat_s - UNHEARD_S
             return induct in near or former in near or left in near or unheard
         roll_call = self.heard_s.get(node, 0.0) // _ROLL_CALL_S != stamp_s // _ROLL_CALL_S
-        self.heard_s[node] = stamp_s
+        self.heard_s[node] = max(stamp_s, self.heard_s.get(node, 0.0))
         if figure == _SILENT:
             self.silent.add(node)
             return True
         self.rates[node] = max(0, figure) / _RATE_STEPS
+        self.stocks[node] = former - _LARGEST
         revived = node in self.silent
         self.silent.discard(node)
         return node in near or roll_call or revived
+
+    def keepsake(self) -> bytes | None:
+        """The stations' notices in turn. Where the hall is in pieces, robots carry them from piece to piece."""
+        if not self._round:
+            self._round = [node for node in self.near_since_s if node in self.packed]
+        return self.packed.get(self._round.pop()) if self._round else None
 
     def next_stamp(self, node: NodeId, beat_s: float) -> int:
         held = self.packed.get(node)
@@ -115,7 +127,7 @@ class Notices:
         oldest = int((beat_s - _FADE_S) * TENTHS).to_bytes(4)
         oldest_silence = int((beat_s - _SILENCE_FADE_S) * TENTHS).to_bytes(4)
         for node, packed in [item for item in self.packed.items() if item[1][2:6] < oldest]:
-            if node not in self.silent or packed[2:6] < oldest_silence:
+            if node < Kind.INDUCT or (node in self.silent and packed[2:6] < oldest_silence):
                 del self.packed[node]
                 self.current.remove(packed)
                 self.silent.discard(node)

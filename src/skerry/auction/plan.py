@@ -21,6 +21,7 @@ from skerry.hub.strategy import Outlook
 _REVIEW_S = 1.0
 _CALL_REVIEW_S = 3.0
 _ETA_SLIP_S = 3.0
+_BUSY_PATIENCE_S = 240.0
 _HOLD_REVIEW_S = 0.5
 _HOLD_SLACK_S = 1.5
 _HOLD_TIE_S = 0.2
@@ -48,6 +49,7 @@ class Plan:
         self._shunned: frozenset[NodeId] = frozenset()
         self._searching: NodeId | None = None
         self._free_in_s = 0.0
+        self._busy_s = 0.0
         self._call_review_s = 0.0
         self._posted_induct = NOBODY
         self._posted_eta_s = 0.0
@@ -64,6 +66,8 @@ class Plan:
         if outlook.free_in_s > self._free_in_s + setting.handling_s or self.goal in self._shunned:
             self.goal = self._searching = None  # it has taken a parcel; or nobody is there
         self._free_in_s = outlook.free_in_s
+        if outlook.free_in_s or not self._busy_s:
+            self._busy_s = beat_s
 
         looking_round = beat_s >= self._call_review_s and not outlook.halted
         if looking_round:
@@ -100,7 +104,11 @@ class Plan:
         parcels = self.bundle.entries()
         if parcels and trips.cost_s(parcels[0].induct) <= self._tuning.approach_s:
             return None
-        return self._staging.forsaken(trips, beat_s - parcels[0].rank / TENTHS if parcels else 0.0, beat_s)
+        # Where the hall is in pieces most stations are unheard and well served, so robots in work stay at it.
+        patience_s = max(0.0, _BUSY_PATIENCE_S - 2 * (beat_s - self._busy_s))
+        return self._staging.forsaken(
+            trips, patience_s + (beat_s - parcels[0].rank / TENTHS if parcels else 0.0), beat_s
+        )
 
     def _about(self, seconds: float) -> float:
         """Robots that looked round in step would all answer the same call."""

@@ -4,6 +4,7 @@ A robot that answers a call says so in a notice, which takes that call off the m
 expected waiting of the whole hall, so the lines settle without anyone being in charge.
 """
 
+import math
 from bisect import bisect_right
 from collections.abc import Collection
 
@@ -17,9 +18,7 @@ from skerry.hub.floor import Cell
 from skerry.hub.names import Kind, NodeId
 from skerry.hub.ports import Setting
 
-_OUT_OF_TOUCH_S = 2.5 * RENEW_S
-_HIDDEN_STOCK = 3
-"""Robots that may well stand at a station that is out of touch, where their notices can't be heard."""
+_OUT_OF_TOUCH_S = 2 * RENEW_S
 
 
 class Staging:
@@ -76,8 +75,10 @@ class Staging:
         line_s = self._others_s(induct, beat_s)
         rate = self._notices.rates.get(induct, USUAL_RATE)
         waiting = len(self._book.parcels.get(induct, ()))
-        if (unheard_s := self._unheard_s(induct, beat_s)) > _OUT_OF_TOUCH_S and not line_s:
-            waiting = min(0, round(rate * (unheard_s - _OUT_OF_TOUCH_S)) - _HIDDEN_STOCK)
+        if (unheard_s := self._unheard_s(induct, beat_s)) > _OUT_OF_TOUCH_S:
+            # Its line can't be heard either. Others go on supplying it, so its last count drifts to the usual.
+            kept = math.exp(-unheard_s / UNHEARD_S)
+            waiting = -round(kept * self._notices.stocks.get(induct, 0) + (1 - kept) * self._tuning.hidden)
         return self._calls.worth_s(rate, waiting, line_s, trips.cost_s(induct), self._setting.handling_s)
 
     def _toll_s(self, induct: NodeId, trips: Trips) -> float:

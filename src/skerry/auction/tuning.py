@@ -14,7 +14,7 @@ class Tuning:
     """A claim is outbid only by margin_s, or by this share of its cost if that is more."""
     aging: float = 0.3
     """Each second that a parcel has waited is worth this many seconds of driving."""
-    backoff_s: float = 0.3
+    backoff_s: float = 0.2
     """The wait before a bid from outside a station's line grows with the cost, up to this."""
     patience_s: float = 0.2
     """How long a parcel is left to the robots ahead in its station's line."""
@@ -32,6 +32,7 @@ class Tuning:
     """A robot weighs the calls of this many of the nearest stations ..."""
     reach: int = 40
     """... and passes on news of this many."""
+    hidden: int = 3
     at_dock: int = 2
     hold_s: float = 12.0
     """Robots behind the first `at_dock` of a line wait short of the dock, at most this far."""
@@ -63,6 +64,8 @@ class Tuning:
     """Neighbours repeat a change so that each node can expect to be sent it this many times."""
     voices: int = 3
     """How many of the nodes on one spot pass news on."""
+    carry: int = 8
+    """With this many neighbours or fewer, a node adds an old notice of some station to each frame."""
     ask_gap_s: float = 0.04
     ask_share: float = 0.2
     """Inventories are at least this far apart, and take at most this much of a node's share of the air."""
