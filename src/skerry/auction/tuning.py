@@ -49,7 +49,7 @@ class Tuning:
     backfill_share: float = 0.8
     doubt: float = 3.0
     """A station's rate is trusted like an average over this many parcels."""
-    tail_s: float = 6.0
+    tail_s: float = 4.0
     """Waiting counts double for a parcel that has already waited this long: the tail is what matters."""
     gap_s: float = 30.0
     memory_s: float = 150.0
@@ -62,6 +62,8 @@ class Tuning:
     """Beacons come twice as often when this many claims have just changed hands, and at most `haste` times."""
     copies: float = 5.0
     """Neighbours repeat a change so that each node can expect to be sent it this many times."""
+    echoes: int = 4
+    """A node that has heard a change this often while waiting to pass it on doesn't."""
     voices: int = 3
     """How many of the nodes on one spot pass news on."""
     carry: int = 8
