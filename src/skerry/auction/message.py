@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
+from skerry.auction.columns import squeeze, unsqueeze
 from skerry.auction.digest import BUCKETS
 from skerry.auction.entry import ENTRY_BYTES
 from skerry.auction.notices import NOTICE_BYTES
@@ -12,7 +13,9 @@ from skerry.hub.names import NOBODY, NodeId
 
 _HEAD = struct.Struct(f">I{BUCKETS}sHBBBH")
 HEAD_BYTES = _HEAD.size
-MOST_ITEMS = 255
+MOST_ITEMS = 127
+_SQUEEZED = 0x80
+_WORTH_SQUEEZING = 8
 _BEHIND = 0x80
 _QUIET = 0x40
 
@@ -36,9 +39,13 @@ class Message(NamedTuple):
 
     def pack(self) -> bytes:
         flags = min(self.degree, _QUIET - 1) | _QUIET * self.quiet | _BEHIND * self.behind
-        counts = len(self.entries), len(self.notices)
-        head = _HEAD.pack(self.digest, self.buckets, self.spot, flags, *counts, self.asked)
-        return b"".join((head, *self.entries, *self.notices, self.inventory))
+        entries, rows = len(self.entries), b"".join(self.entries)
+        if entries >= _WORTH_SQUEEZING and len(squeezed := squeeze(b"".join(sorted(self.entries)))) < len(
+            rows
+        ):
+            entries, rows = entries | _SQUEEZED, squeezed
+        head = _HEAD.pack(self.digest, self.buckets, self.spot, flags, entries, len(self.notices), self.asked)
+        return b"".join((head, rows, *self.notices, self.inventory))
 
 
 @lru_cache(maxsize=256)
@@ -47,15 +54,17 @@ def read(payload: bytes) -> Message | None:
     if len(payload) < HEAD_BYTES:
         return None
     digest, buckets, spot, flags, entries, notices, asked = _HEAD.unpack_from(payload)
+    rest = payload[HEAD_BYTES:]
+    if entries & _SQUEEZED:
+        entries -= _SQUEEZED
+        rest = b"".join(unsqueeze(rest, entries) or ())
     body = _body(entries, notices)
-    end = HEAD_BYTES + body.size
-    if len(payload) < end:
+    if len(rest) < body.size:
         return None
-    items = body.unpack_from(payload, HEAD_BYTES)
+    items = body.unpack_from(rest)
     standing = flags % _QUIET, flags & _QUIET > 0, flags >= _BEHIND
-    return tuple.__new__(
-        Message, (items[:entries], items[entries:], digest, buckets, spot, *standing, asked, payload[end:])
-    )
+    fields = items[:entries], items[entries:], digest, buckets, spot, *standing, asked, rest[body.size :]
+    return tuple.__new__(Message, fields)
 
 
 @lru_cache(maxsize=128)
