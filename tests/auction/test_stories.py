@@ -270,7 +270,7 @@ def test_a_claimant_that_does_not_come_holds_up_no_parcel() -> None:
 
 
 def test_robots_behind_the_first_two_wait_short_of_the_dock() -> None:
-    rig = hall(0, 0, 4, 7, 30, halted=False)
+    rig = hall(0, 0, 4, 7, 30, halted=False, hold_s=12)
     rig.run(3)
     assert [rig.members[robot].party.goal for robot in range(5)] == [INDUCT, INDUCT, None, None, INDUCT]
     rig.place(0, 100, halted=False, free_in_s=90)

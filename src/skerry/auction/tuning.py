@@ -34,7 +34,7 @@ class Tuning:
     """... and passes on news of this many."""
     hidden: int = 3
     at_dock: int = 2
-    hold_s: float = 12.0
+    hold_s: float = 0.0
     """Robots behind the first `at_dock` of a line wait short of the dock, at most this far."""
     loyalty: float = 1.15
     """Another station's call must be worth this many times as much as the one in hand."""
