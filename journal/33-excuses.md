@@ -32,6 +32,9 @@ paused for a while, had not yet taken it for gone. So the parcel ended `unconfir
   passes, and `tests/robot` has the story. This narrows the window and does not close it: a longer outage of the induct
   station opens it again, and the checker will then say so.
 
+After that, `skerry fuzz --seeds 1500` passed, as did 100 seeds each of `cbba` and `central`, and once, 300 seeds with the shipped
+timeouts in place of the fuzzer's short ones.
+
 ## Three figures that flattered
 - **Faults spared the dispatcher in `sim`.** "Claiming" was looked up in the stations' views, which name a robot only at the dock.
   In `skerry sim scenarios/peak.toml --strategy central --seed 1`, 1 of 15 pauses found a victim; by the robot's own view, as
