@@ -4,10 +4,12 @@ Those that can be told without a world are tested beside the code that had them.
 """
 
 from skerry.auction import STRATEGY
+from skerry.auction.digest import Digest
 from skerry.fuzz.case import HASTY
 from skerry.history import MemoryWriter, events
 from skerry.judge import judge
 from skerry.sim import Simulation
+from tests.auction.rig import INDUCT, Rig
 from tests.world.floors import cast_of
 
 
@@ -51,3 +53,21 @@ def test_views_in_a_long_frozen_fleet_change_no_sooner_than_a_parcel_leaves_the_
     """
     history = run(["EE...S"], toml, [(4, 0)])
     assert 3 + 12 < history.of(events.Divert)[0].t < 45
+
+
+def test_an_entry_from_a_swept_epoch_is_answered_even_if_no_bucket_shows_the_new_epoch(monkeypatch):
+    """A bucket's digest is one byte, so one difference in 256 doesn't show. Here: that in place 0."""
+    differing = Digest.differing
+    monkeypatch.setattr(Digest, "differing", lambda *args: [b for b in differing(*args) if b] or [1])
+    rig = Rig()
+    station = rig.station()
+    rig.robot(0, 5)
+    rig.offer("a", "b")
+    rig.run(1)
+    rig.split([0])
+    station.close("b", rig.members[INDUCT].now)
+    station.open(2, rig.members[INDUCT].now)
+    rig.run(1)
+    rig.split([])
+    rig.run(1)
+    assert rig.agreed() == {"a": 0}

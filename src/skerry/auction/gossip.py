@@ -246,6 +246,8 @@ class Gossip:
 
     def _mend(self, key: Place, beat_s: float, *, asked: bool = False) -> None:
         """A neighbour is behind on this place."""
+        if key not in self.book.packed:  # swept away by a new epoch, which any of its entries will tell
+            key = next((other for other in self.book.packed if other[:2] == key[:2]), key)
         patience = _QUIET_PATIENCE if self.neighbours.quiet and not asked else 1
         if (
             key not in self._outbox
