@@ -35,7 +35,7 @@ DRIVING = 0.02
 LOYALTY = 0.02
 """What a robot must gain to change its goal."""
 
-POOL_S = 60.0
+POOL_S = 90.0
 """Robots that will not be free for this long are left out."""
 
 _HORIZON_S = 300
