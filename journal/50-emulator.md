@@ -44,3 +44,8 @@ frame counts as that late: the first version missed this, and a stalled keeper w
 
 **A bug that the benchmark found.** `select` fails on descriptors above 1,023, and the benchmark held more. So
 would any machine with a thousand stations. Everything waits with `poll` now.
+
+**In a real burst the keeper is the weak part.** In two runs of 300 tasks at once, on a machine with a load average
+of 100 to 300, lag p99 was 1.3 and 2.3 ms but the worst was 205 and 483 ms, on all shards alike. I suspected route
+planning. py-spy gave that a tenth of the keeper's time, and the keeper was busy for only a fifth of the 7 s
+sampled, so it was more likely waiting for a processor. Not mended.

@@ -124,6 +124,11 @@ def test_one_of_two_machines_is_killed_and_rejoins(tmp_path: Path, disk: str) ->
     assert {(down.node, down.disk) for down in history.of(events.Down)} == {(node, disk) for node in lost}
     assert {up.node for up in history.of(events.Up)} == lost
     assert history.of(events.Unwitnessed)
+    faults = json.loads((back.out / "report.json").read_text())["faults"]
+    assert {(fault["kind"], fault["target"]) for fault in faults} == {
+        ("crash", "machine"),
+        ("apart", "machines"),
+    }
     assert lost in [set(apart.nodes) for apart in history.of(events.Apart)]
     assert 0 < history.clock_error_s < 0.25
     picked = [handover.task for handover in history.of(events.Handover)]

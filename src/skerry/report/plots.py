@@ -93,7 +93,7 @@ def _fault_lanes(record: Record, lanes: list[str], above: Axes, axes: Axes) -> N
         lane = lanes.index(f"{strike.kind} {strike.target}".strip())
         axes.barh(lane, end - strike.start, 0.6, strike.start, color=colour, alpha=0.35)
         axes.plot(strike.start, lane, "|", color=colour, ms=8, mew=1.5)
-        if strike.kind in ("split", "freeze"):
+        if strike.kind in ("split", "freeze", "apart"):
             above.axvspan(strike.start, end, color=colour, alpha=0.08, lw=0)
     axes.set_yticks(range(len(lanes)), lanes, fontsize=8)
     axes.set_ylim(len(lanes) - 0.5, -0.5)

@@ -6,6 +6,7 @@ for one that was not measured. `record.msgpack` also has each parcel's fare, for
 
 import json
 import math
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,7 @@ import numpy as np
 from msgspec import Struct
 
 from skerry.history import History
-from skerry.history.events import Fault, Mend, Setup, Start
+from skerry.history.events import Apart, Fault, Mend, Setup, Start
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, kind_of
 from skerry.judge import Evidence, Judgement, judge
@@ -26,6 +27,7 @@ from skerry.judge.merges import group_counts
 FILE = "record.msgpack"
 
 _SAMPLES = 1500
+_APART_S = 1.0
 
 
 class Strike(Struct, frozen=True):
@@ -131,9 +133,24 @@ def _strikes(history: History) -> list[Strike]:
     for fault in history.of(Fault):
         # A split's count is of robots, though stations go with them.
         nodes = [node for node in fault.nodes if fault.kind != "split" or kind_of(node) is Kind.ROBOT]
-        target = kind_of(nodes[0]).name.lower() if nodes else ""
+        kinds = {kind_of(node).name.lower() for node in nodes}
+        target = "machine" if len(kinds) > 1 else "".join(kinds)
         strikes.append(Strike(fault.kind, target, fault.t, ends.get(fault.number), len(nodes), fault.wanted))
-    return strikes
+    return [*strikes, *_times_apart(history)]
+
+
+def _times_apart(history: History) -> Iterator[Strike]:
+    """The stretches in which some machine missed another, whether that was down or only cut off."""
+    missing, since, missed = 0, 0.0, set[int]()
+    for apart in history.of(Apart):
+        if not missing:
+            since, missed = apart.t, set()
+        missed.update(apart.nodes)
+        missing += 1 if apart.on else -1
+        if not missing and apart.t - since >= _APART_S:
+            yield Strike("apart", "machines", since, apart.t, len(missed), len(missed))
+    if missing:
+        yield Strike("apart", "machines", since, None, len(missed), len(missed))
 
 
 def _island_samples(evidence: Evidence) -> list[IslandSample]:
