@@ -11,11 +11,14 @@ jitter.
 from collections import deque
 from collections.abc import Iterable
 from random import Random
+from typing import TYPE_CHECKING
 
 import numpy as np
 
 from skerry.world.cast import Cast
-from skerry.world.links import Mesh
+
+if TYPE_CHECKING:  # the links need SciPy, which must stay out of the nodes that share our constants
+    from skerry.world.links import Mesh
 
 OVERHEAD_BYTES = 60
 WINDOW_S = 0.1
@@ -42,7 +45,7 @@ class Air:
         self._receivers: list[int] = []
         self._loss: list[float] = []
 
-    def tune(self, mesh: Mesh) -> None:
+    def tune(self, mesh: "Mesh") -> None:
         starts, receivers, loss = mesh.by_sender
         if self._mine is not None:
             kept = np.flatnonzero(self._mine[receivers])
