@@ -6,24 +6,15 @@ lapses when the beat passes its expiry. A station's new epoch sweeps away its ol
 """
 
 from collections.abc import Callable
-from heapq import heappop, heappush
-from typing import NamedTuple
 
 from skerry.auction.digest import Digest
-from skerry.auction.entry import PLACE_BYTES, TENTHS, Entry, Place, unpack
+from skerry.auction.entry import LOT_BYTES, PLACE_BYTES, TENTHS, Entry, Place, expiry_of, unpack
 from skerry.hub.floor import Floor
 from skerry.hub.names import NOBODY, Kind, NodeId
 from skerry.hub.ports import LEASE_S
 
 NEVER = float("inf")
-
-
-class Outline(NamedTuple):
-    """Enough about a station's parcels for most robots to see that they have no business there."""
-
-    oldest_rank: int
-    weakest_s: float
-    """When the last of its claimants will arrive; never, if a parcel has none that can drive."""
+_LONGEST_LEASE_S = LEASE_S + 1
 
 
 class Book:
@@ -45,95 +36,92 @@ class Book:
         self._on_view = on_view
         self._inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
         self._ejects = range(Kind.EJECT, Kind.EJECT + len(floor.ejects))
-        self._outlines: dict[NodeId, Outline] = {}
-        self._lapses: list[tuple[int, bytes]] = []
+        self._oldest: dict[NodeId, int] = {}
+        self._weakest_s: dict[NodeId, float] = {}
 
     def merge(self, packed: bytes, beat_s: float) -> bool:
-        """Says whether the entry was news."""
+        """Says whether the entry was news. In a burst this is most of what a node does."""
         key = packed[:PLACE_BYTES]
         held = self.packed.get(key, b"")
         if packed <= held:
             return False
         entry = unpack(packed)
-        if not self._plausible(entry, beat_s):
-            return False
-        if entry.expiry <= beat_s * TENTHS:
-            entry = entry.unclaimed()
-            packed = entry.pack()
-            if packed <= held:
+        if entry.expiry:
+            lease_s = entry.expiry / TENTHS - beat_s
+            if lease_s <= 0:
+                return self.merge(entry.unclaimed().pack(), beat_s)
+            if lease_s > _LONGEST_LEASE_S:
                 return False
-        epoch = self.epochs.get(entry.induct, -1)
-        if entry.epoch < epoch:
+            self.next_lapse_s = min(self.next_lapse_s, entry.expiry / TENTHS)
+        elif entry.robot != NOBODY:
             return False
-        if entry.epoch > epoch:
+        # What a node with another map, or a captured one, could use to wedge the others is kept out.
+        if entry.eject not in self._ejects and entry.eject != NOBODY:
+            return False
+        if entry.epoch != (epoch := self.epochs.get(entry.induct, -1)):
+            if entry.epoch < epoch or entry.induct not in self._inducts:
+                return False
             self._sweep(entry.induct, beat_s)
             self.epochs[entry.induct] = entry.epoch
-        self._put(key, entry, packed, beat_s)
-        if entry.expiry:
-            heappush(self._lapses, (entry.expiry, packed))
-            self.next_lapse_s = self._lapses[0][0] / TENTHS
+        self._put(key, entry, packed, held if entry.epoch == epoch else b"", beat_s)
         return True
 
     def lapse(self, beat_s: float) -> None:
-        while self._lapses and self._lapses[0][0] / TENTHS <= beat_s:
-            _, packed = heappop(self._lapses)
-            if packed in self.current:
-                entry = unpack(packed).unclaimed()
-                self._put(packed[:PLACE_BYTES], entry, entry.pack(), beat_s)
-        self.next_lapse_s = self._lapses[0][0] / TENTHS if self._lapses else NEVER
+        """Claims are renewed long before they end, so this comes round only every few seconds."""
+        self.next_lapse_s = NEVER
+        for key, held in list(self.packed.items()):
+            if expiry_s := expiry_of(held) / TENTHS:
+                if expiry_s > beat_s:
+                    self.next_lapse_s = min(self.next_lapse_s, expiry_s)
+                else:
+                    entry = unpack(held).unclaimed()
+                    self._put(key, entry, entry.pack(), held, beat_s)
 
     def parcel(self, key: Place) -> Entry | None:
         parcels = self.parcels.get(key[0] << 8 | key[1])
         return parcels.get(key) if parcels else None
 
-    def outline(self, induct: NodeId) -> Outline:
-        outline = self._outlines.get(induct)
-        if outline is None:
+    def oldest_rank(self, induct: NodeId) -> int:
+        if induct not in self._oldest:
+            self._oldest[induct] = min([entry.rank for entry in self.parcels[induct].values()])
+        return self._oldest[induct]
+
+    def weakest_s(self, induct: NodeId) -> float:
+        """When the last of a station's claimants will arrive; never, if a parcel has none that can drive."""
+        if induct not in self._weakest_s:
             parcels = self.parcels[induct].values()
-            weakest_s = max([NEVER if entry.halted else entry.eta_s for entry in parcels])
-            outline = self._outlines[induct] = Outline(min([entry.rank for entry in parcels]), weakest_s)
-        return outline
+            self._weakest_s[induct] = max([NEVER if entry.halted else entry.eta_s for entry in parcels])
+        return self._weakest_s[induct]
 
-    def _plausible(self, entry: Entry, beat_s: float) -> bool:
-        """Keeps out what a node with another map, or a captured one, could use to wedge the others."""
-        return (
-            entry.induct in self._inducts
-            and (entry.eject in self._ejects or entry.eject == NOBODY)
-            and entry.expiry <= (beat_s + LEASE_S + 1) * TENTHS
-        )
-
-    def _put(self, key: Place, entry: Entry, packed: bytes, beat_s: float) -> None:
-        held = self.packed.get(key, b"")
+    def _put(self, key: Place, entry: Entry, packed: bytes, held: bytes, beat_s: float) -> None:
         self.current.discard(held)
         self.current.add(packed)
         self.packed[key] = packed
         self.changed_s[key] = beat_s
         self.digest.swap(key, packed, beat_s)
 
-        parcels = self.parcels.get(entry.induct)
-        if parcels is None:
-            parcels = self.parcels[entry.induct] = {}
+        induct, robot = entry.induct, entry.robot
+        parcels = self.parcels.setdefault(induct, {})
         before = parcels.get(key)
-        same_lot = before is not None and before.turn == entry.turn
-        if before is not None and same_lot and entry.renews(before):
-            parcels[key] = entry
+        parcels[key] = entry
+        named = NOBODY if before is None else before.robot
+        if before is None or before.turn != entry.turn or before.eject != entry.eject:
+            self._oldest.pop(induct, None)
+            self.named_s[key] = beat_s
+            if named != NOBODY:
+                self._on_view(int.from_bytes(held[:LOT_BYTES]), named := NOBODY)
+        elif robot == named and entry.renews(before):
             return
         self.news.append(entry)
-        self._outlines.pop(entry.induct, None)
-        if before is not None and not same_lot and before.robot != NOBODY:
-            self._on_view(before.lot, NOBODY)
+        self._weakest_s.pop(induct, None)
         if entry.eject == NOBODY:
-            parcels.pop(key, None)
+            del parcels[key]
             if not parcels:
-                del self.parcels[entry.induct]
-            return
-        parcels[key] = entry
-        renamed = entry.robot != (before.robot if before is not None and same_lot else NOBODY)
-        if renamed:
+                del self.parcels[induct]
+        elif robot != named:
             self.renames += 1
-            self._on_view(entry.lot, entry.robot)
-        if renamed or not same_lot:
             self.named_s[key] = beat_s
+            self._on_view(int.from_bytes(packed[:LOT_BYTES]), robot)
 
     def _sweep(self, induct: NodeId, beat_s: float) -> None:
         if induct not in self.epochs:

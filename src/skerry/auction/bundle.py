@@ -172,29 +172,27 @@ class Bundle:
 
     def _choose(self, trips: Trips, mine: Entry | None, shunned: Collection[NodeId]) -> Choice | None:
         """The best parcel that can be won at this position of the bundle, if it is better than `mine`."""
-        aging = 0.0 if self._halted else self._tuning.aging / TENTHS
-        best, best_score = None, NEVER
-        if mine is not None:
-            cost_s = trips.cost_s(mine.induct)
-            oldest = self._book.outline(mine.induct).oldest_rank
-            best_score = cost_s + aging * oldest - self._margin_s(cost_s)
-        for induct, parcels in self._book.parcels.items():
-            if induct in shunned:
-                continue
-            cost_s = trips.cost_s(induct)
-            approaching = cost_s <= self._tuning.approach_s and not self.places and not self._halted
-            if approaching and (earlier := self._earlier(induct, cost_s, mine)) is not None:
+        book, cost_of = self._book, trips.cost_s
+        bound = self._notices.bound.get(self._me, NOBODY)
+        if bound in book.parcels and bound not in shunned and not self.places and not self._halted:
+            cost_s = cost_of(bound)
+            if cost_s <= self._tuning.approach_s and (earlier := self._earlier(bound, cost_s, mine)):
                 return Choice(earlier, cost_s, self._beat_s)
-            oldest, weakest_s = self._book.outline(induct)
-            score = cost_s + aging * oldest
-            hopeful = score < best_score and self._beat_s + cost_s + self._tuning.margin_s < weakest_s
-            if hopeful and (choice := self._winnable(induct, parcels, cost_s)) is not None:
-                best, best_score = choice, score
-        return best
+        aging = 0.0 if self._halted else self._tuning.aging / TENTHS
+        scores = {induct: cost_of(induct) + aging * book.oldest_rank(induct) for induct in book.parcels}
+        limit = NEVER if mine is None else scores[mine.induct] - self._margin_s(cost_of(mine.induct))
+        for induct in sorted(scores, key=scores.__getitem__):
+            if scores[induct] >= limit:
+                break
+            cost_s = cost_of(induct)
+            hopeful = self._beat_s + cost_s + self._tuning.margin_s < book.weakest_s(induct)
+            if hopeful and induct not in shunned and (choice := self._winnable(induct, cost_s)):
+                return choice
+        return None
 
     def _earlier(self, induct: NodeId, cost_s: float, mine: Entry | None) -> Entry | None:
         """The dock goes to whoever comes first, so a robot about to arrive names the parcel it will get."""
-        if self._notices.bound.get(self._me) != induct or (mine and mine.induct != induct):
+        if mine and mine.induct != induct:
             return None
         for entry in sorted(self._book.parcels[induct].values(), key=order_of):
             if entry.robot == self._me or (entry.robot == NOBODY and mine is None):
@@ -204,7 +202,8 @@ class Bundle:
                 return entry if settled else None
         return None
 
-    def _winnable(self, induct: NodeId, parcels: dict[Place, Entry], cost_s: float) -> Choice | None:
+    def _winnable(self, induct: NodeId, cost_s: float) -> Choice | None:
+        parcels = self._book.parcels[induct]
         unclaimed = [entry for entry in parcels.values() if entry.robot == NOBODY]
         if unclaimed:
             return self._in_turn(induct, sorted(unclaimed, key=order_of), cost_s)

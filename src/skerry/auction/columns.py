@@ -1,6 +1,6 @@
 """Many entries in few bytes. Airtime is what limits a burst, and neighbouring entries differ in little.
 
-Written column by column (every entry's first byte, then every second byte, ...) they deflate to about two fifths.
+Written column by column (every first byte, then every second byte, ...) they deflate to a third or a half.
 """
 
 import zlib
@@ -12,20 +12,20 @@ _RAW_DEFLATE = -10  # no header, and a window of one kilobyte: a frame has no mo
 
 def squeeze(rows: bytes) -> bytes:
     deflater = zlib.compressobj(1, zlib.DEFLATED, _RAW_DEFLATE, 3, zlib.Z_RLE)
-    columns = b"".join([rows[column::ENTRY_BYTES] for column in range(ENTRY_BYTES)])
-    return deflater.compress(columns) + deflater.flush()
+    return deflater.compress(_transposed(rows, ENTRY_BYTES)) + deflater.flush()
 
 
 def unsqueeze(data: bytes, entries: int) -> tuple[bytes, bytes] | None:
     """The rows of that many entries, and whatever follows them."""
     inflater = zlib.decompressobj(_RAW_DEFLATE)
-    rows = bytearray(entries * ENTRY_BYTES)
     try:
-        columns = inflater.decompress(data, len(rows) + 1)
+        columns = inflater.decompress(data, entries * ENTRY_BYTES + 1)
     except zlib.error:
         return None
-    if not inflater.eof or len(columns) != len(rows):
+    if not inflater.eof or not entries or len(columns) != entries * ENTRY_BYTES:
         return None
-    for column in range(ENTRY_BYTES):
-        rows[column::ENTRY_BYTES] = columns[column * entries : (column + 1) * entries]
-    return bytes(rows), inflater.unused_data
+    return _transposed(columns, entries), inflater.unused_data
+
+
+def _transposed(table: bytes, width: int) -> bytes:
+    return memoryview(table).cast("B", (len(table) // width, width)).tobytes("F")

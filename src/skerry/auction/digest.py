@@ -8,7 +8,7 @@ of the hash of each entry in the buckets that differ. Which two bytes varies, so
 
 import struct
 from collections.abc import Iterable, Iterator
-from hashlib import blake2s
+from itertools import islice
 
 from skerry.auction.entry import Place
 
@@ -17,6 +17,8 @@ _REMEMBERED = 256
 _INVENTORY_HEAD = struct.Struct(">BH")
 _PRINT_BYTES = 2
 _HASH_BYTES = 8
+_PRIME = 0xC96C5795D7870F75
+_SCRAMBLE = 0x9E3779B97F4A7C15
 SALTS = _HASH_BYTES // _PRINT_BYTES
 
 
@@ -27,23 +29,24 @@ class Digest:
         self.deltas: dict[int, Place] = {}
         self.left_s: dict[int, float] = {}
         """Recent values of `whole`, and when each was left behind."""
-        self._hashes: list[dict[Place, bytes]] = [{} for _ in range(BUCKETS)]
+        self._hashes: list[dict[Place, int]] = [{} for _ in range(BUCKETS)]
 
     def swap(self, key: Place, packed: bytes, beat_s: float) -> None:
         """The place now holds this entry, or none if it is empty."""
         bucket = (key[1] * 7 + key[2]) % BUCKETS
         hashes = self._hashes[bucket]
-        change = int.from_bytes(hashes.pop(key, b""))
+        change = hashes.pop(key, 0)
         if packed:
-            # Not a CRC: that is linear, so two like changes to two places would cancel out.
-            hashes[key] = hashed = blake2s(packed, digest_size=_HASH_BYTES).digest()
-            change ^= int.from_bytes(hashed)
-        if len(self.deltas) >= _REMEMBERED or len(self.left_s) >= _REMEMBERED:
-            self.deltas = dict(list(self.deltas.items())[-_REMEMBERED // 2 :])
-            self.left_s = dict(list(self.left_s.items())[-_REMEMBERED // 2 :])
+            # Not a CRC: that is linear under XOR, so two like changes to two places would cancel out.
+            hashes[key] = hashed = int.from_bytes(packed) * _SCRAMBLE % _PRIME
+            change ^= hashed
+        deltas, left_s = self.deltas, self.left_s
+        if len(left_s) >= _REMEMBERED or len(deltas) >= _REMEMBERED:
+            self.deltas = deltas = dict(islice(deltas.items(), _REMEMBERED * 3 // 4, None))
+            self.left_s = left_s = dict(islice(left_s.items(), _REMEMBERED * 3 // 4, None))
         delta = change >> 32
-        self.deltas[delta] = key
-        self.left_s[self.whole] = beat_s
+        deltas[delta] = key
+        left_s[self.whole] = beat_s
         self.whole ^= delta
         self.buckets[bucket] ^= change & 0xFF
 
@@ -73,4 +76,5 @@ class Digest:
                 yield from [key for key, mine in zip(hashes, prints, strict=True) if mine not in theirs]
 
     def _prints(self, bucket: int, salt: int) -> memoryview:
-        return memoryview(b"".join(self._hashes[bucket].values())).cast("H")[salt::SALTS]
+        hashes = self._hashes[bucket].values()
+        return memoryview(struct.pack(f">{len(hashes)}Q", *hashes)).cast("H")[salt::SALTS]

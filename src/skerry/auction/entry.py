@@ -95,6 +95,10 @@ def unpack(packed: bytes) -> Entry:
     return tuple.__new__(Entry, _LAYOUT.unpack(packed))
 
 
+def expiry_of(packed: bytes) -> int:
+    return int.from_bytes(packed[13:17])
+
+
 def worth_of(cost_s: float, *, halted: bool) -> int:
     """Higher is better, and any robot that can drive beats any that can't. Never 0: that is no bid."""
     return (0 if halted else _MOBILE) + _DEAREST + 1 - min(_DEAREST, max(0, round(cost_s * _COST_STEPS)))

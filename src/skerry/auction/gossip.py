@@ -112,15 +112,16 @@ class Gossip:
 
     def take_entries(self, entries: Sequence[bytes], beat_s: float) -> None:
         book = self.book
-        current = book.current
+        current, held = book.current, book.packed
         sends = int(self.neighbours.sends + self._random.random())
         for packed in entries:
             if packed not in current:
                 key = packed[:PLACE_BYTES]
-                if not book.merge(packed, beat_s):
+                if packed > held.get(key, b"") and book.merge(packed, beat_s):
+                    if sends:
+                        self._outbox[key] = sends
+                elif key not in self._outbox:
                     self._mend(key, beat_s)
-                elif sends:
-                    self._outbox[key] = sends
 
     def take_notices(self, notices: Sequence[bytes], beat_s: float) -> None:
         current, merge = self.notices.current, self.notices.merge
