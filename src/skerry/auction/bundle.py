@@ -56,7 +56,7 @@ class Bundle:
         self._random = random
         self._beat_s = 0.0
         self._halted = False
-        self._halted_s = 0.0
+        self._halted_s = self._moved_s = 0.0
         self._legs: list[Trips] = []
         self._first_cost_s = 0.0
         self._inducts: set[NodeId] = set()
@@ -109,6 +109,8 @@ class Bundle:
         self._beat_s = beat_s
         if halted or self._halted:
             self._halted_s = beat_s
+        if not halted:
+            self._moved_s = beat_s
         self._halted = halted
         held = self._still_held(shunned)
         again_s = NEVER
@@ -186,9 +188,21 @@ class Bundle:
                 break
             cost_s = cost_of(induct)
             hopeful = self._beat_s + cost_s + self._tuning.margin_s < book.weakest_s(induct)
-            if hopeful and induct not in shunned and (choice := self._winnable(induct, cost_s)):
+            if (
+                hopeful
+                and induct not in shunned
+                and (induct == bound or self._in_touch(induct))
+                and (choice := self._winnable(induct, cost_s))
+            ):
                 return choice
         return None
+
+    def _in_touch(self, induct: NodeId) -> bool:
+        """Otherwise every island would send its own robots after parcels that left long ago."""
+        since_s = (self._moved_s if self._halted else self._beat_s) - self._tuning.stale_s
+        if self._notices.heard_s.get(induct, 0.0) > since_s:
+            return True
+        return any(entry.rank > since_s * TENTHS for entry in self._book.parcels[induct].values())
 
     def _earlier(self, induct: NodeId, cost_s: float, mine: Entry | None) -> Entry | None:
         """The dock goes to whoever comes first, so a robot about to arrive names the parcel it will get."""

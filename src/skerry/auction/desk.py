@@ -78,9 +78,10 @@ class AuctionDesk:
             if parcel.listed is not None:
                 self._put_up(task, parcel.listed, now)
         self._list_at = min(self._list_at, now)
+        if self._demand is not None:
+            self._post_at = min(self._post_at, self._posted + _RATE_NEWS_GAP_S)
         if fresh and self._demand is not None:
             self._demand.arrive(now)
-            self._post_at = min(self._post_at, self._posted + _RATE_NEWS_GAP_S)
 
     def close(self, task: str, now: float) -> None:
         if (parcel := self._parcels.pop(task, None)) is None:
@@ -147,9 +148,10 @@ class AuctionDesk:
                 gossip.post(
                     expecting(self._me, stamp, self._demand.rate(now), at_hand - len(self._parcels)), beat_s
                 )
-                self._posted, self._post_at = now, now + RENEW_S
-                # A deaf station is heard, so nobody comes to look, but it can't hear what they lack.
-                gossip.repeat(entry.key for entry in self._places if entry.eject != NOBODY)
+                self._posted, self._post_at = now, now + (_RATE_NEWS_GAP_S if self._parcels else RENEW_S)
+                if not gossip.neighbours.degree:
+                    # If it is deaf, it is heard, so nobody comes to look, but it can't hear what they lack.
+                    gossip.repeat(entry.key for entry in self._places if entry.eject != NOBODY)
         gossip.book.news.clear()
         return min(self._post_at, self._list_at, now + gossip.speak(now, beat_s) - beat_s + 1e-6)
 

@@ -7,7 +7,6 @@ A digest that differs by one known change is answered with that entry. Otherwise
 most is shown an inventory, and sends what is missing from it.
 """
 
-from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from itertools import islice
 
@@ -33,7 +32,6 @@ _FADE_EVERY_S = 2.0
 _AIR_OVERHEAD_BYTES = 76
 _CREDIT_S = 0.03
 _MOST_NOTICES_WAITING = 512
-_MOST_ECHOES = 4096
 _STIR_FADE_S = 0.5
 
 
@@ -55,8 +53,6 @@ class Gossip:
         self._outbox: dict[Place, int] = {}
         """Places to send, and how many times."""
         self._repeats: dict[Place, int] = {}
-        self._echoes: Counter[bytes] = Counter()
-        """How often the entries that wait here have been heard from others."""
         self._postbox: dict[bytes, bytes] = {}
         self._unequal: dict[NodeId, Message] = {}
         self._repeat_s = self._ask_s = NEVER
@@ -99,8 +95,6 @@ class Gossip:
             self.neighbours.heard[sender] = said
             if said.entries and not book.current.issuperset(said.entries):
                 self.take_entries(said.entries, beat_s)
-            if self._outbox or self._repeats:
-                self._echoes.update(said.entries)
             if said.notices and not self.notices.current.issuperset(said.notices):
                 self.take_notices(said.notices, beat_s)
             if said.digest != self._digest.whole or self._unequal:
@@ -154,21 +148,14 @@ class Gossip:
     def _send(self, asked: NodeId, inventory: bytes, now: float, beat_s: float) -> None:
         room = self._room - len(inventory)
         entries: list[bytes] = []
-        enough = self._tuning.echoes * max(1.0, self.neighbours.sends)
-        for key in list(self._outbox):
-            if len(entries) == min(MOST_ITEMS, room // ENTRY_BYTES):
-                break
+        for key in list(islice(self._outbox, min(MOST_ITEMS, room // ENTRY_BYTES))):
             sends = self._outbox.pop(key)
             packed = self.book.packed.get(key)
-            if packed is not None and self._echoes.get(packed, 0) < enough:
+            if packed is not None:
                 entries.append(packed)
                 if sends > 1:
                     self._repeats[key] = sends - 1
                     self._repeat_s = min(self._repeat_s, beat_s + _REPEAT_GAP_S)
-        if not (self._outbox or self._repeats) or len(self._echoes) > _MOST_ECHOES:
-            self._echoes.clear()
-        if not (entries or inventory or beat_s >= self._beacon_s):
-            return
         room -= len(entries) * ENTRY_BYTES
         nodes = list(islice(self._postbox, min(MOST_ITEMS, room // NOTICE_BYTES)))
         notices = [self._postbox.pop(node) for node in nodes]
@@ -255,4 +242,3 @@ class Gossip:
             and self.book.changed_s.get(key, NEVER) <= beat_s - patience * _IN_FLIGHT_S
         ):
             self._outbox[key] = 1
-            self._echoes.pop(self.book.packed.get(key, b""), None)

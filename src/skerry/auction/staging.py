@@ -79,7 +79,10 @@ class Staging:
             # Its line can't be heard either. Others go on supplying it, so its last count drifts to the usual.
             kept = math.exp(-unheard_s / UNHEARD_S)
             waiting = -round(kept * self._notices.stocks.get(induct, 0) + (1 - kept) * self._tuning.hidden)
-        return self._calls.worth_s(rate, waiting, line_s, trips.cost_s(induct), self._setting.handling_s)
+        trust = self._tuning.hearsay if unheard_s > _OUT_OF_TOUCH_S else 1.0
+        return trust * self._calls.worth_s(
+            rate, waiting, line_s, trips.cost_s(induct), self._setting.handling_s
+        )
 
     def _toll_s(self, induct: NodeId, trips: Trips) -> float:
         return self._tuning.toll * (trips.cost_s(induct) - trips.free_in_s)

@@ -20,6 +20,8 @@ class Tuning:
     """How long a parcel is left to the robots ahead in its station's line."""
     settle_s: float = 1.0
     """How long a new claim is left in peace, so that the hall hears one name at a time."""
+    stale_s: float = 7.0
+    """Parcels that were last heard of longer ago have most likely gone; only the station's line bids."""
     approach_s: float = 9.0
     """This near to the dock, robots trade parcels so that the oldest leaves first."""
     renew_s: float = 3.0
@@ -33,6 +35,8 @@ class Tuning:
     reach: int = 40
     """... and passes on news of this many."""
     hidden: int = 3
+    hearsay: float = 0.5
+    """What is left of a call's worth when its station is out of touch: others will have answered it."""
     at_dock: int = 2
     hold_s: float = 0.0
     """Robots behind the first `at_dock` of a line wait short of the dock, at most this far."""
@@ -62,8 +66,6 @@ class Tuning:
     """Beacons come twice as often when this many claims have just changed hands, and at most `haste` times."""
     copies: float = 5.0
     """Neighbours repeat a change so that each node can expect to be sent it this many times."""
-    echoes: int = 4
-    """A node that has heard a change this often while waiting to pass it on doesn't."""
     voices: int = 3
     """How many of the nodes on one spot pass news on."""
     carry: int = 8
