@@ -203,7 +203,7 @@ class Hall:
         again_s = plan.review(Outlook(state.cell, state.speed_m_s, free_cell, free_in_s, False, True), now)
         self.moves += plan.goal not in (before, None)
         if not state.deck and plan.goal is not None:
-            cell = state.cell if plan.holding else self.floor.cell_of(plan.goal)
+            cell = self.floor.cell_of(plan.goal)
             if cell != state.cell and state.cell in self.at_cell:
                 self.at_cell[state.cell].ready.pop(robot, None)
             self.physics.drive(robot, cell, now)

@@ -269,15 +269,6 @@ def test_a_claimant_that_does_not_come_holds_up_no_parcel() -> None:
     assert station.party.award([1, 2], station.now) == ("a", 2)
 
 
-def test_robots_behind_the_first_two_wait_short_of_the_dock() -> None:
-    rig = hall(0, 0, 4, 7, 30, halted=False, hold_s=12)
-    rig.run(3)
-    assert [rig.members[robot].party.goal for robot in range(5)] == [INDUCT, INDUCT, None, None, INDUCT]
-    rig.place(0, 100, halted=False, free_in_s=90)
-    rig.run(1)
-    assert rig.members[2].party.goal == INDUCT
-
-
 def test_a_deaf_stations_parcels_reach_a_robot_that_missed_their_listing() -> None:
     rig = hall(10, 50)
     rig.split([INDUCT])
@@ -286,3 +277,15 @@ def test_a_deaf_stations_parcels_reach_a_robot_that_missed_their_listing() -> No
     rig.hears = lambda sender, hearer: hearer != INDUCT
     rig.run(10)
     assert rig.view(0) == {"a": 0}
+
+
+def test_a_parcel_is_listed_with_the_bid_of_the_robot_that_answered_its_call() -> None:
+    rig = hall(20, 40, halted=False)
+    station = rig.members[INDUCT]
+    rig.members[0].running = False
+    rig.offer("a", "b")
+    station.party.step(station.now, ())
+    assert rig.view(INDUCT) == {"a": 0, "b": 1}
+    rig.run(LEASE_S)  # the bid is the robot's own, and so is its lease
+    assert 0 not in rig.agreed().values()
+    assert rig.agreed()["b"] == 1

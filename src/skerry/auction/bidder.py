@@ -82,6 +82,6 @@ class AuctionBidder:
         if bundle.wants_revising(beat_s) or beat_s >= self._review_s:
             self._gossip.neighbours.move_to(self._floor, self._outlook.cell)
             self._review_s = self._plan.review(self._outlook, beat_s)
-            self.goal = None if self._plan.holding else self._plan.goal
+            self.goal = self._plan.goal
             book.news.clear()  # the robot's own bids
         self._chance_s = bundle.next_chance_s

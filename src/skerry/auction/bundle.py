@@ -11,6 +11,7 @@ mostly hears a better bid first.
 While the robot is halted nothing here depends on the time, so a fleet that stands still comes to rest.
 """
 
+import math
 from collections.abc import Callable, Collection
 from heapq import heappop, heappush
 from random import Random
@@ -25,6 +26,8 @@ from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import LEASE_S
 
 _APPROACH_MARGIN_S = 1.0
+_SOONEST_RENEWAL_S = 0.05
+_LAST_RENEWAL_S = 1.8
 _HALF_BACKOFF_COST_S = 60.0
 _RESTART_GRACE_S = 2.0
 """When a halt ends it ends for many, so a halted claim gets this long to say that it moves again."""
@@ -158,13 +161,18 @@ class Bundle:
 
     def _state(self, entry: Entry, cost_s: float) -> float:
         """Makes or renews a claim if that is due, and says when it next will be."""
-        renew_s = entry.expiry / TENTHS - LEASE_S + self._tuning.renew_s
         restate = entry.halted != self._halted or cost_s < self._remaining_s(entry) - self._tuning.margin_s
-        if entry.robot == self._me and self._beat_s < renew_s and not restate:
-            return renew_s
-        worth = worth_of(cost_s, halted=self._halted)
-        self._publish(entry.claimed(self._me, worth, self._expiry()), self._beat_s)
-        return self._beat_s + self._tuning.renew_s
+        if entry.robot != self._me or restate or self._beat_s >= self._renewal_s(entry):
+            entry = entry.claimed(self._me, worth_of(cost_s, halted=self._halted), self._expiry())
+            self._publish(entry, self._beat_s)
+        return max(self._renewal_s(entry), self._beat_s + _SOONEST_RENEWAL_S)
+
+    def _renewal_s(self, entry: Entry) -> float:
+        period_s, expiry_s = self._tuning.renew_s, entry.expiry / TENTHS
+        if not self._tuning.renew_in_step:
+            return expiry_s - LEASE_S + period_s
+        earliest_s = max(expiry_s - LEASE_S, self._book.named_s[entry.key]) + period_s / 2
+        return min(math.ceil(earliest_s / period_s) * period_s, expiry_s - _LAST_RENEWAL_S)
 
     def _withdraw(self, entry: Entry) -> None:
         self._publish(entry.claimed(NOBODY, 0, self._expiry()), self._beat_s)

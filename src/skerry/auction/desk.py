@@ -5,6 +5,7 @@ it. Every other gets the lowest free place, until it leaves. Only the station ra
 hears of a turn that it didn't make, that is from before a restart, and it lists everything in a new epoch.
 """
 
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import chain
@@ -14,7 +15,7 @@ from skerry.auction.demand import Demand
 from skerry.auction.entry import LAST_COUNT, PLACES, TENTHS, UNBEATABLE, Entry
 from skerry.auction.gossip import Gossip
 from skerry.auction.note import read_note, write_note
-from skerry.auction.notices import RENEW_S, expecting
+from skerry.auction.notices import RENEW_S, Notice, expecting
 from skerry.auction.trips import nearest
 from skerry.auction.tuning import Tuning
 from skerry.hub.names import NOBODY, NodeId
@@ -26,6 +27,8 @@ _QUIET_AWARD_S = 0.05
 _AWARD_LEASE_S = 3.0
 _RATE_NEWS_GAP_S = 2.0
 _AT_HAND_S = 30.0
+_FRESH_BID_S = 7.0
+"""What is left of an older bid's lease is too short to renew it in."""
 
 
 @dataclass(slots=True)
@@ -54,6 +57,8 @@ class AuctionDesk:
         self._parcels: dict[str, _Parcel] = {}
         self._list_at = NEVER
         self._quiet_until = 0.0
+        self._loaded: deque[NodeId] = deque(maxlen=2)
+        """The last robots served, whose notices may not say so yet."""
         self._any_closed = False
         self._awards = setting.random.getrandbits(32)
         self._posted = -NEVER
@@ -113,6 +118,7 @@ class AuctionDesk:
         parcel = self._parcels[task]
         self._end_quiet_award(parcel)
         parcel.awarded = robot
+        self._loaded.append(robot)
         if parcel.listed is not None:
             self._name_winner(parcel.listed, robot, self._gossip.beat.at(now))
         else:
@@ -190,6 +196,23 @@ class AuctionDesk:
         self._write(parcel.listed, beat_s)
         if parcel.awarded is not None:
             self._name_winner(parcel.listed, parcel.awarded, beat_s)
+        elif self._tuning.inherit and (bid := self._next_in_line(beat_s)) is not None:
+            self._gossip.publish(bid.as_claim(parcel.listed), beat_s)
+
+    def _next_in_line(self, beat_s: float) -> Notice | None:
+        """The first robot that has answered a call here and has no parcel yet. Its bid goes out with the
+        parcel, so the hall hears one piece of news instead of an offer and a scramble."""
+        notices = self._gossip.notices
+        taken = {entry.robot for entry in self._gossip.book.parcels[self._me].values()}
+        for _, robot in notices.line(self._me, beat_s):
+            bid = notices.of(robot)
+            if (
+                robot not in taken
+                and robot not in self._loaded
+                and bid.stamp / TENTHS > beat_s - _FRESH_BID_S
+            ):
+                return bid
+        return None
 
     def _name_winner(self, listed: Entry, robot: NodeId, beat_s: float) -> None:
         """Enters the bid that a robot makes by standing at the dock, in a round that none can follow."""

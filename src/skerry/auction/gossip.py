@@ -22,8 +22,7 @@ from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Radio, Setting
 from skerry.radio import Transceiver
 
-_IN_FLIGHT_S = 0.025
-"""A change this young may simply not have reached the neighbour yet."""
+_LEAST_IN_FLIGHT_S = 0.025
 _REPEAT_GAP_S = 0.012
 _QUIET_PATIENCE = 3
 """A quiet node lets the others on its spot try first."""
@@ -59,6 +58,8 @@ class Gossip:
         self._ask_after_s = self._beacon_s = self._fade_s = self._due_s = 0.0
         self._credit_s = 0.0
         """The beat up to which this node has used its share of the air."""
+        self._in_flight_s = _LEAST_IN_FLIGHT_S
+        """A change this young may simply not have reached a neighbour yet."""
         self._stir = 0.0
         """About how many claims have changed hands in the last half second."""
         self._renames = 0
@@ -86,6 +87,7 @@ class Gossip:
         book = self.book
         if beat_s >= book.next_lapse_s:
             book.lapse(beat_s)
+        self._in_flight_s = min(_QUIET_ASK_S, max(_LEAST_IN_FLIGHT_S, 3 * self._link.delay_s))
         unequal = []
         for sender, payload in heard:
             said = message.read(payload)
@@ -184,7 +186,9 @@ class Gossip:
         haste = (
             1.0 if self.neighbours.quiet else min(self._tuning.haste, 1 + self._stir / self._tuning.stirred)
         )
-        return self.neighbours.beacon_s / haste * (0.8 + 0.4 * self._random.random())
+        return max(self.neighbours.beacon_s / haste, min(self._in_flight_s, self.neighbours.beacon_s)) * (
+            0.8 + 0.4 * self._random.random()
+        )
 
     def _compare(self, sender: NodeId, said: Message, beat_s: float) -> None:
         digest = self._digest
@@ -199,10 +203,10 @@ class Gossip:
             return
         if (changed := digest.deltas.get(said.digest ^ digest.whole)) is not None:
             self._mend(changed, beat_s)
-        elif digest.left_s.get(said.digest, 0.0) < beat_s - _IN_FLIGHT_S:
+        elif digest.left_s.get(said.digest, 0.0) < beat_s - self._in_flight_s:
             self._unequal[sender] = said
             if self._ask_s == NEVER:
-                wait_s = _QUIET_ASK_S if self.neighbours.quiet else _IN_FLIGHT_S
+                wait_s = _QUIET_ASK_S if self.neighbours.quiet else self._in_flight_s
                 wait_s *= 0.25 + 0.75 * self._random.random()
                 self._ask_s = max(beat_s + wait_s, self._ask_after_s)
                 self._due_s = min(self._due_s, self._ask_s)
@@ -239,6 +243,6 @@ class Gossip:
         patience = _QUIET_PATIENCE if self.neighbours.quiet and not asked else 1
         if (
             key not in self._outbox
-            and self.book.changed_s.get(key, NEVER) <= beat_s - patience * _IN_FLIGHT_S
+            and self.book.changed_s.get(key, NEVER) <= beat_s - patience * self._in_flight_s
         ):
             self._outbox[key] = 1

@@ -10,13 +10,14 @@ import struct
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from skerry.auction.entry import TENTHS
+from skerry.auction.entry import TENTHS, Entry, worth_of
 from skerry.hub.names import NOBODY, Kind, NodeId
+from skerry.hub.ports import LEASE_S
 
 _LAYOUT = struct.Struct(">HIHHh")
 NOTICE_BYTES = _LAYOUT.size
 
-RENEW_S = 8.0
+RENEW_S = 6.5
 _ROLL_CALL_S = 20.0
 """One of a station's notices in each period of this length goes to the whole hall."""
 UNHEARD_S = 60.0
@@ -37,6 +38,11 @@ class Notice(NamedTuple):
 
     def pack(self) -> bytes:
         return _LAYOUT.pack(*self)
+
+    def as_claim(self, parcel: Entry) -> Entry:
+        """A robot's notice is a bid for its station's next parcel, with a lease from when it was made."""
+        worth = worth_of(self.figure / _ETA_STEPS, halted=self.former == self.induct)
+        return parcel.claimed(self.node, worth, self.stamp + int(LEASE_S * TENTHS))
 
 
 def bound_for(robot: NodeId, stamp: int, induct: NodeId, former: NodeId, eta_s: float) -> Notice:
@@ -76,6 +82,9 @@ class Notices:
         """The robots bound for a station, each after its time to the dock; negative if it is there."""
         line = self._lines.get(induct, {})
         return sorted([(time_s - beat_s * driving, robot) for robot, (time_s, driving) in line.items()])
+
+    def of(self, node: NodeId) -> Notice:
+        return Notice(*_LAYOUT.unpack(self.packed[node]))
 
     def move_near(self, inducts: Iterable[NodeId], beat_s: float) -> None:
         self.near_since_s = {induct: self.near_since_s.get(induct, beat_s) for induct in inducts}

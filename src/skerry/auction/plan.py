@@ -22,9 +22,6 @@ _REVIEW_S = 1.0
 _CALL_REVIEW_S = 3.0
 _ETA_SLIP_S = 3.0
 _BUSY_PATIENCE_S = 240.0
-_HOLD_REVIEW_S = 0.5
-_HOLD_SLACK_S = 1.5
-_HOLD_TIE_S = 0.2
 
 
 class Plan:
@@ -38,8 +35,6 @@ class Plan:
         tuning: Tuning,
     ) -> None:
         self.goal: NodeId | None = None
-        self.holding = False
-        """It is to stand where it is for now, though it is in the goal's line."""
         self.bundle = Bundle(setting.me, book, notices, publish, tuning, setting.random)
         self._staging = Staging(setting, book, notices, tuning)
         self._setting = setting
@@ -89,10 +84,7 @@ class Plan:
                 self.goal = self._staging.best_call(
                     self.goal, outlook.free_cell, trips, self._shunned, beat_s
                 )
-        self.holding = self._holds_short(trips, beat_s)
-        self._announce(trips, beat_s, standing=self.holding or outlook.halted)
-        if self.goal is not None and 0 < trips.cost_s(self.goal) <= self._tuning.hold_s:
-            again_s = min(again_s, beat_s + _HOLD_REVIEW_S)
+        self._announce(trips, beat_s, standing=outlook.halted)
         return again_s
 
     def _search(self, trips: Trips, beat_s: float) -> NodeId | None:
@@ -114,22 +106,11 @@ class Plan:
         """Robots that looked round in step would all answer the same call."""
         return seconds * (0.5 + self._setting.random.random())
 
-    def _holds_short(self, trips: Trips, beat_s: float) -> bool:
-        """The dock serves one robot at a time, so one with others ahead of it loses nothing by waiting a little
-        way off. There it links its station to the next, instead of adding to a crowd."""
-        if self.goal is None or trips.free_in_s or self.bundle.places or self._searching is not None:
-            return False
-        cost_s = trips.cost_s(self.goal)
-        if not 0 < cost_s <= self._tuning.hold_s:
-            return False
-        ahead = self._staging.ahead(self.goal, cost_s - _HOLD_TIE_S, beat_s)
-        return ahead >= self._tuning.at_dock and cost_s <= ahead * self._setting.handling_s - _HOLD_SLACK_S
-
     def _announce(self, trips: Trips, beat_s: float, *, standing: bool) -> None:
         induct = NOBODY if self.goal is None else self.goal
         cost_s = 0.0 if self.goal is None else trips.cost_s(self.goal)
         eta_s = beat_s + cost_s
-        standing = standing and cost_s > 0 and induct == self._posted_induct
+        standing = standing and induct == self._posted_induct
         if induct == self._posted_induct:
             if cost_s == 0:
                 eta_s = min(eta_s, self._posted_eta_s)  # it keeps its place among those at the dock

@@ -14,6 +14,8 @@ class Tuning:
     """A claim is outbid only by margin_s, or by this share of its cost if that is more."""
     aging: float = 0.3
     """Each second that a parcel has waited is worth this many seconds of driving."""
+    inherit: bool = True
+    """Whether a new parcel is listed with the bid of the robot whose call it answers."""
     backoff_s: float = 0.2
     """The wait before a bid from outside a station's line grows with the cost, up to this."""
     patience_s: float = 0.2
@@ -25,6 +27,8 @@ class Tuning:
     approach_s: float = 9.0
     """This near to the dock, robots trade parcels so that the oldest leaves first."""
     renew_s: float = 3.0
+    renew_in_step: bool = True
+    """All claims are renewed on the same beats, so that they share frames and the air is still between."""
 
     # Calls.
     calls: bool = True
@@ -37,9 +41,6 @@ class Tuning:
     hidden: int = 3
     hearsay: float = 0.5
     """What is left of a call's worth when its station is out of touch: others will have answered it."""
-    at_dock: int = 2
-    hold_s: float = 0.0
-    """Robots behind the first `at_dock` of a line wait short of the dock, at most this far."""
     loyalty: float = 1.15
     """Another station's call must be worth this many times as much as the one in hand."""
     toll: float = 0.02

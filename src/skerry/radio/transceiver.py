@@ -15,6 +15,7 @@ from skerry.radio.seal import OVERHEAD_BYTES, SERIAL_BITS, seal_for
 
 FRESH_S = 1.0
 _GREETING_GAP_S = 0.02
+_DELAY_GAIN = 0.1
 _NONCE_BYTES = 8
 _NO_NONCE = bytes(_NONCE_BYTES)
 
@@ -23,6 +24,8 @@ class Transceiver:
     def __init__(self, setting: Setting, radio: Radio) -> None:
         self.beat = Beat()
         self.payload_bytes = radio.mtu - OVERHEAD_BYTES
+        self.delay_s = 0.0
+        """How old frames lately are when they are heard: the way here, and the wait for a busy processor."""
         self._me = setting.me
         self._radio = radio
         self._mtu = radio.mtu
@@ -73,6 +76,7 @@ class Transceiver:
             else:
                 self._heads.add(head)
                 heard.append((sender, payload))
+                self.delay_s += (beat_s - sent_s - self.delay_s) * _DELAY_GAIN
                 if sent_s > beat_s:
                     self.beat.catch_up(beat_s := sent_s, now)
         if self._to_echo:
