@@ -14,7 +14,6 @@ While the robot is halted nothing here depends on the time, so a fleet that stan
 import math
 from collections.abc import Callable, Collection
 from heapq import heappop, heappush
-from random import Random
 from typing import NamedTuple
 
 from skerry.auction.book import NEVER, Book
@@ -23,11 +22,12 @@ from skerry.auction.notices import Notices
 from skerry.auction.trips import Trips
 from skerry.auction.tuning import Tuning
 from skerry.hub.names import NOBODY, NodeId
-from skerry.hub.ports import LEASE_S
+from skerry.hub.ports import LEASE_S, Setting
 
 _APPROACH_MARGIN_S = 1.0
 _SOONEST_RENEWAL_S = 0.05
 _LAST_RENEWAL_S = 1.8
+_MOST_SETTLES = 1.0
 _HALF_BACKOFF_COST_S = 60.0
 _RESTART_GRACE_S = 2.0
 """When a halt ends it ends for many, so a halted claim gets this long to say that it moves again."""
@@ -43,20 +43,20 @@ class Choice(NamedTuple):
 class Bundle:
     def __init__(
         self,
-        me: NodeId,
+        setting: Setting,
         book: Book,
         notices: Notices,
         publish: Callable[[Entry, float], None],
         tuning: Tuning,
-        random: Random,
     ) -> None:
         self.places: list[Place] = []
-        self._me = me
+        self._me = setting.me
+        self._handling_s = setting.handling_s
         self._book = book
         self._notices = notices
         self._publish = publish
         self._tuning = tuning
-        self._random = random
+        self._random = setting.random
         self._beat_s = 0.0
         self._halted = False
         self._halted_s = self._moved_s = 0.0
@@ -81,12 +81,13 @@ class Bundle:
             if entry.robot == me or entry.induct in self._inducts:
                 key = entry.key
                 if entry.robot == me and key not in self.places:
-                    self.places.append(key)  # claimed before a restart
+                    self.places.append(key)  # listed with its bid, or claimed before a restart
                     self._inducts.add(entry.induct)
                     self._shaken = True
                 elif entry.robot != me and key in self.places:
                     self._shaken = True
-            if entry.eject == NOBODY or entry.robot == me or not self._legs:
+            # A chance to outbid must settle first, and the next regular revision is soon enough to see it.
+            if entry.robot != NOBODY or entry.eject == NOBODY or not self._legs:
                 continue
             # A parcel could replace the first in the bundle, or go on its end; a revision sees the rest.
             cost_s = self._legs[0].cost_s(entry.induct)
@@ -94,11 +95,8 @@ class Bundle:
                 if len(self.places) >= tuning.bundle:
                     continue
                 cost_s = self._legs[-1].cost_s(entry.induct)
-            if entry.robot == NOBODY:
-                in_line = not self.places and self._notices.bound.get(me) == entry.induct
-                heappush(self._chances, (beat_s if in_line else beat_s + self._backoff_s(cost_s), entry))
-            elif cost_s + tuning.margin_s < entry.cost_s:
-                heappush(self._chances, (beat_s + tuning.settle_s + self._backoff_s(cost_s), entry))
+            in_line = not self.places and self._notices.bound.get(me) == entry.induct
+            heappush(self._chances, (beat_s if in_line else beat_s + self._backoff_s(cost_s), entry))
 
     def wants_revising(self, beat_s: float) -> bool:
         """Whether a claim was lost, or a ripe chance is still there. Most have gone to a better bid."""
@@ -229,18 +227,20 @@ class Bundle:
         unclaimed = [entry for entry in parcels.values() if entry.robot == NOBODY]
         if unclaimed:
             return self._in_turn(induct, sorted(unclaimed, key=order_of), cost_s)
-        weakest = min(
-            parcels.values(),
-            key=lambda entry: (entry.robot == self._me, not entry.halted, -self._remaining_s(entry)),
-        )
-        if weakest.robot == self._me or (self._halted and not weakest.halted):
-            return None
-        stuck = weakest.halted and self._beat_s > self._halted_s + _RESTART_GRACE_S
-        theirs_s = self._remaining_s(weakest)
-        if not stuck and cost_s + self._margin_s(theirs_s) >= theirs_s:
-            return None
-        named_s = self._book.named_s[weakest.key]
-        return Choice(weakest, cost_s, named_s + self._tuning.settle_s + self._backoff_s(cost_s))
+        best, best_gain_s = None, 0.0
+        for position, entry in enumerate(sorted(parcels.values(), key=order_of)):
+            if entry.robot == self._me or (self._halted and not entry.halted):
+                continue
+            # The dock serves one at a time, so nothing is gained by coming before a parcel's turn.
+            turn_s = 0.0 if self._halted else position * self._handling_s
+            theirs_s = self._remaining_s(entry)
+            stuck = entry.halted and self._beat_s > self._halted_s + _RESTART_GRACE_S
+            gain_s = NEVER if stuck else theirs_s - max(cost_s, turn_s) - self._margin_s(theirs_s)
+            if gain_s > best_gain_s:
+                settle_s = self._tuning.settle_s * (1 + min(_MOST_SETTLES, position / 2))
+                ripe_s = self._book.named_s[entry.key] + settle_s + self._backoff_s(cost_s)
+                best, best_gain_s = Choice(entry, cost_s, ripe_s), gain_s
+        return best
 
     def _in_turn(self, induct: NodeId, unclaimed: list[Entry], cost_s: float) -> Choice:
         served = {entry.robot for entry in self._book.parcels[induct].values()}

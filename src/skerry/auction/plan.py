@@ -35,7 +35,7 @@ class Plan:
         tuning: Tuning,
     ) -> None:
         self.goal: NodeId | None = None
-        self.bundle = Bundle(setting.me, book, notices, publish, tuning, setting.random)
+        self.bundle = Bundle(setting, book, notices, publish, tuning)
         self._staging = Staging(setting, book, notices, tuning)
         self._setting = setting
         self._notices = notices
