@@ -289,3 +289,15 @@ def test_a_parcel_is_listed_with_the_bid_of_the_robot_that_answered_its_call() -
     rig.run(LEASE_S)  # the bid is the robot's own, and so is its lease
     assert 0 not in rig.agreed().values()
     assert rig.agreed()["b"] == 1
+
+
+def test_a_robot_whose_word_was_long_on_its_way_is_not_named() -> None:
+    rig = hall(0)
+    station, robot = rig.members[INDUCT], rig.members[0]
+    stray = robot.party.note(robot.now)
+    rig.run(LEASE_S)
+    rig.offer("a")
+    station.party.on_note(stray, station.now)
+    assert station.party.award([0], station.now) is None
+    station.party.on_note(robot.party.note(robot.now), station.now)
+    assert station.party.award([0], station.now) == ("a", 0)

@@ -27,6 +27,8 @@ _QUIET_AWARD_S = 0.05
 _AWARD_LEASE_S = 3.0
 _RATE_NEWS_GAP_S = 2.0
 _AT_HAND_S = 30.0
+_LATE_NOTE_S = 4.0
+_MOST_LATE = 64
 _FRESH_BID_S = 7.0
 """What is left of an older bid's lease is too short to renew it in."""
 
@@ -59,6 +61,8 @@ class AuctionDesk:
         self._quiet_until = 0.0
         self._loaded: deque[NodeId] = deque(maxlen=2)
         """The last robots served, whose notices may not say so yet."""
+        self._late: deque[NodeId] = deque(maxlen=_MOST_LATE)
+        """Robots whose last word was long on its way: they may have crashed a lease ago."""
         self._any_closed = False
         self._awards = setting.random.getrandbits(32)
         self._posted = -NEVER
@@ -108,6 +112,7 @@ class AuctionDesk:
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         """The first parcel in order goes: to its claimant if that is here, else to the robot here that has
         the least to lose. So a claimant that has stopped, or is late, holds up nothing."""
+        ready = [robot for robot in ready if robot not in self._late]
         if not ready or not self._parcels:
             return None
         tasks = sorted(self._parcels, key=lambda task: self._parcels[task].rank_s)
@@ -135,7 +140,12 @@ class AuctionDesk:
         return write_note(self._gossip, self._me, entries, now)
 
     def on_note(self, note: bytes, now: float) -> None:
-        read_note(self._gossip, note, now)
+        if written := read_note(self._gossip, note, now):
+            robot, written_s = written
+            if written_s < self._gossip.beat.at(now) - _LATE_NOTE_S:
+                self._late.append(robot)
+            else:
+                self._late = deque([other for other in self._late if other != robot], _MOST_LATE)
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         gossip = self._gossip

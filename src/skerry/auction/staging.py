@@ -35,9 +35,12 @@ class Staging:
         best, best_s = goal, 0.0
         if goal is not None:
             best_s = self._worth_s(goal, trips, beat_s) * self._tuning.loyalty - self._toll_s(goal, trips)
-        for induct in nearest(self._setting.floor, free_cell, self._tuning.choices):
+        for rank, induct in enumerate(nearest(self._setting.floor, free_cell, self._tuning.choices)):
             # A line looks short until the robot has been near enough, for long enough, to hear all of it.
             known = self._notices.near_since_s.get(induct, beat_s) <= beat_s - RENEW_S
+            # On old news every island would send its robots to the same place, so none goes far on it.
+            if rank >= self._tuning.blind_choices and self._unheard_s(induct, beat_s) > self._tuning.fresh_s:
+                continue
             if induct != goal and induct not in shunned and (known or best is None):
                 net_s = self._worth_s(induct, trips, beat_s) - self._toll_s(induct, trips)
                 if best is None or net_s > best_s:

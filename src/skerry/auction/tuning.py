@@ -36,6 +36,8 @@ class Tuning:
     """A loaded robot answers a call once it will be free within this time."""
     choices: int = 30
     """A robot weighs the calls of this many of the nearest stations ..."""
+    blind_choices: int = 5
+    fresh_s: float = 9.0
     reach: int = 40
     """... and passes on news of this many."""
     hidden: int = 3
