@@ -35,6 +35,7 @@ voided token. In merge.toml, likewise, all 785 were delivered.
 | --- | --- | --- |
 | fuzzer | A station that woke from a pause read `picked_up` after its mirrors had said `delivered`. We had thought of the station as never lagging. Now any keeper asks another before it calls a task open. | `test_a_station_that_wakes_does_not_go_back_on_what_its_mirrors_said` |
 | fuzzer | A carrier was cleared and then stopped; the eject station restarted later with its disk kept; the outcome was `unconfirmed` though the evidence had been there. The book now notes unused clearances. | `test_a_clearance_that_was_left_unused_casts_no_doubt` |
+| fuzzer | Likewise when the eject station crashed with the carrier waiting, though its next life saw the parcel still aboard. The robot now says so, once its vehicle has had 0.8 s to report an unloading, and the book notes it. | `test_a_carrier_seen_with_its_parcel_accounts_for_the_eject_stations_earlier_lives` |
 | fuzzer | A robot held its word on a drop in memory only. The first fix wrote it only while the robot stood idle at a station, which the test showed was too late. | `test_the_carrier_vouches_for_an_unloading_that_the_eject_station_forgot` |
 | fuzzer | With 20% loss on the wire and short timeouts, a living eject station was taken for gone. We first added more calls to the last rounds; the next line replaced that. | `test_a_lossy_wire_is_not_taken_for_a_dead_eject_station` |
 | fuzzer | An eject station that was up for a second or two between questions counted as silent throughout. One that has open tasks and is silent is now called twice a second. | `test_an_eject_station_that_keeps_returning_briefly_is_not_gone` |

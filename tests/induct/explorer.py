@@ -6,7 +6,7 @@ Messages are lost or held up. The power is cut before and after each write and e
 and of any station between two scenes; the disk comes back kept, old or empty.
 Meanwhile a client reads at every keeper, and what it is told is held against the world.
 
-    python -m tests.induct.explorer DEPTH [JOBS]
+    python -m tests.induct.explorer DEPTH [JOBS [STORY ...]]
 """
 
 import math
@@ -261,7 +261,7 @@ def _branch(story: Story, depth: int, plan: Plan) -> Counter[str]:
 
 if __name__ == "__main__":
     with Pool(int(sys.argv[2]) if sys.argv[2:] else None) as pool:
-        for story in STORIES:
+        for story in [globals()[name] for name in sys.argv[3:]] or STORIES:
             points = next(explore(story, 0)).points
             plans = [{number: fault} for number, point in enumerate(points) for fault in faults_at(point)]
             branches = [(story, int(sys.argv[1]) - 1, plan) for plan in plans]

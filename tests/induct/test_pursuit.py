@@ -146,7 +146,7 @@ def test_a_late_receipt_corrects_unconfirmed_and_is_streamed_again() -> None:
     hall = loaded()
 
     def fate(point: Point) -> float:
-        if point == (EJECT, "after disk", None):
+        if hall.delivered and point == (EJECT, "after disk", None):
             hall.fate = lambda point: 0.0
             hall.crash(0)
             raise PowerCut(for_s=400)
@@ -215,3 +215,17 @@ def test_an_eject_station_that_keeps_returning_briefly_is_not_gone() -> None:
         hall.crash(EJECT)
         hall.run(97.5)
     assert hall.outcome("p") == "waiting"
+
+
+def test_a_carrier_seen_with_its_parcel_accounts_for_the_eject_stations_earlier_lives() -> None:
+    """Found by the fuzzer: a cleared life crashed, the next saw the parcel, yet it was unconfirmed."""
+    hall = loaded()
+    hall.fittings[EJECT].busy_until = 60
+    hall.run(15)
+    hall.restart(EJECT)
+    hall.run(2)
+    hall.crash(0)
+    hall.run(5)
+    hall.restart(EJECT)
+    hall.run(290)
+    assert hall.outcome("p") == "carrier_lost"

@@ -57,6 +57,7 @@ class Grant(_Message, frozen=True, tag=5):
 class Arrived(_Message, frozen=True, tag=6):
     label: Label
     token: str  # empty if the robot has lost its disk; the ledger then goes by its name
+    outlasted: int = 0  # a life of this station that began while the parcel was certainly still aboard
 
 
 class Hold(_Message, frozen=True, tag=7):

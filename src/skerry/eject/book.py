@@ -19,6 +19,9 @@ from skerry.wire.entries import Clearances, join_clearances
 ENTRIES_MAX = 4096
 _FIRST_RETRY_S = 0.15
 _LAST_RETRY_S = 5.0
+_LIVES_KEY = "lives"
+_LIVES_KEPT = 8
+_EVERY_REQUEST = 1 << 62
 
 
 class Entry(Struct, frozen=True, array_like=True):
@@ -27,6 +30,11 @@ class Entry(Struct, frozen=True, array_like=True):
     filed: bool = False
     void: bool = False
     unused: Clearances = ()
+    outlasted: tuple[int, ...] = ()  # lives that had ended when the parcel was seen on its robot
+
+    @property
+    def accounted(self) -> Clearances:
+        return (*self.unused, *((life, _EVERY_REQUEST) for life in self.outlasted))
 
 
 @dataclass(slots=True)
@@ -37,10 +45,13 @@ class _Unfiled:
 
 
 class Book:
-    def __init__(self, disk: Disk, recorder: Recorder, retention_s: float) -> None:
+    def __init__(self, disk: Disk, recorder: Recorder, retention_s: float, life: int) -> None:
         self._disk = disk
         self._recorder = recorder
         self._retention_s = retention_s
+        self._life = life
+        self._earlier_lives: tuple[int, ...] = ()
+        self._signed = False
         self._entries = {entry.label: entry for entry in self._load()}
         self.unfiled = {
             label: _Unfiled(entry.taken_from)
@@ -62,6 +73,13 @@ class Book:
     def full(self) -> bool:
         return len(self.unfiled) >= ENTRIES_MAX
 
+    def sign(self) -> None:
+        """Before its first request for clearance, so that later lives can account for this one."""
+        if not self._signed:
+            self._signed = True
+            self._unwritten[_LIVES_KEY] = msgpack.encode((*self._earlier_lives, self._life)[-_LIVES_KEPT:])
+            self._commit()
+
     def take(self, label: Label, robot: NodeId, now: float) -> None:
         self.unfiled[label] = _Unfiled(robot)
         self._put(Entry(label, robot), now)
@@ -76,9 +94,11 @@ class Book:
         self._put(replace(self[label], void=True), now)
         self._commit()
 
-    def leave_unused(self, label: Label, life: int, number: int, now: float) -> None:
+    def leave_unused(self, label: Label, number: int, now: float, *, aboard: bool) -> None:
         if (entry := self[label]).taken_from is None:
-            self._put(replace(entry, unused=join_clearances(entry.unused, ((life, number),))), now)
+            unused = join_clearances(entry.unused, ((self._life, number),))
+            outlasted = self._earlier_lives if aboard else entry.outlasted
+            self._put(replace(entry, unused=unused, outlasted=outlasted), now)
             self._commit()
 
     def due(self, now: float) -> Iterator[tuple[Label, NodeId, int]]:
@@ -126,8 +146,11 @@ class Book:
 
     def _load(self) -> Iterator[Entry]:
         try:
-            for value in self._disk.load().values():
-                yield msgpack.decode(value, type=Entry)
+            for key, value in self._disk.load().items():
+                if key == _LIVES_KEY:
+                    self._earlier_lives = msgpack.decode(value, type=tuple[int, ...])
+                else:
+                    yield msgpack.decode(value, type=Entry)
         except (DiskError, DecodeError, UnicodeDecodeError):
             self._recorder.count("disk_unreadable")
 

@@ -48,6 +48,7 @@ class _Visit:
     ask_at: float = -inf
     asks: int = 0
     cleared: bool = False
+    aboard: bool = False  # the robot is sure that it had the parcel after this life began
 
 
 class Eject:
@@ -59,7 +60,7 @@ class Eject:
         self._chute = chute
         self._dock = open_dock(setting, dock, _ROBOTS_REMEMBERED)
         self._wire = open_wire(setting, wire)
-        self._book = Book(disk, setting.recorder, rules.retention_s)
+        self._book = Book(disk, setting.recorder, rules.retention_s, self._wire.life)
         self._rules = rules
         self._visits: dict[NodeId, _Visit] = {}  # in the order of arrival
         self._visited = 0
@@ -78,8 +79,10 @@ class Eject:
         if received is None or kind_of(robot := received.sender) is not Kind.ROBOT:
             return
         match received.message:
-            case said.Arrived(label, token):
+            case said.Arrived(label, token, outlasted):
                 self._arrived(robot, label, token, now)
+                if outlasted == self._dock.life and (visit := self._visits.get(robot)):
+                    visit.aboard |= visit.label == label
             case said.Halted():
                 self._wire.send(self._setting.random.choice(sorted(self._rules.mirrors)), wired.Halted())
             case said.Dropped(label):
@@ -156,6 +159,7 @@ class Eject:
             if visit.asks * _LAST_RETRY_S > self._rules.clearance_patience_s:
                 self._turn_away(robot, visit.label, "clearance_never_came", now)
                 return inf
+            self._book.sign()
             clear = wired.Clear(visit.label, robot, visit.token, visit.number)
             self._tell_keepers(visit.label, clear, everyone=visit.asks > 0)
             visit.ask_at = now + min(_FIRST_RETRY_S * 2 ** min(visit.asks, 8), _LAST_RETRY_S)
@@ -190,9 +194,9 @@ class Eject:
 
     def _end_visit(self, robot: NodeId, now: float) -> None:
         """With no unloading. A clearance for it is worth nothing from now on, and the book says so."""
-        if (visit := self._visits.pop(robot, None)) and visit.asks:
+        if (visit := self._visits.pop(robot, None)) and (visit.asks or visit.aboard):
             self._recorder.count("clearance_unused")
-            self._book.leave_unused(visit.label, self._wire.life, visit.number, now)
+            self._book.leave_unused(visit.label, visit.number, now, aboard=visit.aboard)
 
     def _report(self, steward: NodeId, owner: NodeId, tasks: Sequence[str]) -> None:
         waiting = {visit.label for visit in self._visits.values()}
@@ -217,7 +221,7 @@ class Eject:
         if not self._book[label].void:
             self._book.void(label, now)
             self._recorder.event("void", task=label.task)
-        self._wire.send(steward, wired.Voided(label, self._book[label].unused))
+        self._wire.send(steward, wired.Voided(label, self._book[label].accounted))
 
     def _tell_keepers(self, label: Label, message: wired.Message, *, everyone: bool) -> None:
         """The induct station is tried first, and its mirrors as well if it is slow to answer."""

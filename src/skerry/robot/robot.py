@@ -94,7 +94,7 @@ class Robot:
                 self._pocket.keep_token(task, token)
             case said.Hold(task) if stay and stay.task == task:
                 was_silent = stay.silent_s >= _SILENT_S
-                stay.answered()
+                stay.held_by(received.life, now)
                 if was_silent:
                     self._tell_outlook(now)
             case said.TurnedAway(task) if stay and stay.task == task:
@@ -199,7 +199,7 @@ class Robot:
             self._rejected = label
             self._vehicle.reject(label.task)
         else:
-            self._dock.send(stay.station, said.Arrived(label, self._pocket.token(label.task)))
+            self._dock.send(stay.station, said.Arrived(label, self._pocket.token(label.task), stay.outlasted))
         stay.spoke(now)
         if _SILENT_S <= stay.silent_s <= _SILENT_S + REPEAT_S:
             self._tell_outlook(now)

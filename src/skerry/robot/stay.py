@@ -4,6 +4,8 @@ from skerry.dock import REPEAT_S
 from skerry.hub.names import NodeId
 
 _FIRST_REPEAT_S = 0.1
+_SURE_AFTER = 2  # words of its own, by when the vehicle has reported any unloading that came before
+_SURE_GAP_S = 0.4
 
 
 class Stay:
@@ -12,15 +14,27 @@ class Stay:
         self.task = task  # what it has come to unload; None if it has come to load
         self.due = now
         self.turned_away = False
+        self._life = self._words = 0  # the station's, and what the robot has said since it first heard it
         self.was_answered = False
         self._gap_s = _FIRST_REPEAT_S
         # Summed from the waits between its own words, so a pause of the robot isn't held against the station.
         self.silent_s = 0.0
 
+    @property
+    def outlasted(self) -> int:
+        return self._life if self._words >= _SURE_AFTER - 1 else 0
+
+    def held_by(self, life: int, now: float) -> None:
+        self.answered()
+        if life != self._life:
+            self._life, self._words, self.due = life, 0, now + _SURE_GAP_S
+
     def spoke(self, now: float) -> None:
         """The first repeats come quickly, as a lost greeting would leave the dock idle."""
-        self.due = now + self._gap_s
-        self.silent_s += self._gap_s
+        self._words += 1
+        gap_s = _SURE_GAP_S if self._life and self._words < _SURE_AFTER else self._gap_s
+        self.due = now + gap_s
+        self.silent_s += gap_s
         self._gap_s = min(2 * self._gap_s, REPEAT_S)
 
     def answered(self) -> None:
