@@ -24,12 +24,13 @@ test is a story or a scenario, not a seed.
 | 497 | A parcel whose priority changed was listed in a second place, so views held it twice. | `test_a_parcel_that_is_offered_again_is_never_in_a_view_twice` |
 | 54, 576 | A station woke from a pause and read a task as `picked_up`, after its mirrors had told the client `delivered`. | `test_a_station_that_wakes_does_not_go_back_on_what_its_mirrors_said` |
 | 533 | `unconfirmed`, though the eject station had only restarted with its disk. It had been cleared to unload a robot that then paused. | `test_a_clearance_that_was_left_unused_casts_no_doubt` |
-| 1341, 5409 | A living eject station looked dead: on a wire that lost 20% of its messages, or when it was up only between two questions. | `test_a_lossy_wire_is_not_taken_for_a_dead_eject_station` |
+| 1341, 2471, 5409 | A living eject station looked dead: on a wire that lost 20% of its messages, or when it was up only between two questions. | `test_a_lossy_wire_is_not_taken_for_a_dead_eject_station` |
 | 427, 624 | In a long freeze, parcels went off and on offer as their eject station went and came. | the third test in `tests/fuzz/test_found_bugs.py` covers going off |
 | 208 | The last station left never gave up on a dead eject station for the ledger that it had inherited. Its only sign that the wire works is a client's request, and that counted only for its own ledger, and only within half a second. | `tests/fuzz/test_found_bugs.py` |
 | 702, 4180 | In a long freeze, a robot got rid of its parcel and began to bid. | the same |
 | 3580, 4991, 6647 | In a long freeze, a parcel that was being given up left the views some milliseconds before it left the belt. | the same |
 | 6167 | Repair never ended. Robots held a parcel from a station's old epoch, and the one bucket that could have told them of the new epoch had, by a chance of 1 in 256, an equal digest. They sent their old entry again and again, and nobody answered, since nobody else held that place. | the same |
+| 2998 | A station was retired while cut from the wire, came back while its only mirror was down, and read a task as `picked_up` that had been `delivered`. It now answers 503 for an open task unless a mirror answers. | the same |
 
 Seed 695 was no bug: an eject station died between taking a parcel and writing that down, and its carrier lost its
 disk. No design can know then, and the checker now allows `unconfirmed` there (journal 31).

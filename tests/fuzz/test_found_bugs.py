@@ -3,13 +3,17 @@
 Those that can be told without a world are tested beside the code that had them. journal/23 lists them all.
 """
 
+import pytest
+
 from skerry.auction import STRATEGY
 from skerry.auction.digest import Digest
 from skerry.fuzz.case import HASTY
 from skerry.history import MemoryWriter, events
+from skerry.hub.orders import OUTCOMES, Verdict
 from skerry.judge import judge
 from skerry.sim import Simulation
 from tests.auction.rig import INDUCT, Rig
+from tests.induct.hall import FIRST, HOME, Hall
 from tests.world.floors import cast_of
 
 
@@ -71,3 +75,19 @@ def test_an_entry_from_a_swept_epoch_is_answered_even_if_no_bucket_shows_the_new
     rig.split([])
     rig.run(1)
     assert rig.agreed() == {"a": 0}
+
+
+@pytest.mark.parametrize("picked_up", [False, True])
+def test_a_station_that_was_retired_behind_its_back_does_not_answer_alone(picked_up):
+    hall = Hall(inducts=2)
+    if not picked_up:
+        hall.crash(0)
+    hall.submit("p")
+    hall.run(1)
+    hall.cut.add(HOME)
+    assert hall.ask(FIRST, "retire", HOME).verdict is Verdict.OK
+    hall.run(20)
+    assert hall.status("p", FIRST).state in OUTCOMES
+    hall.crash(FIRST)
+    hall.cut.clear()
+    assert hall.ask(HOME, "read", HOME, "p").verdict is Verdict.UNAVAILABLE

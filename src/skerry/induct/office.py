@@ -49,9 +49,6 @@ class Office:
         claimant = self._desk.claimant(task) if self._desk and self.intake else None
         return status_of(self.ledger, task, self._setting.floor, claimant)
 
-    def has_on_belt(self, task: str) -> bool:
-        return self._bay is not None and task in self._bay.parcels
-
     def digest(self, now: float) -> None:
         ledger = self.ledger
         if self.steward is None and ledger.whole and ledger.keepers[0] == self._setting.me:

@@ -30,8 +30,8 @@ class Reading:
         if not self._answered and now >= self._probe_at:
             self._probe_at, self._probes = now + _PROBE_S, self._probes + 1
             ledger.probe(self._task, self._hear)
-        # Nothing settles without a keeper that has only one other, nor for a parcel on the station's belt.
-        needs_nobody = len(ledger.peers) < 2 or office.has_on_belt(self._task)
+        # Nothing settles without an only mirror. The station itself may have been retired unawares.
+        needs_nobody = len(ledger.peers) == 1 and ledger.owner in ledger.peers
         if not ledger.whole or not (self._answered or (needs_nobody and self._probes > 1)):
             return None
         if (row := ledger.rows.get(self._task)) is None:
