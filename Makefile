@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 READY := .venv/.ready
 
-.PHONY: demo test test-full lint requirements
+.PHONY: demo test test-full bench lint requirements
 
 $(READY): requirements.txt pyproject.toml
 	$(PYTHON) -m venv .venv
@@ -25,6 +25,10 @@ test: lint
 
 test-full: $(READY)
 	$(BIN)/pytest -q -m full
+
+# About two hours on a quiet 32-core machine. For less: make bench BENCH="--scenarios burst --seeds 101"
+bench: $(READY)
+	$(BIN)/python benchmarks/bench.py $(BENCH)
 
 # Needs uv. The output names no registry.
 requirements:
