@@ -1,0 +1,44 @@
+# The journal
+One entry for each design decision: the problem, the options with their measured numbers, the choice, and the wrong guesses.
+Figures are as they were when the entry was written; the [README](../README.md) has the final ones.
+
+**The auction**
+- [01](01-research.md) What we read about CBBA and its variants, and what we took from it.
+- [02](02-baseline.md) The textbook baseline's figures, as they are.
+- [03](03-the-beat.md) Leases without clocks: the beat.
+- [04](04-consensus-as-a-merge.md) Consensus as a merge: one register for each place on a belt.
+
+**The stations**
+- [10](10-ledger.md) A ledger with no leader and no log.
+- [11](11-outcomes.md) Outcomes that stay true when the eject station forgets.
+- [12](12-dock-and-wire.md) Fresh messages without clocks, and a dock that doesn't idle.
+
+**The test world**
+- [20](20-links.md) Links that any shard can work out for itself.
+- [21](21-physics.md) Physics as a stream of facts.
+- [22](22-virtual-time.md) The same nodes on virtual time.
+- [23](23-fuzzer.md) The fuzzer, and what it found.
+
+**The checker**
+- [30](30-history.md) Recording a run.
+- [31](31-checker.md) Checking agreement exactly, and fast.
+- [32](32-live-floor.md) A live floor that only reads the history.
+- [33](33-excuses.md) An excuse has to hold when the decision was made.
+
+**A real site**
+- [40](40-the-shell.md) The shell round a node, and what it costs.
+- [41](41-the-api.md) The HTTP API, and what its tests found.
+- [42](42-hardware.md) A site with no emulator, and a third party's vehicle.
+
+**Real processes**
+- [50](50-emulator.md) The link emulator: a mast, shards, and plain Python.
+- [51](51-forking.md) Starting 940 processes, and telling the truth about when they stop.
+- [52](52-machines.md) Several machines, none of them special.
+- [53](53-growth.md) From 600 to 3,600 robots, and what would break at 10,000.
+
+**The yardsticks**
+- [60](60-fair-baseline.md) What the textbook algorithm needed to be a fair baseline.
+- [61](61-central.md) The all-knowing dispatcher.
+
+**The audit**
+- [90](90-audit.md) The promises, checked from outside.
