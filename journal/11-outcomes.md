@@ -15,7 +15,7 @@ forgotten a receipt, and void a token that it has already honoured. It can't kno
    before the dock comes free, so a queue has no gaps), and unloading stops while two of three keepers are out.
 
 One window can't be closed: a chute and a disk can't act in one step. If the eject station dies between the two,
-the carrier vouches for the drop at its next dock. Only if that is lost too is the outcome `unconfirmed`.
+the carrier waits for it and vouches for the drop, there or at a later dock. Only if that is lost too is the outcome `unconfirmed`.
 
 ## Timeouts
 A carrier is silent from pickup to arrival, so a crash in its first metre looks like an honest trip. Two wishes
@@ -37,6 +37,7 @@ voided token. In merge.toml, likewise, all 785 were delivered.
 | fuzzer | A carrier was cleared and then stopped; the eject station restarted later with its disk kept; the outcome was `unconfirmed` though the evidence had been there. The book now notes unused clearances. | `test_a_clearance_that_was_left_unused_casts_no_doubt` |
 | fuzzer | Likewise when the eject station crashed with the carrier waiting, though its next life saw the parcel still aboard. The robot now says so, once its vehicle has had 0.8 s to report an unloading, and the book notes it. | `test_a_carrier_seen_with_its_parcel_accounts_for_the_eject_stations_earlier_lives` |
 | fuzzer | A robot held its word on a drop in memory only. The first fix wrote it only while the robot stood idle at a station, which the test showed was too late. | `test_the_carrier_vouches_for_an_unloading_that_the_eject_station_forgot` |
+| fuzzer | The eject station died between taking and writing; the carrier drove on and was lost before anybody had heard it. It now waits until the eject station has written its word down. | `test_the_only_witness_of_a_delivery_stays_until_the_eject_station_has_its_word` |
 | fuzzer | With 20% loss on the wire and short timeouts, a living eject station was taken for gone. We first added more calls to the last rounds; the next line replaced that. | `test_a_lossy_wire_is_not_taken_for_a_dead_eject_station` |
 | fuzzer | An eject station that was up for a second or two between questions counted as silent throughout. One that has open tasks and is silent is now called twice a second. | `test_an_eject_station_that_keeps_returning_briefly_is_not_gone` |
 | fuzzer | Withholding a parcel, or releasing it, changed views in a long freeze, against promise 3. It now waits for a robot or a parcel to arrive; a release waits 120 s at most. | `test_parcels_wait_on_the_belt_for_a_silent_eject_station_and_go_when_it_is_back` |

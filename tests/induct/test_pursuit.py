@@ -229,3 +229,24 @@ def test_a_carrier_seen_with_its_parcel_accounts_for_the_eject_stations_earlier_
     hall.restart(EJECT)
     hall.run(290)
     assert hall.outcome("p") == "carrier_lost"
+
+
+def test_the_only_witness_of_a_delivery_stays_until_the_eject_station_has_its_word() -> None:
+    """Found by the fuzzer: it drove on, and lost its disk before any keeper had heard it."""
+    hall = loaded()
+
+    def fate(point: Point) -> float:
+        if point.what == "after chute":
+            hall.cut |= {HOME, FIRST, SECOND}
+            raise PowerCut(for_s=30)
+        return 0.0
+
+    hall.fate = fate
+    hall.run(40)
+    assert (hall.vehicles[0].goal, hall.bidders[0].outlook.available) == (None, False)
+    hall.run(5)
+    assert (hall.vehicles[0].goal, hall.bidders[0].outlook.available) == (hall.floor.cell_of(HOME), True)
+    hall.crash(0, "empty")
+    hall.cut.clear()
+    hall.run(10)
+    assert hall.outcome("p") == "delivered"

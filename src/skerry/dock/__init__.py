@@ -4,9 +4,11 @@
     robot: Ready     each second              robot: Arrived   each second
     station: Welcome                          station: Hold    until it may unload, or
     station: Grant   as loading starts        station: TurnedAway, and the robot uses the reject lane
+                                              station: Noted   once its own disk has the receipt
                                               station: Filed   once the ledger has the receipt
 
-A robot that unloaded but heard no `Filed` says `Dropped` at every station that it stands on, until it does.
+A robot that unloaded but heard no `Filed` says `Dropped` at every station that it stands on, until it does,
+and it stays at the eject station until it has heard one of the two.
 One that an emergency stop has caught on a station's cell says `Halted`.
 Robots repeat themselves and stations only answer, so any message may be lost.
 """
@@ -80,8 +82,23 @@ class Halted(_Message, frozen=True, tag=11):
     pass
 
 
+class Noted(_Message, frozen=True, tag=12):
+    task: str
+
+
 Message = (
-    Ready | Welcome | Leaving | AskToken | Grant | Arrived | Hold | TurnedAway | Dropped | Filed | Halted
+    Ready
+    | Welcome
+    | Leaving
+    | AskToken
+    | Grant
+    | Arrived
+    | Hold
+    | TurnedAway
+    | Dropped
+    | Filed
+    | Halted
+    | Noted
 )
 Dock = Channel[Message]
 

@@ -27,6 +27,7 @@ _EVERY_REQUEST = 1 << 62
 class Entry(Struct, frozen=True, array_like=True):
     label: Label
     taken_from: NodeId | None = None
+    hearsay: bool = False  # on the robot's word, after a crash
     filed: bool = False
     void: bool = False
     unused: Clearances = ()
@@ -80,15 +81,16 @@ class Book:
             self._unwritten[_LIVES_KEY] = msgpack.encode((*self._earlier_lives, self._life)[-_LIVES_KEPT:])
             self._commit()
 
-    def take(self, label: Label, robot: NodeId, now: float) -> None:
+    def take(self, label: Label, robot: NodeId, now: float, *, hearsay: bool = False) -> None:
         self.unfiled[label] = _Unfiled(robot)
-        self._put(Entry(label, robot), now)
+        self._put(replace(self[label], taken_from=robot, hearsay=hearsay, filed=False), now)
         self._commit()
 
     def file(self, label: Label, now: float) -> None:
         """Written with the next commit: if it is forgotten, the receipt is only sent once more."""
         if self.unfiled.pop(label, None):
-            self._put(replace(self[label], filed=True), now)
+            entry = self[label]  # hearsay is only passed on: the ledger may not have believed it
+            self._put(replace(entry, filed=True, taken_from=None if entry.hearsay else entry.taken_from), now)
 
     def void(self, label: Label, now: float) -> None:
         self._put(replace(self[label], void=True), now)

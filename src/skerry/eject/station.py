@@ -70,7 +70,7 @@ class Eject:
         self._dock.now = self._wire.now = now
         wake = self._serve(now)
         for label, robot, tries in self._book.due(now):
-            self._tell_keepers(label, wired.Receipt(label, robot), everyone=tries > 0)
+            self._tell_keepers(label, self._receipt(label, robot), everyone=tries > 0)
         return min(wake, self._book.tidy(now))
 
     def on_dock(self, message: bytes, now: float) -> None:
@@ -85,6 +85,13 @@ class Eject:
                     visit.aboard |= visit.label == label
             case said.Halted():
                 self._wire.send(self._setting.random.choice(sorted(self._rules.mirrors)), wired.Halted())
+            case said.Dropped(label) if (
+                label.eject == self._setting.me and label.induct in self._rules.mirrors
+            ):
+                if self._book[label].taken_from is None and not self._book.full:
+                    self._book.take(label, robot, now, hearsay=True)
+                self._dock.send(robot, said.Noted(label.task))
+                self._tell_keepers(label, wired.Receipt(label, robot, hearsay=True), everyone=True)
             case said.Dropped(label):
                 self._tell_keepers(label, wired.Receipt(label, robot, hearsay=True), everyone=True)
 
@@ -184,6 +191,7 @@ class Eject:
         del self._visits[robot]
         self._free_at = now + self._setting.handling_s
         self._book.take(label, robot, now)
+        self._dock.send(robot, said.Noted(label.task))
         return True
 
     def _turn_away(self, robot: NodeId, label: Label, why: str, now: float) -> None:
@@ -204,7 +212,7 @@ class Eject:
         for task in tasks:
             label = Label(task, owner, self._setting.me)
             if (robot := self._book[label].taken_from) is not None:
-                self._wire.send(steward, wired.Receipt(label, robot))
+                self._wire.send(steward, self._receipt(label, robot))
             elif label in waiting:
                 present.append(task)
             else:
@@ -214,7 +222,7 @@ class Eject:
     def _void(self, steward: NodeId, label: Label, now: float) -> None:
         if (robot := self._book[label].taken_from) is not None:
             self._recorder.count("void_met_receipt")
-            self._wire.send(steward, wired.Receipt(label, robot))
+            self._wire.send(steward, self._receipt(label, robot))
             return
         for robot in [robot for robot, visit in self._visits.items() if visit.label == label]:
             self._end_visit(robot, now)
@@ -222,6 +230,9 @@ class Eject:
             self._book.void(label, now)
             self._recorder.event("void", task=label.task)
         self._wire.send(steward, wired.Voided(label, self._book[label].accounted))
+
+    def _receipt(self, label: Label, robot: NodeId) -> wired.Receipt:
+        return wired.Receipt(label, robot, self._book[label].hearsay)
 
     def _tell_keepers(self, label: Label, message: wired.Message, *, everyone: bool) -> None:
         """The induct station is tried first, and its mirrors as well if it is slow to answer."""

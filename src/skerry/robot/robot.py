@@ -55,6 +55,8 @@ class Robot:
         self._order: tuple[Cell, float] | None = None  # the last drive order, and when it was given
         self._stay: Stay | None = None
         self._rejected: Label | None = None
+        self._noted = ""  # the last task that an eject station has said it wrote down
+        self._dropped: tuple[Label, float] | None = None  # and when, until then
         self._handled_at = -inf  # when the current loading or unloading will be over
         self._remind_at = self._say_halted_at = -inf
 
@@ -99,6 +101,8 @@ class Robot:
                     self._tell_outlook(now)
             case said.TurnedAway(task) if stay and stay.task == task:
                 stay.turn_away(now)
+            case said.Noted(task):
+                self._noted = task
             case said.Filed(task):
                 self._pocket.forget_drop(task)
         self._due = now
@@ -121,6 +125,11 @@ class Robot:
 
     def _act(self, state: VehicleState, now: float) -> bool:
         """Does what is due and sets the timer. True if the bidder was called, and so needs a step."""
+        if self._dropped and not self._is_only_witness(*self._dropped, now):
+            self._dropped = None
+            if not state.handling:  # it has been unavailable; the timer brings the bidder's next step
+                self._tell_outlook(now)
+                self._due = now
         station = self._destination(state)
         if station is not None:
             self._drive(state, self._floor.cell_of(station), now)
@@ -152,9 +161,16 @@ class Robot:
     def _destination(self, state: VehicleState) -> NodeId | None:
         if state.deck:
             return state.deck.eject
+        if self._dropped:
+            return self._dropped[0].eject
         if self._pocket.drained:  # it parks where it can hear that it is wanted again
             return Kind.INDUCT + int(self._floor.to_inducts[state.cell].argmin())
         return self._goal
+
+    def _is_only_witness(self, label: Label, dropped_at: float, now: float) -> bool:
+        """The eject station may have died as it took the parcel. A robot that drove on could be lost too."""
+        unheard = label in self._pocket.drops and label.task != self._noted
+        return unheard and now < dropped_at + self._rules.eject_patience_s
 
     def _drive(self, state: VehicleState, cell: Cell, now: float) -> None:
         """Orders until the vehicle's reports agree, since a pause clears its goal."""
@@ -234,6 +250,7 @@ class Robot:
         label, state = before.deck, self._state
         if label and label != self._rejected and state and state.cell == self._floor.cell_of(label.eject):
             self._pocket.keep_drop(label)
+            self._dropped = (label, now)
             self._remind_at = now + REPEAT_S  # by then the eject station's own receipt is normally filed
 
     def _welcomed(self, welcome: said.Welcome, stay: Stay | None, now: float) -> None:
@@ -256,6 +273,7 @@ class Robot:
                 to_go_m = self._floor.induct_m(free_cell, state.deck.induct)
             free_in_s = max(0.0, self._handled_at - now) + to_go_m / state.speed_m_s + self._handling_s
         stuck = state.deck is not None and self._stay is not None and self._stay.silent_s >= _SILENT_S
+        stuck = stuck or (self._dropped is not None and not state.handling)
         available = not (stuck or self._pocket.drained)
         outlook = Outlook(state.cell, state.speed_m_s, free_cell, free_in_s, state.halted, available)
         self._bidder.on_outlook(outlook, now)
