@@ -32,7 +32,7 @@ word (that it dropped the parcel, or still has it), pruning and the queue.
 ## The real logic: every placing of a few faults
 `tests/induct/explorer.py` numbers the points of a story and strikes each with each fault. A message is lost or
 held up for 3 s; at a write, a belt or a chute the power is cut, with the disk kept, old or empty. Of a stream of
-repeats only some are numbered. The tests run seven stories with one fault, and one with two.
+repeats only some are numbered. The tests run seven stories with one fault each.
 `python -m tests.induct.explorer 2` takes about two minutes a story on six cores. At commit be510fe we ran three:
 
 | story | points | runs | broken promises |
@@ -43,8 +43,8 @@ repeats only some are numbered. The tests run seven stories with one fault, and 
 
 **Planting bugs tested the explorer more than the code.** Three of our first five survived. A second handover
 needs a second robot, and the story had one. A forgotten void needs a crash of a station that is doing nothing,
-and there were points only where it acts. The third was not caught because no story had a carrier that couldn't
-vouch for its drop. With those added, all five are caught.
+and there were points only where it acts. The third never came into play in its story; we put a sharper one in its
+place, with a story whose carrier can't vouch for its drop. Now all five are caught.
 
 Neither exploration found a bug in the code. The fuzzer found several ([11](11-outcomes.md)), nearly all about
 *when* evidence counts as lacking, which the model leaves free.
