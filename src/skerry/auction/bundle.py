@@ -118,10 +118,16 @@ class Bundle:
         self.places, self._inducts, self._legs, self._shaken = [], set(), [trips], False
         while len(self.places) < self._tuning.bundle:
             mine = held.pop(0) if held else None
-            if mine is not None and trips.cost_s(mine.induct) > mine.cost_s + self._margin_s(mine.cost_s):
+            # The hall must get to agree on one name before it hears the next, so a new claim is kept a while.
+            kept_until_s = self._book.named_s[mine.key] + self._tuning.settle_s if mine else 0.0
+            if (
+                mine
+                and beat_s >= kept_until_s
+                and trips.cost_s(mine.induct) > mine.cost_s + self._margin_s(mine.cost_s)
+            ):
                 self._withdraw(mine)  # the robot's plans have changed; others should have a fair go
                 continue
-            choice = self._choose(trips, mine, shunned)
+            choice = self._choose(trips, mine, shunned) if beat_s >= kept_until_s else None
             if choice is not None and choice.ripe_s <= beat_s:
                 if mine is not None:
                     self._withdraw(mine)
