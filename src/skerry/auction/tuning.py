@@ -9,7 +9,7 @@ class Tuning:
     bundle: int = 2
     release_tail: bool = False
     """Whether losing a lot gives up the later ones, as in CBBA, instead of pricing them anew."""
-    margin_s: float = 8.0
+    margin_s: float = 12.0
     margin_share: float = 0.1
     """A claim is outbid only by margin_s, or by this share of its cost if that is more."""
     aging: float = 0.3
