@@ -301,3 +301,17 @@ def test_a_robot_whose_word_was_long_on_its_way_is_not_named() -> None:
     assert station.party.award([0], station.now) is None
     station.party.on_note(robot.party.note(robot.now), station.now)
     assert station.party.award([0], station.now) == ("a", 0)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_still_fleet_is_at_rest_a_lease_and_two_seconds_after_a_split(seed: int) -> None:
+    rig = hall(*range(3, 200, 9), loss=0.3, seed=seed)
+    rig.station(OTHER_INDUCT)
+    rig.offer(*"abcdefghijkl")
+    rig.offer(*"mnopqrstuvwx", at=OTHER_INDUCT)
+    rig.run(5 + seed)
+    rig.split([INDUCT, *range(0, 22, 2)])
+    rig.run(LEASE_S + 2)
+    changes = rig.view_changes
+    rig.run(10)
+    assert rig.view_changes == changes

@@ -23,7 +23,6 @@ class AuctionBidder:
     def __init__(self, setting: Setting, radio: Radio, tuning: Tuning) -> None:
         self.goal: NodeId | None = None
         self._setting = setting
-        self._floor = setting.floor
         self._gossip = gossip = Gossip(setting, radio, tuning, setting.recorder.view)
         self._plan = Plan(setting, gossip.book, gossip.notices, gossip.publish, gossip.post, tuning)
         self._outlook: Outlook | None = None
@@ -80,7 +79,7 @@ class AuctionBidder:
             self._review_s = beat_s + _LISTEN_S / 4
             return
         if bundle.wants_revising(beat_s) or beat_s >= self._review_s:
-            self._gossip.neighbours.move_to(self._floor, self._outlook.cell)
+            self._gossip.neighbours.move_to(self._setting.floor, self._outlook.cell)
             self._review_s = self._plan.review(self._outlook, beat_s)
             self.goal = self._plan.goal
             book.news.clear()  # the robot's own bids

@@ -8,12 +8,13 @@ lapses when the beat passes its expiry. A station's new epoch sweeps away its ol
 from collections.abc import Callable
 
 from skerry.auction.digest import Digest
-from skerry.auction.entry import LOT_BYTES, PLACE_BYTES, TENTHS, Entry, Place, expiry_of, unpack
+from skerry.auction.entry import LOT_BYTES, PLACE_BYTES, TENTHS, Entry, Place, expiry_of, induct_of, unpack
 from skerry.hub.floor import Floor
 from skerry.hub.names import NOBODY, Kind, NodeId
 from skerry.hub.ports import LEASE_S
 
 NEVER = float("inf")
+_CALM_S = 2.0
 _LONGEST_LEASE_S = LEASE_S + 1
 
 
@@ -32,6 +33,8 @@ class Book:
         self.news: list[Entry] = []
         """Changes other than renewals, for the bidder or the desk to take away at every step."""
         self.renames = 0
+        self.stirred_s = self._renamed_s = 0.0
+        """When claims began to change hands after the last calm."""
         self.next_lapse_s = NEVER
         self._on_view = on_view
         self._inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
@@ -78,7 +81,7 @@ class Book:
                     self._put(key, entry, entry.pack(), held, beat_s)
 
     def parcel(self, key: Place) -> Entry | None:
-        parcels = self.parcels.get(key[0] << 8 | key[1])
+        parcels = self.parcels.get(induct_of(key))
         return parcels.get(key) if parcels else None
 
     def oldest_rank(self, induct: NodeId) -> int:
@@ -120,6 +123,9 @@ class Book:
                 del self.parcels[induct]
         elif robot != named:
             self.renames += 1
+            if beat_s > self._renamed_s + _CALM_S:
+                self.stirred_s = beat_s
+            self._renamed_s = beat_s
             self.named_s[key] = beat_s
             self._on_view(int.from_bytes(packed[:LOT_BYTES]), robot)
 

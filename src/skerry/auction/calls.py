@@ -22,6 +22,7 @@ from skerry.auction.tuning import Tuning
 _LEAST_RATE = 0.008
 _RATE_RUNG = 1.12
 _RUNGS = 42
+_LONGEST_GAP_S = 30.0
 _HORIZON_S = 240
 _DEEPEST_BACKLOG = 8
 _DEEPEST_STOCK = 32
@@ -41,7 +42,7 @@ class Calls:
         for rung in range(_RUNGS):
             rate = _LEAST_RATE * _RATE_RUNG**rung
             # The first of a backlog has waited for as long as it took the others to come.
-            gap_s = min(1 / rate, tuning.gap_s)
+            gap_s = min(1 / rate, _LONGEST_GAP_S)
             harm = np.where(backlog > 0, 1 + (backlog - 1) * gap_s / tuning.tail_s, 0)
             chances = _negative_binomial(rate * unmet_s, tuning.doubt, arrivals.size)
             from_then_on = np.cumsum((harm @ chances * weight)[:, ::-1], axis=1)[:, ::-1]

@@ -159,17 +159,18 @@ class AuctionDesk:
             if now >= self._list_at:
                 self._list(now, beat_s)
             if now >= self._post_at:
-                stamp = gossip.notices.next_stamp(self._me, beat_s)
-                at_hand = sum(time_s <= _AT_HAND_S for time_s, _ in gossip.notices.line(self._me, beat_s))
-                gossip.post(
-                    expecting(self._me, stamp, self._demand.rate(now), at_hand - len(self._parcels)), beat_s
-                )
-                self._posted, self._post_at = now, now + (_RATE_NEWS_GAP_S if self._parcels else RENEW_S)
-                if not gossip.neighbours.degree:
-                    # If it is deaf, it is heard, so nobody comes to look, but it can't hear what they lack.
-                    gossip.repeat(entry.key for entry in self._places if entry.eject != NOBODY)
+                self._post(self._demand.rate(now), now, beat_s)
         gossip.book.news.clear()
         return min(self._post_at, self._list_at, now + gossip.speak(now, beat_s) - beat_s + 1e-6)
+
+    def _post(self, rate: float, now: float, beat_s: float) -> None:
+        gossip, notices = self._gossip, self._gossip.notices
+        stock = sum(time_s <= _AT_HAND_S for time_s, _ in notices.line(self._me, beat_s)) - len(self._parcels)
+        gossip.post(expecting(self._me, notices.next_stamp(self._me, beat_s), rate, stock), beat_s)
+        self._posted, self._post_at = now, now + (_RATE_NEWS_GAP_S if self._parcels else RENEW_S)
+        if not gossip.neighbours.degree:
+            # If it is deaf, it is heard, so nobody comes to look, but it can't hear what they lack.
+            gossip.repeat(entry.key for entry in self._places if entry.eject != NOBODY)
 
     def _is_foreign(self, entry: Entry) -> bool:
         if entry.epoch != self._epoch or entry.place >= len(self._places):

@@ -95,6 +95,10 @@ def unpack(packed: bytes) -> Entry:
     return tuple.__new__(Entry, _LAYOUT.unpack(packed))
 
 
+def induct_of(key: Place) -> NodeId:
+    return key[0] << 8 | key[1]
+
+
 def expiry_of(packed: bytes) -> int:
     return int.from_bytes(packed[13:17])
 

@@ -14,7 +14,7 @@ from skerry.hub.names import NodeId
 _CENSUS_S = 0.5
 _MOST_SENDS = 3.0
 _DEGREE_KEPT = 0.85
-_FEW = 4
+FEW = 4
 _QUIET_SHARE = 6
 _SPOT_M = 3.0
 
@@ -31,7 +31,7 @@ class Neighbours:
         self.beacon_s = tuning.beacon_s / 2
         self.census_s = 0.0
         self._airtime_bytes_s = kbit_s * 125 * tuning.airtime_share
-        self.bytes_s = self._airtime_bytes_s / _FEW
+        self.bytes_s = self._airtime_bytes_s / FEW
         self._me = me
         self._tuning = tuning
 
@@ -51,10 +51,10 @@ class Neighbours:
         )
         degrees = [said.degree for said in heard.values()] or [0]
         self.sends = 0.0 if self.quiet else max(1.0, min(_MOST_SENDS, tuning.copies / max(1, min(degrees))))
-        self.bytes_s = self._airtime_bytes_s / max(_FEW, self.degree, *degrees)
+        self.bytes_s = self._airtime_bytes_s / max(FEW, self.degree, *degrees)
         if self.quiet:  # nobody has counted it in
             self.bytes_s /= _QUIET_SHARE
         # Few links mean few chances to hear of a difference, and the air around is free anyway.
         self.beacon_s = tuning.beacon_s * (
-            0.5 if max(self.degree, len(heard)) <= _FEW else 1.5 if self.quiet else 1
+            0.5 if max(self.degree, len(heard)) <= FEW else 1.5 if self.quiet else 1
         )

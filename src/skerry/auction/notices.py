@@ -1,8 +1,9 @@
 """Notices: what stations expect, and where robots are heading. Twelve bytes each, one per node.
 
-A station's notice gives its rate of arrivals and its stock of robots. A robot's names the station that it is bound for and when it
-will be there; those bound for one station are its *line*. Notices are not tasks, so no promise covers
-them: they ride on beacons, go only as far as they matter, and are never repaired. A robot's fades unless renewed.
+A station's notice gives its rate of arrivals and its stock of robots. A robot's names the station that it is
+bound for and when it will be there; those bound for one station are its *line*. Notices are not tasks, so no
+promise covers them: they ride on beacons, go only as far as they matter, and are never repaired. A robot's
+fades unless it is renewed.
 """
 
 import math
@@ -123,7 +124,7 @@ class Notices:
         return node in near or roll_call or revived
 
     def keepsake(self) -> bytes | None:
-        """The stations' notices in turn. Where the hall is in pieces, robots carry them from piece to piece."""
+        """The stations' notices in turn: where the hall is in pieces, robots carry them between pieces."""
         if not self._round:
             self._round = [node for node in self.near_since_s if node in self.packed]
         return self.packed.get(self._round.pop()) if self._round else None

@@ -88,9 +88,9 @@ class Plan:
         return again_s
 
     def _search(self, trips: Trips, beat_s: float) -> NodeId | None:
-        if self._searching is not None and self._staging.is_unheard(self._searching, beat_s):
-            if not self._staging.ahead(self._searching, trips.cost_s(self._searching) - _ETA_SLIP_S, beat_s):
-                return self._searching
+        if (sought := self._searching) is not None and self._staging.is_unheard(sought, beat_s):
+            overtaken = self._staging.ahead(sought, trips.cost_s(sought) - _ETA_SLIP_S, beat_s)
+            return None if overtaken else sought
         if trips.free_in_s > self._setting.handling_s:
             return None
         parcels = self.bundle.entries()

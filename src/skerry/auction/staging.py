@@ -19,6 +19,8 @@ from skerry.hub.names import Kind, NodeId
 from skerry.hub.ports import Setting
 
 _OUT_OF_TOUCH_S = 2 * RENEW_S
+_FRESH_S = RENEW_S + 2.5
+_USUAL_STOCK = 3
 
 
 class Staging:
@@ -35,12 +37,9 @@ class Staging:
         best, best_s = goal, 0.0
         if goal is not None:
             best_s = self._worth_s(goal, trips, beat_s) * self._tuning.loyalty - self._toll_s(goal, trips)
-        for rank, induct in enumerate(nearest(self._setting.floor, free_cell, self._tuning.choices)):
+        for induct in self._choices(free_cell, beat_s):
             # A line looks short until the robot has been near enough, for long enough, to hear all of it.
             known = self._notices.near_since_s.get(induct, beat_s) <= beat_s - RENEW_S
-            # On old news every island would send its robots to the same place, so none goes far on it.
-            if rank >= self._tuning.blind_choices and self._unheard_s(induct, beat_s) > self._tuning.fresh_s:
-                continue
             if induct != goal and induct not in shunned and (known or best is None):
                 net_s = self._worth_s(induct, trips, beat_s) - self._toll_s(induct, trips)
                 if best is None or net_s > best_s:
@@ -68,6 +67,14 @@ class Staging:
     def is_unheard(self, induct: NodeId, beat_s: float) -> bool:
         return self._unheard_s(induct, beat_s) > UNHEARD_S
 
+    def _choices(self, cell: Cell, beat_s: float) -> list[NodeId]:
+        """Where the hall is in pieces, every far line looks short, and robots would never stop driving."""
+        choices = nearest(self._setting.floor, cell, self._tuning.choices)
+        heard = sum(self._unheard_s(induct, beat_s) <= _FRESH_S for induct in choices)
+        return (
+            choices if heard >= self._tuning.whole * len(choices) else choices[: self._tuning.blind_choices]
+        )
+
     def _unheard_s(self, induct: NodeId, beat_s: float) -> float:
         return beat_s - self._notices.heard_s.get(induct, self._notices.listening_since_s)
 
@@ -79,9 +86,12 @@ class Staging:
         rate = self._notices.rates.get(induct, USUAL_RATE)
         waiting = len(self._book.parcels.get(induct, ()))
         if (unheard_s := self._unheard_s(induct, beat_s)) > _OUT_OF_TOUCH_S:
-            # Its line can't be heard either. Others go on supplying it, so its last count drifts to the usual.
+            # Its line can't be heard either. Others go on supplying it, so its stock drifts to the usual.
             kept = math.exp(-unheard_s / UNHEARD_S)
-            waiting = -round(kept * self._notices.stocks.get(induct, 0) + (1 - kept) * self._tuning.hidden)
+            waiting = -round(kept * self._notices.stocks.get(induct, 0) + (1 - kept) * _USUAL_STOCK)
+        elif self._tuning.recount:
+            at_hand = bisect_right(line_s, 30.0) + (self._notices.bound.get(self._setting.me) == induct)
+            waiting -= max(0, self._notices.stocks.get(induct, 0) - (at_hand - waiting) - 1)
         trust = self._tuning.hearsay if unheard_s > _OUT_OF_TOUCH_S else 1.0
         return trust * self._calls.worth_s(
             rate, waiting, line_s, trips.cost_s(induct), self._setting.handling_s

@@ -35,12 +35,13 @@ class Tuning:
     commit_s: float = 50.0
     """A loaded robot answers a call once it will be free within this time."""
     choices: int = 30
-    """A robot weighs the calls of this many of the nearest stations ..."""
-    blind_choices: int = 5
-    fresh_s: float = 9.0
+    """A robot weighs the calls of this many of the nearest stations."""
+    blind_choices: int = 6
+    whole: float = 0.9
+    """Unless it has lately heard this share of them, only of the nearest `blind_choices`."""
+    recount: bool = False
     reach: int = 40
-    """... and passes on news of this many."""
-    hidden: int = 3
+    """A node passes on notices about this many of the nearest stations."""
     hearsay: float = 0.5
     """What is left of a call's worth when its station is out of touch: others will have answered it."""
     loyalty: float = 1.15
@@ -58,7 +59,6 @@ class Tuning:
     """A station's rate is trusted like an average over this many parcels."""
     tail_s: float = 4.0
     """Waiting counts double for a parcel that has already waited this long: the tail is what matters."""
-    gap_s: float = 30.0
     memory_s: float = 150.0
     """The time constant of a station's moving average."""
 
@@ -66,7 +66,7 @@ class Tuning:
     beacon_s: float = 0.2
     haste: float = 5.0
     stirred: float = 10.0
-    """Beacons come twice as often when this many claims have just changed hands, and at most `haste` times."""
+    """Beacons come twice as often when this many claims have just changed hands; at most `haste` times."""
     copies: float = 5.0
     """Neighbours repeat a change so that each node can expect to be sent it this many times."""
     voices: int = 3
