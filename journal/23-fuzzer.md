@@ -57,3 +57,10 @@ that it should break (before old disks were given an age):
 | a silent drop on a full queue | silent | 19 |
 
 The lease is the thinnest: it needs a robot that dies with a claim which nobody outbids for 12 s.
+
+## Where it stood
+At 68677ed, `skerry fuzz --seeds 1000` passes: 20 virtual hours, 0.63 s of CPU a seed, 12,466 saved tasks judged.
+Those seeds had been run before, while bugs were being fixed. Seeds 2,500 to 5,499, at ced780a, had four failures:
+2998 (above) and three that were still open. In 4311 and 4617 the outcome was `unconfirmed` after an eject station
+had crashed with its disk kept. In 4185 the checker saw no reason for `carrier_lost`, where a ledger's two keepers
+had been down in turn for 41 s.
