@@ -5,6 +5,7 @@ the reunion of islands are one case. Two things take entries away, and every nod
 lapses when the beat passes its expiry. A station's new epoch sweeps away its older ones.
 """
 
+import math
 from collections.abc import Callable
 
 from skerry.auction.digest import Digest
@@ -15,6 +16,7 @@ from skerry.hub.ports import LEASE_S
 
 NEVER = float("inf")
 _CALM_S = 2.0
+_STIR_FADE_S = 0.5
 _LONGEST_LEASE_S = LEASE_S + 1
 
 
@@ -32,7 +34,7 @@ class Book:
         self.epochs: dict[NodeId, int] = {}
         self.news: list[Entry] = []
         """Changes other than renewals, for the bidder or the desk to take away at every step."""
-        self.renames = 0
+        self._stir = 0.0
         self.stirred_s = self._renamed_s = 0.0
         """When claims began to change hands after the last calm."""
         self.next_lapse_s = NEVER
@@ -84,6 +86,10 @@ class Book:
         parcels = self.parcels.get(induct_of(key))
         return parcels.get(key) if parcels else None
 
+    def stir(self, beat_s: float) -> float:
+        """About how many claims have changed hands in the last half second."""
+        return self._stir * math.exp(min(0.0, self._renamed_s - beat_s) / _STIR_FADE_S)
+
     def oldest_rank(self, induct: NodeId) -> int:
         if induct not in self._oldest:
             self._oldest[induct] = min([entry.rank for entry in self.parcels[induct].values()])
@@ -122,10 +128,11 @@ class Book:
             if not parcels:
                 del self.parcels[induct]
         elif robot != named:
-            self.renames += 1
-            if beat_s > self._renamed_s + _CALM_S:
-                self.stirred_s = beat_s
-            self._renamed_s = beat_s
+            if beat_s > self._renamed_s:
+                if beat_s > self._renamed_s + _CALM_S:
+                    self.stirred_s = beat_s
+                self._stir, self._renamed_s = self.stir(beat_s), beat_s
+            self._stir += 1
             self.named_s[key] = beat_s
             self._on_view(int.from_bytes(packed[:LOT_BYTES]), robot)
 

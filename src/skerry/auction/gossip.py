@@ -26,7 +26,6 @@ _FADE_EVERY_S = 2.0
 _AIR_OVERHEAD_BYTES = 76
 _CREDIT_S = 0.03
 _MOST_NOTICES_WAITING = 512
-_STIR_FADE_S = 0.5
 
 
 class Gossip:
@@ -52,10 +51,6 @@ class Gossip:
         self._beacon_s = self._fade_s = self._due_s = 0.0
         self._credit_s = 0.0
         """The beat up to which this node has used its share of the air."""
-        self._stir = 0.0
-        """About how many claims have changed hands in the last half second."""
-        self._renames = 0
-        self._sent_s = 0.0
 
     def publish(self, entry: Entry, beat_s: float) -> None:
         packed = entry.pack()
@@ -173,11 +168,8 @@ class Gossip:
 
     def _beacon_gap_s(self, beat_s: float) -> float:
         """Shorter while much is changing hands: a link that has just come up may have a lot to carry."""
-        self._stir /= 1 + (beat_s - self._sent_s) / _STIR_FADE_S
-        self._stir += self.book.renames - self._renames
-        self._sent_s, self._renames = beat_s, self.book.renames
         gap_s = self.neighbours.beacon_s
         if not self.neighbours.quiet:
-            haste = min(self._tuning.haste, 1 + self._stir / self._tuning.stirred)
+            haste = min(self._tuning.haste, 1 + self.book.stir(beat_s) / self._tuning.stirred)
             gap_s = min(gap_s, max(gap_s / haste, self._repair.in_flight_s))
         return gap_s * self._random.uniform(0.8, 1.2)

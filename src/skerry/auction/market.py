@@ -51,7 +51,9 @@ class Market:
 
     @property
     def trading(self) -> bool:
-        """Whether claims that stand may be outbid or given up for better ones."""
+        """Whether claims that stand may be outbid or given up for better ones: not in a storm of news."""
+        if self._book.stir(self.beat_s) > self._tuning.storm:
+            return False
         return not self.halted or self.beat_s < self._book.stirred_s + _HALTED_TRADING_S
 
     def choose(
@@ -60,7 +62,7 @@ class Market:
         """The best parcel that can be won at one position of the bundle, if it is better than `mine`."""
         book, cost_of = self._book, trips.cost_s
         bound = self._notices.bound.get(self._me, NOBODY)
-        if first and bound in book.parcels and bound not in shunned and not self.halted:
+        if first and bound in book.parcels and bound not in shunned and self.trading and not self.halted:
             cost_s = cost_of(bound)
             if cost_s <= self._tuning.approach_s and (earlier := self._earlier(bound, cost_s, mine)):
                 return Choice(earlier, self.beat_s)

@@ -36,7 +36,9 @@ class Staging:
     ) -> NodeId | None:
         best, best_s = goal, 0.0
         if goal is not None:
-            best_s = self._worth_s(goal, trips, beat_s) * self._tuning.loyalty - self._toll_s(goal, trips)
+            best_s = self._worth_s(goal, trips, beat_s) * (
+                self._tuning.loyalty if trips.free_in_s else self._tuning.empty_loyalty
+            ) - self._toll_s(goal, trips)
         for induct in self._choices(free_cell, beat_s):
             # A line looks short until the robot has been near enough, for long enough, to hear all of it.
             known = self._notices.near_since_s.get(induct, beat_s) <= beat_s - RENEW_S
@@ -69,7 +71,11 @@ class Staging:
 
     def _choices(self, cell: Cell, beat_s: float) -> list[NodeId]:
         """Where the hall is in pieces, every far line looks short, and robots would never stop driving."""
-        choices = nearest(self._setting.floor, cell, self._tuning.choices)
+        # Far news is slow, so if all looked far at every turn, dozens would set out for one gap.
+        far = self._setting.random.random() < self._tuning.far_chance
+        choices = nearest(
+            self._setting.floor, cell, self._tuning.far_choices if far else self._tuning.choices
+        )
         heard = sum(self._unheard_s(induct, beat_s) <= _FRESH_S for induct in choices)
         return (
             choices if heard >= self._tuning.whole * len(choices) else choices[: self._tuning.blind_choices]

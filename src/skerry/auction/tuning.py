@@ -22,6 +22,8 @@ class Tuning:
     """How long a parcel is left to the robots ahead in its station's line."""
     settle_s: float = 1.0
     """How long a new claim is left in peace, so that the hall hears one name at a time."""
+    storm: float = 50.0
+    """No claim is traded while more than this many have changed hands in the last half second."""
     stale_s: float = 7.0
     """Parcels that were last heard of longer ago have most likely gone; only the station's line bids."""
     approach_s: float = 9.0
@@ -34,8 +36,10 @@ class Tuning:
     calls: bool = True
     commit_s: float = 50.0
     """A loaded robot answers a call once it will be free within this time."""
-    choices: int = 30
-    """A robot weighs the calls of this many of the nearest stations."""
+    choices: int = 10
+    far_choices: int = 30
+    far_chance: float = 0.15
+    """A robot weighs the calls of its nearest `choices` stations, and now and then of `far_choices`."""
     blind_choices: int = 6
     whole: float = 0.9
     """Unless it has lately heard this share of them, only of the nearest `blind_choices`."""
@@ -46,6 +50,7 @@ class Tuning:
     """What is left of a call's worth when its station is out of touch: others will have answered it."""
     loyalty: float = 1.15
     """Another station's call must be worth this many times as much as the one in hand."""
+    empty_loyalty: float = 1.15
     toll: float = 0.02
     """What a second of empty driving costs, in seconds of waiting."""
     foresight_s: float = 25.0
