@@ -82,11 +82,11 @@ def a_silent_drop_on_a_full_queue(patch):
 
 
 BUGS = {  # the checker's clauses that give each away, and where to start looking
-    acknowledging_before_the_write_is_durable: ({"lost"}, 0),
+    acknowledging_before_the_write_is_durable: ({"lost"}, 10),
     a_second_token_after_a_restart: ({"twice"}, 0),
-    comparing_wall_clocks: ({"steady", "merged"}, 0),
-    a_lease_that_never_ends: ({"stale"}, 9),
-    answering_from_an_old_disk: ({"lost", "not final"}, 5),
+    comparing_wall_clocks: ({"steady", "merged"}, 1),
+    a_lease_that_never_ends: ({"stale"}, 28),
+    answering_from_an_old_disk: ({"lost", "not final"}, 78),
     a_silent_drop_on_a_full_queue: ({"silent"}, 2),
 }
 
