@@ -11,7 +11,7 @@ from itertools import islice
 from skerry.auction import message
 from skerry.auction.book import NEVER, Book
 from skerry.auction.digest import Digest
-from skerry.auction.entry import ENTRY_BYTES, PLACE_BYTES, Entry, Place, induct_of
+from skerry.auction.entry import ENTRY_BYTES, PLACE_BYTES, Entry, Place
 from skerry.auction.message import HEAD_BYTES, MOST_ITEMS, Message
 from skerry.auction.neighbours import Neighbours
 from skerry.auction.notices import NOTICE_BYTES, Notice, Notices
@@ -102,8 +102,6 @@ class Gossip:
         for packed in entries:
             if packed not in current:
                 key = packed[:PLACE_BYTES]
-                if self._tuning.near_claims_only and induct_of(key) not in self.notices.near_since_s:
-                    continue
                 if packed > held.get(key, b"") and book.merge(packed, beat_s):
                     if sends:
                         self._outbox[key] = sends

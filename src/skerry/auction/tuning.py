@@ -83,6 +83,3 @@ class Tuning:
     """Inventories are at least this far apart, and take at most this much of a node's share of the air."""
     airtime_share: float = 0.75
     repair: bool = True
-    near_claims_only: bool = False
-    """Claims travel no farther than notices do. Breaks promises 3 and 4; needs `repair` off, since
-    neighbours' books then differ by design."""
