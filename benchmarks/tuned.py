@@ -1,6 +1,6 @@
 """Runs any `skerry` command with other settings of the auction.
 
-    python benchmarks/tuned.py bundle=4 run scenarios/other/storm.toml --out runs/storm --drain 0
+python benchmarks/tuned.py bundle=4 run scenarios/other/storm.toml --out runs/storm --drain 0
 """
 
 import os
