@@ -62,7 +62,9 @@ class Target:
     def meets(self, value: float, limit: float | None) -> bool:
         return limit is not None and (value >= limit if self.at_least else value <= limit)
 
-    def verdict(self, value: float) -> str:
+    def verdict(self, value: float | None) -> str:
+        if value is None:
+            return "not measured"
         if not self.meets(value, self.must):
             return "**missed**"
         return "met" if self.aim is None else "aim met" if self.meets(value, self.aim) else "met, aim missed"
@@ -160,14 +162,15 @@ def run(scenario: Path, strategy: str, seed: int, drain_s: float | None, out: Pa
 
 
 def table(measured: dict[str, Runs], seeds: Sequence[int]) -> tuple[list[str], bool]:
-    """Its lines, and whether every "must" in it was met."""
+    """Its lines, and whether no "must" in it was missed."""
     rows = [["scenario", "figure", "must", "aim", "pooled", "", *(f"seed {seed}" for seed in seeds)]]
     met = True
     for scenario, runs in measured.items():
         for target in TARGETS:
-            if target.scenario != scenario or (value := target.measure(runs)) is None:
+            if target.scenario != scenario:
                 continue
-            met &= target.meets(value, target.must)
+            value = target.measure(runs)
+            met &= value is None or target.meets(value, target.must)
             asked = target.asked(target.must), target.asked(target.aim)
             each = (target.shown(target.measure(runs.on({seed}))) for seed in seeds)
             rows.append([scenario, target.name, *asked, target.shown(value), target.verdict(value), *each])

@@ -19,7 +19,11 @@ Two excuses are new. A crash after a spell of failed writes is a lost disk, whic
 rule had let through as "in the act of taking". A station and its mirror that are both retired are beyond the bound.
 
 A wrong guess: that the history held every outage. A partition between machines was off the record, so the new rule for
-503s would have failed an honest run on a cluster. Each machine now records whom it misses (`apart`).
+503s would have failed an honest run on several machines. Each machine now records whom it misses (`apart`).
+
+A review found that excuse too wide in its turn. The history didn't say who had missed whom, or who mirrors whom, so a moment's lost contact between any
+two machines excused 30 s of 503 at every station, and an eject station counted as gone even for an induct station on its own side. Both are
+recorded now (`missed_by`, `mirrors_of`), and the cut must lie between the parties (`TestPartition`).
 
 ## What the stricter check found
 `skerry fuzz --seeds 900`: one failure of promise 1, seed 624. An eject station was cleared to take a parcel and crashed. The

@@ -54,6 +54,7 @@ def test_a_partition_is_on_record_but_does_not_outlive_its_witness(tmp_path: Pat
     life(tmp_path, 0, 4, [], [WHOLE, Apart([2, 3], True, t=3.0)])
     life(tmp_path, 1, 10, [End(True, t=10.0)])
     assert [(apart.on, apart.t) for apart in gathered(tmp_path).of(Apart)] == [(True, 3.0), (False, 4.2)]
+    assert all(list(apart.missed_by) == [0, 1] for apart in read_history(tmp_path).of(Apart))
 
 
 @pytest.mark.parametrize(("groups", "since"), [((WHOLE,), 2.5), (None, -0.2)])

@@ -71,6 +71,47 @@ def test_a_partition_between_machines_is_an_excuse_while_it_lasts() -> None:
     assert not Story().add(cut, Submit("b", INDUCT, EJECT, t=20), Refuse("b", 503, t=50)).broken()
 
 
+class TestPartition:
+    """Four machines, each with one induct station. The first one's mirrors are on the next two."""
+
+    SETUP = Setup(
+        "four", 1, "auction", "run", 3, ["EEEES"], mirrors_of={INDUCT: [INDUCT + 1, INDUCT + 2]}, t=0
+    )
+    NEEDLESS = frozenset({(6, "needless 503")})
+
+    def cut(self, one: NodeId, other: NodeId, start: float = 10, end: float = 990) -> list[Event]:
+        return [Apart([other], on, [one], t=t) for on, t in ((True, start), (False, end))]
+
+    def refused(self, *events: Event) -> Broken:
+        request = Submit("b", INDUCT, EJECT, t=100), Refuse("b", 503, t=130)
+        return Story(end=1000).add(self.SETUP, *request, *events).broken()
+
+    def test_503_needs_both_mirrors_out_of_reach(self) -> None:
+        assert self.refused(*self.cut(INDUCT, INDUCT + 3)) == self.NEEDLESS
+        assert self.refused(*self.cut(INDUCT + 1, INDUCT + 2)) == self.NEEDLESS
+        assert self.refused(*self.cut(INDUCT, INDUCT + 1)) == self.NEEDLESS
+        assert not self.refused(*self.cut(INDUCT, INDUCT + 1), *self.cut(INDUCT + 2, INDUCT))
+
+    def test_or_one_while_the_station_catches_up_or_the_other_is_retired(self) -> None:
+        cut = self.cut(INDUCT, INDUCT + 1, start=50)
+        assert not self.refused(*cut, *crashed(INDUCT, 55, 60))
+        assert self.refused(*cut, *crashed(INDUCT, 5, 10)) == self.NEEDLESS
+        assert not self.refused(*cut, Retire(INDUCT + 2, t=20))
+
+    def test_and_at_the_last_try(self) -> None:
+        for end, broken in ((101, self.NEEDLESS), (125, set())):
+            cuts = (event for mirror in (1, 2) for event in self.cut(INDUCT, INDUCT + mirror, end=end))
+            assert self.refused(*cuts) == broken
+
+    def test_an_eject_station_is_gone_only_for_those_who_miss_it(self) -> None:
+        assert on_belt(self.SETUP, *self.cut(INDUCT + 3, EJECT), given_up("eject_down")) == FETCHABLE
+        assert not on_belt(self.SETUP, *self.cut(INDUCT, EJECT), given_up("eject_down"))
+
+    def test_a_parcel_is_held_up_only_by_a_cut_between_those_who_handle_it(self) -> None:
+        assert carried(self.SETUP, *self.cut(INDUCT, INDUCT + 3), given_up("carrier_lost")) == HASTY
+        assert not carried(self.SETUP, *self.cut(EJECT, 0), given_up("carrier_lost"))
+
+
 class TestEvidenceLost:
     def test_a_disk_that_was_lost_before_the_pickup_held_no_receipt(self) -> None:
         assert carried(*crashed(EJECT, 2, 3, "empty"), given_up("unconfirmed")) == UNCONFIRMED

@@ -181,9 +181,10 @@ def _floor(lives: Sequence[_Life]) -> Iterator[events.Event]:
         for event in life.floor or ():
             if isinstance(event, events.Apart):
                 missed[tuple(event.nodes)] = event.on
-                yield event
+                yield events.Apart(event.nodes, event.on, life.nodes, t=event.t)
         if life.lost_at < math.inf:  # it will never say that it has contact again
-            yield from (events.Apart(nodes, False, t=life.lost_at) for nodes, on in missed.items() if on)
+            for nodes in filter(missed.get, missed):
+                yield events.Apart(nodes, False, life.nodes, t=life.lost_at)
 
 
 def _groups(lives: Sequence[_Life]) -> Iterator[events.Groups]:

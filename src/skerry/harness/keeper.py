@@ -63,7 +63,9 @@ class Keeper:
         self._roster = Roster(stage.mine, self._physics.health, self._order, self._publish)
         writer = stage.writer(scribe.NAME)
         self._scribe = scribe.Scribe(writer)
-        Chronicle(stage.cast, writer).start(stage.strategy.name, "up" if stage.endless else "run")
+        Chronicle(stage.cast, writer).start(
+            stage.strategy.name, "up" if stage.endless else "run", stage.mirrors
+        )
         self._writer = stage.writer(
             f"{survey.NAME}-{self._company.stream:08x}" if self._company else survey.NAME
         )

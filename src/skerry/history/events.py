@@ -46,6 +46,7 @@ class Setup(Event):
     cell_m: float = 1.0
     radio: bool = True  # False under a central dispatcher, where only stations have views
     scenario: dict[str, Any] = {}
+    mirrors_of: dict[NodeId, Sequence[NodeId]] = {}
 
 
 def rows_of(floor: Floor) -> list[str]:
@@ -117,6 +118,7 @@ class Apart(Event):
 
     nodes: Sequence[NodeId]
     on: bool
+    missed_by: Sequence[NodeId] = ()  # that one machine's nodes; none, if it is not known which it was
 
 
 class Clock(Event):

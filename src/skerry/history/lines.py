@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from skerry.history.events import Drop, Event, Groups, Note, Positions
+from skerry.history.events import Drop, Event, Groups, Note, Positions, Setup
 from skerry.history.lots import LotBook
 from skerry.history.reader import History, ViewPiece
 from skerry.hub.names import NOBODY, name_of
@@ -46,8 +46,10 @@ def shown(event: Event) -> dict[str, Any]:
     for key in _NODE_FIELDS:
         if fields.get(key) is not None:
             fields[key] = _name(fields[key])
-    for key in fields.keys() & {"nodes", "mirrors"}:
+    for key in fields.keys() & {"nodes", "mirrors", "missed_by"}:
         fields[key] = [_name(node) for node in fields[key]]
+    if isinstance(event, Setup):
+        fields["mirrors_of"] = {_name(own): list(map(_name, its)) for own, its in event.mirrors_of.items()}
     if isinstance(event, Drop) and event.at is None:
         fields["at"] = "reject"
     return head | fields

@@ -1,5 +1,7 @@
 """A history, sorted for the questions that the promises and the figures ask of it."""
 
+from collections.abc import Sequence
+
 from skerry.history import History
 from skerry.history.events import End, Groups, Setup, Start, Unwitnessed
 from skerry.hub.errors import BadInput
@@ -43,6 +45,10 @@ class Evidence:
         if track is None or parcel.induct is None:
             return []
         return track.of_seat(int(self.roster.seat[parcel.induct]))
+
+    def mirrors_of(self, induct: NodeId) -> Sequence[NodeId] | None:
+        """None, if the history doesn't say."""
+        return self.setup.mirrors_of.get(induct) if self.setup else None
 
     def unwitnessed(self, node: NodeId) -> list[tuple[float, float]]:
         return [(e.t, e.t + e.for_s) for e in self.history.of(Unwitnessed) if node in e.nodes]

@@ -61,7 +61,11 @@ class Excuses:
         if self._retired(by).keys() & {self._submit.induct, self._submit.eject} or self._eject_gone(by):
             return True
         delays = list(self._freezes())
-        for outage in (*self._outages, *self._outages.partitions):
+        parties = {handover.robot, self._submit.eject, *self._keepers()}
+        for outage in (
+            *self._outages,
+            *(cut for node in parties for cut in self._outages.apart(node, parties)),
+        ):
             if outage.kind == "drain":
                 continue
             keeper_gone = kind_of(outage.node) is Kind.INDUCT and outage.end - outage.start >= GONE_S
@@ -90,7 +94,9 @@ class Excuses:
         """Away for GONE_S already, when the outcome may have been decided. Short gaps don't count as back."""
         since = until = -math.inf
         eject = self._submit.eject
-        apart = [outage for outage in self._outages.partitions if outage.node == eject and outage.start <= by]
+        # It is gone only for whoever decides: the induct station, or once that is retired, a mirror.
+        stewards = self._keepers() if self._submit.induct in self._retired(by) else [self._submit.induct]
+        apart = [outage for outage in self._outages.apart(eject, stewards) if outage.start <= by]
         for outage in sorted(self._outages.during(eject, -math.inf, by) + apart, key=attrgetter("start")):
             if outage.start > until + 1.0:
                 since = outage.start
@@ -132,6 +138,9 @@ class Excuses:
         """A carrier that lives is evidence: it vouches for the drop, or it still has the parcel."""
         stops = self._outages.during(carrier, crash.start - _MOMENT_S, min(crash.end + _MOMENT_S, self._by))
         return any(stop.kind in STOPS for stop in stops)
+
+    def _keepers(self) -> list[NodeId]:
+        return [self._submit.induct, *(self._evidence.mirrors_of(self._submit.induct) or ())]
 
     def _retired(self, by: float) -> dict[NodeId, Retire]:
         return {event.node: event for event in self._evidence.history.of(Retire) if event.t <= by}

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from skerry.history import History
@@ -23,12 +23,23 @@ class Outage:
     reborn: float = math.inf  # a new life may begin to act a moment before the harness records `Up`
 
 
+@dataclass(slots=True)
+class _Partition:
+    nodes: set[NodeId]
+    missed_by: set[NodeId]  # empty if that was not recorded
+    start: float
+    end: float = math.inf
+
+    def hides(self, node: NodeId, viewer: NodeId) -> bool:
+        return node in self.nodes and (
+            viewer in self.missed_by if self.missed_by else viewer not in self.nodes
+        )
+
+
 class Outages:
     def __init__(self, history: History) -> None:
         self._of: defaultdict[NodeId, list[Outage]] = defaultdict(list)
-        self.partitions: list[Outage] = []
-        """When a node's machine was out of some other's reach. That is no outage of the node's own."""
-        apart: defaultdict[NodeId, list[Outage]] = defaultdict(list)
+        self._partitions: list[_Partition] = []
         by_fault: dict[int, list[Outage]] = {}
         for event in history.events:
             match event:
@@ -50,13 +61,13 @@ class Outages:
                     for outage in by_fault[event.number]:
                         self._of[outage.node].append(outage)
                 case Apart(on=True):
-                    for node in event.nodes:
-                        apart[node].append(Outage(node, "partition", event.t))
-                        self.partitions.append(apart[node][-1])
+                    self._partitions.append(_Partition(set(event.nodes), set(event.missed_by), event.t))
                 case Apart():
-                    for node in event.nodes:
-                        if apart[node]:
-                            apart[node].pop().end = event.t
+                    sides = set(event.nodes), set(event.missed_by), math.inf
+                    for partition in reversed(self._partitions):
+                        if (partition.nodes, partition.missed_by, partition.end) == sides:
+                            partition.end = event.t
+                            break
                 case Mend():
                     for outage in by_fault.pop(event.number, ()):
                         outage.end = event.t
@@ -67,6 +78,18 @@ class Outages:
 
     def during(self, node: NodeId, start: float, end: float) -> list[Outage]:
         return [outage for outage in self._of.get(node, ()) if outage.start <= end and outage.end >= start]
+
+    def apart(self, node: NodeId, others: Iterable[NodeId]) -> list[Outage]:
+        """When a node's machine and one of those others' were out of contact, whichever of them noticed.
+
+        That is no outage of the node's own: to everyone on its side it is as good as ever.
+        """
+        others = tuple(others)
+        return [
+            Outage(node, "partition", partition.start, partition.end)
+            for partition in self._partitions
+            if any(partition.hides(node, other) or partition.hides(other, node) for other in others)
+        ]
 
     def _open(self, node: NodeId, *kinds: str) -> list[Outage]:
         return [outage for outage in self._of[node] if outage.kind in kinds and outage.end == math.inf]

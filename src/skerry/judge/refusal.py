@@ -82,13 +82,33 @@ def _check_refusal(
 
 def _may_be_unsafe(evidence: Evidence, submit: Submit, refuse: Refuse) -> bool:
     """Any station may be a mirror of this one. A retired one stays shut, as does a ledger that was lost."""
-    troubles = (*evidence.outages, *evidence.outages.partitions)
-    outages = [o for o in troubles if kind_of(o.node) is Kind.INDUCT and o.start <= refuse.t]
+    outages = [o for o in evidence.outages if kind_of(o.node) is Kind.INDUCT and o.start <= refuse.t]
     return (
         any(o.end >= submit.t and (o.kind != "drain" or o.node == submit.induct) for o in outages)
         or any(event.node == submit.induct and event.t <= refuse.t for event in evidence.history.of(Retire))
         or sum(o.disk != "kept" for o in outages) > 1
+        or _cut_off(evidence, submit.induct, refuse)
     )
+
+
+def _cut_off(evidence: Evidence, induct: NodeId, refuse: Refuse) -> bool:
+    """By a partition between machines, at the client's last try. One mirror in reach is enough to save with,
+    unless a keeper has restarted and must hear from both of the others first."""
+    outages, since = evidence.outages, refuse.t - _LAST_TRY_S
+    if (mirrors := evidence.mirrors_of(induct)) is None:
+        inducts = range(Kind.INDUCT, Kind.EJECT)
+        return any(cut.start <= refuse.t and cut.end >= since for cut in outages.apart(induct, inducts))
+    retired = {event.node for event in evidence.history.of(Retire) if event.t <= refuse.t}
+    cuts = [
+        [cut for cut in outages.apart(induct, [mirror]) if cut.start <= refuse.t and cut.end >= since]
+        for mirror in mirrors
+        if mirror not in retired
+    ]
+    if not any(cuts):
+        return False
+    began = min(cut.start for each in cuts for cut in each) - _LAST_TRY_S
+    stops = [outage for keeper in (induct, *mirrors) for outage in outages.during(keeper, began, refuse.t)]
+    return all(cuts) or any(outage.kind == "crash" for outage in stops)
 
 
 def _check_room(evidence: Evidence, finding: Finding, induct: NodeId, parcels: list[Parcel]) -> None:

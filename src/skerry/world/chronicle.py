@@ -6,6 +6,7 @@ import numpy as np
 from skerry.history import Writer, events
 from skerry.hub.names import Kind, kind_of
 from skerry.hub.ports import LEASE_S
+from skerry.wire import Mirrors
 from skerry.world.cast import Cast
 from skerry.world.facts import Admitted, Diverted, Drop, Fact, Handover, Hit
 from skerry.world.links import Mesh
@@ -55,7 +56,7 @@ class Chronicle(FactBook):
         self._groups = b""
         self._driven = (0.0, 0.0, 0.0)
 
-    def start(self, strategy: str, driver: str) -> None:
+    def start(self, strategy: str, driver: str, mirrors: Mirrors) -> None:
         scenario, floor = self._cast.scenario, self._cast.floor
         fleet = scenario.fleet
         self._write(
@@ -74,6 +75,7 @@ class Chronicle(FactBook):
                 floor.cell_m,
                 radio=strategy != "central",
                 scenario=_portable(msgspec.to_builtins(scenario)),
+                mirrors_of=dict(mirrors),
             )
         )
 
