@@ -1,6 +1,6 @@
 """How long the checker and the report take on a made-up history of any size.
 
-    python benchmarks/checker.py /tmp/made-up --robots 3600 --tasks 8400 --seconds 700
+    python benchmarks/checker.py runs/made-up --robots 3600 --tasks 8400 --seconds 700
 
 Every node changes its view of every task three times, a third of the tasks are slow to settle, a few robots
 drop out of the group and come back ten times a second, and robots crash throughout.

@@ -16,7 +16,7 @@ tasks x diameter rounds. **Bid warping** (Johnson et al. 2012) gets convergence 
 true score, but never bid above an earlier bid of the bundle.
 
 It assumes rounds, one clock, links that lose nothing, a list of tasks that everybody knows, and messages of
-any length. Hallbrook has none of the five. Each of the brief's three failures comes from one of its parts:
+any length. Hallbrook has none of the five. Each of the three failures that the hub fears comes from one of its parts:
 
 | part | failure |
 | --- | --- |
@@ -49,7 +49,7 @@ that relayed the bid, so two robots can settle one tie differently.
 | ACBBA, ED-CBBA | messages that hold only changes | the airtime cap: the whole state is several frames |
 | CBBA-PR, nearly | short bundles that are re-priced when a lot is lost, not released | one lost task should cost only what depended on it |
 | GCBBA | the lesson that bidding less, and later, settles sooner; not its rounds, diameter or flags | our groups change many times a minute, and no robot knows their size |
-| LCBA | each connected group works alone | it is the brief's idea, and needs no code: a node merges what it hears |
+| LCBA | each connected group works alone | it is the idea that we start from, and needs no code: a node merges what it hears |
 | LCBA's mistakes | ties go by the bidder's id; nobody waits for, or announces, convergence | a relay must not change the result, and a lone robot always looks converged |
 
 None of them keeps a parcel from being carried twice: across a split, two claims for one task are correct

@@ -66,7 +66,7 @@ one task for every two robots arrives at once. Then a third of the fleet is cut 
 - **Cascades.** Bids a task grow nearly with the fleet, so all bids grow nearly with its square: 44,000 for
   300 tasks. Every robot that hears of a task before it hears of the best bid, bids.
 - **Merge storms.** Every open task is in conflict, and each loser bids again: 65 new bids a task at 600
-  robots. Clocks were up to 300 s off, which this version never looks at (60), so the brief's wrong winner
+  robots. Clocks were up to 300 s off, which this version never looks at (60), so a wrong winner
   by skew is designed out here and not measured.
 
 **Is it our pacing?** With the cap raised from 20 to 100 frames a second (`FRAME_S = 0.01`, with back-off;

@@ -9,7 +9,8 @@ from hypothesis import strategies as st
 from skerry import dock as said
 from skerry.hub.ports import Label, Setting
 from skerry.hub.strategy import NOTE_BYTES
-from tests.induct.hall import EJECT, HOME, KEY, Hall, Line
+from tests.induct.fittings import Line
+from tests.induct.hall import EJECT, HOME, KEY, Hall
 
 texts = st.one_of(st.text(max_size=4), st.just("p"), st.integers(1050, 1150).map(lambda size: "x" * size))
 nodes = st.one_of(st.sampled_from([HOME, EJECT]), st.integers(-(2**63), 2**63))

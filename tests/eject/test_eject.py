@@ -4,7 +4,8 @@ import math
 
 from skerry.hub.orders import Order
 from skerry.hub.ports import Label
-from tests.induct.hall import EJECT, HANDLING_S, HOME, Hall, Point
+from tests.induct.fittings import Point
+from tests.induct.hall import EJECT, HANDLING_S, HOME, Hall
 
 
 def queueing(robots: int) -> Hall:

@@ -19,7 +19,8 @@ from typing import NamedTuple
 from skerry.hub.names import NodeId
 from skerry.hub.orders import OUTCOMES, Answer, Order, Verdict
 from skerry.robot import RobotRules
-from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, DiskFate, Hall, Point, PowerCut
+from tests.induct.fittings import DiskFate, Point, PowerCut
+from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, Hall
 
 TASK = "p"
 _SPARE = 1  # a second robot, which only some stories start

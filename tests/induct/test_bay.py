@@ -5,7 +5,8 @@ import math
 import pytest
 
 from skerry.hub.names import Kind
-from tests.induct.hall import FIRST, HANDLING_S, HOME, SECOND, Hall, PowerCut
+from tests.induct.fittings import PowerCut
+from tests.induct.hall import FIRST, HANDLING_S, HOME, SECOND, Hall
 
 
 def starts(hall: Hall) -> list[float]:

@@ -7,7 +7,8 @@ import pytest
 from skerry.hub.names import Kind
 from skerry.hub.orders import Order, State, Verdict
 from skerry.induct import Query
-from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, UNIX_S, DiskFate, Hall
+from tests.induct.fittings import DiskFate
+from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, UNIX_S, Hall
 
 
 def test_a_repeat_is_200_and_other_contents_are_409() -> None:

@@ -6,7 +6,8 @@ import pytest
 
 from skerry.hub.orders import Order, Verdict
 from skerry.induct import Protection, Query
-from tests.induct.hall import EJECT, FIRST, HOME, SECOND, DiskFate, Hall, Point
+from tests.induct.fittings import DiskFate, Point
+from tests.induct.hall import EJECT, FIRST, HOME, SECOND, Hall
 
 
 @pytest.mark.parametrize(("inducts", "protection"), list(enumerate(reversed(Protection), 1)))

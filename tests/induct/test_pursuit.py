@@ -6,7 +6,8 @@ from random import Random
 import pytest
 
 from skerry.hub.orders import Verdict
-from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, DiskFate, Hall, Point, PowerCut
+from tests.induct.fittings import DiskFate, Point, PowerCut
+from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, Hall
 
 
 def loaded(**settings: int) -> Hall:

@@ -4,7 +4,8 @@ import math
 from unittest.mock import patch
 
 from skerry.robot import Robot
-from tests.induct.hall import EJECT, FIRST, HOME, Fittings, Hall, PowerCut
+from tests.induct.fittings import Fittings, PowerCut
+from tests.induct.hall import EJECT, FIRST, HOME, Hall
 
 
 def test_it_finishes_the_job_after_a_restart_with_an_empty_disk() -> None:

@@ -17,7 +17,7 @@ _RUN = click.Path(exists=True, file_okay=False, path_type=Path)
 @click.command()
 @click.argument("run", metavar="DIR", type=_RUN)
 def check(run: Path) -> None:
-    """Judges a recorded run against the promises, and writes its reports anew."""
+    """Judge a recorded run against the promises, and write its reports anew."""
     sys.exit(conclude(run))
 
 
@@ -25,7 +25,7 @@ def check(run: Path) -> None:
 @click.argument("runs", metavar="DIR...", nargs=-1, required=True, type=_RUN)
 @click.option("--out", required=True, type=click.Path(file_okay=False, path_type=Path), metavar="DIR")
 def compare(runs: tuple[Path, ...], out: Path) -> None:
-    """Lays runs side by side, pooling the parcels of those that differ only in their seed."""
+    """Lay runs side by side, pooling the parcels of those that differ only in their seed."""
     sys.exit(compare_runs(runs, out))
 
 
@@ -33,7 +33,7 @@ def compare(runs: tuple[Path, ...], out: Path) -> None:
 @click.argument("run", metavar="DIR", type=_RUN)
 @click.option("--task", help="Only what is about this task.")
 def history(run: Path, task: str | None) -> None:
-    """Prints a run's history as JSON lines, in time order."""
+    """Print a run's history as JSON lines, in time order."""
     try:
         sys.stdout.buffer.writelines(lines(read_history(run), task))
         sys.stdout.flush()

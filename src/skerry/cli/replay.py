@@ -15,7 +15,7 @@ from skerry.live import serve
 @click.option("--listen", metavar="ADDRESS", default="127.0.0.1", show_default=True)
 @click.option("--port", type=click.IntRange(0, 65535), default=0, help="Default: any that is free.")
 def replay(run: Path, listen: str, port: int) -> None:
-    """Shows a recorded run on the live floor, with a time slider, until interrupted."""
+    """Show a recorded run on the live floor, with a time slider, until interrupted."""
     if not event_files(run):
         raise BadInput(f"{run}: holds no history: expected the --out folder of a run")
     try:

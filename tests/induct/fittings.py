@@ -1,0 +1,235 @@
+"""What stands in for hardware and for the auction in a `Hall`."""
+
+import math
+from collections.abc import Mapping, Sequence
+from functools import partial
+from typing import TYPE_CHECKING, Literal, NamedTuple
+
+from skerry.hub.floor import Cell
+from skerry.hub.names import Kind, NodeId
+from skerry.hub.ports import DiskError, Label, VehicleState
+from skerry.hub.strategy import Outlook
+
+if TYPE_CHECKING:
+    from tests.induct.hall import Hall
+
+HOME = Kind.INDUCT + 0
+HANDLING_S = 3.0
+
+DiskFate = Literal["kept", "old", "empty"]
+Table = dict[str, bytes]
+
+
+class Point(NamedTuple):
+    """Somewhere that a fault can strike."""
+
+    node: NodeId
+    what: str  # "wire", "dock", or "before" or "after" and then "disk", "belt" or "chute"
+    to: NodeId | None = None
+
+
+class PowerCut(BaseException):
+    def __init__(self, disk: DiskFate = "kept", for_s: float = 1.0) -> None:
+        self.disk, self.for_s = disk, for_s
+
+
+class Desk:
+    """The lowest rank goes to the robot that has waited longest."""
+
+    def __init__(self) -> None:
+        self.ranks: dict[str, float] = {}
+        self.named: dict[str, NodeId] = {}
+        self.offers: list[str] = []
+
+    def open(self, epoch: int, now: float) -> None:
+        self.epoch = epoch
+
+    def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
+        self.ranks[task] = rank_s
+        self.named.pop(task, None)
+        self.offers.append(task)
+
+    def close(self, task: str, now: float) -> None:
+        self.ranks.pop(task, None)
+        self.named.pop(task, None)
+
+    def claimant(self, task: str) -> NodeId | None:
+        return self.named.get(task)
+
+    def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
+        task = min(self.ranks, key=self.ranks.__getitem__)
+        self.named[task] = ready[0]
+        return task, ready[0]
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        return math.inf
+
+    def note(self, now: float) -> bytes:
+        return b"desk"
+
+    def on_note(self, note: bytes, now: float) -> None:
+        assert note == b"bidder"
+
+
+class Bidder:
+    def __init__(self) -> None:
+        self.goal: NodeId | None = HOME
+        self.outlook: Outlook | None = None
+        self.silent_docks: list[NodeId] = []
+
+    def on_outlook(self, outlook: Outlook, now: float) -> None:
+        self.outlook = outlook
+
+    def on_silent_dock(self, induct: NodeId, now: float) -> None:
+        self.silent_docks.append(induct)
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        return math.inf
+
+    def note(self, now: float) -> bytes:
+        return b"bidder"
+
+    def on_note(self, note: bytes, now: float) -> None:
+        assert note == b"desk"
+
+
+class Vehicle:
+    """It stays where it is for as long as the trip takes, and then is at its goal."""
+
+    def __init__(self, hall: "Hall", robot: NodeId) -> None:
+        self.hall, self.robot = hall, robot
+        self.cell = hall.floor.cell_of(HOME)
+        self.goal: Cell | None = None
+        self.deck: Label | None = None
+        self.busy_until = 0.0
+        self.speed_m_s = 2.0
+        self.halted = False  # only reported
+        self.trips = 0
+
+    def drive(self, goal: Cell) -> None:
+        self.trips += 1
+        self.goal = None if goal == self.cell else goal
+        drive_s = int(self.hall.floor.field(goal)[self.cell]) / self.speed_m_s
+        self.hall.at(max(self.hall.now, self.busy_until) + drive_s, partial(self._arrive, self.trips))
+        self.hall.at(self.hall.now, self.report)
+
+    def stop(self) -> None:
+        self.trips += 1
+        self.goal = None
+
+    def reject(self, task: str) -> None:
+        if self.deck and self.deck.task == task:
+            self.hall.rejected.append(task)
+            self.handle(None)
+
+    def handle(self, deck: Label | None) -> None:
+        self.deck, self.busy_until = deck, self.hall.now + HANDLING_S
+        self.hall.at(self.hall.now, self.report)
+        self.hall.at(self.busy_until, self.report)
+
+    def stands_at(self, station: NodeId) -> bool:
+        here = self.goal is None and self.cell == self.hall.floor.cell_of(station)
+        return here and self.hall.now >= self.busy_until and self.hall.running(self.robot)
+
+    def report(self) -> None:
+        handling = self.hall.now < self.busy_until
+        state = VehicleState(self.cell, self.goal, 0.0, self.speed_m_s, self.deck, handling, self.halted)
+        if self.hall.running(self.robot):
+            self.hall.call(self.robot, lambda robot, now: robot.on_vehicle(state, now))
+
+    def _arrive(self, trip: int) -> None:
+        if trip == self.trips and self.goal is not None:
+            self.cell, self.goal = self.goal, None
+            self.report()
+
+
+class Fittings:
+    """One node's disk, belt, chute and recorder. They outlast its lives."""
+
+    def __init__(self, hall: "Hall", node: NodeId) -> None:
+        self.hall, self.node = hall, node
+        self.table: Table = {}
+        self.backup: Table = {}
+        self.failing: Literal["", "unwritten", "written"] = ""
+        self.commits = 0
+        self.belt: dict[str, Label] = {}
+        self.busy_until = 0.0
+
+    def load(self) -> Mapping[str, bytes]:
+        return dict(sorted(self.table.items()))
+
+    def commit(self, changes: Mapping[str, bytes | None]) -> None:
+        self._pass("before disk")
+        self.commits += 1
+        if self.failing != "unwritten":
+            self.table = {key: value for key, value in {**self.table, **changes}.items() if value is not None}
+        self._pass("after disk")
+        if self.failing:
+            raise DiskError
+
+    def admit(self, label: Label) -> None:
+        if all(task != label.task for _, task, _, _ in self.hall.handovers):
+            self.belt[label.task] = label
+        self._pass("after belt")
+
+    def divert(self, task: str) -> None:
+        self.belt.pop(task, None)
+        self._pass("after belt")
+
+    def scan(self) -> Sequence[Label]:
+        return list(self.belt.values())
+
+    def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
+        hall, vehicle = self.hall, self.hall.vehicles[robot]
+        if hall.now < self.busy_until or not vehicle.stands_at(self.node) or vehicle.deck:
+            return False
+        self._pass("before belt")
+        assert task in self.belt, f"{task} was handed over twice"
+        assert hall.desks[self.node].claimant(task) == robot
+        hall.handovers.append((hall.now, task, robot, token))
+        self.busy_until = hall.now + HANDLING_S
+        vehicle.handle(self.belt.pop(task))
+        self._pass("after belt")
+        return True
+
+    def take(self, task: str, robot: NodeId) -> bool:
+        vehicle = self.hall.vehicles[robot]
+        if self.hall.now < self.busy_until or not vehicle.stands_at(self.node):
+            return False
+        if not vehicle.deck or vehicle.deck.task != task:
+            return False
+        self._pass("before chute")
+        self.hall.delivered.append(task)
+        self.busy_until = self.hall.now + HANDLING_S
+        vehicle.handle(None)
+        self._pass("after chute")
+        return True
+
+    def count(self, counter: str, by: int = 1) -> None:
+        self.hall.counts[counter] += by
+
+    def event(self, ev: str, **fields: object) -> None: ...
+
+    def view(self, lot: int, claimant: NodeId) -> None: ...
+
+    def lot(self, lot: int, task: str) -> None: ...
+
+    def _pass(self, what: str) -> None:
+        self.hall.fate(Point(self.node, what))
+
+
+class Line:
+    def __init__(self, hall: "Hall", node: NodeId, name: str) -> None:
+        self.hall, self.node, self.name = hall, node, name
+
+    def send(self, to: NodeId, message: bytes) -> None:
+        hall = self.hall
+        hall.counts[f"sent on the {self.name}"] += 1
+        if self.name == "wire":
+            linked = not {self.node, to} & hall.cut and frozenset((self.node, to)) not in hall.parted
+        else:
+            robot, station = sorted((self.node, to))
+            linked = hall.vehicles[robot].cell == hall.floor.cell_of(station)
+        if linked and (delay_s := hall.fate(Point(self.node, self.name, to))) < math.inf:
+            receive = partial(hall.call, to, lambda node, now: getattr(node, f"on_{self.name}")(message, now))
+            hall.at(hall.now + 0.001 + delay_s, receive)
