@@ -23,7 +23,8 @@ A wrong guess: that the history held every outage. A partition between machines 
 
 A review found that excuse too wide in its turn. The history didn't say who had missed whom, or who mirrors whom, so a moment's lost contact between any
 two machines excused 30 s of 503 at every station, and an eject station counted as gone even for an induct station on its own side. Both are
-recorded now (`missed_by`, `mirrors_of`), and the cut must lie between the parties (`TestPartition`).
+recorded now (`missed_by`, `mirrors_of`), and the cut must lie between the parties (`TestPartition`). One honest run
+was tried against it: four machines on loopback with 8 robots, cut in two for 20 s and then in three for 50 s. Its 4 refusals with 503 were all excused.
 
 ## What the stricter check found
 `skerry fuzz --seeds 900`: one failure of promise 1, seed 624. An eject station was cleared to take a parcel and crashed. The
