@@ -7,11 +7,13 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [02](02-baseline.md) The textbook baseline's figures, as they are.
 - [03](03-the-beat.md) Leases without clocks: the beat.
 - [04](04-consensus-as-a-merge.md) Consensus as a merge: one register for each place on a belt.
+- [05](05-gossip.md) Gossip: getting 300 claims to 640 nodes within a second.
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
 - [11](11-outcomes.md) Outcomes that stay true when the eject station forgets.
 - [12](12-dock-and-wire.md) Fresh messages without clocks, and a dock that doesn't idle.
+- [13](13-exploration.md) Exploring the protocol exhaustively, twice.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.
