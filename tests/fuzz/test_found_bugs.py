@@ -12,7 +12,7 @@ from skerry.history import MemoryWriter, events
 from skerry.hub.orders import OUTCOMES, Verdict
 from skerry.judge import judge
 from skerry.sim import Simulation
-from tests.auction.rig import INDUCT, Rig
+from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig
 from tests.induct.hall import FIRST, HOME, Hall
 from tests.world.floors import cast_of
 
@@ -91,3 +91,39 @@ def test_a_station_that_was_retired_behind_its_back_does_not_answer_alone(picked
     hall.crash(FIRST)
     hall.cut.clear()
     assert hall.ask(HOME, "read", HOME, "p").verdict is Verdict.UNAVAILABLE
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_deaf_neighbours_do_not_draw_all_the_questions_of_a_node_that_has_just_started(seed):
+    rig, deaf = Rig(seed=seed), range(1, 31)
+    station = rig.station()
+    for robot in (0, *deaf):
+        rig.robot(robot, 5 + 4 * robot)
+    rig.offer(*"abcdefgh")
+    rig.run(3.2)
+    rig.hears = lambda sender, hearer: hearer not in deaf
+    for task in "abcdefgh":
+        station.close(task, rig.members[INDUCT].now)
+    station.open(2, rig.members[INDUCT].now)
+    rig.offer("z")
+    rig.run(0.5)
+    rig.station(OTHER_INDUCT)
+    rig.run(2)
+    assert rig.view(OTHER_INDUCT) == rig.view(INDUCT) != {}
+
+
+def test_a_neighbour_that_echoes_first_does_not_hide_the_beat_of_one_that_is_ahead():
+    rig = Rig()
+    rig.hears = lambda sender, hearer: {sender, hearer} in ({2, 3}, {1, INDUCT})
+    rig.robot(1, 5)
+    rig.members[1].running = False
+    rig.robot(2, 50)
+    rig.robot(3, 60)
+    rig.run(20)
+    rig.robot(1, 5)
+    rig.station()
+    rig.offer("a")
+    rig.run(1)
+    rig.hears = lambda sender, hearer: {sender, hearer} in ({2, 3}, {1, INDUCT}, {2, INDUCT})
+    rig.run(1)
+    assert rig.agreed() == {"a": 1}

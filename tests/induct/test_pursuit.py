@@ -251,3 +251,38 @@ def test_the_only_witness_of_a_delivery_stays_until_the_eject_station_has_its_wo
     hall.cut.clear()
     hall.run(10)
     assert hall.outcome("p") == "delivered"
+
+
+def test_an_eject_station_that_wakes_asks_no_clearance_for_a_robot_that_died_meanwhile() -> None:
+    """Found by the fuzzer: it read the robot's old words, was cleared, and crashed."""
+    hall = loaded()
+    hall.fittings[EJECT].busy_until = 60
+    hall.run(15)
+    hall.pause(0)
+    hall.run(5)
+    hall.pause(EJECT)
+    hall.resume(0)
+    hall.run(2)
+    hall.crash(0)
+    hall.run(10)
+    hall.resume(EJECT)
+    hall.run(1)
+    hall.restart(EJECT)
+    hall.run(290)
+    assert hall.outcome("p") == "carrier_lost"
+
+
+def test_a_witness_is_heard_by_an_eject_station_that_is_back_only_briefly() -> None:
+    """Found by the fuzzer: the station crashed again between two reminders, and then the carrier did."""
+    hall = loaded()
+
+    def fate(point: Point) -> float:
+        if point.what == "after chute":
+            hall.at(hall.now + 0.8, lambda: hall.crash(EJECT, for_s=5))
+            hall.at(hall.now + 0.9, lambda: hall.crash(0, "empty"))
+            raise PowerCut(for_s=0.3)
+        return 0.0
+
+    hall.fate = fate
+    hall.run(30)
+    assert hall.outcome("p") == "delivered"

@@ -2,7 +2,8 @@
 
 A digest that differs by one known change is answered with that entry. Otherwise the neighbour that differs
 most is shown an inventory, and sends what is missing from it. Only that one neighbour answers: when all did,
-their answers took more airtime than the news itself.
+their answers took more airtime than the news itself. A deaf neighbour differs most of all and never answers,
+so until the book changes, those that have been asked in vain go to the back.
 """
 
 from skerry.auction.book import NEVER, Book
@@ -16,6 +17,7 @@ from skerry.hub.ports import Setting
 
 _LEAST_IN_FLIGHT_S = 0.025
 _MOST_IN_FLIGHT_S = 0.15
+_MOST_IN_VAIN = 256
 _QUIET_PATIENCE = 3
 """A quiet node lets the others on its spot try first."""
 _QUIET_HANDICAP = 1.5
@@ -31,6 +33,9 @@ class Repair:
         self.in_flight_s = _LEAST_IN_FLIGHT_S
         """A change this young may simply not have reached a neighbour yet."""
         self._ask_after_s = 0.0
+        self._in_vain: dict[NodeId, int] = {}
+        """How often each neighbour has been asked since the digest became `_asked_with`."""
+        self._asked_with = 0
         self._setting = setting
         self._book = book
         self._digest = book.digest
@@ -64,6 +69,8 @@ class Repair:
         if beat_s < self.ask_s:
             return NOBODY, b""
         digest, random = self._digest, self._setting.random
+        if digest.whole != self._asked_with or len(self._in_vain) >= _MOST_IN_VAIN:
+            self._asked_with, self._in_vain = digest.whole, {}
         asked, most, buckets = NOBODY, -NEVER, list[int]()
         for sender, said in self.unequal.items():
             if (
@@ -71,11 +78,13 @@ class Repair:
                 and digest.left_s.get(said.digest, 0.0) < beat_s - _MOST_IN_FLIGHT_S
             ):
                 differing = digest.differing(said.buckets)
-                if (score := len(differing) - _QUIET_HANDICAP * said.quiet + random.random() / 2) > most:
+                handicap = _QUIET_HANDICAP * said.quiet + BUCKETS * self._in_vain.get(sender, 0)
+                if (score := len(differing) - handicap + random.random() / 2) > most:
                     asked, most, buckets = sender, score, differing or list(range(BUCKETS))
         self.unequal, self.ask_s = {}, NEVER
         if asked == NOBODY:
             return NOBODY, b""
+        self._in_vain[asked] = self._in_vain.get(asked, 0) + 1
         random.shuffle(buckets)
         inventory = digest.inventory(buckets, random.randrange(SALTS), room)
         # A large book is always changing somewhere, and asking about it must not crowd out the news.

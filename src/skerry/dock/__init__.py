@@ -60,10 +60,12 @@ class Arrived(_Message, frozen=True, tag=6):
     label: Label
     token: str  # empty if the robot has lost its disk; the ledger then goes by its name
     outlasted: int = 0  # a life of this station that began while the parcel was certainly still aboard
+    visit: int = 0  # echoed from the last `Hold`, to show that these are no old words
 
 
 class Hold(_Message, frozen=True, tag=7):
     task: str
+    visit: int
 
 
 class TurnedAway(_Message, frozen=True, tag=8):

@@ -47,6 +47,7 @@ class _Visit:
     turn_at: float = inf  # when its turn came
     ask_at: float = -inf
     asks: int = 0
+    echoed: bool = False  # the robot has answered since the visit began
     cleared: bool = False
     aboard: bool = False  # the robot is sure that it had the parcel after this life began
 
@@ -79,10 +80,10 @@ class Eject:
         if received is None or kind_of(robot := received.sender) is not Kind.ROBOT:
             return
         match received.message:
-            case said.Arrived(label, token, outlasted):
-                self._arrived(robot, label, token, now)
-                if outlasted == self._dock.life and (visit := self._visits.get(robot)):
-                    visit.aboard |= visit.label == label
+            case said.Arrived(label, token, outlasted, number):
+                if visit := self._arrived(robot, label, token, now):
+                    visit.echoed |= number == visit.number
+                    visit.aboard |= outlasted == self._dock.life
             case said.Halted():
                 self._wire.send(self._setting.random.choice(sorted(self._rules.mirrors)), wired.Halted())
             case said.Dropped(label) if (
@@ -123,20 +124,24 @@ class Eject:
             "wire_peers": len(self._wire),
         }
 
-    def _arrived(self, robot: NodeId, label: Label, token: str, now: float) -> None:
+    def _arrived(self, robot: NodeId, label: Label, token: str, now: float) -> _Visit | None:
         if self._book[label].void:
             self._turn_away(robot, label, "voided_token", now)
         elif label.eject != self._setting.me or label.induct not in self._rules.mirrors:
             self._turn_away(robot, label, "stray_parcel", now)
         elif self._book[label].taken_from is None:
             visit = self._visits.get(robot)
-            if visit and visit.label == label:
+            if visit and visit.label == label and now < visit.heard_at + PRESENT_S:
                 visit.heard_at = now
-            elif len(self._visits) < _QUEUE_MAX:
+            else:
                 self._end_visit(robot, now)
                 self._visited += 1
-                self._visits[robot] = _Visit(label, token, self._visited, now)
-            self._dock.send(robot, said.Hold(label.task))
+                visit = _Visit(label, token, self._visited, now)
+                if len(self._visits) < _QUEUE_MAX:
+                    self._visits[robot] = visit
+            self._dock.send(robot, said.Hold(label.task, visit.number))
+            return visit
+        return None
 
     def _serve(self, now: float) -> float:
         """Gives robots their turns in order. Clearance is asked late, so few are cleared but not taken."""
@@ -148,6 +153,8 @@ class Eject:
             return self._free_at - _ASK_AHEAD_S
         wake = min(visit.heard_at for visit in self._visits.values()) + PRESENT_S
         for robot, visit in list(self._visits.items()):
+            if not visit.echoed:  # its words may have lain in a buffer since before it died
+                continue
             visit.turn_at = min(visit.turn_at, now)
             if not visit.cleared:
                 wake = min(wake, self._ask(robot, visit, now))

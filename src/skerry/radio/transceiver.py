@@ -36,6 +36,7 @@ class Transceiver:
         self._greeted = False
         self._nonce = _NO_NONCE
         self._nonce_until = 0.0
+        self._asking = False
         self._to_echo: dict[bytes, None] = {}
         self._greet_after = float("-inf")
         self._heads: set[int] = set()
@@ -87,7 +88,8 @@ class Transceiver:
         nonces = [payload[at : at + _NONCE_BYTES] for at in range(0, len(payload), _NONCE_BYTES)]
         if self._nonce != _NO_NONCE and self._nonce in nonces[1:] and now < self._nonce_until:
             self.beat.catch_up(sent_s, now)
-            self._greeted, self._nonce = True, _NO_NONCE
+            # The nonce stays good: the first to echo it need not be the neighbour that is ahead.
+            self._greeted, self._asking = True, False
         room = self.payload_bytes // _NONCE_BYTES - 1
         if len(payload) >= _NONCE_BYTES and nonces[0] != _NO_NONCE and len(self._to_echo) < room:
             self._to_echo[nonces[0]] = None
@@ -95,12 +97,13 @@ class Transceiver:
     def _challenge(self, now: float) -> None:
         if self._nonce == _NO_NONCE or now >= self._nonce_until:
             self._nonce, self._nonce_until = self._random.randbytes(_NONCE_BYTES), now + FRESH_S
+        self._asking = True
         self._greet(now)
 
     def _greet(self, now: float) -> None:
         if now >= self._greet_after:
             self._greet_after = now + _GREETING_GAP_S
-            nonce = self._nonce if now < self._nonce_until else _NO_NONCE
+            nonce = self._nonce if self._asking and now < self._nonce_until else _NO_NONCE
             self._transmit(nonce + b"".join(self._to_echo), now, greeting=True)
             self._to_echo.clear()
 

@@ -24,6 +24,7 @@ _STATIONS_REMEMBERED = 16
 _SILENT_S = 3.0
 _REORDER_S = 0.5
 _OUTWAITING = 1.5
+_WITNESS_GAP_S = 0.25  # an eject station that has crashed once may not be back for long
 
 
 class RobotRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -58,7 +59,7 @@ class Robot:
         self._noted = ""  # the last task that an eject station has said it wrote down
         self._dropped: tuple[Label, float] | None = None  # and when, until then
         self._handled_at = -inf  # when the current loading or unloading will be over
-        self._remind_at = self._say_halted_at = -inf
+        self._reminded_at = self._say_halted_at = -inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         wake = self._bidder.step(now, frames)
@@ -94,9 +95,12 @@ class Robot:
                 self._welcomed(welcome, stay, now)
             case said.Grant(task, token):
                 self._pocket.keep_token(task, token)
-            case said.Hold(task) if stay and stay.task == task:
+            case said.Hold(task, visit) if stay and stay.task == task:
                 was_silent = stay.silent_s >= _SILENT_S
                 stay.held_by(received.life, now)
+                if visit != stay.visit and self._state and self._state.deck:
+                    stay.visit = visit
+                    self._dock.send(stay.station, self._arrival(stay, self._state.deck, outlasted=0))
                 if was_silent:
                     self._tell_outlook(now)
             case said.TurnedAway(task) if stay and stay.task == task:
@@ -215,10 +219,13 @@ class Robot:
             self._rejected = label
             self._vehicle.reject(label.task)
         else:
-            self._dock.send(stay.station, said.Arrived(label, self._pocket.token(label.task), stay.outlasted))
+            self._dock.send(stay.station, self._arrival(stay, label, stay.outlasted))
         stay.spoke(now)
         if _SILENT_S <= stay.silent_s <= _SILENT_S + REPEAT_S:
             self._tell_outlook(now)
+
+    def _arrival(self, stay: Stay, label: Label, outlasted: int) -> said.Arrived:
+        return said.Arrived(label, self._pocket.token(label.task), outlasted, stay.visit)
 
     def _ask_token(self, label: Label, now: float) -> None:
         """The grant is normally here within moments of the parcel. It is asked for again half way."""
@@ -229,15 +236,16 @@ class Robot:
             self._dock.send(label.induct, said.AskToken(label.task))
 
     def _remind(self, state: VehicleState, now: float) -> None:
-        if now >= self._remind_at:
-            self._remind_at = now + REPEAT_S
+        gap_s = _WITNESS_GAP_S if self._dropped else REPEAT_S
+        if now >= self._reminded_at + gap_s:
+            self._reminded_at = now
             self._pocket.write_drops()
             stands = state.goal is None or state.handling
             if stands and (station := self._station_at(state.cell)) is not None:
                 for label in self._pocket.drops:
                     self._recorder.count("robot_vouched")
                     self._dock.send(station, said.Dropped(label))
-        self._due = min(self._due, self._remind_at)
+        self._due = min(self._due, self._reminded_at + gap_s)
 
     def _say_halted(self, state: VehicleState, now: float) -> None:
         if (station := self._station_at(state.cell)) is not None:
@@ -251,7 +259,7 @@ class Robot:
         if label and label != self._rejected and state and state.cell == self._floor.cell_of(label.eject):
             self._pocket.keep_drop(label)
             self._dropped = (label, now)
-            self._remind_at = now + REPEAT_S  # by then the eject station's own receipt is normally filed
+            self._reminded_at = now  # the eject station's own word normally comes before the first reminder
 
     def _welcomed(self, welcome: said.Welcome, stay: Stay | None, now: float) -> None:
         if welcome.note:

@@ -15,6 +15,7 @@ class Stay:
         self.due = now
         self.turned_away = False
         self._life = self._words = 0  # the station's, and what the robot has said since it first heard it
+        self.visit = 0  # the station's number for this stay
         self.was_answered = False
         self._gap_s = _FIRST_REPEAT_S
         # Summed from the waits between its own words, so a pause of the robot isn't held against the station.
