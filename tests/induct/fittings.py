@@ -104,6 +104,7 @@ class Vehicle:
         self.busy_until = 0.0
         self.speed_m_s = 2.0
         self.halted = False  # only reported
+        self.rejected: Label | None = None
         self.trips = 0
 
     def drive(self, goal: Cell) -> None:
@@ -120,9 +121,10 @@ class Vehicle:
     def reject(self, task: str) -> None:
         if self.deck and self.deck.task == task:
             self.hall.rejected.append(task)
-            self.handle(None)
+            self.handle(None, rejected=self.deck)
 
-    def handle(self, deck: Label | None) -> None:
+    def handle(self, deck: Label | None, rejected: Label | None = None) -> None:
+        self.rejected = rejected
         self.deck, self.busy_until = deck, self.hall.now + HANDLING_S
         self.hall.at(self.hall.now, self.report)
         self.hall.at(self.busy_until, self.report)
@@ -133,7 +135,9 @@ class Vehicle:
 
     def report(self) -> None:
         handling = self.hall.now < self.busy_until
-        state = VehicleState(self.cell, self.goal, 0.0, self.speed_m_s, self.deck, handling, self.halted)
+        state = VehicleState(
+            self.cell, self.goal, 0.0, self.speed_m_s, self.deck, handling, self.halted, self.rejected
+        )
         if self.hall.running(self.robot):
             self.hall.call(self.robot, lambda robot, now: robot.on_vehicle(state, now))
 

@@ -3,6 +3,8 @@
 import math
 from unittest.mock import patch
 
+import pytest
+
 from skerry.robot import Robot
 from tests.induct.fittings import Fittings, PowerCut
 from tests.induct.hall import EJECT, FIRST, HOME, Hall
@@ -56,6 +58,33 @@ def test_it_waits_longer_for_a_station_that_may_have_been_cleared_to_unload_it()
         hall.run(20)
     hall.run(600)
     assert hall.outcome("p") == "delivered"
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_it_vouches_for_the_reject_lane_if_the_station_is_back_just_too_late(restarts: bool) -> None:
+    """Found by the fuzzer: the ledger's own wait had been put off, so the parcel ended `unconfirmed`."""
+    hall = Hall(trip_m=60)
+    with patch.object(Fittings, "take", side_effect=PowerCut("kept", for_s=math.inf)):
+        hall.submit("p")
+        hall.run(200)
+    hall.restart(HOME)
+    hall.run(300, until=lambda: hall.rejected)
+    if restarts:
+        hall.restart(0, "empty")
+    hall.run(4)
+    hall.start(EJECT)
+    hall.run(300)
+    assert (hall.outcome("p"), hall.counts["rejection_from_robot"] > 0) == ("carrier_lost", True)
+
+
+def test_it_does_not_vouch_for_a_reject_that_the_chute_forestalled() -> None:
+    hall = Hall(give_up_s=600)
+    with patch.object(Fittings, "take", side_effect=PowerCut("kept", for_s=450)):
+        hall.submit("p")
+        hall.run(20)
+    with patch.object(hall.vehicles[0], "reject", side_effect=lambda task: hall.vehicles[0].handle(None)):
+        hall.run(800)
+    assert hall.outcome("p") == "unconfirmed"
 
 
 def test_it_is_not_loaded_once_it_is_leaving_for_another_goal() -> None:

@@ -47,6 +47,7 @@ rows = st.builds(
     st.lists(st.tuples(st.integers(1, 7), small)).map(lambda pairs: join_clearances((), tuple(pairs))),
     st.booleans(),
     st.builds(End, st.sampled_from(Ending), small),
+    st.booleans(),
 )
 heads = st.builds(Head, small, small, small, small, small, st.sets(small).map(sorted).map(tuple))
 notices = st.builds(Notice, st.just(1), small, st.sampled_from(Service))

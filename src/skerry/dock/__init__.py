@@ -8,7 +8,8 @@
                                               station: Filed   once the ledger has the receipt
 
 A robot that unloaded but heard no `Filed` says `Dropped` at every station that it stands on, until it does,
-and it stays at the eject station until it has heard one of the two.
+and it stays at the eject station until it has heard one of the two. One that used the reject lane
+says `Rejected` wherever it stands, until it hears `Filed`.
 One that an emergency stop has caught on a station's cell says `Halted`.
 Robots repeat themselves and stations only answer, so any message may be lost.
 """
@@ -88,6 +89,10 @@ class Noted(_Message, frozen=True, tag=12):
     task: str
 
 
+class Rejected(_Message, frozen=True, tag=13):
+    label: Label
+
+
 Message = (
     Ready
     | Welcome
@@ -101,6 +106,7 @@ Message = (
     | Filed
     | Halted
     | Noted
+    | Rejected
 )
 Dock = Channel[Message]
 

@@ -95,6 +95,8 @@ class Eject:
                 self._tell_keepers(label, wired.Receipt(label, robot, hearsay=True), everyone=True)
             case said.Dropped(label):
                 self._tell_keepers(label, wired.Receipt(label, robot, hearsay=True), everyone=True)
+            case said.Rejected(label):
+                self._tell_keepers(label, wired.Rejected(label, robot), everyone=True)
 
     def on_wire(self, message: bytes, now: float) -> None:
         self._dock.now = now

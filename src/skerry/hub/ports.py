@@ -73,6 +73,7 @@ class VehicleState(Struct, frozen=True):
     deck: Label | None
     handling: bool  # loading or unloading; it drives on by itself afterwards if it has a goal
     halted: bool  # an emergency stop is in force: it can't drive
+    rejected: Label | None = None  # what it has itself put into a reject lane since it was last loaded
 
 
 class Vehicle(Protocol):

@@ -12,7 +12,7 @@ from skerry.hub.ports import Label, Setting
 from skerry.induct.ledger import Ledger
 from skerry.induct.waits import Waits
 from skerry.wire.entries import End, Ending, Row
-from skerry.wire.messages import Clear, Clearance, Receipt, Wire
+from skerry.wire.messages import Clear, Clearance, Receipt, Rejected, Wire
 
 _PATIENCE_S = 1.0  # the other end asks again
 
@@ -77,6 +77,27 @@ class Keeper:
 
         known = ledger.rows.get(task)
         self._look_up(receipt.label, begin, ask=receipt.hearsay or not (known and known.cleared))
+
+    def file_rejection(self, word: Rejected, now: float, filed: Callable[[], None]) -> None:
+        """It shows that no life of the eject station took the parcel, whichever were cleared to."""
+        ledger, task = self._ledger, word.label.task
+
+        def attempt(now: float) -> bool:
+            settled = ledger.settled.get(task)
+            if done := settled is not None and settled.rejected:
+                filed()
+            return done
+
+        def begin(row: Row | None) -> None:
+            if row is None or not (row.open and row.cleared and row.carrier == word.robot):
+                filed()
+                return
+            if not row.rejected:
+                self._recorder.count("rejection_from_robot")
+                ledger.write(replace(row, rejected=True))
+            self._waits.add(now, _PATIENCE_S, attempt, _nothing)
+
+        self._look_up(word.label, begin, ask=True)
 
     def _look_up(self, label: Label, then: Callable[[Row | None], None], *, ask: bool = False) -> None:
         """A mirror may lag, but it and any other keeper between them have all that has settled."""

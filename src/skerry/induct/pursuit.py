@@ -6,8 +6,8 @@
 The void settles first, so no clearance is granted after it, and every one granted before shows in the row.
 Then the eject station is asked. Its `Voided` speaks for its present life only: if an earlier life was
 cleared and left no note that it didn't use the clearance, it may have taken the parcel and lost the receipt,
-and the outcome is `unconfirmed`. So it is too when the eject station is gone. Parcels still on the belt for
-it are then diverted.
+and the outcome is `unconfirmed`, unless the carrier says that it used the reject lane. It is `unconfirmed`
+too when the eject station is gone. Parcels still on the belt for it are then diverted.
 """
 
 from collections.abc import Callable, Container
@@ -41,6 +41,11 @@ class _Trail:
     stood_s: float = 0.0
     absent_since: float = inf
     eject_life: int = NO_LIFE
+    life_since: float = inf
+
+    def meet(self, eject_life: int, now: float) -> None:
+        if eject_life != self.eject_life:
+            self.eject_life, self.life_since, self.absent_since = eject_life, now, inf
 
     @property
     def void_at(self) -> float:
@@ -133,20 +138,24 @@ class Pursuit:
                 if row.sighting.overdue or not row.sighting.at_eject:
                     self._sight(row, overdue=False, at_eject=True)
                 continue
-            if trail.eject_life != life:
-                trail.eject_life, trail.absent_since = life, inf
+            trail.meet(life, now)
             trail.absent_since = min(trail.absent_since, now)
             if now >= max(trail.void_at, trail.absent_since + _ABSENT_S):
                 self._recorder.count("token_voided")
                 self._ledger.write(replace(row, void=True))
 
-    def on_voided(self, eject: NodeId, life: int, voided: Voided) -> None:
+    def on_voided(self, eject: NodeId, life: int, voided: Voided, now: float) -> None:
         row = self._ledger.rows.get(voided.label.task)
         if not (row and row.open and row.order.eject == eject and self._is_void(row.task)):
             return
         unused = dict(voided.unused)
         unaccounted = any(other != life and unused.get(other, 0) < number for other, number in row.cleared)
-        if unaccounted or len(row.cleared) >= LIVES_MAX:
+        if (unaccounted or len(row.cleared) >= LIVES_MAX) and not row.rejected:
+            if trail := self._trails.get(row.task):
+                # A carrier that gave up just before this life began is still on its way to a dock.
+                trail.meet(life, now)
+                if now < trail.life_since + self._drive_s(row) + self._rules.overdue_s:
+                    return
             self._end(row, Ending.UNCONFIRMED, "unconfirmed_eject_restarted")
         elif row.serial >> EPOCH_SHIFT <= self._ledger.head.doubt_epoch:
             self._end(row, Ending.UNCONFIRMED, "unconfirmed_ledger_damaged")
@@ -180,15 +189,17 @@ class Pursuit:
     def _first_trail(self, row: Row, now: float) -> _Trail:
         if not row.picked:  # on the belt of a retired station, as far as is known
             return _Trail(now, -inf, now)
-        floor = self._setting.floor
-        speeds = (other.speed_m_s for other in self._ledger.rows.values() if other.speed_m_s)
-        speed_m_s = row.speed_m_s or min(speeds, default=self._rules.slow_m_s)
-        trip_m = floor.induct_m(floor.cell_of(row.order.eject), self._ledger.owner)
-        trail = self._trail(0.0 if row.sighting.at_eject else trip_m / speed_m_s, now)
+        trail = self._trail(0.0 if row.sighting.at_eject else self._drive_s(row), now)
         if row.sighting.overdue:  # an earlier life has done that much of the waiting
             waited_s = trail.overdue_at - now
             return _Trail(now, trail.late_at - waited_s, trail.void_from - waited_s)
         return trail
+
+    def _drive_s(self, row: Row) -> float:
+        floor = self._setting.floor
+        speeds = (other.speed_m_s for other in self._ledger.rows.values() if other.speed_m_s)
+        speed_m_s = row.speed_m_s or min(speeds, default=self._rules.slow_m_s)
+        return floor.induct_m(floor.cell_of(row.order.eject), self._ledger.owner) / speed_m_s
 
     def _trail(self, drive_s: float, now: float) -> _Trail:
         rules = self._rules

@@ -101,6 +101,14 @@ class Induct(Counter):
                         self._offices[label.induct].keeper.file(
                             receipt, now, partial(self._dock.send, robot, filed)
                         )
+            case said.Rejected(label):
+                word = wired.Rejected(label, robot)
+                for keeper in keepers_of(self._rules.mirrors, label.induct):
+                    if keeper != self._setting.me:
+                        self._wire.send(keeper, word)
+                    elif not self._retired:
+                        tell = partial(self._dock.send, robot, said.Filed(label.task))
+                        self._offices[label.induct].keeper.file_rejection(word, now, tell)
 
     def on_wire(self, message: bytes, now: float) -> None:
         self._dock.now = now
@@ -127,6 +135,9 @@ class Induct(Counter):
                     office.keeper.file(
                         content, now, partial(self._wire.send, sender, wired.Filed(label, robot))
                     )
+            case wired.Rejected(label, robot) if office := self._offices.get(label.induct):
+                tell = partial(self._wire.send, sender, wired.Filed(label, robot))
+                office.keeper.file_rejection(content, now, tell)
             case wired.Filed(label, robot):
                 self._dock.send(robot, said.Filed(label.task))
             case wired.Report(owner) if (office := self._offices.get(owner)) and office.pursuit:
@@ -134,7 +145,7 @@ class Induct(Counter):
                     office.pursuit.on_report(sender, life, content, now)
             case wired.Voided(label) if (office := self._offices.get(label.induct)) and office.pursuit:
                 if office.ledger.whole:
-                    office.pursuit.on_voided(sender, life, content)
+                    office.pursuit.on_voided(sender, life, content, now)
             case wired.Notices() if kind_of(sender) is Kind.INDUCT:
                 self._board.on_notices(sender, content)
             case wired.Halted() if kind_of(sender) is Kind.EJECT:

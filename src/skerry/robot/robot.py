@@ -55,7 +55,8 @@ class Robot:
         self._due = inf
         self._order: tuple[Cell, float] | None = None  # the last drive order, and when it was given
         self._stay: Stay | None = None
-        self._rejected: Label | None = None
+        self._rejected: Label | None = None  # as ordered; only the vehicle knows whether a take came first
+        self._unfiled_reject: Label | None = None
         self._noted = ""  # the last task that an eject station has said it wrote down
         self._dropped: tuple[Label, float] | None = None  # and when, until then
         self._handled_at = -inf  # when the current loading or unloading will be over
@@ -77,6 +78,10 @@ class Robot:
         before, self._state = self._state, state
         if state.handling and not (before and before.handling):
             self._handled_at = now + self._handling_s
+        if state.rejected and not (before and before.rejected == state.rejected):
+            self._unfiled_reject = state.rejected
+        elif state.deck and state.deck == self._unfiled_reject:  # the barcode has been used again
+            self._unfiled_reject = None
         if before is None:
             if state.deck:
                 self._recorder.count("robot_started_loaded")
@@ -109,6 +114,8 @@ class Robot:
                 self._noted = task
             case said.Filed(task):
                 self._pocket.forget_drop(task)
+                if self._unfiled_reject and self._unfiled_reject.task == task:
+                    self._unfiled_reject = None
         self._due = now
 
     def on_wire(self, message: bytes, now: float) -> None:
@@ -143,7 +150,7 @@ class Robot:
         here = self._station_at(state.cell) if state.goal is None else None
         if state.halted:
             self._say_halted(state, now)
-        if self._pocket.drops:
+        if self._pocket.drops or self._unfiled_reject:
             self._remind(state, now)
         if state.deck and state.handling and self._pocket.token(state.deck.task) == "":
             self._ask_token(state.deck, now)
@@ -210,8 +217,8 @@ class Robot:
         stay.spoke(now)
 
     def _wait_to_unload(self, stay: Stay, label: Label, now: float) -> None:
-        # A station that answered may have been cleared to unload it. Leaving just before that station is
-        # back would take away the only proof that it didn't, so the robot outwaits the ledger.
+        # A station that answered may have been cleared to unload it, and the parcel on the deck is the best
+        # proof that it didn't. So the robot tries to outwait the ledger.
         patience_s = self._rules.eject_patience_s * (_OUTWAITING if stay.was_answered else 1)
         if stay.turned_away or stay.silent_s >= patience_s:
             if self._rejected != label:
@@ -245,6 +252,8 @@ class Robot:
                 for label in self._pocket.drops:
                     self._recorder.count("robot_vouched")
                     self._dock.send(station, said.Dropped(label))
+                if self._unfiled_reject:
+                    self._dock.send(station, said.Rejected(self._unfiled_reject))
         self._due = min(self._due, self._reminded_at + gap_s)
 
     def _say_halted(self, state: VehicleState, now: float) -> None:

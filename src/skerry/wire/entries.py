@@ -71,6 +71,7 @@ class Row(Struct, frozen=True, array_like=True):
     cleared: Clearances = ()
     void: bool = False
     end: End = End()
+    rejected: bool = False  # its carrier has put it into a reject lane
 
     @property
     def task(self) -> str:
@@ -108,6 +109,7 @@ class Row(Struct, frozen=True, array_like=True):
             join_clearances(self.cleared, other.cleared),
             self.void or other.void,
             max(self.end, other.end),
+            self.rejected or other.rejected,
         )
 
 

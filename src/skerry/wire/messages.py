@@ -89,6 +89,13 @@ class Receipt(_Message, frozen=True, tag=8):
     hearsay: bool = False  # the robot's word, passed on by whichever station it stands at
 
 
+class Rejected(_Message, frozen=True, tag=17):
+    """The robot's word that the parcel is in a reject lane. Any station passes it on."""
+
+    label: Label
+    robot: NodeId
+
+
 class Filed(_Message, frozen=True, tag=9):
     label: Label
     robot: NodeId
@@ -143,6 +150,7 @@ Message = (
     | Clear
     | Clearance
     | Receipt
+    | Rejected
     | Filed
     | Inquiry
     | Report

@@ -48,6 +48,7 @@ class Physics:
         self._stations = {cell: station for station, cell in self._cells.items()}
         self._handled_s = dict.fromkeys(cast.nodes, -math.inf)  # until when a robot or a dock is busy
         self._served: dict[NodeId, NodeId] = {}  # by station: the last robot that it loaded or unloaded
+        self._rejected: dict[NodeId, Label] = {}  # by robot, until it is next loaded
         self._blockers: dict[NodeId, NodeId] = {}  # by station: a robot that went down in its dock
         self._push_s: dict[NodeId, float] = {}  # by robot: when it is to be pushed clear
         self._goals: dict[NodeId, Cell] = {}
@@ -89,6 +90,7 @@ class Physics:
             self.parcels.deck(robot),
             self.handling(robot, now),
             self.health.frozen,
+            self._rejected.get(robot),
         )
 
     @property
@@ -185,6 +187,9 @@ class Physics:
             station = fact.label.induct if isinstance(fact, Handover) else fact.at
             self._handled_s[station] = max(self._handled_s[station], until_s)
             self._served[station] = robot
+            self._rejected.pop(robot, None)
+        else:
+            self._rejected[robot] = fact.label
         if robot in self._mine:
             self._wake(robot, 0.0)
             # It set off just as a station on another machine began to serve it: it is held where it is.

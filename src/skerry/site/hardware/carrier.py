@@ -32,6 +32,7 @@ class Deck(Struct, frozen=True):
     label: Label | None = None
     lift: Lift | None = None  # under way
     cell: Cell | None = None  # at the last report, for a chassis that can't tell by itself
+    rejected: Label | None = None
 
 
 def read_deck(memory: Disk) -> Deck:
@@ -71,7 +72,7 @@ class Carrier:
     def reject(self, task: str) -> None:
         cell = self.standing_at
         if cell is not None and cell in self._floor.ejects and self._carries(task):
-            self._begin(None, Lift(secrets.token_hex(8), "drop", cell, "reject"))
+            self._begin(None, Lift(secrets.token_hex(8), "drop", cell, "reject"), rejected=self._deck.label)
 
     def drain(self) -> Sequence[VehicleState]:
         self._bell.silence()
@@ -102,6 +103,7 @@ class Carrier:
             deck=self._deck.label,
             handling=self._deck.lift is not None,
             halted=pose.halted,
+            rejected=self._deck.rejected,
         )
         return (state,)
 
@@ -141,8 +143,8 @@ class Carrier:
     def _carries(self, task: str) -> bool:
         return self._deck.label is not None and self._deck.label.task == task
 
-    def _begin(self, label: Label | None, lift: Lift) -> None:
-        self._write(Deck(label, lift, self._deck.cell))
+    def _begin(self, label: Label | None, lift: Lift, rejected: Label | None = None) -> None:
+        self._write(Deck(label, lift, self._deck.cell, rejected))
         self._bell.ring()
 
     def _write(self, deck: Deck) -> None:
