@@ -280,7 +280,7 @@ def test_a_deaf_stations_parcels_reach_a_robot_that_missed_their_listing() -> No
 
 
 def test_a_parcel_is_listed_with_the_bid_of_the_robot_that_answered_its_call() -> None:
-    rig = hall(20, 40, halted=False)
+    rig = hall(4, 8, halted=False)
     station = rig.members[INDUCT]
     rig.members[0].running = False
     rig.offer("a", "b")

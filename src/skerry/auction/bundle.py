@@ -19,6 +19,7 @@ from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import LEASE_S, Setting
 
 _SOONEST_RENEWAL_S = 0.05
+_SLIP_S = 6.0
 _LAST_RENEWAL_S = 1.8
 _HALTED_LEASE_S = 6.5
 """A still fleet has a lease and 2 s to come to rest after a split, and lapsed claims must be sold anew."""
@@ -140,7 +141,7 @@ class Bundle:
         """Makes or renews a claim if that is due, and says when it next will be."""
         market = self._market
         beat_s, halted = market.beat_s, market.halted
-        restate = entry.halted != halted or cost_s < market.remaining_s(entry) - self._tuning.margin_s
+        restate = entry.halted != halted or cost_s < market.remaining_s(entry) - _SLIP_S
         if entry.robot != self._me or restate or beat_s >= self._renewal_s(entry):
             expiry = int((beat_s + (_HALTED_LEASE_S if halted else LEASE_S)) * TENTHS)
             entry = entry.claimed(self._me, worth_of(cost_s, halted=halted), expiry)

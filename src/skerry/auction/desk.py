@@ -15,7 +15,7 @@ from skerry.auction.demand import Demand
 from skerry.auction.entry import LAST_COUNT, PLACES, TENTHS, UNBEATABLE, Entry
 from skerry.auction.gossip import Gossip
 from skerry.auction.note import read_note, write_note
-from skerry.auction.notices import RENEW_S, Notice, expecting
+from skerry.auction.notices import AT_HAND_S, RENEW_S, Notice, expecting
 from skerry.auction.trips import nearest
 from skerry.auction.tuning import Tuning
 from skerry.hub.names import NOBODY, NodeId
@@ -26,7 +26,7 @@ _UNLISTED = 1 << 56
 _QUIET_AWARD_S = 0.05
 _AWARD_LEASE_S = 3.0
 _RATE_NEWS_GAP_S = 2.0
-_AT_HAND_S = 30.0
+_MOSTLY_WHOLE = 0.6
 _LATE_NOTE_S = 4.0
 _MOST_LATE = 64
 _FRESH_BID_S = 7.0
@@ -165,7 +165,7 @@ class AuctionDesk:
 
     def _post(self, rate: float, now: float, beat_s: float) -> None:
         gossip, notices = self._gossip, self._gossip.notices
-        stock = sum(time_s <= _AT_HAND_S for time_s, _ in notices.line(self._me, beat_s)) - len(self._parcels)
+        stock = sum(time_s <= AT_HAND_S for time_s, _ in notices.line(self._me, beat_s)) - len(self._parcels)
         gossip.post(expecting(self._me, notices.next_stamp(self._me, beat_s), rate, stock), beat_s)
         self._posted, self._post_at = now, now + (_RATE_NEWS_GAP_S if self._parcels else RENEW_S)
         if not gossip.neighbours.degree:
@@ -215,7 +215,10 @@ class AuctionDesk:
         parcel, so the hall hears one piece of news instead of an offer and a scramble."""
         notices = self._gossip.notices
         taken = {entry.robot for entry in self._gossip.book.parcels[self._me].values()}
-        for _, robot in notices.line(self._me, beat_s):
+        whole = notices.share_heard(notices.near_since_s, beat_s) >= _MOSTLY_WHOLE
+        for time_s, robot in notices.line(self._me, beat_s):
+            if time_s > self._tuning.approach_s and not whole:
+                break  # it may well be out of earshot, and a robot that is not would do better
             bid = notices.of(robot)
             if (
                 robot not in taken

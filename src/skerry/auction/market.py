@@ -89,8 +89,9 @@ class Market:
         return entry.cost_s if entry.halted else max(0.0, entry.eta_s - self.beat_s)
 
     def margin_s(self, cost_s: float) -> float:
-        """Half as wide in a halt, when a change of plan wastes no driving."""
-        return max(self._tuning.margin_s / (2 if self.halted else 1), self._tuning.margin_share * cost_s)
+        """Wide, or robots would leave their own stations bare to save a neighbour's parcel a few seconds."""
+        tuning = self._tuning
+        return max(tuning.halted_margin_s if self.halted else tuning.margin_s, tuning.margin_share * cost_s)
 
     def backoff_s(self, cost_s: float) -> float:
         return self._tuning.backoff_s * cost_s / (cost_s + _HALF_BACKOFF_COST_S)

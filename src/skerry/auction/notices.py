@@ -8,7 +8,7 @@ fades unless it is renewed.
 
 import math
 import struct
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from skerry.auction.entry import TENTHS, Entry, worth_of
@@ -22,8 +22,11 @@ RENEW_S = 6.5
 _ROLL_CALL_S = 20.0
 """One of a station's notices in each period of this length goes to the whole hall."""
 UNHEARD_S = 60.0
+AT_HAND_S = 30.0
+"""A robot counts towards a station's stock if it is this near."""
 _FADE_S = 20.0
 _SILENCE_FADE_S = 60.0
+_CROSSING_S = 2.5
 _ETA_STEPS = 4
 _RATE_STEPS = 4000
 _SILENT = -1
@@ -83,6 +86,11 @@ class Notices:
         """The robots bound for a station, each after its time to the dock; negative if it is there."""
         line = self._lines.get(induct, {})
         return sorted([(time_s - beat_s * driving, robot) for robot, (time_s, driving) in line.items()])
+
+    def share_heard(self, inducts: Collection[NodeId], beat_s: float) -> float:
+        """How many of these stations' last notices have come through: whether the hall is in one piece."""
+        since_s = beat_s - RENEW_S - _CROSSING_S
+        return sum(self.heard_s.get(induct, 0.0) > since_s for induct in inducts) / len(inducts)
 
     def of(self, node: NodeId) -> Notice:
         return Notice(*_LAYOUT.unpack(self.packed[node]))

@@ -11,7 +11,7 @@ from collections.abc import Collection
 from skerry.auction.book import Book
 from skerry.auction.calls import calls_for
 from skerry.auction.demand import USUAL_RATE
-from skerry.auction.notices import RENEW_S, UNHEARD_S, Notices
+from skerry.auction.notices import AT_HAND_S, RENEW_S, UNHEARD_S, Notices
 from skerry.auction.trips import Trips, nearest
 from skerry.auction.tuning import Tuning
 from skerry.hub.floor import Cell
@@ -19,7 +19,6 @@ from skerry.hub.names import Kind, NodeId
 from skerry.hub.ports import Setting
 
 _OUT_OF_TOUCH_S = 2 * RENEW_S
-_FRESH_S = RENEW_S + 2.5
 _USUAL_STOCK = 3
 
 
@@ -36,9 +35,7 @@ class Staging:
     ) -> NodeId | None:
         best, best_s = goal, 0.0
         if goal is not None:
-            best_s = self._worth_s(goal, trips, beat_s) * (
-                self._tuning.loyalty if trips.free_in_s else self._tuning.empty_loyalty
-            ) - self._toll_s(goal, trips)
+            best_s = self._worth_s(goal, trips, beat_s) * self._tuning.loyalty - self._toll_s(goal, trips)
         for induct in self._choices(free_cell, beat_s):
             # A line looks short until the robot has been near enough, for long enough, to hear all of it.
             known = self._notices.near_since_s.get(induct, beat_s) <= beat_s - RENEW_S
@@ -76,10 +73,8 @@ class Staging:
         choices = nearest(
             self._setting.floor, cell, self._tuning.far_choices if far else self._tuning.choices
         )
-        heard = sum(self._unheard_s(induct, beat_s) <= _FRESH_S for induct in choices)
-        return (
-            choices if heard >= self._tuning.whole * len(choices) else choices[: self._tuning.blind_choices]
-        )
+        whole = self._notices.share_heard(choices, beat_s) >= self._tuning.whole
+        return choices if whole else choices[: self._tuning.blind_choices]
 
     def _unheard_s(self, induct: NodeId, beat_s: float) -> float:
         return beat_s - self._notices.heard_s.get(induct, self._notices.listening_since_s)
@@ -96,7 +91,8 @@ class Staging:
             kept = math.exp(-unheard_s / UNHEARD_S)
             waiting = -round(kept * self._notices.stocks.get(induct, 0) + (1 - kept) * _USUAL_STOCK)
         elif self._tuning.recount:
-            at_hand = bisect_right(line_s, 30.0) + (self._notices.bound.get(self._setting.me) == induct)
+            # Some of its line's notices were lost on the way here. The station has counted for itself.
+            at_hand = bisect_right(line_s, AT_HAND_S) + (self._notices.bound.get(self._setting.me) == induct)
             waiting -= max(0, self._notices.stocks.get(induct, 0) - (at_hand - waiting) - 1)
         trust = self._tuning.hearsay if unheard_s > _OUT_OF_TOUCH_S else 1.0
         return trust * self._calls.worth_s(

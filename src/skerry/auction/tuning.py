@@ -9,9 +9,10 @@ class Tuning:
     bundle: int = 2
     release_tail: bool = False
     """Whether losing a lot gives up the later ones, as in CBBA, instead of pricing them anew."""
-    margin_s: float = 12.0
+    margin_s: float = 24.0
+    halted_margin_s: float = 6.0
     margin_share: float = 0.1
-    """A claim is outbid only by margin_s, or by this share of its cost if that is more."""
+    """A claim is outbid only by the margin, or by this share of its cost if that is more."""
     aging: float = 0.3
     """Each second that a parcel has waited is worth this many seconds of driving."""
     inherit: bool = True
@@ -43,15 +44,15 @@ class Tuning:
     blind_choices: int = 6
     whole: float = 0.9
     """Unless it has lately heard this share of them, only of the nearest `blind_choices`."""
-    recount: bool = False
+    recount: bool = True
+    """Whether a station's own count of its stock overrules a shorter line."""
     reach: int = 40
     """A node passes on notices about this many of the nearest stations."""
     hearsay: float = 0.5
     """What is left of a call's worth when its station is out of touch: others will have answered it."""
-    loyalty: float = 1.15
+    loyalty: float = 1.25
     """Another station's call must be worth this many times as much as the one in hand."""
-    empty_loyalty: float = 1.15
-    toll: float = 0.02
+    toll: float = 0.03
     """What a second of empty driving costs, in seconds of waiting."""
     foresight_s: float = 25.0
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
