@@ -27,7 +27,7 @@ the belt, and granting on an earlier request's value.
 
 The first model didn't finish in 100 s. It shrank by acting on a settled value at once and not storing it, by
 dropping a finished row's history, and by making the second request an option. The model leaves out the robot's
-word (that it dropped the parcel, or still has it), pruning and the queue.
+word (that it dropped the parcel, rejected it, or still has it), pruning and the queue.
 
 ## The real logic: every placing of a few faults
 `tests/induct/explorer.py` numbers the points of a story and strikes each with each fault. A message is lost or

@@ -35,7 +35,7 @@ paused for a while, had not yet taken it for gone. So the parcel ended `unconfir
   same instant, so a rare honest `unconfirmed` would be traded for a rarer false `carrier_lost`.
 - *Let a carrier that the station had answered wait half as long again,* so that the ledger decides first. Chosen; the seed
   passes, and `tests/robot` has the story. This narrows the window and does not close it: a longer outage of the induct
-  station opens it again, and the checker will then say so.
+  station opens it again, and the checker will then say so. (It did, and the first option was built after all: [14](14-last-failures.md).)
 
 After that, `skerry fuzz --seeds 1500` passed, as did 100 seeds each of `cbba` and `central`, and once, 300 seeds with the shipped
 timeouts in place of the fuzzer's short ones.

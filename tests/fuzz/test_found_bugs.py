@@ -95,20 +95,22 @@ def test_a_station_that_was_retired_behind_its_back_does_not_answer_alone(picked
 
 @pytest.mark.parametrize("seed", range(3))
 def test_deaf_neighbours_do_not_draw_all_the_questions_of_a_node_that_has_just_started(seed):
-    rig, deaf = Rig(seed=seed), range(1, 31)
+    rig, deaf = Rig(seed=seed), range(1, 13)
     station = rig.station()
     for robot in (0, *deaf):
         rig.robot(robot, 5 + 4 * robot)
     rig.offer(*"abcdefgh")
-    rig.run(3.2)
+    rig.run(4.2)
     rig.hears = lambda sender, hearer: hearer not in deaf
     for task in "abcdefgh":
         station.close(task, rig.members[INDUCT].now)
     station.open(2, rig.members[INDUCT].now)
-    rig.offer("z")
+    rig.members[0].running = False
+    rig.run(1)
+    rig.offer("y", "z")
     rig.run(0.5)
     rig.station(OTHER_INDUCT)
-    rig.run(2)
+    rig.run(1)  # before the next renewals, which would tell it anyway
     assert rig.view(OTHER_INDUCT) == rig.view(INDUCT) != {}
 
 

@@ -1,0 +1,33 @@
+# 14. The last failures in ten thousand seeds
+
+At 3dd2a1f, `skerry fuzz --seeds 10000` had four failures, and seed 439 had failed one commit earlier. No two had
+the same cause. The checker and the fuzzer were left as they were.
+
+| seed | what was wrong | now | test |
+| --- | --- | --- | --- |
+| 195 | An eject station woke from a pause and read the words of a robot that had died 7 s before. It was cleared to unload it, and crashed: `unconfirmed`, for a parcel that it could not have taken. | It asks for clearance only once the robot has echoed the visit's number. One more dock round trip. | `test_an_eject_station_that_wakes_asks_no_clearance_for_a_robot_that_died_meanwhile` |
+| 2488 | An eject station died as it took a parcel, and was back for only 1.6 s. The carrier, which vouched once a second, didn't get its word onto the disk, and then lost its own. | The only witness speaks four times a second. | `test_a_witness_is_heard_by_an_eject_station_that_is_back_only_briefly` |
+| 439 | The window that [33](33-excuses.md) left open: the carrier used the reject lane 3 s before its eject station was back, and the ledger's own wait had begun again with a restart. | See below. | `test_it_vouches_for_the_reject_lane_if_the_station_is_back_just_too_late` |
+| 5123 | Promise 3. Repair asks the neighbour that differs most, and a deaf one differs most of all. A station that restarted among twelve deaf robots lacked a claim for 3.5 s. | Until the book changes, those asked in vain go to the back. | `test_deaf_neighbours_do_not_draw_all_the_questions_of_a_node_that_has_just_started` |
+| 8057 | Promise 3. A node challenged a beat that was 10 s ahead. Another neighbour, which was not ahead, always echoed first and used up the nonce, so the two halves of a group ignored each other for over 2 s. | A nonce is good for every echo within its second. | `test_a_neighbour_that_echoes_first_does_not_hide_the_beat_of_one_that_is_ahead` |
+
+## Vouching for a reject
+A robot that orders a reject and then sees an empty deck doesn't know that it worked: the chute may have come first.
+
+1. **Wait longer still.** Any outage of the induct station outlasts it.
+2. **A lease:** the eject station takes a parcel only just after the robot has answered it, so a robot that has heard
+   nothing for minutes knows that it didn't. But a process can be paused between the check and the chute, and then
+   the outcome would be a false `carrier_lost`.
+3. **Ask the vehicle.** It knows which lift it made. Chosen: its report names what it has put into a reject lane, so the
+   word is exact and survives the loss of the robot's disk (`test_it_does_not_vouch_for_a_reject_that_the_chute_forestalled`).
+
+The word alone was not enough, and the test fails with only that: the steward decided within seconds of the eject
+station's return, while the robot was still driving. It now waits for one trip before it says `unconfirmed`.
+
+## What is still open
+These narrow windows; they don't all close. An eject station that is only ever back for an instant can't be told
+anything, and one that is paused while cleared and then crashes leaves a doubt, however long its carrier has been dead.
+The outcome is then an honest `unconfirmed`, which the checker would fail.
+
+Our first tests for 195 and 5123 passed on the old code too. In the one a restarted robot had no ticket, so its
+old words were never read; in the other a renewal of the claims did repair's work.
