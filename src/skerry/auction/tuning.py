@@ -50,13 +50,13 @@ class Tuning:
     """A node passes on notices about this many of the nearest stations."""
     hearsay: float = 0.5
     """What is left of a call's worth when its station is out of touch: others will have answered it."""
-    loyalty: float = 1.25
+    loyalty: float = 1.15
     """Another station's call must be worth this many times as much as the one in hand."""
     toll: float = 0.03
     """What a second of empty driving costs, in seconds of waiting."""
     foresight_s: float = 25.0
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
-    far_sight: float = 0.025
+    far_sight: float = 0.02
     """What is left of that, however far ahead: it moves spare robots between distant groups of stations."""
     backfill_s: float = 25.0
     """From here on, robots that have not chosen yet are expected to meet most new demand."""
