@@ -8,6 +8,8 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [03](03-the-beat.md) Leases without clocks: the beat.
 - [04](04-consensus-as-a-merge.md) Consensus as a merge: one register for each place on a belt.
 - [05](05-gossip.md) Gossip: getting 300 claims to 640 nodes within a second.
+- [06](06-staging.md) Robots that are there before the parcel.
+- [07](07-what-each-is-worth.md) What each mechanism is worth, other ground, and the final runs.
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
