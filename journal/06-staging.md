@@ -6,7 +6,7 @@ Nothing in the auction's speed comes near that.
 
 Two tools gave the figures. *Model* is `benchmarks/staging.py`: the real plans and physics on a perfect radio, with no faults.
 *Sim* is `benchmarks/trials.py` on peak.toml, seeds 1-8 pooled, where the dock bound's p99 is 11.6 s and central's 12.1 s.
-Eight seeds put 80 parcels in the tail, so p99 moves by about 0.7 s for no reason. All tuning was on seeds 1 to 16.
+Eight seeds put 80 parcels in the tail, so p99 moves by about 0.7 s for no reason. All tuning was on seeds 1 to 40.
 
 ## Calls are priced, not counted
 We did not auction a fixed list of timed calls. One better robot would push every later one down the list, each with its own

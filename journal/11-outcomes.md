@@ -45,3 +45,8 @@ voided token. In merge.toml, likewise, all 785 were delivered.
 | audit | An emergency stop of 330 s, with no node down, made every parcel in transit `carrier_lost`: true, but wasteful. Robots at a dock now say that they are halted, and the stop is added to each trip. (Our first try heard only robots that were ready to load, and that busy floor had none.) With no robot on any dock it still goes unnoticed. | `test_an_emergency_stop_of_the_fleet_is_not_held_against_a_carrier` |
 | writing the model | A roll call didn't name the retired, so a row could settle with a retired station behind its heir's back. | `RETIRE` in `ledger.pml` |
 | reading | An eject station's old receipt could finish a new task with the same barcode. A receipt now needs a clearance in the row. | `test_a_barcode_used_again_after_pruning_is_not_handed_over_unless_the_belt_has_it` |
+
+## Found by reading, after the fuzzer had passed
+A parcel for a dead eject station is taken off offer within 120 s even if no robot is at the dock. In a freeze of 200 s that changed the
+views of a fleet that had long stood still, against promise 3; the fuzzer's freezes are too short to show it. The 120 s now start anew while
+the fleet is halted (`test_withholding_a_parcel_waits_for_the_end_of_a_long_freeze`).

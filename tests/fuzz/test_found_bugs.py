@@ -129,3 +129,16 @@ def test_a_neighbour_that_echoes_first_does_not_hide_the_beat_of_one_that_is_ahe
     rig.hears = lambda sender, hearer: {sender, hearer} in ({2, 3}, {1, INDUCT}, {2, INDUCT})
     rig.run(1)
     assert rig.agreed() == {"a": 1}
+
+
+def test_withholding_a_parcel_waits_for_the_end_of_a_long_freeze():
+    toml = """
+    duration_s = 10
+    radio.fade_share = 0
+    burst = [{at_s = 6, tasks = 9}]
+    fault = [{at_s = 5, kind = "freeze", for_s = 200}, {at_s = 7, target = "eject", for_s = 205}]
+    """
+    cast = cast_of(["E.E.E...S"], toml, [(0, 0), (2, 0), (4, 0), (6, 0)])
+    simulation = Simulation(cast, STRATEGY, MemoryWriter)
+    simulation.run()
+    assert not judge(simulation.writer.history()).violations

@@ -132,13 +132,13 @@ class Bay:
             self._recorder.count("token_repeated")
             self._dock.send(robot, Grant(task, row.token(robot)))
 
-    def load(self, now: float) -> float:
+    def load(self, now: float, *, standstill: bool = False) -> float:
         """Starts a loading if one can start, and says when to try next."""
         self.undecided = False
         if self._withheld == self._to_withhold:
             self._switch_by = inf
         else:
-            self._switch_by = min(self._switch_by, now + _SWITCH_S)
+            self._switch_by = now + _SWITCH_S if standstill else min(self._switch_by, now + _SWITCH_S)
             if now >= self._switch_by or (now >= self._free_at and self._candidates(now)):
                 self._switch(now)
         for task in self.parcels if self.robots or self._award else ():

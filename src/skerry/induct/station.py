@@ -206,7 +206,7 @@ class Induct(Counter):
                 for robot in list(self._bay.robots):  # it may have been drained while it waited here
                     if self._board.about(robot).service is not Service.IN_SERVICE:
                         self._bay.on_leaving(robot)
-                wake = min(wake, self._bay.load(now))
+                wake = min(wake, self._bay.load(now, standstill=self._standstill.holds(now)))
             else:
                 self._bay.call_off(now)
                 self._bay.undecided = False
