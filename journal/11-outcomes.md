@@ -39,7 +39,7 @@ voided token. In merge.toml, likewise, all 785 were delivered.
 | fuzzer | A robot held its word on a drop in memory only. The first fix wrote it only while the robot stood idle at a station, which the test showed was too late. | `test_the_carrier_vouches_for_an_unloading_that_the_eject_station_forgot` |
 | fuzzer | The eject station died between taking and writing; the carrier drove on and was lost before anybody had heard it. It now waits until the eject station has written its word down. | `test_the_only_witness_of_a_delivery_stays_until_the_eject_station_has_its_word` |
 | fuzzer | With 20% loss on the wire and short timeouts, a living eject station was taken for gone. We first added more calls to the last rounds; the next line replaced that. | `test_a_lossy_wire_is_not_taken_for_a_dead_eject_station` |
-| fuzzer | An eject station that was up for a second or two between questions counted as silent throughout. One that has open tasks and is silent is now called twice a second. | `test_an_eject_station_that_keeps_returning_briefly_is_not_gone` |
+| fuzzer | An eject station that was up for a second or two between questions counted as silent throughout. One that has open tasks and is silent is now called twice a second (ten times since [14](14-last-failures.md)). | `test_an_eject_station_that_keeps_returning_briefly_is_not_gone` |
 | fuzzer | Withholding a parcel, or releasing it, changed views in a long freeze, against promise 3. It now waits for a robot or a parcel to arrive; a release waits 120 s at most. | `test_parcels_wait_on_the_belt_for_a_silent_eject_station_and_go_when_it_is_back` |
 | fuzzer | The heir of a retired station, itself the last station alive, took itself for cut off and never gave up on a dead eject station. Its clients now count as a sign that the wire works. | `test_an_heir_that_is_the_last_station_left_still_gives_outcomes` |
 | audit | An emergency stop of 330 s, with no node down, made every parcel in transit `carrier_lost`: true, but wasteful. Robots at a dock now say that they are halted, and the stop is added to each trip. (Our first try heard only robots that were ready to load, and that busy floor had none.) With no robot on any dock it still goes unnoticed. | `test_an_emergency_stop_of_the_fleet_is_not_held_against_a_carrier` |

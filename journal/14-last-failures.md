@@ -1,7 +1,7 @@
 # 14. The last failures in ten thousand seeds
 
-At 3dd2a1f, `skerry fuzz --seeds 10000` had four failures, and seed 439 had failed one commit earlier. No two had
-the same cause. The checker and the fuzzer were left as they were.
+At 3dd2a1f, `skerry fuzz --seeds 10000` had four failures, and seed 439 had failed one commit earlier. Each change deals
+the seeds anew, which brought one more cause to light. The checker and the fuzzer were left as they were.
 
 | seed | what was wrong | now | test |
 | --- | --- | --- | --- |
@@ -10,6 +10,7 @@ the same cause. The checker and the fuzzer were left as they were.
 | 439 | The window that [33](33-excuses.md) left open: the carrier used the reject lane 3 s before its eject station was back, and the ledger's own wait had begun again with a restart. | See below. | `test_it_vouches_for_the_reject_lane_if_the_station_is_back_just_too_late` |
 | 5123 | Promise 3. Repair asks the neighbour that differs most, and a deaf one differs most of all. A station that restarted among twelve deaf robots lacked a claim for 3.5 s. | Until the book changes, those asked in vain go to the back. | `test_deaf_neighbours_do_not_draw_all_the_questions_of_a_node_that_has_just_started` |
 | 8057 | Promise 3. A node challenged a beat that was 10 s ahead. Another neighbour, which was not ahead, always echoed first and used up the nonce, so the two halves of a group ignored each other for over 2 s. | A nonce is good for every echo within its second. | `test_a_neighbour_that_echoes_first_does_not_hide_the_beat_of_one_that_is_ahead` |
+| 7587, at b3fcc21 | Between two outages an eject station was up for 2.7 s, on a wire that lost 20%. A new life's first answer takes six messages, and none of the calls got one, so its silence was summed to "gone". | A silent station with open tasks is called ten times a second, not twice. | `test_nor_is_one_whose_brief_returns_are_on_a_lossy_wire` |
 
 ## Vouching for a reject
 A robot that orders a reject and then sees an empty deck doesn't know that it worked: the chute may have come first.

@@ -16,7 +16,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [11](11-outcomes.md) Outcomes that stay true when the eject station forgets.
 - [12](12-dock-and-wire.md) Fresh messages without clocks, and a dock that doesn't idle.
 - [13](13-exploration.md) Exploring the protocol exhaustively, twice.
-- [14](14-last-failures.md) The fuzzer's last failures: five bugs, each one seed in thousands.
+- [14](14-last-failures.md) The fuzzer's last failures: six bugs, each one seed in thousands.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.

@@ -218,6 +218,19 @@ def test_an_eject_station_that_keeps_returning_briefly_is_not_gone() -> None:
     assert hall.outcome("p") == "waiting"
 
 
+def test_nor_is_one_whose_brief_returns_are_on_a_lossy_wire() -> None:
+    """Found by the fuzzer: a new life and its caller must first exchange tickets."""
+    hall, dice = Hall(robots=0, late=[EJECT], give_up_s=28.0), Random(0)
+    hall.submit("p")
+    hall.fate = lambda point: math.inf if EJECT in (point.node, point.to) and dice.random() < 0.2 else 0.0
+    for _ in range(20):
+        hall.run(20)
+        hall.start(EJECT)
+        hall.run(1.5)
+        hall.crash(EJECT)
+    assert hall.outcome("p") == "waiting"
+
+
 def test_a_carrier_seen_with_its_parcel_accounts_for_the_eject_stations_earlier_lives() -> None:
     """Found by the fuzzer: a cleared life crashed, the next saw the parcel, yet it was unconfirmed."""
     hall = loaded()

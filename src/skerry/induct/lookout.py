@@ -2,7 +2,7 @@
 
 Silence proves nothing to a station that is itself cut off or paused. So it is not measured by the clock, but
 summed over questions that went unanswered *while somebody else on the wire did answer*. While tasks
-hang on it, a silent station is also called twice a second, so neither loss nor a brief return is overlooked.
+hang on it, a silent station is also called ten times a second, lest loss hide a brief return.
 """
 
 from collections.abc import Callable, Iterable
@@ -16,6 +16,7 @@ from skerry.wire.messages import Ping, Wire
 _QUIET_S = 10.0  # between questions to a station that answers
 _KEEN_S = 4.0  # to one that doesn't, or that a late parcel is expected at
 _ANSWER_S = 0.5
+_CALL_GAP_S = 0.1  # the first answer of a new life takes six messages, any of which may be lost
 _REFERENCES = 2
 
 
@@ -85,7 +86,7 @@ class Lookout:
             wake = min(wake, watch.judge_at, watch.asked_at + _KEEN_S if watch.missed else inf)
         if missing := [eject for eject, watch in self._watches.items() if watch.missed and eject in wanted]:
             if now >= self._call_at:
-                self._call_at = now + _ANSWER_S
+                self._call_at = now + _CALL_GAP_S
                 for eject in missing:
                     self._wire.send(eject, Ping())
             wake = min(wake, self._call_at)
