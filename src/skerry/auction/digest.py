@@ -7,7 +7,7 @@ of the hash of each entry in the buckets that differ. Which two bytes varies, so
 """
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import islice
 
 from skerry.auction.entry import Place
@@ -53,12 +53,13 @@ class Digest:
     def differing(self, buckets: bytes) -> list[int]:
         return [bucket for bucket in range(BUCKETS) if buckets[bucket] != self.buckets[bucket]]
 
-    def inventory(self, buckets: list[int], salt: int, room: int) -> bytes:
-        """Takes as many buckets off the list as fit. A lone one is cut short, which only asks for more."""
+    def inventory(self, buckets: Iterable[int], salt: int, room: int) -> bytes:
+        """Of as many of the buckets as fit. A lone bucket is cut short, which only asks for more."""
         room = (room - _INVENTORY_HEAD.size) // _PRINT_BYTES * _PRINT_BYTES
         chosen, prints = 0, b""
-        while buckets and (not chosen or len(prints) + _PRINT_BYTES * len(self._hashes[buckets[-1]]) <= room):
-            bucket = buckets.pop()
+        for bucket in buckets:
+            if chosen and len(prints) + _PRINT_BYTES * len(self._hashes[bucket]) > room:
+                break
             chosen |= 1 << bucket
             prints += self._prints(bucket, salt).tobytes()
         return _INVENTORY_HEAD.pack(salt, chosen) + prints[:room]

@@ -36,9 +36,6 @@ class Repair:
         self._in_vain: dict[NodeId, int] = {}
         """How often each neighbour has been asked since the digest became `_asked_with`."""
         self._asked_with = 0
-        self._asked = NOBODY
-        self._to_show: list[int] = []
-        """Buckets still to be shown to that neighbour: a large book's inventory takes several frames."""
         self._setting = setting
         self._book = book
         self._digest = book.digest
@@ -71,37 +68,30 @@ class Repair:
         """Whom to ask, and the inventory to show; nobody if the differences were only news in flight."""
         if beat_s < self.ask_s:
             return NOBODY, b""
-        if not self._to_show:
-            self._choose_whom(beat_s)
-        self.ask_s = NEVER
-        if not self._to_show:
-            return NOBODY, b""
-        inventory = self._digest.inventory(self._to_show, self._setting.random.randrange(SALTS), room)
-        # A large book is always changing somewhere, and asking about it must not crowd out the news.
-        lonely = self._neighbours.degree <= FEW
-        rest_s = len(inventory) / ((1.0 if lonely else self._tuning.ask_share) * self._neighbours.bytes_s)
-        self._ask_after_s = beat_s + max(self._tuning.ask_gap_s, rest_s)
-        if not lonely:
-            self._to_show.clear()  # the rest will most likely come from others
-        elif self._to_show:
-            self.ask_s = beat_s + rest_s
-        return self._asked, inventory
-
-    def _choose_whom(self, beat_s: float) -> None:
         digest, random = self._digest, self._setting.random
         if digest.whole != self._asked_with or len(self._in_vain) >= _MOST_IN_VAIN:
             self._asked_with, self._in_vain = digest.whole, {}
-        unequal, self.unequal, most = self.unequal, {}, -NEVER
-        for sender, said in unequal.items():
-            if said.digest == digest.whole or digest.left_s.get(said.digest, 0) >= beat_s - _MOST_IN_FLIGHT_S:
-                continue
-            differing = digest.differing(said.buckets)
-            handicap = _QUIET_HANDICAP * said.quiet + BUCKETS * self._in_vain.get(sender, 0)
-            if (score := len(differing) - handicap + random.random() / 2) > most:
-                self._asked, most, self._to_show = sender, score, differing or list(range(BUCKETS))
-        if self._to_show:
-            self._in_vain[self._asked] = self._in_vain.get(self._asked, 0) + 1
-            random.shuffle(self._to_show)
+        asked, most, buckets = NOBODY, -NEVER, list[int]()
+        for sender, said in self.unequal.items():
+            if (
+                said.digest != digest.whole
+                and digest.left_s.get(said.digest, 0.0) < beat_s - _MOST_IN_FLIGHT_S
+            ):
+                differing = digest.differing(said.buckets)
+                handicap = _QUIET_HANDICAP * said.quiet + BUCKETS * self._in_vain.get(sender, 0)
+                if (score := len(differing) - handicap + random.random() / 2) > most:
+                    asked, most, buckets = sender, score, differing or list(range(BUCKETS))
+        self.unequal, self.ask_s = {}, NEVER
+        if asked == NOBODY:
+            return NOBODY, b""
+        self._in_vain[asked] = self._in_vain.get(asked, 0) + 1
+        random.shuffle(buckets)
+        inventory = digest.inventory(buckets, random.randrange(SALTS), room)
+        # A large book is always changing somewhere, and asking about it must not crowd out the news.
+        share = 1.0 if self._neighbours.degree <= FEW else self._tuning.ask_share
+        rest_s = len(inventory) / (share * self._neighbours.bytes_s)
+        self._ask_after_s = beat_s + max(self._tuning.ask_gap_s, rest_s)
+        return asked, inventory
 
     def mend(self, key: Place, beat_s: float, *, asker: Message | None = None) -> None:
         """A neighbour is behind on this place."""
