@@ -26,7 +26,15 @@ The word alone was not enough, and the test fails with only that: the steward de
 station's return, while the robot was still driving. It now waits for one trip before it says `unconfirmed`.
 
 ## What is still open
-These narrow windows; they don't all close. An eject station that is only ever back for an instant can't be told
+At 5d27824 seeds 0 to 9,999 pass (`skerry fuzz --seeds 5000`, and with `--first 5000`): 201 virtual hours and 122,760 saved tasks.
+But those are the seeds that we mended. Of 10,000 to 19,999, run once, two fail, and neither is fixed:
+
+- **14766, promise 1.** The carrier had used the reject lane, and then stood at a retired station, whose messages the keepers
+  ignore. Its word never arrived, and the parcel ended `unconfirmed`. It would have to seek out a keeper, against its bidder's wish.
+- **17294, promise 3 in its frozen form.** A restarted station had waited 23 s for a dead mirror. When that was retired, it listed its
+  parcels anew in the middle of a long freeze. The checker counted 1 ms, up to the next arrival; the views took longer to agree.
+
+The fixes for promise 1 narrow windows; they don't all close. An eject station that is only ever back for an instant can't be told
 anything, and one that is paused while cleared and then crashes leaves a doubt, however long its carrier has been dead.
 The outcome is then an honest `unconfirmed`, which the checker would fail.
 
