@@ -1,10 +1,12 @@
 """A robot finishes its job whatever it forgets, and is quiet in between."""
 
 import math
+from typing import Any
 from unittest.mock import patch
 
 import pytest
 
+from skerry.hub.orders import Verdict
 from skerry.robot import Robot
 from tests.induct.fittings import Fittings, PowerCut
 from tests.induct.hall import EJECT, FIRST, HOME, Hall
@@ -75,6 +77,44 @@ def test_it_vouches_for_the_reject_lane_if_the_station_is_back_just_too_late(res
     hall.start(EJECT)
     hall.run(300)
     assert (hall.outcome("p"), hall.counts["rejection_from_robot"] > 0) == ("carrier_lost", True)
+
+
+def test_its_word_counts_even_if_it_is_given_at_a_retired_station() -> None:
+    """Found by the fuzzer: keepers ignored all that came from there, so the parcel ended `unconfirmed`."""
+    hall = Hall(trip_m=60)
+    with patch.object(Fittings, "take", side_effect=PowerCut("kept", for_s=math.inf)):
+        hall.submit("p")
+        hall.run(200)
+    hall.crash(FIRST)
+    assert hall.ask(HOME, "retire", FIRST).verdict is Verdict.OK
+    hall.start(FIRST)
+    hall.bidders[0].goal = FIRST
+    hall.restart(HOME)
+    hall.run(300, until=lambda: hall.rejected)
+    hall.run(4)
+    hall.start(EJECT)
+    hall.run(300)
+    assert (hall.get(FIRST, "health").phase, hall.outcome("p")) == ("retired", "carrier_lost")
+
+
+def test_so_does_its_word_for_a_drop_and_it_hears_there_that_this_is_filed() -> None:
+    hall = Hall()
+    hall.crash(FIRST)
+    assert hall.ask(HOME, "retire", FIRST).verdict is Verdict.OK
+    hall.start(FIRST)
+    hall.run(5)
+    assert hall.submit("p") is Verdict.SAVED
+    hall.run(5)
+    hall.bidders[0].goal = FIRST
+    take = Fittings.take
+
+    def take_and_die(fittings: Fittings, *arguments: Any) -> None:
+        take(fittings, *arguments)
+        raise PowerCut("empty", for_s=math.inf)
+
+    with patch.object(Fittings, "take", take_and_die):
+        hall.run(400)
+    assert (hall.outcome("p"), hall.nodes[0].tables()["unfiled_drops"]) == ("delivered", 0)
 
 
 def test_it_does_not_vouch_for_a_reject_that_the_chute_forestalled() -> None:

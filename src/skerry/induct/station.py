@@ -113,14 +113,16 @@ class Induct(Counter):
     def on_wire(self, message: bytes, now: float) -> None:
         self._dock.now = now
         received = self._wire.receive(message, now)
-        if received is None or self._retired:
+        if received is None or (self._retired and not isinstance(received.message, wired.Filed)):
             return
         self._stir(now)
         sender, life, content = received
         if sender in self._board.retired:
             self._board.dismiss(sender)
-            return
-        self._heard(sender, life, now)
+            if not _is_robots_word(content):
+                return
+        elif not self._retired:
+            self._heard(sender, life, now)
         match content:
             case wired.Copy() | wired.RollCall() | wired.Roll() | wired.Fetch() | wired.Fetched():
                 for node in _named_as_retired(content):
@@ -237,6 +239,11 @@ class Induct(Counter):
             self._parted.add(node)
             for office in self._offices.values():
                 office.ledger.part_with(node)
+
+
+def _is_robots_word(message: object) -> bool:
+    """A retired station has no say, but a robot may be standing there with the only evidence of a parcel."""
+    return isinstance(message, wired.Rejected) or (isinstance(message, wired.Receipt) and message.hearsay)
 
 
 def _named_as_retired(message: wired.KeeperMessage) -> tuple[NodeId, ...]:
