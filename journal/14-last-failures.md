@@ -32,7 +32,7 @@ But those are the seeds that we mended. Of 10,000 to 19,999, run once, two faile
 - **14766, promise 1: since fixed.** The carrier had used the reject lane, and then stood at a retired station, whose messages the keepers
   ignored. Its word never arrived, and the parcel ended `unconfirmed`. We had thought that it must seek out a keeper, against its bidder's wish.
   But the word is the robot's, whoever passes it on: keepers now take a reject or a drop from a retired station, and nothing else, and that station
-  passes back their `Filed` (`test_its_word_counts_even_if_it_is_given_at_a_retired_station`, and the test after it).
+  passes back their `Filed` (`test_its_word_counts_even_if_it_is_given_at_a_retired_station`, and the test after it). Seeds 0 to 9,999 pass with this too.
 - **17294, promise 3 in its frozen form.** A restarted station had waited 23 s for a dead mirror. When that was retired, it listed its
   parcels anew in the middle of a long freeze. The checker counted 1 ms, up to the next arrival; the views took longer to agree.
   Not fixed: a new epoch replaces the station's lots, and putting that off would keep a station that has just recovered out of service.
