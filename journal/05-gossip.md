@@ -54,8 +54,15 @@ We did not compile anything: `make demo` has to work with no compiler, and the c
 merge.toml brings 60 to 300 conflicting claims together, and they settle in 0.2 to 0.7 s. To force more,
 scenarios/other/storm.toml has 2,359 tasks arrive during a split of a still fleet.
 - Robots switched to the parcels that they newly saw *while* the flood was still running, which added half as many entries again:
-  5.8 s, with promises 3 and 4 broken. Hence "no trading in a storm": **1.73 s** for 1,176 disputed tasks, no promise broken.
-- 600 bundles of two can't dispute 2,000 tasks, so we also ran bundles of four (`benchmarks/tuned.py bundle=4`). The README has the result.
+  5.8 s, with promises 3 and 4 broken. Hence "no trading in a storm": 1.73 s for 1,176 disputed tasks on seed 1, no promise broken.
+- **That was a lucky run.** A fresh seed, 101, took 4.64 s for 1,166 tasks: inside promise 4's 5 s, but promise 3's 2 s were broken 495 times.
+- 600 bundles of two can't dispute 2,000 tasks, so we also ran bundles of four (`benchmarks/tuned.py bundle=4`, 8 x 8 cores, seed 1):
+  **5.57 s for 2,270 tasks, against a target of 5**, with promise 4 broken 7 times and promise 3 601 times.
+- We guessed that lonely nodes were slow because a large inventory takes five frames, asked for one at a time. Sending them all at once
+  (b32ce36) was worse: 2.98 s on seed 1, 7.81 s on seed 101. Taken out.
+- Where the time goes: most of the news is everywhere after 1.5 s. Then come a wave of trades and a wave of 1,200 renewals, the processors are
+  saturated (422 frames were over 1 s old when read), and the last nodes, which have one or two links, are still catching up. Nothing is lost to airtime.
+  Next to try: renew all of a robot's claims with one small record, and let trading wait for the neighbours' digests to agree.
 
 ## Bugs
 | seen as | cause | test |

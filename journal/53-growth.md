@@ -25,3 +25,16 @@ Carrying the lines on to 10,000 robots (an estimate, not a run):
 4. The harness is: about 440 cores, which at two thirds busy is more than the 64 machines of 8 that it allows.
 
 The first two have one cure, claims of limited reach, and it would weaken promises 3 and 4.
+
+## Claims of limited reach: built, and lost
+In 0417cc2 a node takes in only the claims of its 40 nearest stations, as it does with notices. Neighbours' books then differ by design, so
+repair by digest had to be switched off. six-halls.toml, seed 101, 16 machines of 8 cores, one run each, at 88ca6c7:
+
+| | belt wait p50 / p99 | allocation p99 | robots' cores | bytes a robot sends a second | promises |
+| --- | --- | --- | --- | --- | --- |
+| **hall-wide agreement** | 0.01 / 7.2 s | 0.66 s | 49.1 | 2,775 | kept |
+| limited reach (`--drain 30`) | 26.2 s / infinite | infinite | 59.0 | 5,022 | 3 and 4 broken |
+
+We expected it to be cheaper, and it was dearer. Our reading: a robot that drives out of reach, or loses a frame, never hears that a parcel has gone, and
+with no repair the hall fills with bids for such parcels. So this shows that the simple form fails, not that the idea must: a real attempt needs
+a digest for each station, and a book that forgets stations as they fall out of reach.
