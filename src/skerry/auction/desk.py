@@ -26,7 +26,6 @@ _UNLISTED = 1 << 56
 _QUIET_AWARD_S = 0.05
 _AWARD_LEASE_S = 3.0
 _RATE_NEWS_GAP_S = 2.0
-_MOSTLY_WHOLE = 0.6
 _LATE_NOTE_S = 4.0
 _MOST_LATE = 64
 _FRESH_BID_S = 7.0
@@ -214,11 +213,10 @@ class AuctionDesk:
         """The first robot that has answered a call here and has no parcel yet. Its bid goes out with the
         parcel, so the hall hears one piece of news instead of an offer and a scramble."""
         notices = self._gossip.notices
+        if notices.in_pieces(beat_s):
+            return None  # it may have changed its mind unheard, and a robot in earshot would do better
         taken = {entry.robot for entry in self._gossip.book.parcels[self._me].values()}
-        whole = notices.share_heard(notices.near_since_s, beat_s) >= _MOSTLY_WHOLE
-        for time_s, robot in notices.line(self._me, beat_s):
-            if time_s > self._tuning.approach_s and not whole:
-                break  # it may well be out of earshot, and a robot that is not would do better
+        for _, robot in notices.line(self._me, beat_s):
             bid = notices.of(robot)
             if (
                 robot not in taken

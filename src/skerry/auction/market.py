@@ -37,6 +37,7 @@ class Market:
         self.beat_s = 0.0
         self.halted = False
         self._halted_s = 0.0
+        self._margin_s = tuning.margin_s
         self._me = setting.me
         self._handling_s = setting.handling_s
         self._random = setting.random
@@ -48,6 +49,10 @@ class Market:
         if halted or self.halted:
             self._halted_s = beat_s
         self.beat_s, self.halted = beat_s, halted
+        # Wide, or robots would leave their own stations bare to save a neighbour's parcel a few seconds.
+        # In a halt a change wastes no driving, and in a hall in pieces calls can't be relied on to help.
+        narrow = halted or self._notices.in_pieces(beat_s)
+        self._margin_s = self._tuning.narrow_margin_s if narrow else self._tuning.margin_s
 
     @property
     def trading(self) -> bool:
@@ -89,9 +94,7 @@ class Market:
         return entry.cost_s if entry.halted else max(0.0, entry.eta_s - self.beat_s)
 
     def margin_s(self, cost_s: float) -> float:
-        """Wide, or robots would leave their own stations bare to save a neighbour's parcel a few seconds."""
-        tuning = self._tuning
-        return max(tuning.halted_margin_s if self.halted else tuning.margin_s, tuning.margin_share * cost_s)
+        return max(self._margin_s, self._tuning.margin_share * cost_s)
 
     def backoff_s(self, cost_s: float) -> float:
         return self._tuning.backoff_s * cost_s / (cost_s + _HALF_BACKOFF_COST_S)

@@ -27,6 +27,7 @@ AT_HAND_S = 30.0
 _FADE_S = 20.0
 _SILENCE_FADE_S = 60.0
 _CROSSING_S = 2.5
+_MOSTLY_WHOLE = 0.6
 _ETA_STEPS = 4
 _RATE_STEPS = 4000
 _SILENT = -1
@@ -91,6 +92,10 @@ class Notices:
         """How many of these stations' last notices have come through: whether the hall is in one piece."""
         since_s = beat_s - RENEW_S - _CROSSING_S
         return sum(self.heard_s.get(induct, 0.0) > since_s for induct in inducts) / len(inducts)
+
+    def in_pieces(self, beat_s: float) -> bool:
+        """Whether much of the hall is out of earshot."""
+        return bool(self.near_since_s) and self.share_heard(self.near_since_s, beat_s) < _MOSTLY_WHOLE
 
     def of(self, node: NodeId) -> Notice:
         return Notice(*_LAYOUT.unpack(self.packed[node]))

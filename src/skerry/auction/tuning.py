@@ -10,7 +10,7 @@ class Tuning:
     release_tail: bool = False
     """Whether losing a lot gives up the later ones, as in CBBA, instead of pricing them anew."""
     margin_s: float = 24.0
-    halted_margin_s: float = 6.0
+    narrow_margin_s: float = 6.0
     margin_share: float = 0.1
     """A claim is outbid only by the margin, or by this share of its cost if that is more."""
     aging: float = 0.3
