@@ -90,4 +90,47 @@ No fault test had its limits, timing, workload or seed changed to make it pass. 
 - **3 is mended in the promise, not in the system:** a retired station now counts as a lost disk. With all three keepers gone, tasks still get no outcome.
 - **4, 5 and 7** were not checked again.
 - `python -m audit scenarios/small.toml --out runs/audit --load 120 --seed 2` at a190fed, before those mends: 392 parcels, no finding, at a load average of 400.
-  **The full-size audit has not been repeated since c93db7a.**
+  The full-size audit was repeated in the second round, below.
+
+## Second round
+By a second auditor, who wrote none of the system or of the first round. `audit/`'s code is unchanged since b535786.
+
+`python -m audit scenarios/peak.toml --out runs/audit`, at 2ad665b, seed 1, once: **no finding in any of the 36 checks**, exit status 0.
+600 robots, 560 s, on a quiet machine (at most 0.22 of load a core; the audit's timer at most 0.09 s late).
+
+| | |
+| --- | --- |
+| parcels; answers; 429s | 1,511; 36,693; 535 |
+| saved | 1,020: 934 delivered, 57 cancelled, 14 `induct_retired`, 8 `unconfirmed`, 6 `carrier_lost`, 1 `eject_down` |
+| pickups; reads at a mirror | 946; 1,265 |
+| robots crashed; paused | 158; 83 |
+| induct stations crashed; paused; cut off; retired | 13; 3; 2; 1 |
+| eject stations crashed; paused | 37; 23 |
+| judged for agreement; frozen views; merge; lease | 168; 229; 691; 75 |
+
+### Tests and checks that were changed (c93db7a to 2ad665b)
+| change | verdict |
+| --- | --- |
+| **storm.toml** (8fbb441) | **A failing workload was replaced by another.** The first version (2,200 tasks at one instant, *before* the split) broke promise 3, as I was told. The second spreads 2,400 over 30 s *during* the split. That is the better merge storm, but not as strict a test of a burst. The first was not kept, neither the commit's message nor the journal mentions it, and I know of no run that shows it mended: `git show 5387912:scenarios/other/storm.toml`. The second fails too ([05](05-gossip.md)). |
+| **The two-fault test of a refusal** (e6af11c) | **Deleted, with nothing in its place.** It can be run by hand, but [13](13-exploration.md) records three other stories. I stopped my run of it unfinished after about 100 s, with no failure by then. |
+| **The partition excuse** (11ffb13, 383cb83) | Needed, and fair for a 503 and for a gone eject station. **Too loose for a carried parcel:** see below. It goes by the harness's loss of contact, so a machine that stalls earns it too. |
+| The fuzzer's "stuck", only if the run never drained (1c7e607) | As strict. Drained means that no running robot has a parcel, now for 5 s more, so a stuck robot prevents it. Only a pickup during the last reads is spared. |
+| A wait of 40 s, not 30, in `test_pursuit.py` (4895c39) | **A limit was raised,** because the same commit has a station watch a long-silent eject station for 24 s before it ends a new task. The outcomes asked for are the same, and no promise sets that time. Accepted. |
+| Two expectations in `test_api.py` | Changed before the file's only commit, so I have only [41](41-the-api.md)'s account. Both now agree with integration.md and promises.md. Accepted. |
+| The planted bugs' first seeds (0906235) | The same demand, within 300 seeds. Accepted. |
+| 12 deaf neighbours, not 30, and 1 s, not 2 (21ce29e); 45% loss, not 30% (22987ae) | Stricter: by [14](14-last-failures.md), the first passed on the old code before. |
+| A power cut that waits for the delivery (146112c); two auction stories (82e0b10, 88ca6c7) | They follow changes of design, and weaken no promise's check. |
+
+The rest adds tests, tightens the checker, or goes with a feature that was removed.
+
+### Findings, worst first
+1. **Promises 3 and 4 are not always kept.** On storm.toml, seed 101, promise 3 broke 495 times, and with bundles of four promise 4 broke too
+   ([05](05-gossip.md)). Fuzz seed 17294 broke promise 3 and is not mended ([14](14-last-failures.md)). Those are the authors' runs. The audit makes no such storm.
+   They also report one broken run each of merge.toml (promise 3) and of peak.toml on 8 cores (promise 4).
+2. **storm.toml's first version** was replaced without a record, as above.
+3. **The checker still excuses a false `carrier_lost`** (`Excuses.held_up`). Two stories pass that fail without the fault: a carrier and its
+   eject station apart for 1.3 s (one partition is counted four times towards the 5 s), and a 20 s pause of an induct station that keeps no copy of that
+   ledger. That is a blind spot of `judge` and the fuzzer. I saw no such outcome from the system.
+4. **The auction changed after this audit** ("Ask again soon when a question goes unanswered on a bad link", in `repair.py`). The run above does not cover that.
+   And the 10,000 fuzz seeds in [14](14-last-failures.md) are from before both it and 2ad665b.
+5. Stopping `skerry up` left one traceback, a robot's `ConnectionResetError` in `harness/drivers.py`. The first round had 278.
