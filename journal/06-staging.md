@@ -32,7 +32,7 @@ floor showed it plainly: 32.6 s in sim against central's 6.9. A small weight tha
 | each rate drawn a quarter or half way to the mean of all (8fbb441; model) | 14.4, 15.1 s against 13.0: **lost** |
 
 The margin surprised us. Outbidding by a few seconds looks like a gain, but the winner is a neighbour's last spare robot. Calls already
-count waiting parcels, and they also count what a move costs the station left behind. So on the move the margin is 24 s; in a halt it is 6 s,
+count waiting parcels, and they also count what a move costs the station left behind. So the margin is 24 s; in a halt it is 6 s,
 which keeps a still fleet within 10% of the best assignment (`benchmarks/assignment.py`).
 
 **"A claim is harmless."** A robot that paused at the dock held its parcel for a lease while later ones left. Now the first parcel always goes
@@ -42,13 +42,14 @@ first (`test_a_claimant_that_does_not_come_holds_up_no_parcel`).
 With a 10 m radio there is no big group, and the first version collapsed: median wait 46 s, 9,900 deliveries an hour.
 Every island sent its own robots after the same stale news.
 
-| added in turn (300 s runs, 2 to 4 seeds; central's p99 is 11.8 s) | p50 |
+| added in turn (300 s runs, 2 to 6 seeds; central's p99 is about 12 s) | p50 |
 | --- | --- |
 | robots in work don't go looking for unheard stations; stations' notices are carried between islands | 15.7 s |
 | no bids on parcels last heard of over 7 s ago | 9.4 s |
 | far stations are weighed only if *they* were heard lately (b552428) | 12.6 s: **lost**. A station is heard long before its line is. |
 | far stations are weighed only if nine in ten of *all* were heard lately | 4.7 to 5.4 s |
-| a far robot's bid isn't listed with the parcel (measured by switching all listing with bids off) | 1.1 s, p99 25 s |
+| only a *near* robot's bid is listed with the parcel (88ca6c7) | 4.0 s, p99 37 s: we had guessed wrong about which bids did harm |
+| no bid is listed with the parcel, and the margin is the narrow one (2ad665b) | 1.9 s, p99 22 s |
 
 ## Overload
 Every parcel has a claimant and calls hardly matter. What decides throughput is how much a parcel's age counts against driving (model, seed 1):
