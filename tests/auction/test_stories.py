@@ -327,3 +327,25 @@ def test_in_a_hall_in_pieces_a_parcel_is_listed_with_no_bid() -> None:
     assert rig.view(INDUCT) == {}
     rig.run(0.1)
     assert rig.agreed() == {"a": 0}
+
+
+def catch_up_s(seed: int) -> float:
+    """Two crowds, joined by one bad link between robots that keep quiet; one has missed three claims."""
+    rig = Rig(seed=seed)
+    rig.station()
+    for robot in range(10):
+        rig.robot(robot, 0 if robot < 5 else 30)
+    west = {INDUCT, *range(5)}
+    rig.split(west)
+    rig.run(1.5)
+    rig.offer(*"abc")
+    rig.run(2 + seed % 10 / 33)
+    rig.hears = lambda a, b: (a in west) == (b in west) or ({a, b} == {0, 5} and rig.dice.random() > 0.3)
+    start_s = rig.now
+    while rig.view(9) != rig.view(INDUCT):
+        rig.run(0.05)
+    return rig.now - start_s
+
+
+def test_a_question_that_is_lost_on_the_one_link_is_soon_asked_again() -> None:
+    assert max(map(catch_up_s, range(25))) < 1.3

@@ -20,6 +20,7 @@ _MOST_IN_FLIGHT_S = 0.15
 _MOST_IN_VAIN = 256
 _QUIET_PATIENCE = 3
 """A quiet node lets the others on its spot try first."""
+_MOST_TRIES = 6
 _QUIET_HANDICAP = 1.5
 """In buckets: a quiet neighbour has little airtime to answer with."""
 
@@ -36,6 +37,7 @@ class Repair:
         self._in_vain: dict[NodeId, int] = {}
         """How often each neighbour has been asked since the digest became `_asked_with`."""
         self._asked_with = 0
+        self._unanswered: tuple[NodeId, Message] | None = None
         self._setting = setting
         self._book = book
         self._digest = book.digest
@@ -48,6 +50,8 @@ class Repair:
 
     def compare(self, sender: NodeId, said: Message, beat_s: float) -> None:
         digest = self._digest
+        if self._unanswered is not None and self._unanswered[0] == sender:
+            self._unanswered = None
         if said.asked == self._setting.me:
             self._setting.recorder.count("gossip_inventory_answered")
             for key in digest.lacking(said.inventory):
@@ -71,6 +75,8 @@ class Repair:
         digest, random = self._digest, self._setting.random
         if digest.whole != self._asked_with or len(self._in_vain) >= _MOST_IN_VAIN:
             self._asked_with, self._in_vain = digest.whole, {}
+        elif self._unanswered is not None:
+            self.unequal.setdefault(*self._unanswered)
         asked, most, buckets = NOBODY, -NEVER, list[int]()
         for sender, said in self.unequal.items():
             if (
@@ -81,7 +87,7 @@ class Repair:
                 handicap = _QUIET_HANDICAP * said.quiet + BUCKETS * self._in_vain.get(sender, 0)
                 if (score := len(differing) - handicap + random.random() / 2) > most:
                     asked, most, buckets = sender, score, differing or list(range(BUCKETS))
-        self.unequal, self.ask_s = {}, NEVER
+        unequal, self.unequal, self.ask_s, self._unanswered = self.unequal, {}, NEVER, None
         if asked == NOBODY:
             return NOBODY, b""
         self._in_vain[asked] = self._in_vain.get(asked, 0) + 1
@@ -91,6 +97,10 @@ class Repair:
         share = 1.0 if self._neighbours.degree <= FEW else self._tuning.ask_share
         rest_s = len(inventory) / (share * self._neighbours.bytes_s)
         self._ask_after_s = beat_s + max(self._tuning.ask_gap_s, rest_s)
+        if self._in_vain[asked] < _MOST_TRIES:
+            # Question or answer is lost every other time on a bad link, and the next beacon is far off.
+            self._unanswered = asked, unequal[asked]
+            self.ask_s = max(self._ask_after_s, beat_s + 2 * self.in_flight_s)
         return asked, inventory
 
     def mend(self, key: Place, beat_s: float, *, asker: Message | None = None) -> None:
