@@ -70,6 +70,7 @@ scenarios/other/storm.toml has about 2,400 tasks arrive during a split of a stil
 | seen as | cause | test |
 | --- | --- | --- |
 | merge.toml, real processes on 24 cores: promise 3 broken 6 times, 10 s after the split | The other side's claims lapsed together. Robots bid, withdrew for something better and bid again, so a task never had one name everywhere. | `test_a_still_fleet_is_at_rest_a_lease_and_two_seconds_after_a_split` |
+| merge.toml, seed 104, real processes: 15 nodes lacked 4 claims for 2.5 s | Repair needs a beacon, a question and an answer to cross, and each try waited for the next beacon. Over one link that loses 30%, p99 of 300 trials was 2.25 s. A question is now repeated up to five times: 1.0 s. | `test_a_question_that_is_lost_on_the_one_link_is_soon_asked_again` |
 | fuzz seed 1066: a deaf station's parcels were never fetched | It was heard, so nobody came to look, but it could not hear requests for repair. | `test_a_deaf_stations_parcels_reach_a_robot_that_missed_their_listing` |
 | fuzz seed 1430: promise 5 | A dock message that was 11 s on its way made the station name a robot that had crashed. | `test_a_robot_whose_word_was_long_on_its_way_is_not_named` |
 
