@@ -43,3 +43,8 @@ The outcome is then an honest `unconfirmed`, which the checker would fail.
 
 Our first tests for 195 and 5123 passed on the old code too. In the one a restarted robot had no ticket, so its
 old words were never read; in the other a renewal of the claims did repair's work.
+
+## A test whose premise went away
+`test_deaf_neighbours_do_not_draw_all_the_questions_of_a_node_that_has_just_started` needs a claim to exist, and got one because parcels were listed with
+a bid. Since 2ad665b that is not done where most stations are unheard, as in its rig, and its own guard against an empty view failed. The second station now
+runs from the start and is restarted. The timing, seeds and assertion are unchanged.

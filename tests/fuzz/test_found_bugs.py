@@ -97,6 +97,7 @@ def test_a_station_that_was_retired_behind_its_back_does_not_answer_alone(picked
 def test_deaf_neighbours_do_not_draw_all_the_questions_of_a_node_that_has_just_started(seed):
     rig, deaf = Rig(seed=seed), range(1, 13)
     station = rig.station()
+    rig.station(OTHER_INDUCT)  # restarted below; in a whole hall, parcels are listed with a bid
     for robot in (0, *deaf):
         rig.robot(robot, 5 + 4 * robot)
     rig.offer(*"abcdefgh")
