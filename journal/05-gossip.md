@@ -52,7 +52,7 @@ We did not compile anything: `make demo` has to work with no compiler, and the c
 
 ## 5. Merge storms
 merge.toml brings 60 to 300 conflicting claims together, and they settle in 0.2 to 0.7 s. To force more,
-scenarios/other/storm.toml has about 2,400 tasks arrive during a split of a still fleet. (Its first form submitted 2,200 at one instant
+scenarios/other/storm.toml has about 2,400 tasks arrive during a split of a still fleet. (Its first form, kept as flood.toml, submitted 2,200 at one instant
 *before* the split. That left few claims to meet, so it was no merge storm. It also broke promise 3 for several seconds, on the code of
 85e85b8, and has not been run since: expect a burst of that size to do so still.)
 - Robots switched to the parcels that they newly saw *while* the flood was still running, which added half as many entries again:

@@ -14,7 +14,7 @@ All seeds here are 101 and up, which nothing was tuned on. "VM" is a machine of 
 | peak, seed 101 | 88ca6c7; 47acb27 | 4 VMs; one VM | 10.8 s; 10.9 s. Four machines are 1.13 x the 32-core figure. |
 | burst, `--drain 120` | 09c7251 | 32 cores, quiet, alternating with `baseline` | allocation p99 0.68, 1.01, 0.92 s; pooled 0.99 s |
 | burst, `--drain 120` | `baseline` | the same | 11.0, 7.15, 1.94 s; belt wait p99 55.5, 70.6, 75.4 s against 33.2, 48.2, 45.2 s; twice the processor time. The first run's host was busy. |
-@@BURSTF
+| burst, `--drain 50` | 09c7251; 2ad665b | 32 cores, alternating, on a busier host | 0.86, 0.99, **1.09** s; 0.82, **3.25**, 0.82 s. In the two bold runs the machine waited 704 and 418 s for its processors, against under 40 in the others. |
 | overload | 88ca6c7, 47acb27 | 4 VMs | 17,130, 16,860, 16,815 an hour; 19 to 22 cores; allocation p99 0.95, 0.93, 1.13 s |
 | chaos | 88ca6c7 | 2 VMs | saved 99.7, 99.7, 99.8%; delivered 98.7, 99.2, 98.9% of those; 3 late carriers met a voided token in each |
 | merge | 88ca6c7 | 4 VMs | first merge 0.23, 0.31, 0.28 s with 77, 114, 63 conflicting claims; second 0.20, 0.18, 0.29 s; none undeliverable |
