@@ -31,6 +31,11 @@ def test_no_single_fault_breaks_a_promise(story: Story) -> None:
     assert sum(1 for _ in explore(story, 1)) > 25
 
 
+@pytest.mark.full
+def test_no_two_faults_make_a_refusal_untrue() -> None:
+    assert sum(1 for _ in explore(explorer.refusal, 2)) > 500
+
+
 def settle_without_a_mirror(patch: pytest.MonkeyPatch) -> None:
     def write(self: Ledger, row: Row, real: Callable[..., None] = Ledger.write) -> None:
         real(self, row)
