@@ -21,6 +21,7 @@ All seeds here are 101 and up, which nothing was tuned on. "VM" is a machine of 
 | overload; chaos, seed 104 | 2ad665b | 4; 2 VMs | 16,800 an hour; 99.6% saved and 99.0% of those delivered |
 | merge, seed 104 | 2ad665b | 4 VMs | **promise 3 broken 4 times**: 2.5 s for 15 nodes behind one link. This led to the last change. |
 | merge, seeds 104 and 105 | 535f0a2, the last change | 4 VMs | merges 0.71 and 0.21 s (410 conflicting claims); 0.34 and 0.37 s. Real runs differ, so the evidence for the fix is its test. |
+| chaos, seed 105 | 535f0a2 | 2 VMs | 99.9% saved and 99.2% of those delivered |
 | burst, seeds 102 and 103, `--drain 50` | 535f0a2 | 3 VMs: only 24 cores | allocation p99 0.77 and **1.33** s |
 | six-halls, seed 101 | 88ca6c7 | 16 VMs, MTU 1500 | belt wait p99 7.2 s, allocation p99 0.66 s; 76 cores by the processes' own count; a robot 13.7 ms a second against 7.7 in one-hall.toml |
 | peak with four machine faults, seed 101 | 88ca6c7 | 4 VMs | 1,501 saved, 1 `carrier_lost`, none picked up twice; 118 of 1,619 requests got a 503 or no answer |

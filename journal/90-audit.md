@@ -134,3 +134,8 @@ The rest adds tests, tightens the checker, or goes with a feature that was remov
 4. **The auction changed after this audit** ("Ask again soon when a question goes unanswered on a bad link", in `repair.py`). The run above does not cover that.
    And the 10,000 fuzz seeds in [14](14-last-failures.md) are from before both it and 2ad665b.
 5. Stopping `skerry up` left one traceback, a robot's `ConnectionResetError` in `harness/drivers.py`. The first round had 278.
+
+## Third run
+After the last change to the code (535f0a2), the same command was run once more, unchanged, by the code's author: no finding, exit 0.
+The test suite ran beside it for most of the time. Of the second round's findings, the first storm is back as scenarios/other/flood.toml, the two-fault
+test is back and passes (9,522 runs), and fuzz seeds 0 to 9,999 pass at that commit. The checker's two lenient excuses are still open.
