@@ -143,3 +143,21 @@ def test_withholding_a_parcel_waits_for_the_end_of_a_long_freeze():
     simulation = Simulation(cast, STRATEGY, MemoryWriter)
     simulation.run()
     assert not judge(simulation.writer.history()).violations
+
+
+def test_a_station_that_recovers_in_a_long_freeze_lists_its_parcels_anew_only_at_the_thaw():
+    """Seed 17294. All stations fail at once, and two wait until the third is retired."""
+    toml = """
+    duration_s = 10
+    radio.fade_share = 0
+    burst = [{at_s = 2, tasks = 9}]
+    fault = [
+        {at_s = 1, kind = "freeze", for_s = 60},
+        {at_s = 5, target = "induct"},
+        {at_s = 5, target = "induct", count = 2, for_s = 2},
+    ]
+    """
+    history = run(["E.E.E...S"], toml, [(1, 0), (3, 0), (5, 0)])
+    assert 7 + 12 < history.of(events.Retire)[0].t < 61
+    assert history.counters["auction_opening_put_off"] == 2
+    assert 61 < history.of(events.Handover)[0].t < 63

@@ -3,6 +3,10 @@
 A parcel that finds a robot ready at a free dock is never listed: it is gone before the hall could hear of
 it. Every other gets the lowest free place, until it leaves. Only the station raises a place's turn. If it
 hears of a turn that it didn't make, that is from before a restart, and it lists everything in a new epoch.
+
+A new epoch sweeps away the hall's claims on the old one, and the views of a fleet that has long stood still
+must not change. So a station that recovers late, in an emergency stop, opens when a robot can drive again or
+a parcel comes or goes. Nothing could be fetched before that anyway.
 """
 
 from collections import deque
@@ -30,6 +34,8 @@ _LATE_NOTE_S = 4.0
 _MOST_LATE = 64
 _FRESH_BID_S = 7.0
 """What is left of an older bid's lease is too short to renew it in."""
+_JUST_STARTED_S = 5.0
+"""The station's return is itself news for this long, so it may open even if the fleet stands still."""
 
 
 @dataclass(slots=True)
@@ -52,6 +58,9 @@ class AuctionDesk:
         )
         self._gossip.neighbours.move_to(setting.floor, setting.floor.cell_of(setting.me))
         self._demand: Demand | None = None
+        self._started = NEVER
+        self._opening: int | None = None
+        """The epoch to begin once the fleet stirs."""
         self._epoch = 0
         self._places: list[Entry] = []
         """What this station last wrote in each place."""
@@ -68,13 +77,18 @@ class AuctionDesk:
         self._post_at = NEVER
 
     def open(self, epoch: int, now: float) -> None:
-        self._demand = self._demand or Demand(self._tuning, now)
-        self._post_at = now
-        self._begin_epoch(min(epoch, LAST_COUNT // 2), self._gossip.beat.at(now))
+        self._opening = min(epoch, LAST_COUNT // 2)
+        late = self._demand is None and now >= self._started + _JUST_STARTED_S
+        if late and self._fleet_stands(self._gossip.beat.at(now)):
+            self._recorder.count("auction_opening_put_off")
+        else:
+            self._open_if_put_off(now)
 
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
         beat_s = self._gossip.beat.at(now)
         parcel = self._parcels.get(task)
+        if fresh:
+            self._open_if_put_off(now)
         if parcel is None:
             if self._any_closed and not fresh:
                 # An island may still have it in its old place, and no view may hold a parcel twice.
@@ -94,6 +108,7 @@ class AuctionDesk:
     def close(self, task: str, now: float) -> None:
         if (parcel := self._parcels.pop(task, None)) is None:
             return
+        self._open_if_put_off(now)
         self._end_quiet_award(parcel)
         if parcel.listed is not None:
             self._write(Entry(*parcel.listed[:3], parcel.listed.turn + 1), self._gossip.beat.at(now))
@@ -114,6 +129,7 @@ class AuctionDesk:
         ready = [robot for robot in ready if robot not in self._late]
         if not ready or not self._parcels:
             return None
+        self._open_if_put_off(now)
         tasks = sorted(self._parcels, key=lambda task: self._parcels[task].rank_s)
         claimants = [self.claimant(task) for task in tasks]
         if (robot := claimants[0]) is None or robot not in ready:
@@ -150,6 +166,10 @@ class AuctionDesk:
         gossip = self._gossip
         beat_s = gossip.hear(frames, now)
         if self._demand is None:
+            self._started = min(self._started, now)
+            if self._opening is not None and not self._fleet_stands(beat_s):
+                self._open_if_put_off(now)
+        if self._demand is None:
             self._list_at = NEVER
         else:
             if any(entry.induct == self._me and self._is_foreign(entry) for entry in gossip.book.news):
@@ -161,6 +181,20 @@ class AuctionDesk:
                 self._post(self._demand.rate(now), now, beat_s)
         gossip.book.news.clear()
         return min(self._post_at, self._list_at, now + gossip.speak(now, beat_s) - beat_s + 1e-6)
+
+    def _open_if_put_off(self, now: float) -> None:
+        if self._opening is not None:
+            self._demand = self._demand or Demand(self._tuning, now)
+            self._post_at = now
+            self._begin_epoch(self._opening, self._gossip.beat.at(now))
+            self._opening = None
+
+    def _fleet_stands(self, beat_s: float) -> bool:
+        """Whether there is word of robots, and all of it says that they are halted."""
+        claims = (entry for parcels in self._gossip.book.parcels.values() for entry in parcels.values())
+        halted = [entry.halted for entry in claims if entry.robot != NOBODY]
+        halted += [notice.halted for notice in self._gossip.notices.of_robots(beat_s)]
+        return bool(halted) and all(halted)
 
     def _post(self, rate: float, now: float, beat_s: float) -> None:
         gossip, notices = self._gossip, self._gossip.notices

@@ -44,9 +44,13 @@ class Notice(NamedTuple):
     def pack(self) -> bytes:
         return _LAYOUT.pack(*self)
 
+    @property
+    def halted(self) -> bool:
+        return self.former == self.induct
+
     def as_claim(self, parcel: Entry) -> Entry:
         """A robot's notice is a bid for its station's next parcel, with a lease from when it was made."""
-        worth = worth_of(self.figure / _ETA_STEPS, halted=self.former == self.induct)
+        worth = worth_of(self.figure / _ETA_STEPS, halted=self.halted)
         return parcel.claimed(self.node, worth, self.stamp + int(LEASE_S * TENTHS))
 
 
@@ -99,6 +103,11 @@ class Notices:
 
     def of(self, node: NodeId) -> Notice:
         return Notice(*_LAYOUT.unpack(self.packed[node]))
+
+    def of_robots(self, beat_s: float) -> list[Notice]:
+        """The notices of robots in a line, less those that should have been renewed by now."""
+        since_s = beat_s - RENEW_S - _CROSSING_S
+        return [notice for notice in map(self.of, self.bound) if notice.stamp / TENTHS > since_s]
 
     def move_near(self, inducts: Iterable[NodeId], beat_s: float) -> None:
         self.near_since_s = {induct: self.near_since_s.get(induct, beat_s) for induct in inducts}
