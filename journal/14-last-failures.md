@@ -27,15 +27,18 @@ station's return, while the robot was still driving. It now waits for one trip b
 
 ## What is still open
 At 5d27824 seeds 0 to 9,999 pass (`skerry fuzz --seeds 5000`, and with `--first 5000`): 201 virtual hours and 122,760 saved tasks.
-But those are the seeds that we mended. Of 10,000 to 19,999, run once, two failed, and one still does:
+But those are the seeds that we mended. Of 10,000 to 19,999, run once, two failed:
 
 - **14766, promise 1: since fixed.** The carrier had used the reject lane, and then stood at a retired station, whose messages the keepers
   ignored. Its word never arrived, and the parcel ended `unconfirmed`. We had thought that it must seek out a keeper, against its bidder's wish.
   But the word is the robot's, whoever passes it on: keepers now take a reject or a drop from a retired station, and nothing else, and that station
   passes back their `Filed` (`test_its_word_counts_even_if_it_is_given_at_a_retired_station`, and the test after it). Seeds 0 to 9,999 pass with this too.
-- **17294, promise 3 in its frozen form.** A restarted station had waited 23 s for a dead mirror. When that was retired, it listed its
+- **17294, promise 3 in its frozen form: since fixed.** A restarted station had waited 23 s for a dead mirror. When that was retired, it listed its
   parcels anew in the middle of a long freeze. The checker counted 1 ms, up to the next arrival; the views took longer to agree.
-  Not fixed: a new epoch replaces the station's lots, and putting that off would keep a station that has just recovered out of service.
+  We had thought that putting the new epoch off would keep the station out of service. It needn't: it takes tasks and serves its dock, and the first
+  arrival, pickup or cancellation begins the epoch, as does the thaw. The desk knows of the freeze from the claims and notices, which say who is halted; the
+  dock's `Standstill` would miss a freeze with no robot at any dock. Keeping the old lots was no option, since no disk says which parcel each was.
+  A station that is deaf as well hears of no freeze, and lists at once (`test_a_station_that_recovers_in_a_long_freeze_lists_its_parcels_anew_only_at_the_thaw`).
 
 The fixes for promise 1 narrow windows; they don't all close. An eject station that is only ever back for an instant can't be told
 anything, and one that is paused while cleared and then crashes leaves a doubt, however long its carrier has been dead.
@@ -43,6 +46,11 @@ The outcome is then an honest `unconfirmed`, which the checker would fail.
 
 Our first tests for 195 and 5123 passed on the old code too. In the one a restarted robot had no ticket, so its
 old words were never read; in the other a renewal of the claims did repair's work.
+
+## Seeds from 20,000
+| seed | what was wrong | now | test |
+| --- | --- | --- | --- |
+| 22970 | Promises 3 and 4. A desk had raised its epoch from 1 to 2 by itself, to list a withheld parcel again. After a crash the ledger's next epoch was 2 as well, so the same lots named other parcels, and a claim on one passed for a claim on another. | A life keeps to the epochs that leave its ledger's remainder by 8. Saving each in the ledger would fail while the wire is cut. The price is 8,000 such epochs a station instead of 65,000. | `test_a_new_life_does_not_reuse_the_lots_of_an_epoch_that_the_last_one_began_by_itself` |
 
 ## A test whose premise went away
 `test_deaf_neighbours_do_not_draw_all_the_questions_of_a_node_that_has_just_started` needs a claim to exist, and got one because parcels were listed with

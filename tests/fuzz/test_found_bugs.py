@@ -12,7 +12,7 @@ from skerry.history import MemoryWriter, events
 from skerry.hub.orders import OUTCOMES, Verdict
 from skerry.judge import judge
 from skerry.sim import Simulation
-from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig
+from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
 from tests.induct.hall import FIRST, HOME, Hall
 from tests.world.floors import cast_of
 
@@ -161,3 +161,24 @@ def test_a_station_that_recovers_in_a_long_freeze_lists_its_parcels_anew_only_at
     assert 7 + 12 < history.of(events.Retire)[0].t < 61
     assert history.counters["auction_opening_put_off"] == 2
     assert 61 < history.of(events.Handover)[0].t < 63
+
+
+def test_a_new_life_does_not_reuse_the_lots_of_an_epoch_that_the_last_one_began_by_itself():
+    """Seed 22970. A claim on the parcel that had left passed for a claim on the one now in its place."""
+    rig = Rig()
+    station = rig.station()
+    rig.robot(0, 5)
+    rig.offer("a")
+    rig.run(1)
+    station.close("a", rig.members[INDUCT].now)
+    station.offer("a", EJECT, 0.0, rig.members[INDUCT].now, fresh=False)  # it had been withheld
+    rig.run(1)
+    assert rig.view(0) == {"a": 0}
+    rig.split([0])
+    rig.station(epoch=2)
+    rig.offer("b")
+    rig.run(1)
+    assert rig.view(0) == {"a": 0}
+    rig.split([])
+    rig.run(1)
+    assert rig.agreed() == {"b": 0}

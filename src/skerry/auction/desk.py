@@ -34,6 +34,9 @@ _LATE_NOTE_S = 4.0
 _MOST_LATE = 64
 _FRESH_BID_S = 7.0
 """What is left of an older bid's lease is too short to renew it in."""
+_LIVES_APART = 8
+"""A life keeps to epochs that leave the same remainder as its ledger's. Else the next life, which knows
+nothing of them, could begin in one of them and give its lots to other parcels."""
 _JUST_STARTED_S = 5.0
 """The station's return is itself news for this long, so it may open even if the fleet stands still."""
 
@@ -59,8 +62,9 @@ class AuctionDesk:
         self._gossip.neighbours.move_to(setting.floor, setting.floor.cell_of(setting.me))
         self._demand: Demand | None = None
         self._started = NEVER
-        self._opening: int | None = None
-        """The epoch to begin once the fleet stirs."""
+        self._opening = False
+        """The ledger is ready, and its epoch is to begin once the fleet stirs."""
+        self._ledger_epoch = 0
         self._epoch = 0
         self._places: list[Entry] = []
         """What this station last wrote in each place."""
@@ -77,7 +81,7 @@ class AuctionDesk:
         self._post_at = NEVER
 
     def open(self, epoch: int, now: float) -> None:
-        self._opening = min(epoch, LAST_COUNT // 2)
+        self._ledger_epoch, self._opening = epoch, True
         late = self._demand is None and now >= self._started + _JUST_STARTED_S
         if late and self._fleet_stands(self._gossip.beat.at(now)):
             self._recorder.count("auction_opening_put_off")
@@ -92,7 +96,7 @@ class AuctionDesk:
         if parcel is None:
             if self._any_closed and not fresh:
                 # An island may still have it in its old place, and no view may hold a parcel twice.
-                self._begin_epoch(0, beat_s)
+                self._begin_epoch(beat_s)
             self._parcels[task] = _Parcel(eject, rank_s)
         elif parcel.awarded is not None or parcel.rank_s != rank_s:
             self._end_quiet_award(parcel)
@@ -167,14 +171,14 @@ class AuctionDesk:
         beat_s = gossip.hear(frames, now)
         if self._demand is None:
             self._started = min(self._started, now)
-            if self._opening is not None and not self._fleet_stands(beat_s):
+            if self._opening and not self._fleet_stands(beat_s):
                 self._open_if_put_off(now)
         if self._demand is None:
             self._list_at = NEVER
         else:
             if any(entry.induct == self._me and self._is_foreign(entry) for entry in gossip.book.news):
                 self._recorder.count("auction_epoch_overtaken")
-                self._begin_epoch(0, beat_s)
+                self._begin_epoch(beat_s)
             if now >= self._list_at:
                 self._list(now, beat_s)
             if now >= self._post_at:
@@ -183,11 +187,11 @@ class AuctionDesk:
         return min(self._post_at, self._list_at, now + gossip.speak(now, beat_s) - beat_s + 1e-6)
 
     def _open_if_put_off(self, now: float) -> None:
-        if self._opening is not None:
+        if self._opening:
             self._demand = self._demand or Demand(self._tuning, now)
             self._post_at = now
-            self._begin_epoch(self._opening, self._gossip.beat.at(now))
-            self._opening = None
+            self._begin_epoch(self._gossip.beat.at(now))
+            self._opening = False
 
     def _fleet_stands(self, beat_s: float) -> bool:
         """Whether there is word of robots, and all of it says that they are halted."""
@@ -211,8 +215,9 @@ class AuctionDesk:
         mine = self._places[entry.place]
         return entry.turn >= mine.turn and entry.unclaimed() != mine
 
-    def _begin_epoch(self, at_least: int, beat_s: float) -> None:
-        self._epoch = min(LAST_COUNT, max(at_least, self._gossip.book.epochs.get(self._me, 0) + 1))
+    def _begin_epoch(self, beat_s: float) -> None:
+        least = max(min(self._ledger_epoch, LAST_COUNT // 2), self._gossip.book.epochs.get(self._me, 0) + 1)
+        self._epoch = min(LAST_COUNT, least + (self._ledger_epoch - least) % _LIVES_APART)
         self._places, self._any_closed, self._list_at = [], False, -NEVER
         for parcel in self._parcels.values():
             parcel.listed = None
@@ -221,7 +226,7 @@ class AuctionDesk:
 
     def _list(self, now: float, beat_s: float) -> None:
         if any(entry.turn >= LAST_COUNT - PLACES for entry in self._places):
-            self._begin_epoch(0, beat_s)
+            self._begin_epoch(beat_s)
         self._list_at = NEVER
         unused = (Entry(self._me, place, self._epoch, 0) for place in range(len(self._places), PLACES))
         free = chain([entry for entry in self._places if entry.eject == NOBODY], unused)
