@@ -62,7 +62,10 @@ class Tether:
 
     def __init__(self, stage: Stage, node: NodeId, *, listens: bool) -> None:
         self._sock = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        self._sock.connect(stage.keeper_address)
+        try:
+            self._sock.connect(stage.keeper_address)
+        except ConnectionError:
+            raise Orphaned from None
         self.reports: list[VehicleState] = []
         self.messages: list[bytes] = []
         self.tell(calls.Hello(node, listens))
@@ -71,20 +74,23 @@ class Tether:
         return self._sock.fileno()
 
     def tell(self, call: calls.Call) -> None:
-        self._sock.send(_encode(call))
+        try:
+            self._sock.send(_encode(call))
+        except ConnectionError:
+            raise Orphaned from None
 
-    def wait(self, most_bytes: int = _NEWS_BYTES) -> bytes:
-        if answer := self._sock.recv(most_bytes):
-            return answer
+    def wait(self, most_bytes: int = _NEWS_BYTES, flags: int = 0) -> bytes:
+        try:
+            if answer := self._sock.recv(most_bytes, flags):
+                return answer
+        except ConnectionError:  # a reset, not an end, if the keeper left with a call unread
+            pass
         raise Orphaned
 
     def listen(self) -> None:
         with suppress(BlockingIOError):
             for _ in range(_DRAIN_LIMIT):
-                data = self._sock.recv(_NEWS_BYTES, socket.MSG_DONTWAIT)
-                if not data:
-                    raise Orphaned
-                news = _decode_news(data)
+                news = _decode_news(self.wait(flags=socket.MSG_DONTWAIT))
                 if isinstance(news, bytes):
                     self.messages.append(news)
                 else:
