@@ -73,3 +73,17 @@ def test_two_nodes_cannot_share_a_disk(tmp_path):
     with pytest.raises(BadInput, match="running already"):
         SqliteDisk(tmp_path / "d")
     first.close()
+
+
+def test_only_the_last_few_corrupt_files_are_kept(tmp_path):
+    for number in range(6):
+        (tmp_path / "d").write_bytes(bytes([number + 1]) * 5000)
+        SqliteDisk(tmp_path / "d").close()
+    assert [path.read_bytes()[0] for path in sorted(tmp_path.glob("d.corrupt-*[0-9]"))] == [4, 5, 6]
+
+
+def test_the_write_ahead_log_shrinks_again_after_a_large_commit(tmp_path):
+    disk = SqliteDisk(tmp_path / "d")
+    disk.commit({f"key-{n}": bytes(200) for n in range(20_000)})
+    disk.commit({"a": b"1"})
+    assert (tmp_path / "d-wal").stat().st_size <= 1_100_000

@@ -61,3 +61,11 @@ def test_connections_are_bounded(monkeypatch):
         assert [(await say(data))[9:12] for data in (REQUEST, REQUEST, b"")] == [b"200", b"200", b"503"]
 
     talk(story)
+
+
+def test_requests_sent_ahead_of_their_answers_are_bounded():
+    async def story(say):
+        assert b" 200 " in await say(REQUEST * 10)
+        assert await say(REQUEST * 1000) == b""
+
+    talk(story)

@@ -36,6 +36,10 @@ class Floor:
         # One row a cell, so that a bidder reads its distance to every station from one cache line or two.
         self.to_inducts: Field = np.stack([self.field(cell) for cell in self.inducts], axis=1)
 
+    def keep_fields(self, most: int) -> None:
+        """The test world wants every goal's field at hand. A lone node needs only its last few."""
+        self.field = lru_cache(maxsize=most)(self._flood)
+
     def cell_of(self, station: NodeId) -> Cell:
         cells = self.inducts if kind_of(station) is Kind.INDUCT else self.ejects
         return cells[number_of(station)]

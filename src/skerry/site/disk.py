@@ -5,6 +5,7 @@ is corrupt is set aside and the node starts empty: the stations' protocol surviv
 not survive one that is half believed.
 """
 
+import glob
 import logging
 import sqlite3
 import time
@@ -19,12 +20,14 @@ from skerry.hub.ports import DiskError
 log = logging.getLogger(__name__)
 
 _CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+_KEPT_ASIDE = 3
 _SETUP = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA cache_size = -256;
 PRAGMA wal_autocheckpoint = 256;
+PRAGMA journal_size_limit = 1100000;
 CREATE TABLE IF NOT EXISTS entries (
     key TEXT PRIMARY KEY, value BLOB NOT NULL, crc INT NOT NULL
 ) WITHOUT ROWID;
@@ -96,6 +99,10 @@ def _open(path: Path) -> sqlite3.Connection:
 
 
 def _set_aside(path: Path) -> Path:
+    earlier = sorted(path.parent.glob(f"{glob.escape(path.name)}.corrupt-*[0-9]"))
+    for old in earlier[: 1 - _KEPT_ASIDE]:
+        Path(f"{old}-wal").unlink(missing_ok=True)
+        old.unlink()
     aside = path.with_name(f"{path.name}.corrupt-{time.time_ns()}")
     # The log goes first: left beside a new file, it would be replayed into it.
     with suppress(FileNotFoundError):

@@ -1,4 +1,8 @@
-"""Structured logs: one JSON object a line on standard error, and the recorder that a real site uses."""
+"""Structured logs: one JSON object a line on standard error, and the recorder that a real site uses.
+
+A node keeps no log file; whoever collects its standard error rotates that. It bounds the rate instead, since
+a stranger's bad requests or a vehicle's errors could otherwise fill the collector's disk.
+"""
 
 import json
 import logging
@@ -11,6 +15,7 @@ from skerry.hub.names import NodeId
 log = logging.getLogger("skerry.node")
 
 _COUNTS_EVERY_S = 60.0
+LINES_A_MINUTE = 600
 _NOT_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "color_message", "fields"}
 
 
@@ -33,8 +38,29 @@ class _JsonLines(logging.Formatter):
         return json.dumps(line | fields | line, default=str)
 
 
+class _Ration(logging.Filter):
+    """Each level has its own, so that no flood of warnings hides an error. The next line says what went."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._lines: Counter[int] = Counter()
+        self._minute = self._dropped = 0
+
+    def filter(self, record: logging.LogRecord) -> bool:
+        if (minute := int(time.monotonic() // 60)) != self._minute:
+            self._minute, self._lines = minute, Counter()
+        self._lines[record.levelno] += 1
+        if record.levelno > logging.DEBUG and self._lines[record.levelno] > LINES_A_MINUTE:
+            self._dropped += 1
+            return False
+        if self._dropped:
+            record.lines_dropped, self._dropped = self._dropped, 0
+        return True
+
+
 def log_as(node: str, level: str = "info") -> None:
     handler = logging.StreamHandler()
+    handler.addFilter(_Ration())
     handler.setFormatter(_JsonLines(node))
     logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
     logging.getLogger("uvicorn").setLevel(logging.WARNING)

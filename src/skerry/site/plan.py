@@ -29,6 +29,8 @@ from skerry.site.udp import Address
 from skerry.strategies import DEFAULT, strategy_named
 from skerry.wire import plan_mirrors
 
+_FIELDS_KEPT = 4
+
 
 @contextmanager
 def blaming(path: Path, key: str) -> Iterator[None]:
@@ -43,6 +45,7 @@ class Plan:
     def __init__(self, path: Path, node: EjectFile, kind: Kind) -> None:
         self.site = site = read_file(node.site, SiteFile)
         floor = read_floor(site.floor.map, site.floor.cell_m, (1, 1), site.floor.inducts, site.floor.ejects)
+        floor.keep_fields(_FIELDS_KEPT)
         inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
         stations = {*inducts, *range(Kind.EJECT, Kind.EJECT + len(floor.ejects))}
 

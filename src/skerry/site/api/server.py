@@ -1,5 +1,5 @@
 """Uvicorn, fitted to a node: it shares the clerk's thread, leaves signals alone, and bounds what a client
-can hold: the number of connections, and the length of a request's head and the time taken to send it."""
+can hold: connections, requests sent ahead of their answers, and a request's head and the time to send it."""
 
 import asyncio
 import socket
@@ -18,6 +18,7 @@ from skerry.site.api.problems import problem
 HEAD_BYTES = 16_384
 _PIECE_BYTES = 512
 _CONNECTIONS = 512
+_PIPELINED = 32
 _REQUEST_S = 10.0
 _KEEP_ALIVE_S = 75  # longer than clients' pools keep a connection, so that it is they who close it
 
@@ -95,6 +96,8 @@ class _Connection(HttpToolsProtocol):
             super().data_received(piece)
             if (self._head_bytes or 0) >= HEAD_BYTES:
                 self._refuse(431, f"a request's head may have {HEAD_BYTES} bytes at most")
+            elif len(self.pipeline) > _PIPELINED:  # Uvicorn reads on after every answer, however many wait
+                self.transport.abort()
 
     def on_headers_complete(self) -> None:
         self._head_bytes = None
