@@ -253,6 +253,23 @@ def test_a_ledger_stays_within_its_bound() -> None:
         assert max(hall.nodes[HOME].tables().values()) <= 20
 
 
+def test_a_mirror_whose_disk_keeps_failing_stops_taking_copies_and_recovers(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("skerry.induct.shelf._DELETIONS_MAX", 5)
+    hall = Hall(robots=0, retention_s=10.0)
+    hall.fittings[SECOND].failing = "unwritten"
+    for number in range(100):
+        assert hall.submit(f"p{number}") is Verdict.SAVED
+        hall.ask(HOME, "cancel", f"p{number}")
+        hall.run(6)
+    assert len(hall.nodes[SECOND]._offices[HOME].ledger._shelf._unwritten) < 20
+    hall.fittings[SECOND].failing = ""
+    hall.submit("last")
+    hall.run(40)
+    assert [key for key in hall.fittings[SECOND].table if not key.endswith("/")] == [f"{HOME}/last"]
+
+
 def test_idle_stations_send_and_write_nothing() -> None:
     hall = Hall()
     hall.submit("p")

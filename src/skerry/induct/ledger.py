@@ -132,7 +132,7 @@ class Ledger:
             self._catch_up = self._new_catch_up()
         is_new, peer.life = peer.life != life, life
         match message:
-            case Copy() if self.whole:
+            case Copy() if self.whole and not self._shelf.swamped:
                 self._on_copy(sender, message, now)
             case RollCall(_, nonce):
                 roll = Roll(self.owner, nonce, self._standing(), self._intact, self._shelf.marks)

@@ -13,6 +13,8 @@ from skerry.hub.names import NodeId
 from skerry.hub.ports import Disk, DiskError, Setting
 from skerry.wire.entries import Head, Mark, Row
 
+_DELETIONS_MAX = 4096
+
 
 class _Cover(Struct):
     head: Head
@@ -36,6 +38,11 @@ class Shelf:
     @property
     def clean(self) -> bool:
         return not self._unwritten
+
+    @property
+    def swamped(self) -> bool:
+        """The disk has failed for so long that a list of the rows to delete from it would grow for ever."""
+        return self.failing and len(self._unwritten) > len(self.rows) + _DELETIONS_MAX
 
     @property
     def mark(self) -> Mark:
