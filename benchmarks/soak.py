@@ -1,34 +1,232 @@
-"""Says whether anything grew or slowed in a long run: belt wait and memory, ten minutes at a time.
+"""Judges a long run of real processes against docs/bounds.md. Exits with 1 if it finds anything.
 
 skerry run scenarios/other/soak.toml --out runs/soak && python benchmarks/soak.py runs/soak
+
+Every sample of every node is held against its bounds. Then the last ten minutes are held against the first
+ten in which pruning is under way, since a slow leak stays within a bound for a long time.
+For a shorter run, give other seconds than 600 after the folder.
 """
 
+import math
 import sys
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from itertools import accumulate
 from pathlib import Path
-from statistics import fmean
+from statistics import fmean, median
 
-from skerry.history import events, read_history
+from skerry.history import History, read_history
+from skerry.history.events import Down, Setup, Start, Stock, Up
+from skerry.hub.names import Kind, NodeId, kind_of, name_of
+from skerry.judge.allocation import Fare
 from skerry.judge.figures import Spread
+from skerry.judge.parcels import Parcel, parcels_of
 from skerry.report.record import load_record
 
-STRETCH_S = 600
+STRETCH_S = 600.0
+PRUNING_S = 20.0  # a ledger looks for rows to prune every 10 s, and then tells its mirrors
+
+KEPT = {Kind.INDUCT: "induct.Shelf.rows", Kind.EJECT: "eject.Book.entries"}
+PRIVATE_MB = {Kind.ROBOT: 12.0, Kind.INDUCT: 32.0, Kind.EJECT: 8.0}
+ROBOT_PSS_MB = 12.0
+DISK_BYTES = 1_200_000
+ROW_MB, ROW_DISK_BYTES, ENTRY_BLOCKS = 0.002, 1000, 8
+COSTS = ("heap_blocks", "private_mb", "pss_mb", "disk_bytes")
+
+Stretch = tuple[float, float]
 
 
-def main(run: Path) -> None:
-    record, usage = load_record(run), read_history(run).of(events.Usage)
-    first_s, last_s = int(record.start.warmup_s), int(record.start.duration_s) - STRETCH_S
-    for from_s in [*range(first_s, last_s, STRETCH_S), last_s]:
-        fares = [fare for fare in record.fares if from_s <= fare.t < from_s + STRETCH_S]
-        wait, bound = Spread.of(f.belt_wait_s for f in fares), Spread.of(f.dock_bound_s for f in fares)
-        used = [use for use in usage if from_s <= use.t < from_s + STRETCH_S and use.pss_mb]
-        memory = [
-            f"{kind} {fmean(use.pss_mb / use.processes for use in used if use.kind == kind):.1f} MB"
-            for kind in ("robot", "induct", "eject")
+class Soak:
+    def __init__(self, history: History, fares: Sequence[Fare], stretch_s: float = STRETCH_S) -> None:
+        self.history, self.fares = history, fares
+        self.start, self.setup = history.of(Start)[0], history.of(Setup)[0]
+        last_s = self.start.duration_s - stretch_s
+        begins = [*range(int(self.start.warmup_s), math.ceil(last_s), int(stretch_s)), last_s]
+        self.stretches = [(from_s, from_s + stretch_s) for from_s in begins]
+        self.stocks = {kind: [s for s in history.of(Stock) if kind_of(s.node) is kind] for kind in Kind}
+        self.inducts = len(self.setup.mirrors_of)
+        self.nodes = self.setup.robots + self.inducts + "".join(self.setup.rows).count("S")
+        self.spreads = {
+            kind: [_spreads(stocks, stretch) for stretch in self.stretches]
+            for kind, stocks in self.stocks.items()
+        }
+
+    def findings(self) -> list[str]:
+        """One for each kind of node and figure: the first."""
+        found = dict.fromkeys(self._slowed(), "")
+        for kind in Kind:
+            for what, story in (*self._exceeded(kind), *self._unpruned(kind), *self._growing(kind)):
+                found.setdefault(f"{kind.name.lower()}: {what}", f": {story}")
+        return [what + story for what, story in found.items()]
+
+    def waits(self, stretch: Stretch) -> tuple[float, float, float, float]:
+        """The mean and p99 of the belt wait, and of the dock bound."""
+        fares = [fare for fare in self.fares if stretch[0] <= fare.t < stretch[1]]
+        waits, bounds = [fare.belt_wait_s for fare in fares], [fare.dock_bound_s for fare in fares]
+        return fmean(waits), Spread.of(waits).p99, fmean(bounds), Spread.of(bounds).p99
+
+    def most_entries(self, table: str, kept: int) -> int:
+        """By the package that a table is in, so that a new table has a bound before anybody gives it one."""
+        match table.partition(".")[0]:
+            case "auction" | "cbba":
+                return self.inducts * self.start.queue + self.setup.robots + self.inducts + 512
+            case "radio":
+                return int(self.setup.scenario["radio"]["kbit_s"] * 125 / 76)
+            case _:
+                return 2 * kept + self.nodes + 512
+
+    def _slowed(self) -> Iterator[str]:
+        """Busy stations come and go, so the wait is taken over and above the dock bound."""
+        first, last = self.waits(self.stretches[0]), self.waits(self.stretches[-1])
+        for place, figure, allowed_s in ((0, "mean", 1.0), (1, "p99", 5.0)):
+            was_s, is_s = (waits[place] - waits[place + 2] for waits in (first, last))
+            if not is_s <= was_s + allowed_s:
+                yield f"belt wait: its {figure} went from {was_s:.1f} to {is_s:.1f} s above the dock bound"
+
+    def _exceeded(self, kind: Kind) -> Iterator[tuple[str, str]]:
+        kept: defaultdict[NodeId, int] = defaultdict(int)  # the most so far: files and heaps don't shrink
+        for stock in self.stocks[kind]:
+            rows = kept[stock.node] = max(kept[stock.node], stock.tables.get(KEPT.get(kind, ""), 0))
+            bounds = {table: self.most_entries(table, rows) for table in stock.tables}
+            bounds["private_mb"] = PRIVATE_MB[kind] + rows * ROW_MB
+            bounds["disk_bytes"] = DISK_BYTES + rows * ROW_DISK_BYTES
+            for figure, size in _figures(stock).items():
+                if size > bounds.get(figure, math.inf):
+                    yield f"{figure} is beyond its bound", f"{_had(stock, size)}, of {bounds[figure]:,.0f}"
+        for (from_s, _), spreads in zip(self.stretches, self.spreads[kind], strict=True):
+            if not spreads:
+                yield "not sampled", f"from {from_s:.0f} s"
+            elif kind is Kind.ROBOT and (pss_mb := spreads["pss_mb"][0]) > ROBOT_PSS_MB:
+                yield "pss_mb is beyond its bound", f"{pss_mb:.1f} on average from {from_s:.0f} s"
+
+    def _unpruned(self, kind: Kind) -> Iterator[tuple[str, str]]:
+        """A station may hold the tasks from the oldest that ended within the retention time on, by the
+        client's record. The time counts from the last start of whoever prunes, so those are left out."""
+        if kind not in KEPT:
+            return
+        retention_s = self.start.retention_s
+        within_s = PRUNING_S + (retention_s if kind is Kind.INDUCT else min(900.0, retention_s * 2 / 3))
+        parcels: defaultdict[NodeId, list[Parcel]] = defaultdict(list)
+        for parcel in parcels_of(self.history).values():
+            if parcel.submit and (parcel.ack or parcel.outcomes):
+                parcels[parcel.submit.induct if kind is Kind.INDUCT else parcel.submit.eject].append(parcel)
+        tasks = defaultdict(lambda: _Tasks([]), {node: _Tasks(its) for node, its in parcels.items()})
+        downs = [
+            (down.node, down.t, self._back_at(down)) for down in self.history.of(Down) if down.node in tasks
         ]
-        print(
-            f"from {from_s:4} s: belt wait p99 {wait.p99:.1f} s (bound {bound.p99:.1f});", ", ".join(memory)
-        )
+        shown = False
+        for stock in self.stocks[kind]:
+            owners = {stock.node, *(own for own, its in self.setup.mirrors_of.items() if stock.node in its)}
+            if not any(node in owners and t <= stock.t < back + within_s for node, t, back in downs):
+                most = sum(tasks[owner].since(stock.t - within_s, stock.t) for owner in owners)
+                held = stock.tables.get(KEPT[kind], 0)
+                shown |= 0 < held <= most < sum(tasks[owner].since(-math.inf, stock.t) for owner in owners)
+                if held > most:
+                    yield "finished tasks outstay the retention", f"{_had(stock, held)}, of {most:,}"
+        if not shown:
+            yield "pruning was not seen", f"in {KEPT[kind]}, with retention_s = {retention_s:g}"
+
+    def _back_at(self, down: Down) -> float:
+        return next((up.t for up in self.history.of(Up) if up.node == down.node and up.t > down.t), math.inf)
+
+    def _growing(self, kind: Kind) -> Iterator[tuple[str, str]]:
+        (last_s, end_s), stocks = self.stretches[-1], self.stocks[kind]
+        level_s = self.start.retention_s + (end_s - last_s) / 2
+        early = next((s for s in self.stretches if level_s <= s[0] and s[1] <= last_s), None)
+        if early is None:
+            yield "too short to show a level", f"tables fill for the first {level_s:.0f} s"
+            return
+        before, after = _usual(stocks, early), _usual(stocks, self.stretches[-1])
+        tables, fullest = after.keys() - COSTS, _usual(stocks, early, max)
+        # What tables have gained is judged there, and not again in the heap.
+        gained = max(0.0, sum(after[table] - before[table] for table in tables))
+        allowed = {
+            "heap_blocks": 1.03 * before["heap_blocks"] + 100 + gained * ENTRY_BLOCKS,
+            "private_mb": 1.05 * before["private_mb"] + gained * ROW_MB / 2,
+        }
+        for table in tables:
+            package = table.partition(".")[0]
+            if package != "channel":  # it remembers its last few hundred peers, which takes hours to fill
+                # A book keeps a place for each parcel of the longest queue that a belt has had.
+                allowed[table] = 1.2 * fullest[table] + 2 * (self.inducts if package == "auction" else 1)
+        for figure, most in sorted(allowed.items()):
+            if after[figure] > most:
+                story = (
+                    f"{before[figure]:,.1f} from {early[0]:.0f} s, {after[figure]:,.1f} from {last_s:.0f} s"
+                )
+                yield f"{figure} still grows", story
+
+
+class _Tasks:
+    """Of one station, in the order of their submission."""
+
+    def __init__(self, parcels: list[Parcel]) -> None:
+        spans = sorted((p.submit.t, _ended_at(p)) for p in parcels)
+        self._submitted = [t for t, _ in spans]
+        self._all_ended = list(accumulate((t for _, t in spans), max))
+
+    def since(self, ended_s: float, now: float) -> int:
+        """How many have come by now, from the first that had not ended by then."""
+        return max(0, bisect_right(self._submitted, now + 1) - bisect_left(self._all_ended, ended_s))
+
+
+def _ended_at(parcel: Parcel) -> float:
+    """When the client first read the outcome that stands."""
+    outcomes = parcel.outcomes
+    return next((read.t for read in outcomes if read.state == outcomes[-1].state), math.inf)
+
+
+def _figures(stock: Stock) -> dict[str, float]:
+    return {figure: getattr(stock, figure) for figure in COSTS} | stock.tables
+
+
+def _had(stock: Stock, size: float) -> str:
+    return f"{name_of(stock.node)} had {size:,.6g} at {stock.t:.0f} s"
+
+
+def _spreads(stocks: Sequence[Stock], stretch: Stretch) -> dict[str, tuple[float, float]]:
+    """The mean and the most of each figure."""
+    samples = [_figures(stock) for stock in stocks if stretch[0] <= stock.t < stretch[1]]
+    columns = {figure: [sample.get(figure, 0) for sample in samples] for figure in set().union(*samples)}
+    return {figure: (fmean(column), max(column)) for figure, column in columns.items()}
+
+
+def _usual(stocks: Sequence[Stock], stretch: Stretch, pick: Callable = median) -> defaultdict[str, float]:
+    """The mean, over the nodes, of each one's median: a queue that is full for a moment is no growth."""
+    samples: defaultdict[NodeId, list[dict[str, float]]] = defaultdict(list)
+    for stock in stocks:
+        if stretch[0] <= stock.t < stretch[1]:
+            samples[stock.node].append(_figures(stock))
+    usual: defaultdict[str, float] = defaultdict(float)
+    for its in samples.values():
+        for figure in set().union(*its):
+            usual[figure] += pick(sample.get(figure, 0) for sample in its) / len(samples)
+    return usual
+
+
+def show(soak: Soak) -> None:
+    def row(name: str, cells: Sequence[str]) -> None:
+        print(f"{name:36}", *(f"{cell:>18}" for cell in cells))
+
+    row("from", [f"{from_s:.0f} s" for from_s, _ in soak.stretches])
+    waits = [soak.waits(stretch) for stretch in soak.stretches]
+    row("belt wait, mean / p99", [f"{mean:.2f} / {p99:.1f}" for mean, p99, _, _ in waits])
+    row("dock bound, mean / p99", [f"{mean:.2f} / {p99:.1f}" for _, _, mean, p99 in waits])
+    for kind, spreads in soak.spreads.items():
+        print(f"\n{kind.name.lower()}s, mean / most of {len(soak.stocks[kind]):,} samples")
+        for figure in (*COSTS, *sorted(set().union(*spreads) - set(COSTS))):
+            pairs = [spread.get(figure, (0, 0)) for spread in spreads]
+            row(figure, [f"{mean:.{1 if most < 1000 else 0}f} / {round(most, 1)}" for mean, most in pairs])
+
+
+def main(run: Path, stretch_s: float = STRETCH_S) -> int:
+    soak = Soak(read_history(run), load_record(run).fares, stretch_s)
+    show(soak)
+    findings = soak.findings()
+    print("", *findings or ["Every node stayed within its bounds, and nothing grew or slowed."], sep="\n")
+    return 1 if findings else 0
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]))
+    sys.exit(main(Path(sys.argv[1]), *map(float, sys.argv[2:])))

@@ -46,6 +46,10 @@ def test_a_run_delivers_every_parcel_through_faults(tmp_path: Path, options: tup
     report = json.loads((run.out / "report.json").read_text())
     assert report["cores"] > 0
     assert report["robot_pss_mb"] > 0
+    stock = history.of(events.Stock)[0]
+    assert any(table.startswith("radio.") for table in stock.tables) or options
+    assert min(stock.heap_blocks, stock.disk_bytes) > 0
+    assert 0 < stock.private_mb <= stock.pss_mb
 
 
 def test_up_serves_outsiders_takes_faults_and_leaves_nothing_when_killed(tmp_path: Path) -> None:
@@ -124,6 +128,7 @@ def test_one_of_two_machines_is_killed_and_rejoins(tmp_path: Path, disk: str) ->
     assert {(down.node, down.disk) for down in history.of(events.Down)} == {(node, disk) for node in lost}
     assert {up.node for up in history.of(events.Up)} == lost
     assert history.of(events.Unwitnessed)
+    assert {stock.node in lost for stock in history.of(events.Stock)} == {True, False}
     faults = json.loads((back.out / "report.json").read_text())["faults"]
     assert {(fault["kind"], fault["target"]) for fault in faults} == {
         ("crash", "machine"),

@@ -41,6 +41,7 @@ class Gossip:
         self._room = self._link.payload_bytes - HEAD_BYTES
         self._tuning = tuning
         self._random = setting.random
+        self._read = setting.memo(message.read)
         self._count = setting.recorder.count
         self._outbox: dict[Place, int] = {}
         """Places to send, and how many times."""
@@ -77,7 +78,7 @@ class Gossip:
             book.lapse(beat_s)
         unequal = []
         for sender, payload in heard:
-            said = message.read(payload)
+            said = self._read(payload)
             if said is None:
                 self._count("radio_malformed")
                 continue

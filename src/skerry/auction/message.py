@@ -48,9 +48,7 @@ class Message(NamedTuple):
         return b"".join((head, rows, *self.notices, self.inventory))
 
 
-@lru_cache(maxsize=256)
 def read(payload: bytes) -> Message | None:
-    """Memoised for nodes that share a process, like `Seal.open`."""
     if len(payload) < HEAD_BYTES:
         return None
     digest, buckets, spot, flags, entries, notices, asked = _HEAD.unpack_from(payload)

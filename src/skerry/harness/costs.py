@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from skerry.harness.stage import Stage
 from skerry.history import events
@@ -19,6 +20,11 @@ from skerry.hub.names import kind_of
 USAGE_S = 5.0
 _PSS_EVERY_S = 20.0
 _PSS_SAMPLE = 24
+
+
+class Weight(NamedTuple):
+    pss_mb: float
+    private_mb: float  # what it has written to, and shares with nobody
 
 
 class Costs:
@@ -34,16 +40,16 @@ class Costs:
     def usage(self) -> list[events.Usage]:
         """Since the last call."""
         now, (pids, cpu_s) = self._now(), self._take_stock()
-        weigh = now >= self._pss_s
+        weighing = now >= self._pss_s
         usages = []
         for kind, spent_s in cpu_s.items():
             # A process that is being buried is in neither sum for an instant.
             cpu_s[kind] = max(spent_s, self._cpu_s[kind])
-            pss_mb = _pss_mb(pids[kind]) if weigh else None
+            pss_mb = _pss_mb(pids[kind]) if weighing else None
             used_s = cpu_s[kind] - self._cpu_s[kind]
             usages.append(events.Usage(now - self._at, kind, len(pids[kind]), used_s, pss_mb, t=now))
         self._at, self._cpu_s = now, cpu_s
-        if weigh:
+        if weighing:
             self._pss_s = now + _PSS_EVERY_S - USAGE_S / 2
         return usages
 
@@ -69,8 +75,14 @@ def _cpu_s(pid: int) -> float:
 
 
 def _pss_mb(pids: list[int]) -> float | None:
-    sizes_kb = []
+    sizes_mb = []
     for pid in random.sample(pids, min(len(pids), _PSS_SAMPLE)):
         with suppress(OSError, IndexError):
-            sizes_kb.append(int(Path(f"/proc/{pid}/smaps_rollup").read_text().split("Pss:")[1].split()[0]))
-    return len(pids) * sum(sizes_kb) / len(sizes_kb) * 1024 / 1e6 if sizes_kb else None
+            sizes_mb.append(weigh(pid).pss_mb)
+    return len(pids) * sum(sizes_mb) / len(sizes_mb) if sizes_mb else None
+
+
+def weigh(pid: int) -> Weight:
+    rollup = Path(f"/proc/{pid}/smaps_rollup").read_bytes()
+    sizes_kb = [int(rollup.split(key)[1].split()[0]) for key in (b"Pss:", b"Private_Dirty:")]
+    return Weight(*(size_kb * 1024 / 1e6 for size_kb in sizes_kb))

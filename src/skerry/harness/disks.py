@@ -26,7 +26,8 @@ class FatedDisk:
         self._folder = folder
         self._clock = clock
         self._minute: int | None = None
-        path = folder / "disk" / "node.sqlite"
+        self.home = folder / "disk"  # all that is the node's own
+        path = self.home / "node.sqlite"
         self._disk = SqliteDisk(path)
         self._table = dict(self._disk.load())
         if fate == "old":
@@ -36,7 +37,7 @@ class FatedDisk:
         elif fate == "empty":
             self._log(dict(self._table))
             self._disk.close()
-            shutil.rmtree(path.parent)
+            shutil.rmtree(self.home)
             self._disk, self._table = SqliteDisk(path), {}
 
     def load(self) -> Mapping[str, bytes]:

@@ -9,7 +9,6 @@ import time
 from random import Random, SystemRandom
 from typing import NoReturn
 
-from skerry.eject import EjectRules
 from skerry.harness.disks import FatedDisk
 from skerry.harness.drivers import (
     Antenna,
@@ -22,10 +21,10 @@ from skerry.harness.drivers import (
 )
 from skerry.harness.nursery import Birth
 from skerry.harness.stage import Stage, bind_tcp
+from skerry.harness.stocktaking import take_stock_regularly
 from skerry.history import NodeRecorder, events
 from skerry.hub.names import Kind, kind_of, name_of
 from skerry.hub.ports import Recorder, Setting
-from skerry.induct import InductRules
 from skerry.site.eject import run_eject
 from skerry.site.logs import log_as
 from skerry.site.robot import run_robot
@@ -87,7 +86,7 @@ class _Life:
         run_induct(
             self._setting(InductRecorder(self._writer, node, belt.tell), SystemRandom()),
             stage.strategy,
-            InductRules(mirrors=stage.mirrors, queue=stage.cast.scenario.stations.queue),
+            stage.cast.induct_rules(stage.mirrors),
             Api(listener, stage.machines.token),
             radio=radio,
             belt=Conveyor(belt),
@@ -104,7 +103,7 @@ class _Life:
         recorder = NodeRecorder(self._writer, self._node)
         run_eject(
             self._setting(recorder, SystemRandom()),
-            EjectRules(mirrors=self._stage.mirrors),
+            self._stage.cast.eject_rules(self._stage.mirrors),
             chute=chute,
             dock=dock,
             wire=self._wire(),
@@ -116,6 +115,8 @@ class _Life:
         tether = Tether(self._stage, self._node, listens=True)
         tether.wait()
         self._writer.write(events.Life(self._node))
+        turn = self._place / len(self._stage.cast.nodes)
+        take_stock_regularly(self._node, self._writer, self._disk.home, turn)
         return tether
 
     def _wire(self) -> UdpLine:

@@ -32,6 +32,7 @@ class Start(Event):
     lease_s: float
     handling_s: float
     queue: int
+    retention_s: float = 3600.0
 
 
 class Setup(Event):
@@ -292,6 +293,17 @@ class Note(Event):
     node: NodeId
     what: str
     fields: dict[str, Any]
+
+
+class Stock(Event):
+    """What a node holds, once a minute in a real run. Tables that are empty are left out."""
+
+    node: NodeId
+    tables: dict[str, int]
+    heap_blocks: int  # Python's live allocations, less those that it was forked with
+    private_mb: float
+    pss_mb: float
+    disk_bytes: int
 
 
 def _packed(values: ArrayLike, dtype: str) -> bytes:

@@ -7,15 +7,17 @@ an arbitrary start. It runs on through a pause, starts anew after a crash, and m
 All links carry datagrams that may be lost, repeated, reordered or forged.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from random import Random
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 from msgspec import Struct
 
 from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import NodeId
+
+T = TypeVar("T")
 
 LEASE_S = 10.0
 """A claim that its robot stops renewing is gone after this long."""
@@ -139,6 +141,16 @@ class WallClock(Protocol):
         """Unix time as this node believes it: skewed, and it may jump. For showing, not for deciding."""
 
 
+class Memo(Protocol):
+    """Wraps a pure function of a frame. Nodes in one process hear the same frames, and share the work."""
+
+    def __call__(self, work: Callable[[bytes], T], /) -> Callable[[bytes], T]: ...
+
+
+def _afresh(work: Callable[[bytes], T]) -> Callable[[bytes], T]:
+    return work
+
+
 @dataclass(frozen=True, slots=True)
 class Setting:
     """What every node is given at its start."""
@@ -150,3 +162,4 @@ class Setting:
     random: Random  # differs at every start; the system's own generator on a real site
     wall: WallClock
     recorder: Recorder
+    memo: Memo = _afresh

@@ -14,7 +14,8 @@ from skerry.judge.findings import Finding
 from skerry.judge.parcels import Parcel
 
 RETAINED_S = 1800.0
-"""A finished task must stay readable for this long after its submission. Then it may be pruned."""
+"""A finished task must stay readable for this long after its submission. Then it may be pruned.
+Only a scenario that sets the stations' retention to less makes it less."""
 
 UNCONFIRMED = "unconfirmed"
 
@@ -47,9 +48,10 @@ def _breaches(evidence: Evidence, parcel: Parcel, submit: Submit) -> Iterator[Br
         if drop.at is not None and drop.at != submit.eject:
             yield "wrong eject", drop.t, f"dropped at {name_of(drop.at)}, not at {name_of(submit.eject)}"
     known: Outcome | None = None
+    retained_s = min(RETAINED_S, evidence.start.retention_s)
     for read in parcel.reads:
         if read.state == "missing":
-            if (known and read.t < submit.t + RETAINED_S) or (
+            if (known and read.t < submit.t + retained_s) or (
                 not known and parcel.ack and parcel.ack.t <= read.t
             ):
                 yield "lost", read.t, "saved, but its station does not know it"

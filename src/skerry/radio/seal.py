@@ -29,8 +29,6 @@ class Opened(NamedTuple):
 class Seal:
     def __init__(self, site_key: bytes) -> None:
         self._keyed = blake2b(key=blake2b(site_key, person=b"skerry radio").digest(), digest_size=_TAG_BYTES)
-        # Nodes that share a process hear the same frame many times over, and check it once.
-        self.open = lru_cache(maxsize=256)(self._open)
 
     def close(self, sender: NodeId, stamp: int, payload: bytes, *, greeting: bool = False) -> bytes:
         """`stamp` is the beat in milliseconds, shifted left by SERIAL_BITS, plus the serial number."""
@@ -39,7 +37,7 @@ class Seal:
         tag.update(body)
         return body + tag.digest()
 
-    def _open(self, frame: bytes) -> Opened | None:
+    def open(self, frame: bytes) -> Opened | None:
         tag = self._keyed.copy()
         tag.update(frame[:-_TAG_BYTES])
         if len(frame) < OVERHEAD_BYTES or not compare_digest(tag.digest(), frame[-_TAG_BYTES:]):

@@ -31,6 +31,7 @@ class Transceiver:
         self._mtu = radio.mtu
         self._count = setting.recorder.count
         self._seal = seal_for(setting.site_key)
+        self._open = setting.memo(self._seal.open)
         self._stamp = 0
         self._random = setting.random
         self._greeted = False
@@ -57,7 +58,7 @@ class Transceiver:
             self._older_heads, self._heads = self._heads, set()
             self._forget_at_s = beat_s + FRESH_S
         for frame in frames:
-            opened = self._seal.open(frame) if len(frame) <= self._mtu else None
+            opened = self._open(frame) if len(frame) <= self._mtu else None
             if opened is None:
                 self._count("radio_oversized" if len(frame) > self._mtu else "radio_forged")
                 continue

@@ -1,18 +1,19 @@
 """Builds each life of each node on its host, and stops and starts hosts as the faults say."""
 
 from collections.abc import Callable, Mapping
-from functools import partial
+from functools import cache, lru_cache, partial
 from types import SimpleNamespace
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from skerry.eject import Eject, EjectRules
+from skerry.eject import Eject
 from skerry.history import Writer, events
 from skerry.hub.names import Kind, NodeId, kind_of
 from skerry.hub.ports import Setting
 from skerry.hub.strategy import Strategy
-from skerry.induct import Induct, InductRules
+from skerry.induct import Induct
 from skerry.robot import Robot, RobotRules
 from skerry.sim.disk import MemoryDisk
 from skerry.sim.exchange import START_UNIX_S
@@ -60,12 +61,11 @@ class Fleet:
         self._hazards = hazards
         self.mirrors = plan_mirrors({induct: induct for induct in cast.inducts})
         self._robot_rules = RobotRules(**rules.robot)
-        self._induct_rules = InductRules(
-            mirrors=self.mirrors, queue=cast.scenario.stations.queue, **rules.induct
-        )
-        self._eject_rules = EjectRules(mirrors=self.mirrors, **rules.eject)
+        self._induct_rules = replace(cast.induct_rules(self.mirrors), **rules.induct)
+        self._eject_rules = replace(cast.eject_rules(self.mirrors), **rules.eject)
         self._site_key = cast.scenario.dice("site key").randbytes(32)
         self._disks = {node: MemoryDisk(node, timeline, hazards) for node in cast.nodes}
+        self._memo: Any = cache(lru_cache(maxsize=256))  # one memory for each function, whoever asks
         self._lives = dict.fromkeys(cast.nodes, 0)
         self._witnesses: dict[NodeId, Witness] = {}
         self._dispatcher = self._start_dispatcher() if strategy.name == CENTRAL.name else None
@@ -76,7 +76,14 @@ class Fleet:
         self._witnesses[node] = witness = Witness(node, self._writer)
         cast = self._cast
         setting = Setting(
-            node, cast.floor, cast.scenario.fleet.handling_s, self._site_key, dice, self._wall(node), witness
+            node,
+            cast.floor,
+            cast.scenario.fleet.handling_s,
+            self._site_key,
+            dice,
+            self._wall(node),
+            witness,
+            self._memo,
         )
         self._network.hosts[node].boot(partial(self._build, setting), dice.uniform(0, _LATEST_CLOCK_START_S))
 

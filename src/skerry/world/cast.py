@@ -2,9 +2,13 @@
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
+from skerry.eject import EjectRules
 from skerry.hub.floor import UNREACHABLE, Cell, Floor
 from skerry.hub.names import Kind, NodeId
+from skerry.induct import InductRules
+from skerry.wire import Mirrors
 from skerry.world.scenario import Scenario
 
 
@@ -35,6 +39,15 @@ class Cast:
             node: Clock(dice.uniform(-1, 1) * clocks.skew_s, 1 + dice.uniform(-1, 1) * clocks.drift_ppm / 1e6)
             for node in self.nodes
         }
+
+    def induct_rules(self, mirrors: Mirrors) -> InductRules:
+        stations = self.scenario.stations
+        return InductRules(mirrors=mirrors, queue=stations.queue, retention_s=stations.retention_s)
+
+    def eject_rules(self, mirrors: Mirrors) -> EjectRules:
+        """An eject station has to forget a barcode before the ledger does."""
+        rules = EjectRules(mirrors=mirrors)
+        return replace(rules, retention_s=min(rules.retention_s, self.scenario.stations.retention_s * 2 / 3))
 
     def _draw_cells(self) -> list[Cell]:
         # A free cell that shelving walls in is no place to start from.

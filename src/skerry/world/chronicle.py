@@ -61,7 +61,12 @@ class Chronicle(FactBook):
         fleet = scenario.fleet
         self._write(
             events.Start(
-                scenario.warmup_s, scenario.duration_s, LEASE_S, fleet.handling_s, scenario.stations.queue
+                scenario.warmup_s,
+                scenario.duration_s,
+                LEASE_S,
+                fleet.handling_s,
+                scenario.stations.queue,
+                scenario.stations.retention_s,
             )
         )
         self._write(

@@ -14,7 +14,7 @@ import heapq
 import itertools
 import math
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, Self
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -39,6 +39,14 @@ class ClientRules(Struct, frozen=True, kw_only=True):
     retire_after_s: float = 300.0
     reread_every_s: float = math.inf  # how often a task that has its outcome is read again
     retention_s: float = 1800.0  # stations may forget a finished task after this, so it isn't asked for
+
+    def within(self, retention_s: float) -> Self:
+        """Where stations forget sooner, the last reading finds fewer tasks, so each is read again in time."""
+        if retention_s >= self.retention_s:
+            return self
+        return replace(
+            self, retention_s=retention_s, reread_every_s=min(self.reread_every_s, 0.45 * retention_s)
+        )
 
 
 class Request(Struct, frozen=True):
@@ -65,7 +73,7 @@ class Client:
     ) -> None:
         self._mirrors = mirrors
         self._write = writer.write
-        self._rules = rules or ClientRules()
+        self._rules = (rules or ClientRules()).within(load.scenario.stations.retention_s)
         self._arrivals = list(load.arrivals)
         self._tasks: dict[str, _Task] = {}
         self._unsettled = {arrival.task for arrival in load.arrivals}

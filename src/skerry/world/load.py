@@ -30,7 +30,7 @@ class Arrival(Struct, frozen=True):
 class Load:
     def __init__(self, cast: Cast) -> None:
         self._cast = cast
-        self._scenario = cast.scenario
+        self.scenario = cast.scenario
         self._flows: dict[tuple[Mix, int], Shares] = {}
         self.arrivals = [
             Arrival(at_s, f"P{number:06}", induct, eject, cutoff_s)
@@ -41,8 +41,8 @@ class Load:
         """The stations of a kind, highest arrival rate first. While no load runs, by tasks planned in all."""
         cast = self._cast
         rates = np.zeros((len(cast.inducts), len(cast.ejects)))
-        for load in self._scenario.load:
-            if load.from_s <= now < self._scenario.end_of(load):
+        for load in self.scenario.load:
+            if load.from_s <= now < self.scenario.end_of(load):
                 rates += load.per_hour * self._flow(load, _shuffle(load, now))
         if not rates.any():
             for arrival in self.arrivals:
@@ -51,7 +51,7 @@ class Load:
         return [kind + int(number) for number in np.argsort(-totals, kind="stable")]
 
     def _draw(self) -> Iterator[tuple[float, NodeId, NodeId, float]]:
-        scenario = self._scenario
+        scenario = self.scenario
         for number, load in enumerate(scenario.load):
             dice, at_s = scenario.dice(f"load/{number}"), load.from_s
             while load.per_hour and (at_s := at_s + dice.expovariate(load.per_hour / 3600)) < scenario.end_of(
@@ -78,7 +78,7 @@ class Load:
             )
             for number in np.flatnonzero(~ejects.any(axis=1)):
                 raise BadInput(
-                    f"scenario {self._scenario.name}: reach_m: expected at least "
+                    f"scenario {self.scenario.name}: reach_m: expected at least "
                     f"{steps[number].min() * floor.cell_m:g}, the way from "
                     f"{name_of(Kind.INDUCT + int(number))} to its nearest eject station"
                 )
@@ -90,7 +90,7 @@ class Load:
 
     def _shares(self, kind: Kind, zipf: float, shuffle: int) -> Shares:
         stations = len(self._cast.inducts if kind is Kind.INDUCT else self._cast.ejects)
-        ranks = self._scenario.dice(f"ranks/{kind.name}/{shuffle}").sample(range(1, stations + 1), stations)
+        ranks = self.scenario.dice(f"ranks/{kind.name}/{shuffle}").sample(range(1, stations + 1), stations)
         weights: Shares = np.array(ranks, float) ** -zipf
         return weights / float(weights.sum())
 

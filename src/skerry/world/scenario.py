@@ -58,6 +58,7 @@ class FleetSpec(_Table, frozen=True):
 
 class StationsSpec(_Table, frozen=True):
     queue: Count = 16
+    retention_s: Positive = 3600
 
 
 class RadioSpec(_Table, frozen=True):

@@ -1,0 +1,135 @@
+"""The soak's judge on virtual time, where minutes are cheap. Each leak that is planted must be named."""
+
+import gc
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from benchmarks.soak import Soak
+from skerry.eject.book import Book
+from skerry.harness.stocktaking import tables
+from skerry.history import History, MemoryWriter, events
+from skerry.hub.ports import Setting
+from skerry.induct.steward import Steward
+from skerry.judge import Evidence, judge
+from skerry.judge.allocation import Fare, fares
+from skerry.robot import Robot
+from skerry.sim.simulation import Simulation
+from skerry.strategies import DEFAULT, STRATEGIES
+from skerry.world.cast import Cast
+from skerry.world.scenario import read_scenario
+from tests.harness.corner import scenario_in
+
+TABLES = """
+[stations]
+retention_s = 30
+
+[[fault]]
+at_s = 20
+target = "induct"
+for_s = 2
+disk = "empty"
+""" + "".join(f"[[burst]]\nat_s = {at_s}\ntasks = 6\n" for at_s in range(0, 300, 5))  # evenly, unlike a load
+STRETCH_S = 60
+
+
+def parts_of(node: object) -> list[Any]:
+    """What a process of its own would list: all that the node can reach, short of its ports."""
+    parts, unseen = {}, [node]
+    while unseen:
+        part = unseen.pop()
+        module = type(part).__module__
+        ours = module.startswith("skerry.") and not module.startswith("skerry.sim")
+        if id(part) not in parts and not isinstance(part, Setting) and (ours or type(part) in (dict, list)):
+            parts[id(part)] = part
+            unseen += gc.get_referents(part)
+    return list(parts.values())
+
+
+def soaked(folder: Path) -> tuple[History, list[Fare]]:
+    scenario = read_scenario(scenario_in(folder, "duration_s = 300", TABLES))
+    sim = Simulation(Cast(scenario, scenario.read_floor()), STRATEGIES[DEFAULT], MemoryWriter)
+
+    def take_stock(second: int) -> None:
+        for node in sim.cast.nodes:
+            if second % 6 == 0 and (running := sim.hosts[node].node):
+                sim.writer.write(events.Stock(node, tables(parts_of(running)), 5000, 6.0, 7.0, 20_000))
+
+    sim.run(each_second=take_stock)
+    history = sim.writer.history()
+    evidence = Evidence(history)
+    assert judge(evidence).kept
+    return history, fares(evidence)
+
+
+def found(history: History, fares: list[Fare]) -> list[str]:
+    return [": ".join(finding.split(": ")[:2]) for finding in Soak(history, fares, STRETCH_S).findings()]
+
+
+@pytest.fixture(scope="module")
+def sound(tmp_path_factory: pytest.TempPathFactory) -> tuple[History, list[Fare]]:
+    return soaked(tmp_path_factory.mktemp("sound"))
+
+
+def test_a_sound_fleet_passes(sound: tuple[History, list[Fare]]) -> None:
+    assert found(*sound) == []
+
+
+def test_a_table_that_nobody_declared_and_stations_that_never_prune_are_caught(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    class Hoarder(Robot):
+        __module__ = Robot.__module__
+
+        def __init__(self, *arguments: Any) -> None:
+            super().__init__(*arguments)
+            self._carried: set[str] = set()
+
+        def _deck_changed(self, before: Any, now: float) -> None:
+            super()._deck_changed(before, now)
+            self._carried.add(str(before.deck))
+
+    tidy = Book.tidy
+    monkeypatch.setattr("skerry.sim.fleet.Robot", Hoarder)
+    monkeypatch.setattr(Steward, "_prune", lambda *_: None)
+    monkeypatch.setattr(Book, "tidy", lambda book, now: max(tidy(book, now - 1000), now + 0.1))
+    assert set(found(*soaked(tmp_path))) >= {
+        "robot: robot.Hoarder.carried still grows",
+        "induct: finished tasks outstay the retention",
+        "induct: induct.Shelf.rows still grows",
+        "eject: finished tasks outstay the retention",
+    }
+
+
+@pytest.mark.parametrize(
+    ("figure", "size_at", "finding"),
+    [
+        ("heap_blocks", lambda t: 5000 + 10 * t, "robot: heap_blocks still grows"),
+        ("private_mb", lambda t: 6 + t / 200, "robot: private_mb still grows"),
+        ("private_mb", lambda t: 12.5, "robot: private_mb is beyond its bound"),
+        ("pss_mb", lambda t: 12.5, "robot: pss_mb is beyond its bound"),
+        ("disk_bytes", lambda t: 2_000_000, "eject: disk_bytes is beyond its bound"),
+        ("tables", lambda t: {"auction.Book.new": 1000}, "robot: auction.Book.new is beyond its bound"),
+        ("tables", lambda t: {}, "induct: pruning was not seen"),
+    ],
+)
+def test_memory_and_disk_are_held_to_their_bounds_and_their_level(
+    sound: tuple[History, list[Fare]],
+    monkeypatch: pytest.MonkeyPatch,
+    figure: str,
+    size_at: Callable[[float], object],
+    finding: str,
+) -> None:
+    for stock in sound[0].of(events.Stock):
+        monkeypatch.setattr(stock, figure, size_at(stock.t))
+    assert finding in found(*sound)
+
+
+def test_a_belt_that_slows_is_caught(
+    sound: tuple[History, list[Fare]], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for fare in sound[1]:
+        monkeypatch.setattr(fare, "belt_wait_s", fare.belt_wait_s + fare.t / 30)
+    assert [finding[:18] for finding in found(*sound)] == ["belt wait: its mea", "belt wait: its p99"]
