@@ -58,6 +58,8 @@ class Member:
     def lot(self, lot: int, task: str) -> None:
         self.rig.tasks[lot] = task
 
+    def bid(self, lot: int, cost_s: float | None, *, halted: bool) -> None: ...
+
     def event(self, ev: str, **fields: object) -> None: ...
 
     def count(self, counter: str, by: int = 1) -> None:

@@ -45,6 +45,8 @@ class Ports:
     def lot(self, lot: int, task: str) -> None:
         self.tasks[lot] = task
 
+    def bid(self, lot: int, cost_s: float | None, *, halted: bool) -> None: ...
+
     def event(self, ev: str, **fields: object) -> None:
         pass
 

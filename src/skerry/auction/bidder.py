@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from skerry.auction.book import NEVER
+from skerry.auction.diary import Diary
 from skerry.auction.gossip import Gossip
 from skerry.auction.note import read_note, write_note
 from skerry.auction.notices import found_silent
@@ -25,6 +26,7 @@ class AuctionBidder:
         self._setting = setting
         self._gossip = gossip = Gossip(setting, radio, tuning, setting.recorder.view)
         self._plan = Plan(setting, gossip.book, gossip.notices, gossip.publish, gossip.post, tuning)
+        self._diary = Diary(setting.recorder)
         self._outlook: Outlook | None = None
         self._listen_until = NEVER
         self._review_s = 0.0
@@ -80,7 +82,9 @@ class AuctionBidder:
             return
         if bundle.wants_revising(beat_s) or beat_s >= self._review_s:
             self._gossip.neighbours.move_to(self._setting.floor, self._outlook.cell)
+            held = bundle.entries()
             self._review_s = self._plan.review(self._outlook, beat_s)
+            self._diary.note(held, bundle.entries(), beat_s)
             self.goal = self._plan.goal
             book.news.clear()  # the robot's own bids
         self._chance_s = bundle.next_chance_s

@@ -58,6 +58,12 @@ def rows_of(floor: Floor) -> list[str]:
     return ["".join(row) for row in grid.tolist()]
 
 
+def floor_of(setup: Setup) -> Floor:
+    grid = np.array([list(row) for row in setup.rows])
+    inducts, ejects = (np.flatnonzero(grid == letter).tolist() for letter in "ES")
+    return Floor(grid != "@", inducts, ejects, setup.cell_m)
+
+
 class End(Event):
     drained: bool  # False if `--drain` or an interrupt cut the run short; True if `drain_s` ran out
 
@@ -285,6 +291,15 @@ class Lot(Event):
     node: NodeId
     lot: int
     task: str
+
+
+class Bid(Event):
+    """A robot's own word that it has made, changed or taken back a bid. Plain renewals are left out."""
+
+    node: NodeId
+    lot: int
+    cost_s: float | None  # to the dock, from now or from the end of the halt; None if it is taken back
+    halted: bool
 
 
 class Note(Event):

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import numpy as np
 
-from skerry.history.events import Event, Life, Lot, Note
+from skerry.history.events import Bid, Event, Life, Lot, Note
 from skerry.history.files import COUNT, FOLDER, VIEW, VIEW_ROW, pack_event
 from skerry.history.reader import History, Source
 from skerry.hub.names import NodeId
@@ -60,6 +60,9 @@ class NodeRecorder:
 
     def lot(self, lot: int, task: str) -> None:
         self._writer.write(Lot(self._node, lot, task))
+
+    def bid(self, lot: int, cost_s: float | None, *, halted: bool) -> None:
+        self._writer.write(Bid(self._node, lot, cost_s, halted))
 
     def event(self, ev: str, **fields: object) -> None:
         self._writer.write(Note(self._node, ev, fields))

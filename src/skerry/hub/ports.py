@@ -130,6 +130,9 @@ class Recorder(Protocol):
     def lot(self, lot: int, task: str) -> None:
         """A station says which task a lot stands for, before any node can hear of the lot."""
 
+    def bid(self, lot: int, cost_s: float | None, *, halted: bool) -> None:
+        """This robot now bids that it can be at a lot's dock in so long; None takes its bid back."""
+
     def event(self, ev: str, **fields: object) -> None: ...
 
     def count(self, counter: str, by: int = 1) -> None:

@@ -1,10 +1,12 @@
 """A history, sorted for the questions that the promises and the figures ask of it."""
 
 from collections.abc import Sequence
+from functools import cached_property
 
 from skerry.history import History
-from skerry.history.events import End, Groups, Setup, Start, Unwitnessed
+from skerry.history.events import End, Groups, Setup, Start, Unwitnessed, floor_of
 from skerry.hub.errors import BadInput
+from skerry.hub.floor import Floor
 from skerry.hub.names import NodeId
 from skerry.judge.islands import Islands, Roster
 from skerry.judge.outages import Outages
@@ -38,6 +40,16 @@ class Evidence:
         self.roster = Roster(views.seen)
         self.tracks = views.tracks(self.roster)
         self.islands = Islands(history, self.roster, self.end)
+
+    @cached_property
+    def floor(self) -> Floor | None:
+        return floor_of(self.setup) if self.setup and self.setup.rows else None
+
+    @property
+    def top_m_s(self) -> float:
+        """No robot is faster. 0, if the history doesn't say."""
+        fleet = self.setup.scenario.get("fleet", {}) if self.setup else {}
+        return float(max(fleet.get("speed_m_s", [0])))
 
     def station_views(self, parcel: Parcel) -> list[tuple[float, NodeId]]:
         """Each change of the view of the parcel's own station."""

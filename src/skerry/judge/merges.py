@@ -5,9 +5,10 @@ import math
 import numpy as np
 from msgspec import Struct
 
-from skerry.history.events import Fault, Mend
+from skerry.history.events import Bid, Fault, Mend
 from skerry.hub.names import NOBODY
 from skerry.judge.agreement import MERGED_S
+from skerry.judge.contests import Bids, Contests, Group
 from skerry.judge.evidence import Evidence
 from skerry.judge.islands import Seats
 from skerry.judge.tracks import Track
@@ -24,6 +25,7 @@ class Merge(Struct, frozen=True):
     disputed_tasks: int  # on which some group's views differed
     conflicting_tasks: int  # for which some group's views named two robots or more
     conflicting_claims: int  # the robots so named
+    contests: Contests | None = None  # None under a strategy that records no bids
 
 
 class Churn(Struct, frozen=True):
@@ -35,10 +37,13 @@ class Churn(Struct, frozen=True):
 def merges(evidence: Evidence) -> list[Merge]:
     splits = {fault.number: fault for fault in evidence.history.of(Fault) if fault.kind == "split"}
     ends = [mend for mend in evidence.history.of(Mend) if mend.number in splits and mend.t < evidence.end]
-    return [_merge(evidence, splits[mend.number], mend.t) for mend in ends] if evidence.radio else []
+    if not ends or not evidence.radio:
+        return []
+    bids = Bids(evidence)
+    return [_merge(evidence, bids, splits[mend.number], mend.t) for mend in ends]
 
 
-def _merge(evidence: Evidence, split: Fault, t: float) -> Merge:
+def _merge(evidence: Evidence, bids: Bids, split: Fault, t: float) -> Merge:
     islands = evidence.islands
     west = np.isin(evidence.roster.nodes, split.nodes)
     joined = [
@@ -48,21 +53,24 @@ def _merge(evidence: Evidence, split: Fault, t: float) -> Merge:
     ]
     epoch = joined[0] if joined else islands.at(t)
     met = max(t, float(islands.t[epoch]))
-    groups = [(seats, _anchor(evidence, seats, met)) for seats in islands.groups(epoch)]
+    groups = [Group(seats, _anchor(evidence, seats, met), epoch) for seats in islands.groups(epoch)]
     settled, disputed, conflicting, claims = t, 0, 0, 0
-    for track in evidence.tracks.values():
+    contests = []
+    for task, track in evidence.tracks.items():
         first, last = track.span(evidence.end)
         if not first <= met <= last:
             continue
         views = track.views_at([met])[0]
-        at_odds = [(named, anchor) for seats, anchor in groups if len(named := np.unique(views[seats])) > 1]
+        at_odds = [(named, group) for group in groups if len(named := np.unique(views[group.seats])) > 1]
         rivals = [count for named, _ in at_odds if (count := int(np.count_nonzero(named != NOBODY))) > 1]
         disputed += bool(at_odds)
         conflicting += bool(rivals)
         claims += sum(rivals)
-        settled = max([settled, *(_agreed(evidence, track, anchor, met) for _, anchor in at_odds)])
-    largest = max((len(seats) for seats, _ in groups), default=0)
-    return Merge(t, settled - t, bool(joined), largest, disputed, conflicting, claims)
+        settled = max([settled, *(_agreed(evidence, track, group.anchor, met) for _, group in at_odds)])
+        contests += [contest for group in groups if (contest := bids.contest(task, group, t))]
+    largest = max((len(group.seats) for group in groups), default=0)
+    judged = Contests.of(contests) if evidence.history.of(Bid) else None
+    return Merge(t, settled - t, bool(joined), largest, disputed, conflicting, claims, judged)
 
 
 def _anchor(evidence: Evidence, seats: Seats, met: float) -> int:

@@ -70,7 +70,7 @@ def status(finding: Finding) -> str:
 
 
 def tables(record: Record) -> list[Table]:
-    found = [_times(record), _flow(record), _auction(record), _merges(record), _cost(record), _kinds(record)]
+    found = (make(record) for make in (_times, _flow, _auction, _merges, _contests, _cost, _kinds))
     return [table for table in found if table.rows]
 
 
@@ -144,6 +144,22 @@ def _merges(record: Record) -> Table:
         for merge in record.figures.merges
     ]
     return Table("Splits that ended", rows, ("merge time", "tasks at odds", "conflicting claims"))
+
+
+def _contests(record: Record) -> Table:
+    rows: list[Row] = []
+    for merge in record.figures.merges:
+        if not (met := merge.contests) or not met.tasks:
+            continue
+        rows += [
+            (f"At {merge.t:.0f} s, tasks with rival claimants", f"{met.tasks:,}"),
+            ("  to the best, or within the margin", f"{met.to_the_best:,}"),
+            *((f"  {excuse}", f"{count:,}") for excuse, count in met.excused.items()),
+            ("  to a worse claim", f"{met.missed:,}" + "".join(f", as: {miss}" for miss in met.misses[:1])),
+            ("  worst excess over the best", number(met.worst_excess_s, "s")),
+            ("  bids that positions disprove", f"{met.false_bids:,}"),
+        ]
+    return Table("Who won when claims met", rows)
 
 
 def _cost(record: Record) -> Table:

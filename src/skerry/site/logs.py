@@ -79,6 +79,9 @@ class LogRecorder:
     def lot(self, lot: int, task: str) -> None:
         log.debug("lot", extra={"lot": lot, "task": task})
 
+    def bid(self, lot: int, cost_s: float | None, *, halted: bool) -> None:
+        log.debug("bid", extra={"lot": lot, "cost_s": cost_s, "halted": halted})
+
     def event(self, ev: str, **fields: object) -> None:
         # Nested, because `logging` refuses a field whose name is one of its own.
         log.info(ev, extra={"fields": fields})

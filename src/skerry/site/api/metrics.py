@@ -65,6 +65,9 @@ class Metrics:
     def lot(self, lot: int, task: str) -> None:
         self._recorder.lot(lot, task)
 
+    def bid(self, lot: int, cost_s: float | None, *, halted: bool) -> None:
+        self._recorder.bid(lot, cost_s, halted=halted)
+
     def event(self, ev: str, **fields: object) -> None:
         self._recorder.event(ev, **fields)
 
