@@ -15,6 +15,7 @@ from skerry.history.events import (
     Handover,
     Lot,
     Outcome,
+    Setup,
     Start,
     Submit,
 )
@@ -25,12 +26,24 @@ INDUCT = int(Kind.INDUCT)
 EJECT = int(Kind.EJECT)
 ROBOTS = (0, 1, 2)
 RADIOS = (*ROBOTS, INDUCT)
+MIRRORS, STRANGER = (INDUCT + 1, INDUCT + 2), INDUCT + 3
+FOUR_STATIONS = Setup("four", 1, "auction", "run", 3, ["EEEES"], mirrors_of={INDUCT: MIRRORS}, t=0)
 
 
 class Story:
-    def __init__(self, queue: int = 2, lease_s: float = 10, end: float = 200, drained: bool = True) -> None:
+    """Its stations are hasty, like the fuzzer's, unless it is `shipped`."""
+
+    def __init__(
+        self,
+        queue: int = 2,
+        lease_s: float = 10,
+        end: float = 200,
+        drained: bool = True,
+        shipped: bool = False,
+    ) -> None:
+        patience = {} if shipped else {"give_up_s": 22, "grace_s": 5}
         self.events: list[Event] = [
-            Start(warmup_s=0, duration_s=end, lease_s=lease_s, handling_s=3, queue=queue, t=0),
+            Start(warmup_s=0, duration_s=end, lease_s=lease_s, handling_s=3, queue=queue, **patience, t=0),
             Groups.of([RADIOS], t=0),
             End(drained, t=end),
         ]

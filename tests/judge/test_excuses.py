@@ -1,6 +1,7 @@
 """False stories in which a station gives a parcel up, each beside the nearest true one."""
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.history.events import (
     Apart,
@@ -15,13 +16,16 @@ from skerry.history.events import (
     Refuse,
     Retire,
     Setup,
+    Start,
     Submit,
     Up,
 )
 from skerry.hub.names import NodeId
-from tests.judge.story import EJECT, INDUCT, Story
+from skerry.induct import InductRules
+from tests.judge.story import EJECT, FOUR_STATIONS, INDUCT, MIRRORS, STRANGER, Story
 
 FETCHABLE, UNCONFIRMED, HASTY = ({(1, clause)} for clause in ("fetchable", "unconfirmed", "hasty"))
+NEEDLESS = {(6, "needless 503")}
 Broken = set[tuple[int, str]]
 
 
@@ -35,6 +39,16 @@ def paused(node: NodeId, start: float, end: float) -> tuple[Event, Event]:
 
 def crashed(node: NodeId, start: float, end: float, disk: str = "kept") -> tuple[Event, Event]:
     return Down(node, "crash", disk, t=start), Up(node, t=end)
+
+
+def apart(one: NodeId, other: NodeId, start: float = 10, end: float = 990) -> list[Event]:
+    return [Apart([other], on, [one], t=t) for on, t in ((True, start), (False, end))]
+
+
+def refused(*events: Event) -> Broken:
+    """The client tries from 100 s to 130 s."""
+    request = Submit("b", INDUCT, EJECT, t=100), Refuse("b", 503, t=130)
+    return Story(end=1000).add(FOUR_STATIONS, *request, *events).broken()
 
 
 def on_belt(*events: Event) -> Broken:
@@ -64,52 +78,42 @@ class TestGone:
 
 
 def test_a_partition_between_machines_is_an_excuse_while_it_lasts() -> None:
-    cut, healed = (Apart([INDUCT + 1, EJECT], on, t=t) for on, t in ((True, 10), (False, 500)))
+    cut, healed = (Apart([*MIRRORS, EJECT], on, t=t) for on, t in ((True, 10), (False, 500)))
     assert not on_belt(cut, healed, given_up("eject_down", 400))
     assert on_belt(cut, healed, given_up("eject_down")) == FETCHABLE
     assert not carried(cut, healed, given_up("carrier_lost"))
-    assert not Story().add(cut, Submit("b", INDUCT, EJECT, t=20), Refuse("b", 503, t=50)).broken()
+    assert (
+        not Story().add(FOUR_STATIONS, cut, Submit("b", INDUCT, EJECT, t=20), Refuse("b", 503, t=50)).broken()
+    )
 
 
 class TestPartition:
-    """Four machines, each with one induct station. The first one's mirrors are on the next two."""
-
-    SETUP = Setup(
-        "four", 1, "auction", "run", 3, ["EEEES"], mirrors_of={INDUCT: [INDUCT + 1, INDUCT + 2]}, t=0
-    )
-    NEEDLESS = frozenset({(6, "needless 503")})
-
-    def cut(self, one: NodeId, other: NodeId, start: float = 10, end: float = 990) -> list[Event]:
-        return [Apart([other], on, [one], t=t) for on, t in ((True, start), (False, end))]
-
-    def refused(self, *events: Event) -> Broken:
-        request = Submit("b", INDUCT, EJECT, t=100), Refuse("b", 503, t=130)
-        return Story(end=1000).add(self.SETUP, *request, *events).broken()
+    """Four machines, each with one induct station."""
 
     def test_503_needs_both_mirrors_out_of_reach(self) -> None:
-        assert self.refused(*self.cut(INDUCT, INDUCT + 3)) == self.NEEDLESS
-        assert self.refused(*self.cut(INDUCT + 1, INDUCT + 2)) == self.NEEDLESS
-        assert self.refused(*self.cut(INDUCT, INDUCT + 1)) == self.NEEDLESS
-        assert not self.refused(*self.cut(INDUCT, INDUCT + 1), *self.cut(INDUCT + 2, INDUCT))
+        assert refused(*apart(INDUCT, INDUCT + 3)) == NEEDLESS
+        assert refused(*apart(INDUCT + 1, INDUCT + 2)) == NEEDLESS
+        assert refused(*apart(INDUCT, INDUCT + 1)) == NEEDLESS
+        assert not refused(*apart(INDUCT, INDUCT + 1), *apart(INDUCT + 2, INDUCT))
 
     def test_or_one_while_the_station_catches_up_or_the_other_is_retired(self) -> None:
-        cut = self.cut(INDUCT, INDUCT + 1, start=50)
-        assert not self.refused(*cut, *crashed(INDUCT, 55, 60))
-        assert self.refused(*cut, *crashed(INDUCT, 5, 10)) == self.NEEDLESS
-        assert not self.refused(*cut, Retire(INDUCT + 2, t=20))
+        cut = apart(INDUCT, INDUCT + 1, start=50)
+        assert not refused(*cut, *crashed(INDUCT, 55, 60))
+        assert refused(*cut, *crashed(INDUCT, 5, 10)) == NEEDLESS
+        assert not refused(*cut, Retire(INDUCT + 2, t=20))
 
     def test_and_at_the_last_try(self) -> None:
-        for end, broken in ((101, self.NEEDLESS), (125, set())):
-            cuts = (event for mirror in (1, 2) for event in self.cut(INDUCT, INDUCT + mirror, end=end))
-            assert self.refused(*cuts) == broken
+        for end, broken in ((101, NEEDLESS), (125, set())):
+            cuts = (event for mirror in (1, 2) for event in apart(INDUCT, INDUCT + mirror, end=end))
+            assert refused(*cuts) == broken
 
     def test_an_eject_station_is_gone_only_for_those_who_miss_it(self) -> None:
-        assert on_belt(self.SETUP, *self.cut(INDUCT + 3, EJECT), given_up("eject_down")) == FETCHABLE
-        assert not on_belt(self.SETUP, *self.cut(INDUCT, EJECT), given_up("eject_down"))
+        assert on_belt(FOUR_STATIONS, *apart(INDUCT + 3, EJECT), given_up("eject_down")) == FETCHABLE
+        assert not on_belt(FOUR_STATIONS, *apart(INDUCT, EJECT), given_up("eject_down"))
 
     def test_a_parcel_is_held_up_only_by_a_cut_between_those_who_handle_it(self) -> None:
-        assert carried(self.SETUP, *self.cut(INDUCT, INDUCT + 3), given_up("carrier_lost")) == HASTY
-        assert not carried(self.SETUP, *self.cut(EJECT, 0), given_up("carrier_lost"))
+        assert carried(FOUR_STATIONS, *apart(INDUCT, INDUCT + 3), given_up("carrier_lost")) == HASTY
+        assert not carried(FOUR_STATIONS, *apart(EJECT, 0), given_up("carrier_lost"))
 
 
 class TestEvidenceLost:
@@ -173,9 +177,70 @@ class TestCarrierLost:
         [
             paused(0, 10, 800),
             paused(EJECT, 10, 300),
-            paused(INDUCT + 1, 10, 800),
+            (FOUR_STATIONS, *paused(INDUCT, 10, 800), *paused(MIRRORS[0], 10, 800)),
             (Freeze(True, t=10), Freeze(False, t=800)),
         ],
     )
     def test_what_may_hold_it_up(self, delay: tuple[Event, ...]) -> None:
         assert not carried(given_up("carrier_lost"), *delay)
+
+    def test_a_second_counts_once_however_many_faults_share_it(self) -> None:
+        lost = FOUR_STATIONS, given_up("carrier_lost")
+        assert carried(*lost, *apart(0, EJECT, 10, 11.3), *apart(EJECT, 0, 10, 11.3)) == HASTY
+        assert carried(*lost, *paused(0, 10, 12.6), *paused(EJECT, 10, 12.6)) == HASTY
+
+    @pytest.mark.parametrize("station", [STRANGER, MIRRORS[0], INDUCT])
+    def test_no_one_induct_station_can_hold_it_up(self, station: NodeId) -> None:
+        assert carried(FOUR_STATIONS, given_up("carrier_lost"), *paused(station, 10, 800)) == HASTY
+
+    def test_nor_two_keepers_that_are_out_in_turn(self) -> None:
+        in_turn = *paused(INDUCT, 10, 300), *paused(MIRRORS[0], 300, 800)
+        assert carried(FOUR_STATIONS, given_up("carrier_lost"), *in_turn) == HASTY
+
+
+class TestCannotSave:
+    def test_not_for_a_stranger_or_one_mirror(self) -> None:
+        assert refused(*paused(STRANGER, 50, 900)) == NEEDLESS
+        assert refused(*crashed(MIRRORS[0], 50, 900), *crashed(STRANGER, 50, 900)) == NEEDLESS
+        assert not refused(*crashed(MIRRORS[0], 50, 900), *paused(MIRRORS[1], 50, 900))
+
+    def test_not_for_trouble_that_left_time_to_save_in(self) -> None:
+        assert refused(*crashed(INDUCT, 100, 105)) == NEEDLESS
+        assert refused(*paused(INDUCT, 120, 129)) == NEEDLESS
+        assert not refused(*crashed(INDUCT, 100, 129))
+
+    @pytest.mark.parametrize("restarted", [INDUCT, MIRRORS[1]])
+    def test_a_keeper_that_restarts_needs_both_of_the_others(self, restarted: NodeId) -> None:
+        assert not refused(*crashed(MIRRORS[0], 50, 900), *crashed(restarted, 60, 61))
+        assert refused(*crashed(MIRRORS[0], 50, 900), *crashed(restarted, 40, 41)) == NEEDLESS
+        retired = Retire(MIRRORS[0], t=80)
+        assert refused(*crashed(MIRRORS[0], 50, 900), *crashed(restarted, 60, 61), retired) == NEEDLESS
+
+    def test_a_ledger_is_lost_only_with_its_own_stations_disk_and_a_mirrors(self) -> None:
+        def losing(*nodes: NodeId) -> Broken:
+            return refused(*(event for node in nodes for event in crashed(node, 10, 12, "empty")))
+
+        assert not losing(INDUCT, MIRRORS[0])
+        assert losing(INDUCT, STRANGER) == losing(*MIRRORS) == NEEDLESS
+
+
+class TestShippedPatience:
+    """The parcel is picked up at 5 s, and the slowest robot would have it there within 13 s."""
+
+    SETUP = replace(FOUR_STATIONS, scenario={"fleet": {"speed_m_s": [0.4, 2]}})
+
+    def carried(self, *events: Event) -> Broken:
+        return Story(end=1000, shipped=True).picked_up().add(self.SETUP, *events).broken()
+
+    def test_is_what_a_history_that_states_none_is_held_to(self) -> None:
+        start, rules = Start(0, 0, 0, 0, 0), InductRules(mirrors={})
+        assert (start.give_up_s, start.grace_s) == (rules.give_up_s, rules.grace_s)
+
+    def test_an_eject_station_is_gone_after_270_s(self) -> None:
+        assert self.carried(*paused(EJECT, 10, 900), given_up("unconfirmed", 260)) == UNCONFIRMED
+        assert not self.carried(*paused(EJECT, 10, 900), given_up("unconfirmed", 280))
+
+    def test_a_carrier_is_lost_only_if_it_could_not_arrive_in_that_time(self) -> None:
+        assert self.carried(*paused(0, 10, 900), given_up("carrier_lost", 260)) == HASTY
+        assert self.carried(*paused(0, 10, 200), given_up("carrier_lost", 280)) == HASTY
+        assert not self.carried(*paused(0, 10, 900), given_up("carrier_lost", 280))

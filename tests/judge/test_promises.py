@@ -272,10 +272,10 @@ class TestOpenRefusal:
         assert story.broken() == {(6, "picked up")}
 
     def test_a_task_that_got_503_may_have_been_saved(self) -> None:
-        story = self.refused(3, 503).add(Down(INDUCT + 1, "pause", t=0))
+        story = self.refused(3, 503).add(Drain(INDUCT, True, t=0))
         assert not story.view(8, RADIOS, 1, "c").add(Handover("c", 1, "token-c", t=9)).broken()
 
-    def test_503_needs_a_station_in_trouble(self) -> None:
+    def test_503_needs_its_own_station_in_trouble(self) -> None:
         def story(*events: Down | Up | Drain) -> set[tuple[int, str]]:
             return Story().add(Submit("a", INDUCT, EJECT, t=10), Refuse("a", 503, t=40), *events).broken()
 
@@ -284,7 +284,7 @@ class TestOpenRefusal:
         assert story(Down(INDUCT + 1, "crash", t=1), Up(INDUCT + 1, t=5)) == {(6, "needless 503")}
         assert story(Drain(INDUCT + 1, True, t=1)) == {(6, "needless 503")}
         assert not story(Drain(INDUCT, True, t=1))
-        assert not story(Down(INDUCT + 1, "crash", t=1))
+        assert story(Down(INDUCT + 1, "crash", t=1)) == {(6, "needless 503")}
 
     def test_a_full_station_must_refuse(self) -> None:
         assert Story(queue=1).delivered("a").delivered("b", t=2).broken() == {(6, "over queue")}

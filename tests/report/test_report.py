@@ -6,7 +6,7 @@ import pytest
 from click.testing import CliRunner
 
 from skerry.cli import skerry
-from skerry.history.events import Down, Fault, Handover, Lag, Mend, Refuse, Setup, Submit, Traffic, Usage
+from skerry.history.events import Drain, Fault, Handover, Lag, Mend, Refuse, Setup, Submit, Traffic, Usage
 from skerry.report import conclude
 from tests.judge.story import EJECT, INDUCT, Story
 
@@ -18,7 +18,7 @@ def run_of(strategy: str = "auction", seed: int = 1, wait_s: float = 4) -> Story
 
 def test_a_run_s_three_reports(tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:
     story = run_of().add(Submit("c", INDUCT, EJECT, t=9), Refuse("c", 503, t=39))
-    story.add(Down(INDUCT + 1, "pause", t=8))
+    story.add(Drain(INDUCT, True, t=8))
     story.add(Usage(200, "robot", 3, 100, 12, t=200), Lag([1, 50], [9, 1], t=9))
     story.add(Traffic(200, 6000, robot_air_bytes=15_000, t=200))
     story.add(Fault(1, "split", [0], 2, t=60), Mend(1, t=70))

@@ -52,7 +52,7 @@ _FAULTS: tuple[tuple[FaultKind, Target], ...] = (
 _ROBOT_WHENS: tuple[When, ...] = ("any", "claiming", "claiming", "carrying", "docked")
 _STATION_WHENS: tuple[When, ...] = ("any", "busiest")
 
-# Nobody gives up sooner than the checker allows: it takes a station for gone only after 20 s.
+# The history states this patience, and the checker holds the stations to it.
 HASTY = Rules(
     robot={"eject_patience_s": 30.0},
     induct={"overdue_s": 5.0, "grace_s": 10.0, "give_up_s": 28.0, "withhold_s": 12.0},

@@ -64,7 +64,7 @@ class Keeper:
         writer = stage.writer(scribe.NAME)
         self._scribe = scribe.Scribe(writer)
         Chronicle(stage.cast, writer).start(
-            stage.strategy.name, "up" if stage.endless else "run", stage.mirrors
+            stage.strategy.name, "up" if stage.endless else "run", stage.induct_rules
         )
         self._writer = stage.writer(
             f"{survey.NAME}-{self._company.stream:08x}" if self._company else survey.NAME

@@ -86,7 +86,7 @@ class _Life:
         run_induct(
             self._setting(InductRecorder(self._writer, node, belt.tell), SystemRandom()),
             stage.strategy,
-            stage.cast.induct_rules(stage.mirrors),
+            stage.induct_rules,
             Api(listener, stage.machines.token),
             radio=radio,
             belt=Conveyor(belt),

@@ -44,6 +44,7 @@ class Stage:
         self.home: dict[NodeId, int] = dict(zip(cast.nodes, self.homes.tolist(), strict=True))
         self.mine = [node for node in cast.nodes if self.home[node] == machines.place]
         self.mirrors = plan_mirrors({induct: self.home[induct] for induct in cast.inducts})
+        self.induct_rules = cast.induct_rules(self.mirrors)
         self.play = self._digest()
 
         _allow_many_files()

@@ -33,6 +33,9 @@ class Start(Event):
     handling_s: float
     queue: int
     retention_s: float = 3600.0
+    # The induct stations' patience. A history that doesn't state it is held to what is shipped.
+    give_up_s: float = 270.0
+    grace_s: float = 120.0
 
 
 class Setup(Event):

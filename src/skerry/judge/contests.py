@@ -100,7 +100,11 @@ class Bids:
         evidence, then = self._evidence, min(t + MERGED_S, self._evidence.end)
         before, after = evidence.tracks[task].views_at([t, then])
         nodes = evidence.roster.nodes[group.seats]
-        met = [bid for robot in nodes[before[group.seats] == nodes].tolist() if (bid := self._last(task, robot, t))]
+        met = [
+            bid
+            for robot in nodes[before[group.seats] == nodes].tolist()
+            if (bid := self._last(task, robot, t))
+        ]
         if len(met) < 2:
             return None
         best = min(met, key=lambda bid: (bid.halted, _due_s(bid, t)))
@@ -141,11 +145,11 @@ class Bids:
         evidence, induct = self._evidence, self._evidence.parcels[task].induct
         positions = evidence.history.of(Positions)
         seen = bisect_right(positions, t, key=attrgetter("t"))
-        if not seen or not evidence.floor or not evidence.top_m_s or induct is None:
+        if not seen or not evidence.floor or not evidence.speeds_m_s or induct is None:
             return False
         robots, cells, _ = positions[seen - 1].arrays()
         return any(
-            evidence.floor.induct_m(cell, induct) / evidence.top_m_s
+            evidence.floor.induct_m(cell, induct) / max(evidence.speeds_m_s)
             > _due_s(bid, t) + (_ROUNDING_S if bid.halted else _SLIP_S)
             for cell in cells[robots == bid.node].tolist()
         )

@@ -1,6 +1,5 @@
 """A history, sorted for the questions that the promises and the figures ask of it."""
 
-from collections.abc import Sequence
 from functools import cached_property
 
 from skerry.history import History
@@ -46,10 +45,9 @@ class Evidence:
         return floor_of(self.setup) if self.setup and self.setup.rows else None
 
     @property
-    def top_m_s(self) -> float:
-        """No robot is faster. 0, if the history doesn't say."""
-        fleet = self.setup.scenario.get("fleet", {}) if self.setup else {}
-        return float(max(fleet.get("speed_m_s", [0])))
+    def speeds_m_s(self) -> list[float]:
+        """The slowest and the fastest that a robot may be, if the history says."""
+        return list(self.setup.scenario.get("fleet", {}).get("speed_m_s", ())) if self.setup else []
 
     def station_views(self, parcel: Parcel) -> list[tuple[float, NodeId]]:
         """Each change of the view of the parcel's own station."""
@@ -57,10 +55,6 @@ class Evidence:
         if track is None or parcel.induct is None:
             return []
         return track.of_seat(int(self.roster.seat[parcel.induct]))
-
-    def mirrors_of(self, induct: NodeId) -> Sequence[NodeId] | None:
-        """None, if the history doesn't say."""
-        return self.setup.mirrors_of.get(induct) if self.setup else None
 
     def unwitnessed(self, node: NodeId) -> list[tuple[float, float]]:
         return [(e.t, e.t + e.for_s) for e in self.history.of(Unwitnessed) if node in e.nodes]

@@ -2,31 +2,28 @@
 
 The history shows when an outcome was read, not when it was decided. The client also records when the station
 last told it that the task was open, so the decision lies between the two, and the excuse must hold there.
+How long a station has to wait is what the run's `Start` says that it was configured with.
 
     on the belt      its eject station is gone, a station was retired, or no robot runs
-    carried          it has had time to arrive, and something held it up
+    carried          something held it up for longer than its station had to wait
     unconfirmed      its eject station is gone, or lost what it knew, or died together with the carrier
 """
 
 import math
 from collections.abc import Iterator
-from operator import attrgetter
 
 from skerry.history.events import Freeze, Handover, Outcome, Positions, Retire, Submit
-from skerry.hub.names import Kind, NodeId, kind_of, number_of
+from skerry.hub.names import NodeId
 from skerry.judge.evidence import Evidence
+from skerry.judge.keepers import Keepers
 from skerry.judge.outages import STOPS, Outage
 from skerry.judge.parcels import Parcel
-
-GONE_S = 20.0
-"""A station that is back within this time was only restarting. No parcel is lost sooner, either."""
-
-HELD_UP_S = 5.0
-"""Delays that add up to less than this don't explain a parcel that never arrived."""
+from skerry.judge.spans import Span, covered_s, union
 
 _READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
 _NOTICE_S = 5.0  # for a station to hear that another is back
 _MOMENT_S = 2.0  # for a step at a dock, and for a robot to speak to a station that has just started
+_BLINK_S = 1.0  # a station that is back for no longer may not have been heard
 
 
 class Excuses:
@@ -37,6 +34,8 @@ class Excuses:
         self._outages = evidence.outages
         self._parcel = parcel
         self._submit = submit
+        self._keepers = Keepers(evidence, submit.induct)
+        self._patience_s = evidence.start.give_up_s - _MOMENT_S - evidence.doubt_s
         unseen_s = _READING_S if read.unseen_s is None else read.unseen_s
         self._since = max(submit.t, read.t - unseen_s - evidence.doubt_s)
         self._by = read.t + evidence.doubt_s
@@ -60,19 +59,17 @@ class Excuses:
         start, by = handover.t, self._by
         if self._retired(by).keys() & {self._submit.induct, self._submit.eject} or self._eject_gone(by):
             return True
-        delays = list(self._freezes())
-        parties = {handover.robot, self._submit.eject, *self._keepers()}
-        for outage in (
-            *self._outages,
-            *(cut for node in parties for cut in self._outages.apart(node, parties)),
-        ):
-            if outage.kind == "drain":
-                continue
-            keeper_gone = kind_of(outage.node) is Kind.INDUCT and outage.end - outage.start >= GONE_S
-            if keeper_gone or outage.node in (handover.robot, self._submit.eject):
-                delays.append((outage.start, outage.end))
-        held_s = sum(max(0.0, min(until, by) - max(since, start)) for since, until in delays)
-        return by - start >= GONE_S and held_s >= HELD_UP_S
+        eject = self._submit.eject
+        delays = [
+            *self._freezes(),
+            *self._outages.away(handover.robot, [eject]),
+            *self._outages.away(eject),
+            *self._keepers.unable_to_clear(eject),
+        ]
+        # Whatever stopped takes a moment to get going again.
+        held_s = covered_s(((since, until + _MOMENT_S) for since, until in delays), start, by)
+        needed_s = max(self._evidence.start.grace_s, self._patience_s - self._longest_trip_s())
+        return by - start >= self._patience_s and held_s >= needed_s
 
     def evidence_lost(self) -> bool:
         if self._eject_gone(self._by) or self._beyond_the_bound():
@@ -91,19 +88,22 @@ class Excuses:
         )
 
     def _eject_gone(self, by: float) -> bool:
-        """Away for GONE_S already, when the outcome may have been decided. Short gaps don't count as back."""
-        since = until = -math.inf
-        eject = self._submit.eject
+        """Away for all of a station's patience, when the outcome may have been decided."""
+        induct = self._submit.induct
         # It is gone only for whoever decides: the induct station, or once that is retired, a mirror.
-        stewards = self._keepers() if self._submit.induct in self._retired(by) else [self._submit.induct]
-        apart = [outage for outage in self._outages.apart(eject, stewards) if outage.start <= by]
-        for outage in sorted(self._outages.during(eject, -math.inf, by) + apart, key=attrgetter("start")):
-            if outage.start > until + 1.0:
-                since = outage.start
-            until = max(until, outage.end)
-            if min(until, by) - since >= GONE_S and until >= min(self._since, by) - _NOTICE_S:
-                return True
-        return False
+        stewards = self._keepers.nodes if induct in self._retired(by) else [induct]
+        return any(
+            min(until, by) - since >= self._patience_s and until >= min(self._since, by) - _NOTICE_S
+            for since, until in union(self._outages.away(self._submit.eject, stewards), _BLINK_S)
+        )
+
+    def _longest_trip_s(self) -> float:
+        """For the slowest robot, with its loading. Infinite, if the history doesn't say."""
+        evidence, floor = self._evidence, self._evidence.floor
+        if not floor or not evidence.speeds_m_s:
+            return math.inf
+        metres = floor.induct_m(floor.cell_of(self._submit.eject), self._submit.induct)
+        return metres / min(evidence.speeds_m_s) + evidence.start.handling_s
 
     def _beyond_the_bound(self) -> bool:
         """A retired station has taken its disk with it, so with one of its mirrors that makes two."""
@@ -116,36 +116,28 @@ class Excuses:
 
         It can't take a parcel and write that down in one step. If it dies between them, no disk says which.
         """
-        parcel, setup = self._parcel, self._evidence.setup
+        parcel, floor = self._parcel, self._evidence.floor
         if parcel.drops and parcel.drops[0].t <= t:
             return parcel.drops[0].t > t - _MOMENT_S and parcel.delivery is not None
         stops = [outage for outage in self._outages.during(carrier, t, t) if outage.kind in STOPS]
         before = [seen for seen in self._evidence.history.of(Positions) if t - _MOMENT_S <= seen.t <= t]
-        if not setup or not before or any(stop.start < t - _MOMENT_S for stop in stops):
+        if not floor or not before or any(stop.start < t - _MOMENT_S for stop in stops):
             return False
         # Positions come once a second, so the carrier may have driven the last few cells since.
-        top_m_s = max(setup.scenario.get("fleet", {}).get("speed_m_s", [0]))
-        reach = math.ceil((t - before[-1].t) * top_m_s / setup.cell_m)
-        ejects = [cell for cell, letter in enumerate("".join(setup.rows)) if letter == "S"]
-        y, x = divmod(ejects[number_of(self._submit.eject)], width := len(setup.rows[0]))
+        reach = math.ceil((t - before[-1].t) * max(self._evidence.speeds_m_s, default=0) / floor.cell_m)
+        steps = floor.field(floor.cell_of(self._submit.eject))
         robots, cells, _ = before[-1].arrays()
-        return any(
-            abs(cell // width - y) + abs(cell % width - x) <= reach
-            for cell in cells[robots == carrier].tolist()
-        )
+        return bool((steps[cells[robots == carrier]] <= reach).any())
 
     def _unheard(self, carrier: NodeId, crash: Outage) -> bool:
         """A carrier that lives is evidence: it vouches for the drop, or it still has the parcel."""
         stops = self._outages.during(carrier, crash.start - _MOMENT_S, min(crash.end + _MOMENT_S, self._by))
         return any(stop.kind in STOPS for stop in stops)
 
-    def _keepers(self) -> list[NodeId]:
-        return [self._submit.induct, *(self._evidence.mirrors_of(self._submit.induct) or ())]
-
     def _retired(self, by: float) -> dict[NodeId, Retire]:
         return {event.node: event for event in self._evidence.history.of(Retire) if event.t <= by}
 
-    def _freezes(self) -> Iterator[tuple[float, float]]:
+    def _freezes(self) -> Iterator[Span]:
         since = math.inf
         for freeze in self._evidence.history.of(Freeze):
             if not freeze.on:

@@ -2,12 +2,13 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from skerry.history import History
 from skerry.history.events import Apart, Down, Drain, Fault, Life, Mend, Up
 from skerry.hub.names import NodeId
+from skerry.judge.spans import Span
 
 STOPS = ("crash", "pause")
 _HARMLESS_TO_A_STATION = ("mute", "deaf", "split", "clock_jump", "freeze")
@@ -21,6 +22,10 @@ class Outage:
     end: float = math.inf
     disk: str = "kept"
     reborn: float = math.inf  # a new life may begin to act a moment before the harness records `Up`
+
+    @property
+    def span(self) -> Span:
+        return self.start, self.end
 
 
 @dataclass(slots=True)
@@ -76,19 +81,21 @@ class Outages:
         for outages in self._of.values():
             yield from outages
 
+    def of(self, node: NodeId) -> Sequence[Outage]:
+        return self._of.get(node, ())
+
     def during(self, node: NodeId, start: float, end: float) -> list[Outage]:
-        return [outage for outage in self._of.get(node, ()) if outage.start <= end and outage.end >= start]
+        return [outage for outage in self.of(node) if outage.start <= end and outage.end >= start]
 
-    def apart(self, node: NodeId, others: Iterable[NodeId]) -> list[Outage]:
-        """When a node's machine and one of those others' were out of contact, whichever of them noticed.
+    def away(self, node: NodeId, viewers: Sequence[NodeId] = ()) -> list[Span]:
+        """When it could not answer one of these: by its own fault, or as their machines were out of contact.
 
-        That is no outage of the node's own: to everyone on its side it is as good as ever.
+        A partition is no outage of the node's own: to everyone on its side it is as good as ever.
         """
-        others = tuple(others)
-        return [
-            Outage(node, "partition", partition.start, partition.end)
+        return [outage.span for outage in self.of(node) if outage.kind != "drain"] + [
+            (partition.start, partition.end)
             for partition in self._partitions
-            if any(partition.hides(node, other) or partition.hides(other, node) for other in others)
+            if any(partition.hides(node, viewer) or partition.hides(viewer, node) for viewer in viewers)
         ]
 
     def _open(self, node: NodeId, *kinds: str) -> list[Outage]:

@@ -10,20 +10,20 @@ from collections import defaultdict
 
 import numpy as np
 
-from skerry.history.events import Refuse, Retire, Submit
-from skerry.hub.names import Kind, NodeId, kind_of, name_of
+from skerry.history.events import Refuse, Submit
+from skerry.hub.names import NodeId, name_of
 from skerry.hub.orders import State, Verdict
 from skerry.judge.evidence import Evidence
 from skerry.judge.findings import Finding
+from skerry.judge.keepers import Keepers
 from skerry.judge.parcels import Parcel
+from skerry.judge.spans import Span, gaps
 
 PATIENCE_S = 30.0
 """How long the client repeats a request."""
 
 _LAST_TRY_S = 10.0
 _BOOKING_S = 0.25  # between a parcel's leaving the belt and the ledger's saying so, in either order
-
-Stay = tuple[float, float]
 
 
 def check(evidence: Evidence) -> Finding:
@@ -76,39 +76,12 @@ def _check_refusal(
             add("silent", f"{station} was running and on the wire, and never answered")
     elif refuse.status != Verdict.UNAVAILABLE:
         add("other answer", f"{station} answered {refuse.status}, not 201, 429 or 503")
-    elif not _may_be_unsafe(evidence, submit, refuse):
-        add("needless 503", f"{station} kept answering 503, though no induct station was in trouble")
-
-
-def _may_be_unsafe(evidence: Evidence, submit: Submit, refuse: Refuse) -> bool:
-    """Any station may be a mirror of this one. A retired one stays shut, as does a ledger that was lost."""
-    outages = [o for o in evidence.outages if kind_of(o.node) is Kind.INDUCT and o.start <= refuse.t]
-    return (
-        any(o.end >= submit.t and (o.kind != "drain" or o.node == submit.induct) for o in outages)
-        or any(event.node == submit.induct and event.t <= refuse.t for event in evidence.history.of(Retire))
-        or sum(o.disk != "kept" for o in outages) > 1
-        or _cut_off(evidence, submit.induct, refuse)
-    )
-
-
-def _cut_off(evidence: Evidence, induct: NodeId, refuse: Refuse) -> bool:
-    """By a partition between machines, at the client's last try. One mirror in reach is enough to save with,
-    unless a keeper has restarted and must hear from both of the others first."""
-    outages, since = evidence.outages, refuse.t - _LAST_TRY_S
-    if (mirrors := evidence.mirrors_of(induct)) is None:
-        inducts = range(Kind.INDUCT, Kind.EJECT)
-        return any(cut.start <= refuse.t and cut.end >= since for cut in outages.apart(induct, inducts))
-    retired = {event.node for event in evidence.history.of(Retire) if event.t <= refuse.t}
-    cuts = [
-        [cut for cut in outages.apart(induct, [mirror]) if cut.start <= refuse.t and cut.end >= since]
-        for mirror in mirrors
-        if mirror not in retired
-    ]
-    if not any(cuts):
-        return False
-    began = min(cut.start for each in cuts for cut in each) - _LAST_TRY_S
-    stops = [outage for keeper in (induct, *mirrors) for outage in outages.during(keeper, began, refuse.t)]
-    return all(cuts) or any(outage.kind == "crash" for outage in stops)
+    else:
+        # The client asks again and again, so trouble excuses a 503 only if it left no time to save in.
+        able = gaps(Keepers(evidence, submit.induct).unable_to_save(), submit.t, refuse.t)
+        if chance := next(((a, b) for a, b in able if b - a >= _LAST_TRY_S + evidence.doubt_s), None):
+            span = f"from {chance[0]:.3f} s to {chance[1]:.3f} s"
+            add("needless 503", f"{station} kept answering 503, though it could have saved {span}")
 
 
 def _check_room(evidence: Evidence, finding: Finding, induct: NodeId, parcels: list[Parcel]) -> None:
@@ -118,7 +91,7 @@ def _check_room(evidence: Evidence, finding: Finding, induct: NodeId, parcels: l
         finding.add("over queue", t, None, story)
 
 
-def _may_hold(evidence: Evidence, parcel: Parcel) -> Stay:
+def _may_hold(evidence: Evidence, parcel: Parcel) -> Span:
     came = parcel.submit.t if parcel.submit else parcel.admit.t - PATIENCE_S if parcel.admit else math.inf
     ends = [event.t for event in (parcel.handover, parcel.divert, *parcel.outcomes) if event]
     if parcel.refuse and parcel.induct is not None and not (parcel.ack or parcel.admit):
@@ -130,7 +103,7 @@ def _may_hold(evidence: Evidence, parcel: Parcel) -> Stay:
     return came - evidence.doubt_s, min(ends, default=math.inf) + _BOOKING_S + evidence.doubt_s
 
 
-def _must_hold(evidence: Evidence, parcel: Parcel) -> Stay:
+def _must_hold(evidence: Evidence, parcel: Parcel) -> Span:
     # Nothing shows when a station gave up on a parcel that was still on its belt.
     given_up = not parcel.handover and any(read.state == State.UNDELIVERABLE for read in parcel.outcomes)
     if not parcel.ack or given_up:
@@ -141,7 +114,7 @@ def _must_hold(evidence: Evidence, parcel: Parcel) -> Stay:
     return parcel.ack.t, min([*ends, evidence.end]) - _BOOKING_S - evidence.doubt_s
 
 
-def _most_at_once(stays: list[Stay]) -> tuple[int, float]:
+def _most_at_once(stays: list[Span]) -> tuple[int, float]:
     """The most stays that overlap, and when they first do."""
     most, when, held = 0, 0.0, 0
     for t, step in sorted(edge for a, b in stays if a < b for edge in ((a, 1), (b, -1))):

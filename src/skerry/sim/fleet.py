@@ -61,7 +61,7 @@ class Fleet:
         self._hazards = hazards
         self.mirrors = plan_mirrors({induct: induct for induct in cast.inducts})
         self._robot_rules = RobotRules(**rules.robot)
-        self._induct_rules = replace(cast.induct_rules(self.mirrors), **rules.induct)
+        self.induct_rules = replace(cast.induct_rules(self.mirrors), **rules.induct)
         self._eject_rules = replace(cast.eject_rules(self.mirrors), **rules.eject)
         self._site_key = cast.scenario.dice("site key").randbytes(32)
         self._disks = {node: MemoryDisk(node, timeline, hazards) for node in cast.nodes}
@@ -121,9 +121,7 @@ class Fleet:
                 return Robot(setting, bidder, self._machinery(me, "vehicle"), dock, disk, self._robot_rules)
             case Kind.INDUCT:
                 desk = self._strategy.desk(setting, self._radio(me))
-                return Induct(
-                    setting, desk, self._machinery(me, "belt"), dock, wire, disk, self._induct_rules
-                )
+                return Induct(setting, desk, self._machinery(me, "belt"), dock, wire, disk, self.induct_rules)
             case Kind.EJECT:
                 return Eject(setting, self._machinery(me, "chute"), dock, wire, disk, self._eject_rules)
 

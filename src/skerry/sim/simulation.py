@@ -90,7 +90,7 @@ class Simulation:
         return done
 
     def start(self) -> None:
-        self._chronicle.start(self._strategy.name, "sim", self.fleet.mirrors)
+        self._chronicle.start(self._strategy.name, "sim", self.fleet.induct_rules)
         self._tick()
         for node in self.cast.nodes:
             self.fleet.boot(node)

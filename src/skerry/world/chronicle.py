@@ -6,7 +6,7 @@ import numpy as np
 from skerry.history import Writer, events
 from skerry.hub.names import Kind, kind_of
 from skerry.hub.ports import LEASE_S
-from skerry.wire import Mirrors
+from skerry.induct import InductRules
 from skerry.world.cast import Cast
 from skerry.world.facts import Admitted, Diverted, Drop, Fact, Handover, Hit
 from skerry.world.links import Mesh
@@ -56,7 +56,7 @@ class Chronicle(FactBook):
         self._groups = b""
         self._driven = (0.0, 0.0, 0.0)
 
-    def start(self, strategy: str, driver: str, mirrors: Mirrors) -> None:
+    def start(self, strategy: str, driver: str, rules: InductRules) -> None:
         scenario, floor = self._cast.scenario, self._cast.floor
         fleet = scenario.fleet
         self._write(
@@ -65,8 +65,10 @@ class Chronicle(FactBook):
                 scenario.duration_s,
                 LEASE_S,
                 fleet.handling_s,
-                scenario.stations.queue,
-                scenario.stations.retention_s,
+                rules.queue,
+                rules.retention_s,
+                rules.give_up_s,
+                rules.grace_s,
             )
         )
         self._write(
@@ -80,7 +82,7 @@ class Chronicle(FactBook):
                 floor.cell_m,
                 radio=strategy != "central",
                 scenario=_portable(msgspec.to_builtins(scenario)),
-                mirrors_of=dict(mirrors),
+                mirrors_of=dict(rules.mirrors),
             )
         )
 
