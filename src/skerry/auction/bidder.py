@@ -3,7 +3,9 @@
 from collections.abc import Sequence
 
 from skerry.auction.book import NEVER
+from skerry.auction.defence import defences
 from skerry.auction.diary import Diary
+from skerry.auction.entry import Entry
 from skerry.auction.gossip import Gossip
 from skerry.auction.note import read_note, write_note
 from skerry.auction.notices import found_silent
@@ -26,6 +28,9 @@ class AuctionBidder:
         self._setting = setting
         self._gossip = gossip = Gossip(setting, radio, tuning, setting.recorder.view)
         self._plan = Plan(setting, gossip.book, gossip.notices, gossip.publish, gossip.post, tuning)
+        self._tuning = tuning
+        self._claims: list[Entry] = []
+        """As of the last review."""
         self._diary = Diary(setting.recorder)
         self._outlook: Outlook | None = None
         self._listen_until = NEVER
@@ -74,6 +79,9 @@ class AuctionBidder:
 
     def _think(self, now: float, beat_s: float) -> None:
         book, bundle = self._gossip.book, self._plan.bundle
+        for entry in defences(book, self._claims, self._tuning):
+            self._setting.recorder.count("auction_claim_defended")
+            self._gossip.publish(entry, beat_s)
         bundle.on_news(beat_s)
         book.news.clear()
         if self._outlook is None or now < self._listen_until:
@@ -84,7 +92,8 @@ class AuctionBidder:
             self._gossip.neighbours.move_to(self._setting.floor, self._outlook.cell)
             held = bundle.entries()
             self._review_s = self._plan.review(self._outlook, beat_s)
-            self._diary.note(held, bundle.entries(), beat_s)
+            self._claims = bundle.entries()
+            self._diary.note(held, self._claims, beat_s)
             self.goal = self._plan.goal
             book.news.clear()  # the robot's own bids
         self._chance_s = bundle.next_chance_s
