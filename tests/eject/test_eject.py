@@ -72,5 +72,5 @@ def test_a_receipt_outlasts_a_restart_and_is_pruned_once_it_is_filed() -> None:
     hall.run(2)
     assert hall.outcome("p0") == "delivered"
     hall.run(901)
-    assert (hall.nodes[EJECT].tables()["book"], list(hall.fittings[EJECT].table)) == (0, ["lives"])
+    assert (len(hall.nodes[EJECT]._book), list(hall.fittings[EJECT].table)) == (0, ["lives"])
     assert hall.nodes[EJECT].step(0.0, ()) == math.inf

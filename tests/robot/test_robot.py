@@ -114,7 +114,7 @@ def test_so_does_its_word_for_a_drop_and_it_hears_there_that_this_is_filed() -> 
 
     with patch.object(Fittings, "take", take_and_die):
         hall.run(400)
-    assert (hall.outcome("p"), hall.nodes[0].tables()["unfiled_drops"]) == ("delivered", 0)
+    assert (hall.outcome("p"), len(hall.nodes[0]._pocket.drops)) == ("delivered", 0)
 
 
 def test_it_does_not_vouch_for_a_reject_that_the_chute_forestalled() -> None:

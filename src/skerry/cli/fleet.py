@@ -3,7 +3,7 @@
 import sys
 from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import click
 
@@ -48,43 +48,26 @@ def _fleet_options(command: Command) -> Command:
     "--drain", type=click.FloatRange(0, 1e7), metavar="S", help="Instead of the scenario's drain_s."
 )
 def run(
-    scenario: Path,
-    out: Path,
-    seed: int | None,
-    strategy: str,
-    listen: str | None,
-    machines: str | None,
-    place: int | None,
-    key_file: Path | None,
-    drain: float | None,
+    scenario: Path, out: Path, seed: int | None, strategy: str, drain: float | None, **where: Any
 ) -> None:
     """Run a scenario in real time, every node a process; then judge it and report.
 
     On several machines, give each the same command but for --place. To bring one back, run its command again.
     """
-    where = _machines(listen, machines, place, key_file)
-    if launch(read_scenario(scenario, seed), _strategy(strategy), where, out, drain_s=drain):
+    machines = _machines(**where)
+    if launch(read_scenario(scenario, seed), _strategy(strategy), machines, out, drain_s=drain):
         _conclude(out)
 
 
 @click.command()
 @_fleet_options
-def up(
-    scenario: Path,
-    out: Path,
-    seed: int | None,
-    strategy: str,
-    listen: str | None,
-    machines: str | None,
-    place: int | None,
-    key_file: Path | None,
-) -> None:
+def up(scenario: Path, out: Path, seed: int | None, strategy: str, **where: Any) -> None:
     """Start a scenario's fleet with no load and no faults, until interrupted.
 
     Once it is ready, OUT/endpoints.json has its addresses and its token.
     """
-    where = _machines(listen, machines, place, key_file)
-    launch(read_scenario(scenario, seed), _strategy(strategy), where, out, endless=True)
+    machines = _machines(**where)
+    launch(read_scenario(scenario, seed), _strategy(strategy), machines, out, endless=True)
 
 
 @click.command()

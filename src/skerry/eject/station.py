@@ -6,7 +6,7 @@ The ledger notes which life of this station it has cleared, and so knows later w
 "I never took it" covers all the time in which it could have (docs/ledger.md).
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from math import inf
 
@@ -115,16 +115,6 @@ class Eject:
                 self._void(sender, label, now)
             case wired.Ping(is_reply=False):
                 self._wire.send(sender, wired.Ping(is_reply=True))
-
-    def tables(self) -> Mapping[str, int]:
-        """The number of entries in each table, for metrics and soak tests."""
-        return {
-            "visits": len(self._visits),
-            "book": len(self._book),
-            "unfiled_receipts": len(self._book.unfiled),
-            "dock_peers": len(self._dock),
-            "wire_peers": len(self._wire),
-        }
 
     def _arrived(self, robot: NodeId, label: Label, token: str, now: float) -> _Visit | None:
         if self._book[label].void:

@@ -224,8 +224,8 @@ class Conductor:
         several = self._stage.machines.count > 1
         self._present = list(range(self._stage.machines.count))
         self._last_seen = dict.fromkeys(self._last_seen, self._now())
-        steady_from_s = last_s = self._now()
-        steady_from_s += _CATCH_UP_S
+        last_s = self._now()
+        steady_from_s = last_s + _CATCH_UP_S
         while not self._partings["gather"]:
             now = self._now()
             paused = several and now - last_s > _CATCH_UP_S / 2

@@ -13,9 +13,8 @@ from pathlib import Path
 import msgspec
 
 from skerry.site.disk import SqliteDisk
-from skerry.world.scenario import DiskFate
+from skerry.world.scenario import OLD_DISK_S, DiskFate
 
-OLD_S = 60.0
 _FILES_KEPT = 3
 
 _Undo = tuple[float, dict[str, bytes | None]]
@@ -32,7 +31,7 @@ class FatedDisk:
         self._table = dict(self._disk.load())
         if fate == "old":
             # Newest first, so that for each key the oldest value in the last minute is the one left.
-            undos = [changes for t, changes in self._undos() if t > crashed_at - OLD_S]
+            undos = [changes for t, changes in self._undos() if t > crashed_at - OLD_DISK_S]
             self.commit({key: value for changes in reversed(undos) for key, value in changes.items()})
         elif fate == "empty":
             self._log(dict(self._table))
@@ -57,7 +56,7 @@ class FatedDisk:
 
     def _log(self, before: dict[str, bytes | None]) -> None:
         now = self._clock()
-        if (minute := int(now // OLD_S)) != self._minute:
+        if (minute := int(now // OLD_DISK_S)) != self._minute:
             self._minute = minute
             for path in self._files()[: 1 - _FILES_KEPT]:
                 path.unlink()

@@ -15,14 +15,13 @@ from skerry.history import NodeRecorder, Writer
 from skerry.hub.floor import Cell
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Label, VehicleState
-from skerry.site.udp import UdpInbox, bind_udp
+from skerry.site.udp import DRAIN_LIMIT, UdpInbox, bind_udp
 
 T = TypeVar("T")
 
 _DATAGRAM_BYTES = 1 << 16
 _NEWS_BYTES = 2048
 _SCAN_BYTES = 1 << 20
-_DRAIN_LIMIT = 512
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_frames = msgspec.msgpack.Decoder(list[bytes]).decode
@@ -50,7 +49,7 @@ class Antenna(UdpInbox):
         frames: list[bytes] = []
         receive = self._sock.recv
         try:
-            for _ in range(_DRAIN_LIMIT):
+            for _ in range(DRAIN_LIMIT):
                 frames += _decode_frames(receive(_DATAGRAM_BYTES))
         except (OSError, msgspec.DecodeError):
             pass
@@ -89,7 +88,7 @@ class Tether:
 
     def listen(self) -> None:
         with suppress(BlockingIOError):
-            for _ in range(_DRAIN_LIMIT):
+            for _ in range(DRAIN_LIMIT):
                 news = _decode_news(self.wait(flags=socket.MSG_DONTWAIT))
                 if isinstance(news, bytes):
                     self.messages.append(news)

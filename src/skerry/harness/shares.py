@@ -36,7 +36,10 @@ class _Standing:
 class _Relay(MemoryWriter):
     def __init__(self, clock: Callable[[], float], tell: Callable[[events.Event], None]) -> None:
         super().__init__(clock)
-        self._append = tell  # type: ignore[method-assign, assignment]
+        self._tell = tell
+
+    def _append(self, event: events.Event) -> None:
+        self._tell(event)
 
 
 class Shares:

@@ -158,7 +158,7 @@ class Induct(Counter):
                 self._wire.send(sender, wired.Ping(is_reply=True))
 
     def tables(self) -> Mapping[str, int]:
-        """The number of entries in each table, for metrics and soak tests."""
+        """The number of entries in each table, for the metrics."""
         offices, own = self._offices.values(), self._own
         return {
             "rows": len(own.ledger.rows),

@@ -6,7 +6,7 @@ disk simply carries on. `_act` looks at the latest vehicle report and does what 
 each report or dock message, when the bidder's goal changes, and on one timer. Radio frames bypass it.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from math import inf
 
 from msgspec import Struct
@@ -130,9 +130,6 @@ class Robot:
     @property
     def drained(self) -> bool:
         return self._pocket.drained
-
-    def tables(self) -> Mapping[str, int]:
-        return {"dock_peers": len(self._dock), "unfiled_drops": len(self._pocket.drops)}
 
     def _act(self, state: VehicleState, now: float) -> bool:
         """Does what is due and sets the timer. True if the bidder was called, and so needs a step."""

@@ -7,8 +7,7 @@ from skerry.hub.names import NodeId
 from skerry.hub.ports import DiskError
 from skerry.sim.hazards import Hazards
 from skerry.sim.timeline import Timeline
-from skerry.world.faults import OLD_DISK_S
-from skerry.world.scenario import DiskFate
+from skerry.world.scenario import OLD_DISK_S, DiskFate
 
 
 class MemoryDisk:

@@ -5,8 +5,7 @@ from typing import Literal
 
 from skerry.hub.names import NodeId
 from skerry.world.facts import Hit
-from skerry.world.faults import OLD_DISK_S
-from skerry.world.scenario import DiskFate, FaultSpec
+from skerry.world.scenario import OLD_DISK_S, DiskFate, FaultSpec
 
 Port = Literal["radio", "dock", "wire", "vehicle", "belt", "chute", "disk", "client"]
 

@@ -18,9 +18,6 @@ from skerry.world.load import Load
 from skerry.world.physics import Physics
 from skerry.world.scenario import FaultSpec, target_of
 
-OLD_DISK_S = 60.0
-"""An old disk is as it was this long before the crash."""
-
 Claiming = Callable[[NodeId], bool]
 """Whether a robot claims a task. Only the driver can know, from the views that are recorded."""
 

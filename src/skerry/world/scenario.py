@@ -27,6 +27,8 @@ Target = Literal["robot", "induct", "eject"]
 When = Literal["any", "claiming", "carrying", "docked", "busiest"]
 DiskFate = Literal["kept", "old", "empty"]
 
+OLD_DISK_S = 60.0
+"""An old disk is as it was this long before the crash."""
 MOST_TASKS = 2_000_000
 SHORTEST_PERIOD_S = 0.1
 
