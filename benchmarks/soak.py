@@ -81,7 +81,7 @@ class Soak:
         first, last = self.waits(self.stretches[0]), self.waits(self.stretches[-1])
         for place, figure, allowed_s in ((0, "mean", 1.0), (1, "p99", 5.0)):
             was_s, is_s = (waits[place] - waits[place + 2] for waits in (first, last))
-            if not is_s <= was_s + allowed_s:
+            if not is_s <= was_s + allowed_s < math.inf:
                 yield f"belt wait: its {figure} went from {was_s:.1f} to {is_s:.1f} s above the dock bound"
 
     def _exceeded(self, kind: Kind) -> Iterator[tuple[str, str]]:
