@@ -69,6 +69,26 @@ def test_disks_may_be_lost_one_after_another() -> None:
     assert not hall.counts["ledger_damaged"]
 
 
+def test_two_losses_within_one_long_catch_up_of_the_third_keeper_are_not_two_at_once() -> None:
+    """It judged the first loser by an answer from before that had caught up, and shut the ledger."""
+    hall = Hall(robots=0)
+    hall.submit("p")
+    hall.run(1)
+    hall.crash(HOME)
+    hall.crash(SECOND)
+    hall.restart(FIRST, "empty")
+    hall.parted.add(frozenset((HOME, SECOND)))
+    hall.restart(HOME)
+    hall.restart(SECOND)
+    hall.run(2)
+    assert hall.get(FIRST, "page", Query(induct=HOME)).tasks
+    hall.restart(SECOND, "empty")
+    hall.parted.clear()
+    hall.run(3)
+    assert not hall.counts["ledger_damaged"]
+    assert hall.outcome("p") == "waiting"
+
+
 def test_an_unreadable_disk_counts_as_an_empty_one() -> None:
     hall = Hall(robots=0)
     hall.submit("p")

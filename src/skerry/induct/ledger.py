@@ -11,12 +11,14 @@ value. A keeper that has started takes no part until it has caught up, so a lost
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 from math import inf
 
 from msgspec.structs import replace
 
-from skerry.hub.names import NodeId, name_of
+from skerry.hub.names import NOBODY, NodeId, name_of
 from skerry.hub.ports import Setting
+from skerry.induct import furlough
 from skerry.induct.catch_up import CatchUp, Self
 from skerry.induct.peer import Peer
 from skerry.induct.shelf import Shelf
@@ -38,7 +40,9 @@ _DISK_RETRY_S = 0.25
 
 
 class Ledger:
-    def __init__(self, setting: Setting, wire: Wire, shelf: Shelf, keepers: tuple[NodeId, ...]) -> None:
+    def __init__(
+        self, setting: Setting, wire: Wire, shelf: Shelf, keepers: tuple[NodeId, ...], furlough_s: float
+    ) -> None:
         self.owner = keepers[0]
         self.keepers = keepers  # those not retired; the first of them is the steward
         self.peers = {keeper: Peer() for keeper in keepers if keeper != setting.me}
@@ -48,6 +52,7 @@ class Ledger:
         self._setting = setting
         self._wire = wire
         self._shelf = shelf
+        self._furlough_s = furlough_s
         self._retired: tuple[NodeId, ...] = ()
         self._intact = False
         self._catch_up: CatchUp | None = self._new_catch_up()
@@ -71,6 +76,11 @@ class Ledger:
     @property
     def awaited(self) -> list[NodeId]:
         return self._catch_up.awaited if self._catch_up else []
+
+    @property
+    def absent(self) -> NodeId:
+        """The mirror on furlough, or nobody."""
+        return NOBODY if self._retired else (self._catch_up.head if self._catch_up else self.head).absent
 
     @property
     def disk_failing(self) -> bool:
@@ -113,6 +123,7 @@ class Ledger:
             if not self._catch_up.done:
                 return self._catch_up.step(now)
             self._finish(self._catch_up)
+        self._advance_furlough()
         if not self._flush(now):
             return self._flush_at
         for key in self._alone:
@@ -121,7 +132,10 @@ class Ledger:
         wake = inf
         for node, peer in self.peers.items():
             for keys in peer.batches(now):
-                self._wire.send(node, Copy(self.owner, self._standing(), False, self._held(keys)))
+                rows = () if node == self.absent else self._held(keys)
+                self._wire.send(node, Copy(self.owner, self._standing(), False, rows))
+                if self._is_due_furlough(node):
+                    self.probe(None, partial(self._propose_furlough, node))
             wake = min(wake, peer.retry_at)
         return wake
 
@@ -130,7 +144,9 @@ class Ledger:
             return
         if self._catch_up and peer.life not in (0, life):  # what it told us in its last life is out of date
             self._catch_up = self._new_catch_up()
-        is_new, peer.life = peer.life != life, life
+        is_new, peer.life, peer.unanswered_s = peer.life != life, life, 0.0
+        if self.whole and sender == self.absent:
+            self.write_head(furlough.recalled(self.head))
         match message:
             case Copy() if self.whole and not self._shelf.swamped:
                 self._on_copy(sender, message, now)
@@ -139,7 +155,7 @@ class Ledger:
                 self._wire.send(sender, roll)
                 if self._catch_up and sender not in self._catch_up.rolls and is_new:
                     self._catch_up.ask(sender)  # it has only just started: no need to wait for our timer
-            case Fetch(_, nonce, after):
+            case Fetch(_, nonce, after) if sender != self.absent:
                 rows = self._held(peer.page(nonce, after, self.rows))
                 self._wire.send(sender, Fetched(self.owner, nonce, after, self.head, rows, self._shelf.clean))
             case Roll() if self._catch_up:
@@ -148,7 +164,6 @@ class Ledger:
                 self._catch_up.on_fetched(sender, message, now)
 
     def _on_copy(self, sender: NodeId, copy: Copy, now: float) -> None:
-        peer = self.peers[sender]
         self._shelf.saw(sender, copy.standing.mark)
         # The owner tells both mirrors itself. What a mirror wrote is passed on, as the owner may be away.
         onward = [sender] if sender == self.owner else list(self.peers)
@@ -159,6 +174,13 @@ class Ledger:
                 self._owe(row.task, onward if self.rows[row.task] == row else self.peers)
         if not self._flush(now):
             return
+        if sender != self.absent:
+            self._acknowledge(sender, copy, now)
+        if copy.is_reply and (then := self._probes.pop(copy.probe, None)):
+            then()
+
+    def _acknowledge(self, sender: NodeId, copy: Copy, now: float) -> None:
+        peer = self.peers[sender]
         peer.heard(now)
         agreed = [row.task for row in copy.rows if self.rows.get(row.task) == row]
         for key in [*agreed, _HEAD] if self.head == copy.standing.head else agreed:
@@ -167,8 +189,20 @@ class Ledger:
         if not copy.is_reply:
             rows = self._held([*(row.task for row in copy.rows), *copy.asks])
             self._wire.send(sender, Copy(self.owner, self._standing(), True, rows, copy.probe))
-        elif then := self._probes.pop(copy.probe, None):
-            then()
+
+    def _is_due_furlough(self, mirror: NodeId) -> bool:
+        may_propose = self._setting.me == self.owner and len(self.peers) > 1 and self.absent == NOBODY
+        return may_propose and self.peers[mirror].unanswered_s >= self._furlough_s
+
+    def _propose_furlough(self, mirror: NodeId) -> None:
+        if self._is_due_furlough(mirror) and self.settled_head == self.head:
+            self._setting.recorder.count("furlough_proposed")
+            self.write_head(furlough.proposed(self.head, mirror))
+
+    def _advance_furlough(self) -> None:
+        absent = self.absent
+        if absent in self.peers and not any(peer.size for node, peer in self.peers.items() if node != absent):
+            self.write_head(furlough.advanced(self.head, by_station=self._setting.me == self.owner))
 
     def _finish(self, found: CatchUp) -> None:
         """Takes in all that was found, as one commit: a half-recovered disk must never look recovered."""
@@ -178,6 +212,8 @@ class Ledger:
         gone = lost | (set(self._retired) - set(head.parted))  # retiring a keeper loses its disk too
         if me in lost:
             self._setting.recorder.count("disk_found_old" if shelf.mark.starts else "disk_found_empty")
+        if len(found.copies) < len(self.peers):
+            self._setting.recorder.count("caught_up_from_one")
         if len(gone) > 1:
             head = self._damaged(head, gone)
         # An old disk can hold a write that never settled and that a later life has contradicted, say by
@@ -203,7 +239,7 @@ class Ledger:
         self._owe(_HEAD, self.peers)
         for task, row in self.rows.items():
             agree = {node for node, copy in found.copies.items() if copy.get(task) == row}
-            agree = agree - ignored - found.shaky if flushed else set()
+            agree = agree - ignored - found.shaky - {self.absent} if flushed else set()
             self._owe(task, self.peers.keys() - agree)
             if agree:
                 self._settle(task)
@@ -271,4 +307,4 @@ class Ledger:
 
     def _new_catch_up(self) -> CatchUp:
         call = RollCall(self.owner, self._setting.random.getrandbits(62), self._retired)
-        return CatchUp(self._wire, call, tuple(self.peers))
+        return CatchUp(self._wire, call, tuple(self.peers), self.head)
