@@ -69,6 +69,7 @@ class Chronicle(FactBook):
                 rules.retention_s,
                 rules.give_up_s,
                 rules.grace_s,
+                rules.furlough_s,
             )
         )
         self._write(
