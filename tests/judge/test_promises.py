@@ -299,3 +299,8 @@ class TestOpenRefusal:
         assert not self.refused(50, 0).add(Down(INDUCT, "pause", t=40), Up(INDUCT, t=90)).broken()
         assert not self.refused(50, 0).add(Fault(1, "wire_cut", [INDUCT], t=40), Mend(1, t=90)).broken()
         assert self.refused(50, 0).add(Fault(1, "wire_cut", [INDUCT], t=30), Mend(1, t=40)).broken()
+
+    def test_a_failing_disk_excuses_a_503_but_not_silence(self) -> None:
+        failing = Fault(1, "failing_disk", [INDUCT], t=1), Mend(1, t=90)
+        assert not self.refused(50, 503).add(*failing).broken()
+        assert self.refused(50, 0).add(*failing).broken() == {(6, "silent")}

@@ -131,8 +131,8 @@ class Gremlins(Hazards):
     def _fail_disk(self, number: int, node: NodeId) -> None:
         write = self._simulation.writer.write
         self._failing[node] = self._dice.choice((0.3, 1.0))
-        # An eject station that can't write a receipt is out of service. Other nodes get no such excuse.
-        write(events.Fault(number, "failing_disk", [node] if kind_of(node) is Kind.EJECT else []))
+        # A station that can't write a task or a receipt is out of service. A robot gets no such excuse.
+        write(events.Fault(number, "failing_disk", [] if kind_of(node) is Kind.ROBOT else [node]))
 
         def mend() -> None:
             self._failing.pop(node, None)

@@ -72,7 +72,7 @@ def _check_refusal(
             )
     elif refuse.status == 0:
         outages = evidence.outages.during(submit.induct, submit.t, refuse.t)
-        if all(outage.kind == "drain" for outage in outages):
+        if all(outage.kind in ("drain", "failing_disk") for outage in outages):
             add("silent", f"{station} was running and on the wire, and never answered")
     elif refuse.status != Verdict.UNAVAILABLE:
         add("other answer", f"{station} answered {refuse.status}, not 201, 429 or 503")
