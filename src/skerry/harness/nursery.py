@@ -24,6 +24,8 @@ from skerry.world.scenario import DiskFate
 
 _FLUSH_S = 0.01
 _PLUGGED_BYTES = 4 << 20
+_POOL_BYTES = 16 << 10
+_POOLED_BYTES = 512
 
 
 class Birth(Struct, tag=True):
@@ -57,8 +59,10 @@ class Nursery:
         poll = select.poll()
         poll.register(bell, select.POLLIN)
         poll.register(self._keeper, select.POLLIN)
-        _plug_holes()
+        gc.collect()
         gc.freeze()
+        _plug_holes()
+        _plug_pools()
         with suppress(EOFError):
             while True:
                 poll.poll(None if self._keeper.flush() else 1000 * _FLUSH_S)
@@ -109,3 +113,16 @@ def _plug_holes() -> None:
             if libc.sbrk(0) != top:
                 break
             libc.malloc(size)
+
+
+def _plug_pools() -> None:
+    """The same for Python's own pools, until each size of block comes from a pool that was wholly free."""
+    allocate = ctypes.pythonapi.PyObject_Malloc
+    allocate.restype = ctypes.c_void_p
+    for size in range(_POOLED_BYTES, 0, -16):
+        pool = run = 0
+        for _ in range(_PLUGGED_BYTES // size):
+            if run >= _POOL_BYTES // size * 0.9:
+                break
+            last, pool = pool, allocate(size) // _POOL_BYTES
+            run = run + 1 if pool == last else 0
