@@ -24,8 +24,6 @@ from skerry.world.scenario import DiskFate
 
 _FLUSH_S = 0.01
 _PLUGGED_BYTES = 4 << 20
-_POOL_BYTES = 16 << 10
-_POOLED_BYTES = 512
 
 
 class Birth(Struct, tag=True):
@@ -59,10 +57,9 @@ class Nursery:
         poll = select.poll()
         poll.register(bell, select.POLLIN)
         poll.register(self._keeper, select.POLLIN)
-        gc.collect()
-        gc.freeze()
+        _fill_free_list()
         _plug_holes()
-        _plug_pools()
+        gc.freeze()
         with suppress(EOFError):
             while True:
                 poll.poll(None if self._keeper.flush() else 1000 * _FLUSH_S)
@@ -103,6 +100,12 @@ class Nursery:
             self._keeper.send(Stilled(node, os.waitstatus_to_exitcode(status)))
 
 
+def _fill_free_list() -> None:
+    """Python 3.11 keeps up to 2,000 dead tuples of 20 items for reuse, and never reuses one. A robot would
+    gather its own 0.4 MB of them in half an hour, from the frames that it reads. These are shared."""
+    [tuple(range(20)) for _ in range(2000)]
+
+
 def _plug_holes() -> None:
     """Fills the gaps that imports left in C's heap: a child that used one would copy its whole page."""
     libc = ctypes.CDLL(None)
@@ -113,16 +116,3 @@ def _plug_holes() -> None:
             if libc.sbrk(0) != top:
                 break
             libc.malloc(size)
-
-
-def _plug_pools() -> None:
-    """The same for Python's own pools, until each size of block comes from a pool that was wholly free."""
-    allocate = ctypes.pythonapi.PyObject_Malloc
-    allocate.restype = ctypes.c_void_p
-    for size in range(_POOLED_BYTES, 0, -16):
-        pool = run = 0
-        for _ in range(_PLUGGED_BYTES // size):
-            if run >= _POOL_BYTES // size * 0.9:
-                break
-            last, pool = pool, allocate(size) // _POOL_BYTES
-            run = run + 1 if pool == last else 0
