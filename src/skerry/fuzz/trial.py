@@ -97,7 +97,7 @@ def _seen_from_outside(history: History) -> Iterator[str]:
             case events.Retire() | events.Cancel() | events.Drain(on=True):
                 yield f"operator: {type(event).__name__.lower()}"
             case events.Outcome():
-                said = event.state + (f" ({event.reason})" if event.reason else "")
+                said = event.words
                 if (earlier := outcomes.get(event.task)) != said:
                     yield f"outcome: {said}" + (f" after {earlier}" if earlier else "")
                 outcomes[event.task] = said

@@ -14,7 +14,7 @@ from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
 from skerry.hub.floor import Cell, Floor
-from skerry.hub.names import NodeId
+from skerry.hub.names import NodeId, name_of
 
 
 class Event(Struct, kw_only=True, tag_field="ev", tag=str.lower):
@@ -53,6 +53,13 @@ class Setup(Event):
     scenario: dict[str, Any] = {}
     mirrors_of: dict[NodeId, Sequence[NodeId]] = {}
 
+    def cells(self, letter: str) -> list[Cell]:
+        return [cell for cell, found in enumerate("".join(self.rows)) if found == letter]
+
+    def floor(self) -> Floor:
+        free = np.array([list(row) for row in self.rows]) != "@"
+        return Floor(free, self.cells("E"), self.cells("S"), self.cell_m)
+
 
 def rows_of(floor: Floor) -> list[str]:
     """The map as it was run: tiled, and with only the stations that were kept."""
@@ -60,12 +67,6 @@ def rows_of(floor: Floor) -> list[str]:
     grid.flat[list(floor.inducts)] = "E"
     grid.flat[list(floor.ejects)] = "S"
     return ["".join(row) for row in grid.tolist()]
-
-
-def floor_of(setup: Setup) -> Floor:
-    grid = np.array([list(row) for row in setup.rows])
-    inducts, ejects = (np.flatnonzero(grid == letter).tolist() for letter in "ES")
-    return Floor(grid != "@", inducts, ejects, setup.cell_m)
 
 
 class End(Event):
@@ -175,6 +176,10 @@ class Outcome(Event):
     reason: str | None = None
     unseen_s: float | None = None  # since its own station was last known to have it open
 
+    @property
+    def words(self) -> str:
+        return f"{self.state} ({self.reason})" if self.reason else self.state
+
 
 # The world and the emulator.
 
@@ -203,6 +208,10 @@ class Drop(Event):
     task: str
     robot: NodeId
     at: NodeId | None  # an eject station; None for a reject lane
+
+    @property
+    def place(self) -> str:
+        return "a reject lane" if self.at is None else name_of(self.at)
 
 
 class Groups(Event):

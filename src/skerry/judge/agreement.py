@@ -14,14 +14,16 @@ Only such classes are then followed change by change. The sieve saves work and c
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 
-from skerry.history.events import Ack, Admit, Cancel, Divert, Drain, Freeze, Handover, Submit
+from skerry.history.events import Ack, Admit, Cancel, Divert, Drain, Handover, Submit
 from skerry.hub.names import NOBODY
 from skerry.judge.evidence import Evidence
 from skerry.judge.findings import Finding
 from skerry.judge.islands import Seats, Stint, classes
+from skerry.judge.spans import Span
 from skerry.judge.tracks import Times, Track
 
 STEADY_S = 2.0
@@ -116,7 +118,7 @@ def _check_frozen(evidence: Evidence, finding: Finding) -> None:
     finding.judged["such seconds in a long-frozen fleet"] = math.ceil(judged_s)
 
 
-def calms(evidence: Evidence) -> Iterator[tuple[float, float]]:
+def calms(evidence: Evidence) -> Iterator[Span]:
     """The stretches in which a frozen fleet's views must be identical.
 
     A cancel, a parcel taken off a belt and a drain count like a pickup: each is news that has to travel.
@@ -124,18 +126,13 @@ def calms(evidence: Evidence) -> Iterator[tuple[float, float]]:
     history = evidence.history
     kinds = (Submit, Ack, Admit, Handover, Cancel, Divert, Drain)
     news = np.sort([*evidence.islands.t, *(event.t for event in history.events if isinstance(event, kinds))])
-    frozen_at = None
-    for event in [*history.of(Freeze), Freeze(on=False, t=evidence.end)]:
-        if event.on:
-            frozen_at = event.t if frozen_at is None else frozen_at
-        elif frozen_at is not None:
-            thaw = min(event.t, evidence.end)
-            between = news[(news > frozen_at) & (news < thaw)].tolist()
-            for since, until in zip([frozen_at, *between], [*between, thaw], strict=True):
-                start = since + evidence.start.lease_s + CALM_AFTER_LEASE_S + evidence.doubt_s
-                if start < until - evidence.doubt_s:
-                    yield start, until - evidence.doubt_s
-            frozen_at = None
+    for frozen_at, frozen_until in evidence.freezes:
+        thaw = min(frozen_until, evidence.end)
+        between = news[(news > frozen_at) & (news < thaw)].tolist()
+        for since, until in pairwise([frozen_at, *between, thaw]):
+            start = since + evidence.start.lease_s + CALM_AFTER_LEASE_S + evidence.doubt_s
+            if start < until - evidence.doubt_s:
+                yield start, until - evidence.doubt_s
 
 
 def check_merged(evidence: Evidence) -> Finding:

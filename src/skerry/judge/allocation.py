@@ -4,7 +4,6 @@ import math
 from collections import defaultdict
 from itertools import pairwise
 
-import numpy as np
 from msgspec import Struct
 
 from skerry.history.events import Submit
@@ -15,8 +14,6 @@ from skerry.judge.parcels import Parcel
 SMALL_GROUP_ROBOTS = 10
 KEPT_S = 2.0
 SETTLING_S = 5.0
-
-_FIRST_LOOK_S = 2.0
 
 
 class Fare(Struct):
@@ -97,16 +94,13 @@ def allocated(evidence: Evidence, parcel: Parcel, submit: Submit, ack: float) ->
     if track is None:
         return max(ack, handover.t) if handover else math.inf
     islands, station = evidence.islands, int(evidence.roster.seat[submit.induct])
-    # Nearly every task is settled in a moment, and a longer look costs more.
-    look_s = _FIRST_LOOK_S
-    while True:
-        end = min(ack + look_s, max(ack, evidence.end))
+    for end in evidence.looks(ack):
         leaving = islands.leaving(station, islands.at(ack), islands.at(end))
         tally = track.tally_while(leaving, ack, end)
         at = tally.first((tally.claimant >= 0) & (tally.claimant != NOBODY))
         if handover and (picked := max(ack, handover.t)) <= min(at, end):
             tally = track.tally_while(leaving, picked, end, blank=handover.robot)
             at = min(at, tally.first(tally.claimant == NOBODY))
-        if np.isfinite(at) or end >= evidence.end:
+        if math.isfinite(at):
             return at
-        look_s *= 4
+    return math.inf

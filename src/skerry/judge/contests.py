@@ -8,7 +8,7 @@ claimant's own doing excuses a dearer winner: one that was pushed out and then f
 import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from enum import StrEnum
 from operator import attrgetter
 from typing import NamedTuple, Self
@@ -22,6 +22,7 @@ from skerry.hub.names import NOBODY, NodeId, name_of
 from skerry.judge.agreement import MERGED_S
 from skerry.judge.evidence import Evidence
 from skerry.judge.islands import Seats
+from skerry.judge.spans import Span
 from skerry.judge.tracks import claimant_name
 
 # The margin as docs/auction.md states it.
@@ -95,20 +96,19 @@ class Bids:
             if number < len(book.tasks):
                 self._of[book.tasks[number]].append(bid)
 
-    def contest(self, task: str, group: Group, t: float) -> Contest | None:
-        """None unless two of the group claim the task at `t`."""
+    def contests(self, task: str, groups: Sequence[Group], t: float) -> Iterator[Contest]:
+        """One for each group in which two or more claim the task at `t`."""
         evidence, then = self._evidence, min(t + MERGED_S, self._evidence.end)
         before, after = evidence.tracks[task].views_at([t, then])
-        nodes = evidence.roster.nodes[group.seats]
-        met = [
-            bid
-            for robot in nodes[before[group.seats] == nodes].tolist()
-            if (bid := self._last(task, robot, t))
-        ]
-        if len(met) < 2:
-            return None
+        claiming = before == evidence.roster.nodes
+        for group in groups:
+            robots = before[group.seats[claiming[group.seats]]].tolist()
+            if len(met := [bid for robot in robots if (bid := self._last(task, robot, t))]) > 1:
+                yield self._judge(task, met, int(after[group.anchor]), group, (t, then))
+
+    def _judge(self, task: str, met: Sequence[Bid], winner: NodeId, group: Group, span: Span) -> Contest:
+        t, then = span
         best = min(met, key=lambda bid: (bid.halted, _due_s(bid, t)))
-        winner = int(after[group.anchor])
         won = self._last(task, winner, then)
         false_bids = sum(self._is_false(task, bid, t) for bid in met)
         if won and _is_within_margin(won, best, then):

@@ -1,18 +1,22 @@
 """A history, sorted for the questions that the promises and the figures ask of it."""
 
+import math
+from collections.abc import Iterator
 from functools import cached_property
 
 from skerry.history import History
-from skerry.history.events import End, Groups, Setup, Start, Unwitnessed, floor_of
+from skerry.history.events import End, Freeze, Groups, Retire, Setup, Start, Unwitnessed
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Floor
 from skerry.hub.names import NodeId
 from skerry.judge.islands import Islands, Roster
 from skerry.judge.outages import Outages
 from skerry.judge.parcels import Parcel, parcels_of
+from skerry.judge.spans import Span
 from skerry.judge.views import ViewsByTask
 
 _ROUNDING_S = 1e-7
+_FIRST_LOOK_S = 2.0
 
 
 class Evidence:
@@ -31,6 +35,8 @@ class Evidence:
         self.doubt_s = history.clock_error_s + _ROUNDING_S
         self.parcels = parcels_of(history)
         self.outages = Outages(history)
+        self.freezes = list(_freezes(history))
+        self.retired = {event.node: event for event in reversed(history.of(Retire))}
 
         views = ViewsByTask(history)
         for groups in history.of(Groups):
@@ -42,12 +48,20 @@ class Evidence:
 
     @cached_property
     def floor(self) -> Floor | None:
-        return floor_of(self.setup) if self.setup and self.setup.rows else None
+        return self.setup.floor() if self.setup and self.setup.rows else None
 
     @property
     def speeds_m_s(self) -> list[float]:
         """The slowest and the fastest that a robot may be, if the history says."""
         return list(self.setup.scenario.get("fleet", {}).get("speed_m_s", ())) if self.setup else []
+
+    def looks(self, start: float) -> Iterator[float]:
+        """Ever later ends for a search from `start`. Most are over in a moment; long ones are dear."""
+        look_s = _FIRST_LOOK_S
+        while start + look_s < self.end:
+            yield start + look_s
+            look_s *= 4
+        yield max(start, self.end)
 
     def station_views(self, parcel: Parcel) -> list[tuple[float, NodeId]]:
         """Each change of the view of the parcel's own station."""
@@ -56,10 +70,20 @@ class Evidence:
             return []
         return track.of_seat(int(self.roster.seat[parcel.induct]))
 
-    def unwitnessed(self, node: NodeId) -> list[tuple[float, float]]:
+    def unwitnessed(self, node: NodeId) -> list[Span]:
         return [(e.t, e.t + e.for_s) for e in self.history.of(Unwitnessed) if node in e.nodes]
 
     @property
     def lost_views(self) -> str:
         lost_s = sum(len(e.nodes) * min(e.for_s, self.end - e.t) for e in self.history.of(Unwitnessed))
         return f"{lost_s:,.0f} node-seconds of views that were lost with a machine" if lost_s else ""
+
+
+def _freezes(history: History) -> Iterator[Span]:
+    since = math.inf
+    for freeze in [*history.of(Freeze), Freeze(on=False, t=math.inf)]:
+        if freeze.on:
+            since = min(since, freeze.t)
+        elif math.isfinite(since):
+            yield since, freeze.t
+            since = math.inf

@@ -10,15 +10,14 @@ How long a station has to wait is what the run's `Start` says that it was config
 """
 
 import math
-from collections.abc import Iterator
 
-from skerry.history.events import Freeze, Handover, Outcome, Positions, Retire, Submit
+from skerry.history.events import Handover, Outcome, Positions, Retire, Submit
 from skerry.hub.names import NodeId
 from skerry.judge.evidence import Evidence
 from skerry.judge.keepers import Keepers
 from skerry.judge.outages import STOPS, Outage
 from skerry.judge.parcels import Parcel
-from skerry.judge.spans import Span, covered_s, union
+from skerry.judge.spans import covered_s, union
 
 _READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
 _NOTICE_S = 5.0  # for a station to hear that another is back
@@ -45,7 +44,7 @@ class Excuses:
     def stranded(self) -> bool:
         """Nobody could fetch it, or it had nowhere to go."""
         by = min(self._by, self._parcel.divert.t) if self._parcel.divert else self._by
-        if self._retired(by).keys() & {self._submit.induct, self._submit.eject} or self._eject_gone(by):
+        if self._lacks_a_station(by):
             return True
         roster = self._evidence.roster
         robots = roster.nodes[: roster.robots].tolist()
@@ -57,11 +56,11 @@ class Excuses:
     def held_up(self, handover: Handover) -> bool:
         """By its carrier, its eject station, an e-stop, or keepers that could not clear the unloading."""
         start, by = handover.t, self._by
-        if self._retired(by).keys() & {self._submit.induct, self._submit.eject} or self._eject_gone(by):
+        if self._lacks_a_station(by):
             return True
         eject = self._submit.eject
         delays = [
-            *self._freezes(),
+            *self._evidence.freezes,
             *self._outages.away(handover.robot, [eject]),
             *self._outages.away(eject),
             *self._keepers.unable_to_clear(eject),
@@ -86,6 +85,10 @@ class Excuses:
             for crash in outages
             if crash.kind == "crash" and crash.start >= start
         )
+
+    def _lacks_a_station(self, by: float) -> bool:
+        ends = {self._submit.induct, self._submit.eject}
+        return not ends.isdisjoint(self._retired(by)) or self._eject_gone(by)
 
     def _eject_gone(self, by: float) -> bool:
         """Away for all of a station's patience, when the outcome may have been decided."""
@@ -135,12 +138,4 @@ class Excuses:
         return any(stop.kind in STOPS for stop in stops)
 
     def _retired(self, by: float) -> dict[NodeId, Retire]:
-        return {event.node: event for event in self._evidence.history.of(Retire) if event.t <= by}
-
-    def _freezes(self) -> Iterator[Span]:
-        since = math.inf
-        for freeze in self._evidence.history.of(Freeze):
-            if not freeze.on:
-                yield since, freeze.t
-            since = freeze.t if freeze.on else math.inf
-        yield since, math.inf
+        return {node: event for node, event in self._evidence.retired.items() if event.t <= by}

@@ -80,6 +80,11 @@ class Islands:
     def groups(self, epoch: int) -> list[Seats]:
         return classes(self._everyone, self._judged[epoch])
 
+    def counts(self) -> list[int]:
+        """How many groups each epoch had, lone nodes included."""
+        counts: list[int] = (self.present & (self.leader == self._everyone)).sum(axis=1).tolist()
+        return counts
+
     def leaving(self, seat: int, first: int, last: int) -> NDArray[np.float64]:
         """When each seat was first apart from this one, in these epochs. Infinite if it stayed."""
         leaders = self._judged[first : last + 1]

@@ -8,7 +8,6 @@ on furlough. No other station's trouble has any bearing.
 import math
 from itertools import permutations
 
-from skerry.history.events import Retire
 from skerry.hub.names import NodeId
 from skerry.judge.evidence import Evidence
 from skerry.judge.spans import Span, common, gaps, union
@@ -23,7 +22,7 @@ class Keepers:
         self._own = induct
         self._mirrors = evidence.setup.mirrors_of.get(induct, ()) if evidence.setup else ()
         self.nodes = (induct, *self._mirrors)
-        self._retired_s = {event.node: event.t for event in reversed(evidence.history.of(Retire))}
+        self._retired_s = {node: event.t for node, event in evidence.retired.items()}
 
     def unable_to_save(self) -> list[Span]:
         """The station takes a task if it is in service itself, and one mirror is."""

@@ -9,6 +9,7 @@ from skerry.hub.names import Kind, kind_of, name_of
 from skerry.judge.evidence import Evidence
 from skerry.judge.findings import Finding
 from skerry.judge.outages import STOPS, Outage
+from skerry.judge.spans import gaps
 from skerry.judge.tracks import Track
 
 MAX_LEASE_S = 10.0
@@ -50,13 +51,10 @@ def _check_claim(
             for outage in evidence.outages.during(node, start - 2 * GRACE_S, end)
             if outage.kind in STOPS
         ]
-        for excused_from, excused_to in sorted(excuses):
-            if excused_from <= start < excused_to:
-                start = excused_to
-        if start < end:
+        for since, _ in gaps(excuses, start, end)[:1]:
             story = (
                 f"{name_of(crash.node)} crashed at {crash.start:.3f} s,"
                 f" and {name_of(node)} named it until {end:.3f} s"
             )
-            finding.add("stale", start, task, story)
+            finding.add("stale", since, task, story)
             return

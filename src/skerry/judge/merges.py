@@ -8,13 +8,12 @@ from msgspec import Struct
 from skerry.history.events import Bid, Fault, Mend
 from skerry.hub.names import NOBODY
 from skerry.judge.agreement import MERGED_S
-from skerry.judge.contests import Bids, Contests, Group
+from skerry.judge.contests import Bids, Contest, Contests, Group
 from skerry.judge.evidence import Evidence
 from skerry.judge.islands import Seats
 from skerry.judge.tracks import Track
 
 _TICK_S = 0.25  # links change on a tick of at most 100 ms, which a busy emulator may record late
-_FIRST_LOOK_S = 2.0
 
 
 class Merge(Struct, frozen=True):
@@ -55,7 +54,7 @@ def _merge(evidence: Evidence, bids: Bids, split: Fault, t: float) -> Merge:
     met = max(t, float(islands.t[epoch]))
     groups = [Group(seats, _anchor(evidence, seats, met), epoch) for seats in islands.groups(epoch)]
     settled, disputed, conflicting, claims = t, 0, 0, 0
-    contests = []
+    contests: list[Contest] = []
     for task, track in evidence.tracks.items():
         first, last = track.span(evidence.end)
         if not first <= met <= last:
@@ -67,7 +66,7 @@ def _merge(evidence: Evidence, bids: Bids, split: Fault, t: float) -> Merge:
         conflicting += bool(rivals)
         claims += sum(rivals)
         settled = max([settled, *(_agreed(evidence, track, group.anchor, met) for _, group in at_odds)])
-        contests += [contest for group in groups if (contest := bids.contest(task, group, t))]
+        contests += bids.contests(task, groups, t)
     largest = max((len(group.seats) for group in groups), default=0)
     judged = Contests.of(contests) if evidence.history.of(Bid) else None
     return Merge(t, settled - t, bool(joined), largest, disputed, conflicting, claims, judged)
@@ -81,27 +80,17 @@ def _anchor(evidence: Evidence, seats: Seats, met: float) -> int:
 
 
 def _agreed(evidence: Evidence, track: Track, anchor: int, met: float) -> float:
-    islands, look_s = evidence.islands, _FIRST_LOOK_S
-    while True:
-        end = min(met + look_s, evidence.end)
-        tally = track.tally_while(islands.leaving(anchor, islands.at(met), islands.at(end)), met, end)
-        at = tally.first(tally.claimant >= 0)
-        if math.isfinite(at) or end >= evidence.end:
-            return at
-        look_s *= 4
-
-
-def group_counts(evidence: Evidence) -> list[int]:
-    """One for each epoch."""
     islands = evidence.islands
-    heads = islands.present & (islands.leader == np.arange(evidence.roster.size))
-    counts: list[int] = heads.sum(axis=1).tolist()
-    return counts
+    for end in evidence.looks(met):
+        tally = track.tally_while(islands.leaving(anchor, islands.at(met), islands.at(end)), met, end)
+        if math.isfinite(at := tally.first(tally.claimant >= 0)):
+            return at
+    return math.inf
 
 
 def churn(evidence: Evidence, start: float, end: float) -> Churn:
     """A group that falls into k pieces makes k - 1 islands; k pieces that join make k - 1 merges."""
-    islands, counts = evidence.islands, group_counts(evidence)
+    islands, counts = evidence.islands, evidence.islands.counts()
     formed = merged = 0
     group_s = 0.0
     for epoch in range(islands.at(start), islands.at(end) + 1):

@@ -22,7 +22,7 @@ from skerry.judge.spans import Span, gaps
 PATIENCE_S = 30.0
 """How long the client repeats a request."""
 
-_LAST_TRY_S = 10.0
+_LAST_TRY_S = 10.0  # in this long a client has asked again, and been answered
 _BOOKING_S = 0.25  # between a parcel's leaving the belt and the ledger's saying so, in either order
 
 

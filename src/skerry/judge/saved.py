@@ -58,12 +58,16 @@ def _breaches(evidence: Evidence, parcel: Parcel, submit: Submit) -> Iterator[Br
                 return
         elif not known or (read.state, read.reason) != (known.state, known.reason):
             if known and not (known.reason == UNCONFIRMED and read.state in OUTCOMES and parcel.drops):
-                yield "not final", read.t, f"{_said(known)} at {known.t:.3f} s, and then {_said(read)}"
+                yield (
+                    "not final",
+                    read.t,
+                    f"read as {known.words} at {known.t:.3f} s, and then as {read.words}",
+                )
                 return
             if read.state in OUTCOMES:
                 known = read
                 for clause, story in _untruths(evidence, parcel, submit, read):
-                    yield clause, read.t, f"{_said(read)}, but {story}"
+                    yield clause, read.t, f"read as {read.words}, but {story}"
 
 
 def _untruths(evidence: Evidence, parcel: Parcel, submit: Submit, read: Outcome) -> Iterator[tuple[str, str]]:
@@ -93,15 +97,10 @@ def _untruths(evidence: Evidence, parcel: Parcel, submit: Submit, read: Outcome)
             yield "hasty", f"nothing had held up {name_of(handover.robot)}, or not for long"
 
 
-def _said(read: Outcome) -> str:
-    return f"read as {read.state}" + (f" ({read.reason})" if read.reason else "")
-
-
 def _whereabouts(parcel: Parcel) -> str:
     if parcel.drops:
         drop = parcel.drops[0]
-        place = "a reject lane" if drop.at is None else name_of(drop.at)
-        return f"{name_of(drop.robot)} dropped it at {place} at {drop.t:.3f} s"
+        return f"{name_of(drop.robot)} dropped it at {drop.place} at {drop.t:.3f} s"
     if handover := parcel.handover:
         return f"{name_of(handover.robot)} picked it up at {handover.t:.3f} s and never dropped it"
     return "it was never picked up"

@@ -85,9 +85,8 @@ class Film:
                 case events.Start():
                     self.start = self.start or event
                 case events.Setup():
-                    self.setup, cells = event, "".join(event.rows)
-                    self.inducts = [cell for cell, letter in enumerate(cells) if letter == "E"]
-                    self.ejects = [cell for cell, letter in enumerate(cells) if letter == "S"]
+                    self.setup = event
+                    self.inducts, self.ejects = event.cells("E"), event.cells("S")
                 case events.End():
                     self.ended = True
                 case events.Groups():

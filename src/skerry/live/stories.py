@@ -64,13 +64,11 @@ def _steps(film: Film, parcel: Parcel, claims: Sequence[tuple[float, NodeId]]) -
     for note in film.notes.get(parcel.task, ()):
         yield Step(note.t, f"{name_of(note.node)}: {note.what.replace('_', ' ')}")
     for drop in parcel.drops:
-        yield Step(drop.t, f"dropped at {'a reject lane' if drop.at is None else name_of(drop.at)}")
+        yield Step(drop.t, f"dropped at {drop.place}")
     told = None
     for read in parcel.outcomes:
-        if told != (told := (read.state, read.reason)):
-            yield Step(
-                read.t, f"the client read: {read.state}" + (f" ({read.reason})" if read.reason else "")
-            )
+        if told != (told := read.words):
+            yield Step(read.t, f"the client read: {told}")
 
 
 def standing(film: Film, parcel: Parcel, t: float, claims: Sequence[tuple[float, NodeId]] = ()) -> Standing:

@@ -22,7 +22,6 @@ from skerry.judge import Evidence, Judgement, judge
 from skerry.judge.allocation import Fare, fares
 from skerry.judge.cost import Cost, cost
 from skerry.judge.figures import Figures, figures, measured
-from skerry.judge.merges import group_counts
 
 FILE = "record.msgpack"
 
@@ -154,7 +153,7 @@ def _times_apart(history: History) -> Iterator[Strike]:
 
 
 def _island_samples(evidence: Evidence) -> list[IslandSample]:
-    islands, counts = evidence.islands, group_counts(evidence)
+    islands, counts = evidence.islands, evidence.islands.counts()
     samples = []
     for t in np.linspace(0, evidence.end, _SAMPLES, endpoint=False).tolist():
         leaders = islands.leader[epoch := islands.at(t)][islands.present[epoch]]
