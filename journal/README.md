@@ -30,6 +30,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [31](31-checker.md) Checking agreement exactly, and fast.
 - [32](32-live-floor.md) A live floor that only reads the history.
 - [33](33-excuses.md) An excuse has to hold when the decision was made.
+- [34](34-best-claim.md) Does the best claim win a merge? Not always, until a robot said its bid again.
 
 **A real site**
 - [40](40-the-shell.md) The shell round a node, and what it costs.
