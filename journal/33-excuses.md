@@ -47,3 +47,19 @@ timeouts in place of the fuzzer's short ones.
   2 under central, 4 under the auction), and the report says so.
 - **Radio bytes** left out the 60 bytes that each frame costs, which favours many short frames. Both are reported now.
 - **Allocation time** counts a parcel that goes straight to a robot at the dock as no time at all. It is now also given without them.
+
+## Three excuses that were still too wide
+The second audit ([90](90-audit.md), finding 3) got two false `carrier_lost` stories past the checker, and reading it showed two more holes.
+
+| it excused | because | now |
+| --- | --- | --- |
+| a lost carrier after a partition of 1.3 s | delays were added up, one for each party that noticed | they are a union of stretches (`judge/spans.py`) |
+| the same after a pause of any induct station; a 503 during one | it did not ask who keeps the ledger | it follows that ledger's keepers (`judge/keepers.py`), and the trouble must leave no 10 s to save in |
+| a give-up after 20 s, where stations wait 270 s | one constant had to fit the fuzzer too | `start` states the patience, and the shipped one is the default |
+
+The stories are in `tests/judge/test_excuses.py`, and 13 cases fail on the checker before (2a4480b). Five older stories had relied on the holes,
+by excusing with one mirror or a stranger; they now bring a real excuse or expect a finding.
+
+We expected the fuzzer to turn up real bugs, or honest runs that the keepers' model wrongs. It found neither: seeds 0 to 3,299 pass. So do 250 seeds with
+the shipped timeouts and a third of the outages stretched to 100 to 450 s (197 give-ups), and `skerry sim scenarios/chaos.toml --seed 201` (7 give-ups).
+No run on several machines has been judged by these rules. A request that gets no answer at all is still excused by any outage of its own station while it lasted.
