@@ -87,9 +87,9 @@ def test_a_table_that_nobody_declared_and_stations_that_never_prune_are_caught(
             super().__init__(*arguments)
             self._carried: set[str] = set()
 
-        def _deck_changed(self, before: Any, now: float) -> None:
-            super()._deck_changed(before, now)
-            self._carried.add(str(before.deck))
+        def on_vehicle(self, state: Any, now: float) -> None:
+            super().on_vehicle(state, now)
+            self._carried.add(str(state.deck))
 
     tidy = Book.tidy
     monkeypatch.setattr("skerry.sim.fleet.Robot", Hoarder)

@@ -25,6 +25,14 @@ class Query(Struct, frozen=True, kw_only=True):
     after: str = ""  # the previous page's `next`
     limit: int = 100
 
+    def matches(self, status: TaskStatus) -> bool:
+        return (
+            self.state in (None, status.state)
+            and self.eject in (None, status.order.eject)
+            and self.robot in (None, status.robot)
+            and self.overdue in (None, status.overdue)
+        )
+
 
 class Page(Struct, frozen=True):
     verdict: Verdict

@@ -10,27 +10,22 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.hub.names import Kind, NodeId, kind_of, name_of
-from skerry.hub.orders import Answer, Order, State, TaskStatus, Verdict
+from skerry.hub.orders import Answer, Order, TaskStatus, Verdict
 from skerry.hub.ports import Setting
-from skerry.induct.answers import PAGE_MAX, Health, Outcome, Outcomes, Page, Protection, Query, Reply
-from skerry.induct.fence import RETIRE_S, Fence
+from skerry.induct.answers import PAGE_MAX, Health, Outcome, Outcomes, Page, Query, Reply
+from skerry.induct.condition import RETIRED, Condition
+from skerry.induct.fence import Fence
 from skerry.induct.intake import PRIORITIES, Intake, fault_in, is_barcode
 from skerry.induct.notices import NoticeBoard
 from skerry.induct.office import Office
-from skerry.induct.reading import GAP, Reading, unknown
+from skerry.induct.reading import Reading, unknown
+from skerry.induct.retirement import DECIDED_WITHIN_S, Retirement
 from skerry.induct.rules import InductRules
 from skerry.induct.waits import Waits
 from skerry.wire.entries import Service
-from skerry.wire.messages import Ping, Wire
+from skerry.wire.messages import Wire
 
-_PING_S = 0.1
 _CLIENT_VOUCHES_S = 5.0  # a client can't be pinged, so its request has to count for a while
-_LACKS = {
-    Protection.FULL: "",
-    Protection.ONE_MIRROR: "one mirror only: while either station is down, nothing is saved or unloaded",
-    Protection.NONE: "no mirror: if this disk is lost, so are its tasks",
-}
-_RETIRED = "this station has been retired; its mirrors answer for its tasks"
 
 
 class Counter:
@@ -52,6 +47,7 @@ class Counter:
         self._board = board
         self._fence = fence
         self._waits = waits
+        self._condition = Condition(setting.me, self._own, board, fence, rules)
         self._heard_at: dict[NodeId, float] = {}  # of induct stations
         self._due = -inf
 
@@ -60,7 +56,9 @@ class Counter:
         if fault := fault_in(order, self._setting):
             reply(Answer(Verdict.INVALID, detail=fault))
         else:
-            self._ask_intake(now, reply, lambda intake, now: intake.submit(order, now, self._obstacle()))
+            self._ask_intake(
+                now, reply, lambda intake, now: intake.submit(order, now, self._condition.obstacle())
+            )
 
     def cancel(self, task: str, now: float, reply: Reply) -> None:
         """200 cancelled (also on a repeat), 409 too late, 404, 503."""
@@ -96,24 +94,9 @@ class Counter:
 
     def retire(self, induct: NodeId, now: float, reply: Reply) -> None:
         """Of a station that is gone, for good: 200 (also on a repeat), 409 it is alive, 422, 503."""
-        asked_at, pings, ping_at = now, 0, now
-
-        def attempt(now: float) -> Answer | None:
-            nonlocal pings, ping_at
-            if induct in self._board.retired:
-                return Answer(Verdict.OK) if self._board.written else None
-            if induct == self._setting.me or self._heard_at.get(induct, -inf) > asked_at:
-                return Answer(Verdict.CONFLICT, detail=f"{name_of(induct)} is alive: drain it instead")
-            if now >= asked_at + RETIRE_S and pings >= RETIRE_S / _PING_S / 2:
-                self._setting.recorder.count("station_retired")
-                self._board.post(induct, Service.RETIRED)
-            elif now >= ping_at:
-                pings, ping_at = pings + 1, now + _PING_S
-                self._wire.send(induct, Ping())
-            return None
-
         if induct in self._rules.mirrors:
-            self._ask(now, reply, attempt, max(self._rules.answer_s, RETIRE_S + 4 * _PING_S))
+            retirement = Retirement(self._setting, self._wire, self._board, self._heard_at, induct, now)
+            self._ask(now, reply, retirement.attempt, max(self._rules.answer_s, DECIDED_WITHIN_S))
         else:
             reply(Answer(Verdict.INVALID, detail=f"there is no induct station {name_of(induct)}"))
 
@@ -142,11 +125,13 @@ class Counter:
         office = self._offices.get(self._setting.me if query.induct is None else query.induct)
         if office is None:
             return Page(Verdict.INVALID, detail=self._no_mirror_of(query.induct or 0).detail)
-        if self._retired or not (self._serving if office is self._own else office.ledger.whole):
-            return Page(Verdict.UNAVAILABLE, detail=self._trouble(office))
+        if self._condition.retired or not (
+            self._condition.serving if office is self._own else office.ledger.whole
+        ):
+            return Page(Verdict.UNAVAILABLE, detail=self._condition.trouble(office))
         found: list[TaskStatus] = []
         for task in sorted(task for task in office.ledger.settled if task > query.after):
-            if _matches(status := office.status(task), query):
+            if query.matches(status := office.status(task)):
                 if len(found) >= min(max(query.limit, 1), PAGE_MAX):
                     return Page(Verdict.OK, tuple(found), found[-1].order.task)
                 found.append(status)
@@ -159,41 +144,13 @@ class Counter:
             return Outcomes(Verdict.INVALID, detail=self._no_mirror_of(induct or 0).detail)
         if (steward := office.ledger.keepers[0]) != self._setting.me:
             return Outcomes(Verdict.UNAVAILABLE, detail=f"these outcomes are streamed by {name_of(steward)}")
-        if self._retired or office.steward is None or office.pursuit is None:
-            return Outcomes(Verdict.UNAVAILABLE, detail=self._trouble(office))
+        if self._condition.retired or office.steward is None or office.pursuit is None:
+            return Outcomes(Verdict.UNAVAILABLE, detail=self._condition.trouble(office))
         rows = office.steward.outcomes(after, min(limit, PAGE_MAX))
         return Outcomes(Verdict.OK, tuple(Outcome(row.end.cursor, office.status(row.task)) for row in rows))
 
     def health(self, now: float) -> Health:
-        own, ledger = self._own, self._own.ledger
-        protection = (Protection.NONE, Protection.ONE_MIRROR, Protection.FULL)[min(len(ledger.peers), 2)]
-        obstacle = self._obstacle() if self._serving else self._trouble(own)
-        rows = [] if own.pursuit is None or self._retired else own.pursuit.open_rows()
-        phase = "lost" if ledger.head.has_gap else "serving" if self._serving else "catching_up"
-        return Health(
-            ready=not obstacle,
-            phase="retired" if self._retired else phase,
-            detail="; ".join(filter(None, (obstacle, _LACKS[protection]))),
-            protection=protection,
-            drained=self._drained,
-            epoch=0 if own.steward is None else own.steward.epoch,
-            waiting=sum(not row.picked for row in rows),
-            carried=sum(row.picked for row in rows),
-            overdue=sum(row.sighting.overdue for row in rows),
-            mirrors_in_step=sum(ledger.whole and not peer.silent for peer in ledger.peers.values()),
-        )
-
-    @property
-    def _retired(self) -> bool:
-        return self._setting.me in self._board.retired
-
-    @property
-    def _drained(self) -> bool:
-        return self._board.about(self._setting.me).service is Service.DRAINED
-
-    @property
-    def _serving(self) -> bool:
-        return self._own.intake is not None and not self._fence.up and not self._retired
+        return self._condition.health()
 
     def _stir(self, now: float) -> None:
         """Something has happened, so the next step has work to do."""
@@ -212,14 +169,14 @@ class Counter:
         office: Office | None = None,
     ) -> None:
         def finished(now: float) -> bool:
-            answer = Answer(Verdict.UNAVAILABLE, detail=_RETIRED) if self._retired else attempt(now)
+            answer = Answer(Verdict.UNAVAILABLE, detail=RETIRED) if self._condition.retired else attempt(now)
             if answer is not None:
                 reply(answer)
             return answer is not None
 
         def give_up() -> None:
             self._setting.recorder.count("request_timed_out")
-            reply(Answer(Verdict.UNAVAILABLE, detail=self._trouble(office or self._own)))
+            reply(Answer(Verdict.UNAVAILABLE, detail=self._condition.trouble(office or self._own)))
 
         self._stir(now)
         for kept in self._offices.values():
@@ -231,7 +188,7 @@ class Counter:
         self, now: float, reply: Reply, attempt: Callable[[Intake, float], Answer | None]
     ) -> None:
         def when_serving(now: float) -> Answer | None:
-            if self._own.intake is None or not self._serving:
+            if self._own.intake is None or not self._condition.serving:
                 return None
             self._own.digest(now)
             return attempt(self._own.intake, now)
@@ -262,47 +219,7 @@ class Counter:
 
         self._ask_intake(now, reply, attempt)
 
-    def _obstacle(self) -> str | None:
-        """Why a station that is serving can't save a new task, if it can't."""
-        ledger = self._own.ledger
-        if ledger.head.has_gap:
-            return GAP
-        if self._drained:
-            return "this station is drained"
-        if len(ledger.rows) >= self._rules.rows_max:
-            return "the ledger is at its bound"
-        return (
-            self._trouble(self._own)
-            if ledger.disk_failing or not (ledger.whole and ledger.in_touch)
-            else None
-        )
-
-    def _trouble(self, office: Office) -> str:
-        ledger = office.ledger
-        if self._retired:
-            return _RETIRED
-        if ledger.disk_failing:
-            return "the disk is full or failing"
-        if not ledger.whole:
-            return f"catching up: waiting for {', '.join(map(name_of, ledger.awaited)) or 'the disk'}"
-        if office is self._own and self._fence.up:
-            return "woken from a pause: waiting for a mirror"
-        if ledger.absent in ledger.peers:
-            (partner,) = ledger.peers.keys() - {ledger.absent}
-            return f"waiting for {name_of(partner)}, without which {name_of(ledger.absent)} can't return"
-        return "no other keeper of the ledger has answered in time"
-
     def _no_mirror_of(self, induct: NodeId) -> Answer:
         return Answer(
             Verdict.INVALID, detail=f"{name_of(self._setting.me)} is no mirror of {name_of(induct)}"
         )
-
-
-def _matches(status: TaskStatus, query: Query) -> bool:
-    pairs: tuple[tuple[State | int | None, State | int | None], ...] = (
-        (query.state, status.state),
-        (query.eject, status.order.eject),
-        (query.robot, status.robot),
-        (query.overdue, status.overdue),
-    )
-    return all(wanted in (None, actual) for wanted, actual in pairs)

@@ -56,14 +56,15 @@ class Keeper:
         if request.label.eject == eject:
             self._look_up(request.label, begin)
 
-    def file(self, receipt: Receipt, now: float, filed: Callable[[], None]) -> None:
-        ledger, task = self._ledger, receipt.label.task
+    def file(self, word: Receipt | Rejected, now: float, filed: Callable[[], None]) -> None:
+        """Calls back once the word has settled, or has turned out to be of no use."""
+        if isinstance(word, Receipt):
+            self._file_receipt(word, now, filed)
+        else:
+            self._file_rejection(word, now, filed)
 
-        def attempt(now: float) -> bool:
-            settled = ledger.settled.get(task)
-            if done := settled is not None and settled.end.ending is Ending.DELIVERED:
-                filed()
-            return done
+    def _file_receipt(self, receipt: Receipt, now: float, filed: Callable[[], None]) -> None:
+        ledger, task = self._ledger, receipt.label.task
 
         def begin(row: Row | None) -> None:
             if row is None or not self._credible(row, receipt):
@@ -73,20 +74,13 @@ class Keeper:
             if row.end.ending is not Ending.DELIVERED:
                 self._count(row, receipt)
                 ledger.write(replace(row, picked=True, carrier=receipt.robot, end=End(Ending.DELIVERED)))
-            self._waits.add(now, _PATIENCE_S, attempt, _nothing)
+            self._once_settled(task, lambda settled: settled.end.ending is Ending.DELIVERED, now, filed)
 
         known = ledger.rows.get(task)
         self._look_up(receipt.label, begin, ask=receipt.hearsay or not (known and known.cleared))
 
-    def file_rejection(self, word: Rejected, now: float, filed: Callable[[], None]) -> None:
+    def _file_rejection(self, word: Rejected, now: float, filed: Callable[[], None]) -> None:
         """It shows that no life of the eject station took the parcel, whichever were cleared to."""
-        ledger, task = self._ledger, word.label.task
-
-        def attempt(now: float) -> bool:
-            settled = ledger.settled.get(task)
-            if done := settled is not None and settled.rejected:
-                filed()
-            return done
 
         def begin(row: Row | None) -> None:
             if row is None or not (row.open and row.cleared and row.carrier == word.robot):
@@ -94,10 +88,21 @@ class Keeper:
                 return
             if not row.rejected:
                 self._recorder.count("rejection_from_robot")
-                ledger.write(replace(row, rejected=True))
-            self._waits.add(now, _PATIENCE_S, attempt, _nothing)
+                self._ledger.write(replace(row, rejected=True))
+            self._once_settled(row.task, lambda settled: settled.rejected, now, filed)
 
         self._look_up(word.label, begin, ask=True)
+
+    def _once_settled(
+        self, task: str, shows: Callable[[Row], bool], now: float, then: Callable[[], None]
+    ) -> None:
+        def attempt(now: float) -> bool:
+            settled = self._ledger.settled.get(task)
+            if done := settled is not None and shows(settled):
+                then()
+            return done
+
+        self._waits.add(now, _PATIENCE_S, attempt, _nothing)
 
     def _look_up(self, label: Label, then: Callable[[Row | None], None], *, ask: bool = False) -> None:
         """A mirror may lag, but it and any other keeper between them have all that has settled."""

@@ -207,18 +207,9 @@ class Ledger:
     def _finish(self, found: CatchUp) -> None:
         """Takes in all that was found, as one commit: a half-recovered disk must never look recovered."""
         me, shelf = self._setting.me, self._shelf
-        lost = found.lost(Self(me, self._standing().mark, self._intact, shelf.marks))
-        head = self.head.join(found.head)
-        gone = lost | (set(self._retired) - set(head.parted))  # retiring a keeper loses its disk too
-        if me in lost:
-            self._setting.recorder.count("disk_found_old" if shelf.mark.starts else "disk_found_empty")
+        head, ignored = self._count_losses(found)
         if len(found.copies) < len(self.peers):
             self._setting.recorder.count("caught_up_from_one")
-        if len(gone) > 1:
-            head = self._damaged(head, gone)
-        # An old disk can hold a write that never settled and that a later life has contradicted, say by
-        # refusing that task. All that did settle is on another keeper too, unless two were lost.
-        ignored = lost if len(gone) == 1 else set()
         if me in ignored:
             for task in list(self.rows):
                 shelf.drop(task)
@@ -245,12 +236,22 @@ class Ledger:
                 self._settle(task)
             self.news[task] = None
 
-    def _damaged(self, head: Head, gone: set[NodeId]) -> Head:
-        recorder = self._setting.recorder
+    def _count_losses(self, found: CatchUp) -> tuple[Head, set[NodeId]]:
+        """The head, marked if more disks were lost than the ledger can bear, and whose rows to ignore."""
+        me, recorder, head = self._setting.me, self._setting.recorder, self.head.join(found.head)
+        lost = found.lost(Self(me, self._standing().mark, self._intact, self._shelf.marks))
+        gone = lost | (set(self._retired) - set(head.parted))  # retiring a keeper loses its disk too
+        if me in lost:
+            recorder.count("disk_found_old" if self._shelf.mark.starts else "disk_found_empty")
+        if len(gone) <= 1:
+            # An old disk can hold a write that never settled and that a later life has contradicted, say by
+            # refusing that task. All that did settle is on another keeper too.
+            return head, lost
         recorder.count("ledger_damaged")
         recorder.event("ledger_damaged", induct=name_of(self.owner), lost=sorted(map(name_of, gone)))
         epoch = max(head.epoch, head.accepted_epoch + 1)
-        return replace(head, doubt_epoch=epoch, gap_epoch=epoch if self.owner in gone else head.gap_epoch)
+        gap_epoch = epoch if self.owner in gone else head.gap_epoch
+        return replace(head, doubt_epoch=epoch, gap_epoch=gap_epoch), set()
 
     def _join(self, row: Row) -> bool:
         held = self.rows.get(row.task)

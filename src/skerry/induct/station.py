@@ -89,31 +89,17 @@ class Induct(Counter):
                 self._standstill.on_robot(True, now)
             case said.Leaving():
                 self._bay.on_leaving(robot)
-            case said.AskToken(task) if self._serving:
+            case said.AskToken(task) if self._condition.serving:
                 self._bay.repeat_token(robot, task)
             case said.Dropped(label):
-                receipt = wired.Receipt(label, robot, hearsay=True)
-                for keeper in keepers_of(self._rules.mirrors, label.induct):
-                    if keeper != self._setting.me:
-                        self._wire.send(keeper, receipt)
-                    elif not self._retired:
-                        filed = said.Filed(label.task)
-                        self._offices[label.induct].keeper.file(
-                            receipt, now, partial(self._dock.send, robot, filed)
-                        )
+                self._pass_on(wired.Receipt(label, robot, hearsay=True), now)
             case said.Rejected(label):
-                word = wired.Rejected(label, robot)
-                for keeper in keepers_of(self._rules.mirrors, label.induct):
-                    if keeper != self._setting.me:
-                        self._wire.send(keeper, word)
-                    elif not self._retired:
-                        tell = partial(self._dock.send, robot, said.Filed(label.task))
-                        self._offices[label.induct].keeper.file_rejection(word, now, tell)
+                self._pass_on(wired.Rejected(label, robot), now)
 
     def on_wire(self, message: bytes, now: float) -> None:
         self._dock.now = now
         received = self._wire.receive(message, now)
-        if received is None or (self._retired and not isinstance(received.message, wired.Filed)):
+        if received is None or (self._condition.retired and not isinstance(received.message, wired.Filed)):
             return
         self._stir(now)
         sender, life, content = received
@@ -121,7 +107,7 @@ class Induct(Counter):
             self._board.dismiss(sender)
             if not _is_robots_word(content):
                 return
-        elif not self._retired:
+        elif not self._condition.retired:
             self._heard(sender, life, now)
         match content:
             case wired.Copy() | wired.RollCall() | wired.Roll() | wired.Fetch() | wired.Fetched():
@@ -132,14 +118,10 @@ class Induct(Counter):
                     office.ledger.on_message(sender, life, content, now)
             case wired.Clear(label) if office := self._offices.get(label.induct):
                 office.keeper.clear(sender, life, content, now)
-            case wired.Receipt(label, robot) if office := self._offices.get(label.induct):
-                if content.hearsay or sender == label.eject:
-                    office.keeper.file(
-                        content, now, partial(self._wire.send, sender, wired.Filed(label, robot))
-                    )
-            case wired.Rejected(label, robot) if office := self._offices.get(label.induct):
-                tell = partial(self._wire.send, sender, wired.Filed(label, robot))
-                office.keeper.file_rejection(content, now, tell)
+            case wired.Receipt(label, robot) | wired.Rejected(label, robot) if label.induct in self._offices:
+                if sender == label.eject or _is_robots_word(content):
+                    tell = partial(self._wire.send, sender, wired.Filed(label, robot))
+                    self._offices[label.induct].keeper.file(content, now, tell)
             case wired.Filed(label, robot):
                 self._dock.send(robot, said.Filed(label.task))
             case wired.Report(owner) if (office := self._offices.get(owner)) and office.pursuit:
@@ -175,6 +157,15 @@ class Induct(Counter):
             "wire_peers": len(self._wire),
         }
 
+    def _pass_on(self, word: wired.Receipt | wired.Rejected, now: float) -> None:
+        """From a robot at the dock to every keeper of the parcel's ledger, of which this may be one."""
+        for keeper in keepers_of(self._rules.mirrors, word.label.induct):
+            if keeper != self._setting.me:
+                self._wire.send(keeper, word)
+            elif not self._condition.retired:
+                tell = partial(self._dock.send, word.robot, said.Filed(word.label.task))
+                self._offices[word.label.induct].keeper.file(word, now, tell)
+
     def _heard(self, sender: NodeId, life: int, now: float) -> None:
         self._board.heard(sender, life)
         if sender in self._rules.mirrors:
@@ -189,11 +180,11 @@ class Induct(Counter):
         self._stir(now)
         self._dock.now = now
         self._part_with_retired()
-        self._due = self._turn_retired(now) if self._retired else self._turn_in_service(now)
+        self._due = self._turn_retired(now) if self._condition.retired else self._turn_in_service(now)
         for robot in self._greeted:
             notice = self._board.about(robot)
-            is_open = self._serving and (not self._drained or bool(self._bay.parcels))
-            note = self._desk.note(now) if self._serving else b""
+            is_open = self._condition.serving and (not self._condition.drained or bool(self._bay.parcels))
+            note = self._desk.note(now) if self._condition.serving else b""
             self._dock.send(
                 robot, said.Welcome(is_open, note, notice.version, notice.service is Service.DRAINED)
             )
@@ -204,7 +195,7 @@ class Induct(Counter):
         while True:
             wake = self._fence.step(now)
             self._digest(now)
-            if self._serving:
+            if self._condition.serving:
                 for robot in list(self._bay.robots):  # it may have been drained while it waited here
                     if self._board.about(robot).service is not Service.IN_SERVICE:
                         self._bay.on_leaving(robot)

@@ -19,12 +19,12 @@ from skerry.hub.ports import Disk, Label, Line, Setting, Vehicle, VehicleState
 from skerry.hub.strategy import Bidder, Outlook
 from skerry.robot.pocket import Pocket
 from skerry.robot.stay import Stay
+from skerry.robot.witness import Witness
 
 _STATIONS_REMEMBERED = 16
 _SILENT_S = 3.0
 _REORDER_S = 0.5
 _OUTWAITING = 1.5
-_WITNESS_GAP_S = 0.25  # an eject station that has crashed once may not be back for long
 
 
 class RobotRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -50,17 +50,16 @@ class Robot:
         self._dock = open_dock(setting, dock, _STATIONS_REMEMBERED)
         self._pocket = Pocket(disk, setting.recorder)
         self._rules = rules or RobotRules()
+        self._witness = Witness(
+            self._floor, self._recorder, self._dock, self._pocket, self._rules.eject_patience_s
+        )
         self._state: VehicleState | None = None
         self._goal: NodeId | None = None  # the bidder's, when last looked at
         self._due = inf
         self._order: tuple[Cell, float] | None = None  # the last drive order, and when it was given
         self._stay: Stay | None = None
-        self._rejected: Label | None = None  # as ordered; only the vehicle knows whether a take came first
-        self._unfiled_reject: Label | None = None
-        self._noted = ""  # the last task that an eject station has said it wrote down
-        self._dropped: tuple[Label, float] | None = None  # and when, until then
         self._handled_at = -inf  # when the current loading or unloading will be over
-        self._reminded_at = self._say_halted_at = -inf
+        self._say_halted_at = -inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         wake = self._bidder.step(now, frames)
@@ -78,15 +77,9 @@ class Robot:
         before, self._state = self._state, state
         if state.handling and not (before and before.handling):
             self._handled_at = now + self._handling_s
-        if state.rejected and not (before and before.rejected == state.rejected):
-            self._unfiled_reject = state.rejected
-        elif state.deck and state.deck == self._unfiled_reject:  # the barcode has been used again
-            self._unfiled_reject = None
-        if before is None:
-            if state.deck:
-                self._recorder.count("robot_started_loaded")
-        elif before.deck != state.deck:
-            self._deck_changed(before, now)
+        if before is None and state.deck:
+            self._recorder.count("robot_started_loaded")
+        self._witness.on_vehicle(before, state, now)
         self._tell_outlook(now)
         self._due = now
 
@@ -111,11 +104,9 @@ class Robot:
             case said.TurnedAway(task) if stay and stay.task == task:
                 stay.turn_away(now)
             case said.Noted(task):
-                self._noted = task
+                self._witness.on_noted(task)
             case said.Filed(task):
-                self._pocket.forget_drop(task)
-                if self._unfiled_reject and self._unfiled_reject.task == task:
-                    self._unfiled_reject = None
+                self._witness.on_filed(task)
         self._due = now
 
     def on_wire(self, message: bytes, now: float) -> None:
@@ -133,11 +124,9 @@ class Robot:
 
     def _act(self, state: VehicleState, now: float) -> bool:
         """Does what is due and sets the timer. True if the bidder was called, and so needs a step."""
-        if self._dropped and not self._is_only_witness(*self._dropped, now):
-            self._dropped = None
-            if not state.handling:  # it has been unavailable; the timer brings the bidder's next step
-                self._tell_outlook(now)
-                self._due = now
+        if self._witness.release(now) and not state.handling:
+            self._tell_outlook(now)  # it has been unavailable; the timer brings the bidder's next step
+            self._due = now
         station = self._destination(state)
         if station is not None:
             self._drive(state, self._floor.cell_of(station), now)
@@ -147,8 +136,9 @@ class Robot:
         here = self._station_at(state.cell) if state.goal is None else None
         if state.halted:
             self._say_halted(state, now)
-        if self._pocket.drops or self._unfiled_reject:
-            self._remind(state, now)
+        if self._witness.has_word:
+            hearer = self._station_at(state.cell) if state.handling else here
+            self._due = min(self._due, self._witness.speak(hearer, now))
         if state.deck and state.handling and self._pocket.token(state.deck.task) == "":
             self._ask_token(state.deck, now)
         wanted = here is not None and not state.handling and station in (here, None)
@@ -169,16 +159,11 @@ class Robot:
     def _destination(self, state: VehicleState) -> NodeId | None:
         if state.deck:
             return state.deck.eject
-        if self._dropped:
-            return self._dropped[0].eject
+        if self._witness.staying_for:
+            return self._witness.staying_for.eject
         if self._pocket.drained:  # it parks where it can hear that it is wanted again
             return Kind.INDUCT + int(self._floor.to_inducts[state.cell].argmin())
         return self._goal
-
-    def _is_only_witness(self, label: Label, dropped_at: float, now: float) -> bool:
-        """The eject station may have died as it took the parcel. A robot that drove on could be lost too."""
-        unheard = label in self._pocket.drops and label.task != self._noted
-        return unheard and now < dropped_at + self._rules.eject_patience_s
 
     def _drive(self, state: VehicleState, cell: Cell, now: float) -> None:
         """Orders until the vehicle's reports agree, since a pause clears its goal."""
@@ -218,9 +203,9 @@ class Robot:
         # proof that it didn't. So the robot tries to outwait the ledger.
         patience_s = self._rules.eject_patience_s * (_OUTWAITING if stay.was_answered else 1)
         if stay.turned_away or stay.silent_s >= patience_s:
-            if self._rejected != label:
+            if self._witness.ordered_reject != label:
                 self._recorder.count("robot_turned_away" if stay.turned_away else "robot_gave_up_waiting")
-            self._rejected = label
+            self._witness.ordered_reject = label
             self._vehicle.reject(label.task)
         else:
             self._dock.send(stay.station, self._arrival(stay, label, stay.outlasted))
@@ -239,33 +224,12 @@ class Robot:
         elif self._state and self._state.cell == self._floor.cell_of(label.induct):
             self._dock.send(label.induct, said.AskToken(label.task))
 
-    def _remind(self, state: VehicleState, now: float) -> None:
-        gap_s = _WITNESS_GAP_S if self._dropped else REPEAT_S
-        if now >= self._reminded_at + gap_s:
-            self._reminded_at = now
-            self._pocket.write_drops()
-            stands = state.goal is None or state.handling
-            if stands and (station := self._station_at(state.cell)) is not None:
-                for label in self._pocket.drops:
-                    self._recorder.count("robot_vouched")
-                    self._dock.send(station, said.Dropped(label))
-                if self._unfiled_reject:
-                    self._dock.send(station, said.Rejected(self._unfiled_reject))
-        self._due = min(self._due, self._reminded_at + gap_s)
-
     def _say_halted(self, state: VehicleState, now: float) -> None:
         if (station := self._station_at(state.cell)) is not None:
             if now >= self._say_halted_at:
                 self._say_halted_at = now + REPEAT_S
                 self._dock.send(station, said.Halted())
             self._due = min(self._due, self._say_halted_at)
-
-    def _deck_changed(self, before: VehicleState, now: float) -> None:
-        label, state = before.deck, self._state
-        if label and label != self._rejected and state and state.cell == self._floor.cell_of(label.eject):
-            self._pocket.keep_drop(label)
-            self._dropped = (label, now)
-            self._reminded_at = now  # the eject station's own word normally comes before the first reminder
 
     def _welcomed(self, welcome: said.Welcome, stay: Stay | None, now: float) -> None:
         if welcome.note:
@@ -287,7 +251,7 @@ class Robot:
                 to_go_m = self._floor.induct_m(free_cell, state.deck.induct)
             free_in_s = max(0.0, self._handled_at - now) + to_go_m / state.speed_m_s + self._handling_s
         stuck = state.deck is not None and self._stay is not None and self._stay.silent_s >= _SILENT_S
-        stuck = stuck or (self._dropped is not None and not state.handling)
+        stuck = stuck or (self._witness.staying_for is not None and not state.handling)
         available = not (stuck or self._pocket.drained)
         outlook = Outlook(state.cell, state.speed_m_s, free_cell, free_in_s, state.halted, available)
         self._bidder.on_outlook(outlook, now)

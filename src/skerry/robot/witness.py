@@ -1,0 +1,77 @@
+"""What a robot alone may know: that it was unloaded, or used the reject lane. It says so at every dock.
+
+An eject station can't take a parcel and write that down in one step. So a robot stays there until the
+station has noted the drop, and repeats its word wherever it stands until a keeper of the ledger has filed it.
+"""
+
+from math import inf
+
+from skerry import dock as said
+from skerry.dock import REPEAT_S, Dock
+from skerry.hub.floor import Floor
+from skerry.hub.names import NodeId
+from skerry.hub.ports import Label, Recorder, VehicleState
+from skerry.robot.pocket import Pocket
+
+_ONLY_WITNESS_GAP_S = 0.25  # an eject station that has crashed once may not be back for long
+
+
+class Witness:
+    def __init__(
+        self, floor: Floor, recorder: Recorder, dock: Dock, pocket: Pocket, patience_s: float
+    ) -> None:
+        self._floor = floor
+        self._recorder = recorder
+        self._dock = dock
+        self._pocket = pocket
+        self._patience_s = patience_s
+        self.ordered_reject: Label | None = None  # only the vehicle knows whether a take came first
+        self._unfiled_reject: Label | None = None
+        self.staying_for: Label | None = None  # the last drop, until its eject station has noted it
+        self._stay_until = self._spoke_at = -inf
+        self._noted = ""
+
+    @property
+    def has_word(self) -> bool:
+        return bool(self._pocket.drops or self._unfiled_reject)
+
+    def on_vehicle(self, before: VehicleState | None, state: VehicleState, now: float) -> None:
+        if state.rejected and not (before and before.rejected == state.rejected):
+            self._unfiled_reject = state.rejected
+        elif state.deck and state.deck == self._unfiled_reject:  # the barcode has been used again
+            self._unfiled_reject = None
+        gone = before.deck if before and before.deck != state.deck else None
+        if gone and gone != self.ordered_reject and state.cell == self._floor.cell_of(gone.eject):
+            self._pocket.keep_drop(gone)
+            self.staying_for, self._stay_until = gone, now + self._patience_s
+            self._spoke_at = now  # the eject station's own word normally comes before the first reminder
+
+    def on_noted(self, task: str) -> None:
+        self._noted = task
+
+    def on_filed(self, task: str) -> None:
+        self._pocket.forget_drop(task)
+        if self._unfiled_reject and self._unfiled_reject.task == task:
+            self._unfiled_reject = None
+
+    def release(self, now: float) -> bool:
+        """True at the moment when the robot need stay no longer. Had it driven on, it could be lost too."""
+        if (label := self.staying_for) is None:
+            return False
+        if label not in self._pocket.drops or label.task == self._noted or now >= self._stay_until:
+            self.staying_for = None
+        return self.staying_for is None
+
+    def speak(self, station: NodeId | None, now: float) -> float:
+        """To the station that it stands at, if any. Says when to be called again."""
+        gap_s = _ONLY_WITNESS_GAP_S if self.staying_for else REPEAT_S
+        if now >= self._spoke_at + gap_s:
+            self._spoke_at = now
+            self._pocket.write_drops()
+            if station is not None:
+                for label in self._pocket.drops:
+                    self._recorder.count("robot_vouched")
+                    self._dock.send(station, said.Dropped(label))
+                if self._unfiled_reject:
+                    self._dock.send(station, said.Rejected(self._unfiled_reject))
+        return self._spoke_at + gap_s
