@@ -32,7 +32,7 @@ word (that it dropped the parcel, rejected it, or still has it), pruning and the
 ## The real logic: every placing of a few faults
 `tests/induct/explorer.py` numbers the points of a story and strikes each with each fault. A message is lost or
 held up for 3 s; at a write, a belt or a chute the power is cut, with the disk kept, old or empty. Of a stream of
-repeats only some are numbered. The tests run seven stories with one fault each.
+repeats only some are numbered. The tests run eight stories with one fault each.
 `python -m tests.induct.explorer 2` takes about two minutes a story on six cores. At commit be510fe we ran three:
 
 | story | points | runs | broken promises |

@@ -30,21 +30,22 @@ if one of them has died meanwhile the ledger waits for a retirement that it used
 | `furlough_s` | refused by living stations, of 9,984 tasks | runs better, worse | 503s in 246 fuzz seeds | seeds better, worse |
 | --- | --- | --- | --- | --- |
 | never | 374 | | 141 | |
-| 15 | | | 142 | 0, 1 |
+| 15 | 102 | 19, 0 | 142 | 0, 1 |
 | **5** | **81** | 19, 0 | 141 | 6, 3 |
-| 2 | | | 150 | 11, 6 |
+| 2 | 81 | 19, 0 | 150 | 11, 6 |
 
 On the left: `sim` with the shipped patience, six stations, 1,800 tasks an hour for 600 s, seeds 0 to 39. One station dies at 150 s, and chaos.toml's five faults of induct stations strike at random times.
 On the right: those of seeds 60,000 to 62,999 that have three stations, two outages among them, and a furlough at 2 s. We had expected a gain there too. There is none, as the fuzzer retires a station after 30 s, and its client tries for as long.
-No promise was broken in any of these. The checker has been told of the price: a mirror's return from an absence of `furlough_s` counts as a start.
+5 s is the longest that we tried at no loss. No promise was broken in any of these. The checker has been told of the price: a mirror's return from an absence of `furlough_s` counts as a start.
 
 ## Checking it
 `ledger.pml` with `-DFURLOUGH -DLIVES=1` may send a mirror on furlough at any time, and a lost disk may come back saying "granted".
 
 | keeper crashes | retirement | states | errors |
 | --- | --- | --- | --- |
-| 1 | | 21,928,093 | 0 |
-| 1 | yes | 100,272,480 (as spin rounds it) | 0 |
+| 1 | | 21.9 million | 0 |
+| 2 | | 127.6 million | 0 |
+| 1 | yes | 100.3 million | 0 |
 
 It catches four planted bugs: granting while rows differ, showing the absent mirror a row, letting it catch up, and recalling it alone. The first survived until the model could
 send a head without its one row. The model has one furlough; that numbers keep several apart is left to the *ordeals* of `tests/induct/test_furlough.py`, in which the real keepers are parted and crashed at random. Those
