@@ -56,6 +56,8 @@ catch a start that does without any silent mirror, but in 300 seeds not the reca
   made good a lost disk and the other had lost its own, which counted as two at once: 503 until an operator came. Had the second loss gone unnoticed, the good copy would have been ignored. Whoever answers first is now called again,
   at one round trip a start (`test_two_losses_within_one_long_catch_up_of_the_third_keeper_are_not_two_at_once`).
 - With `furlough_s` under a second, a mirror that was catching up was sent away again between any two of its questions, for ever. The setting is now at least 2.
+- We took that for the whole cause. But a mirror that had read the station and had only the other mirror left was recalled by that one, and at once sent away again by the station, which still heard nothing
+  (ordeal 1114). Silence is now counted from the end of a furlough (`test_a_mirror_with_only_the_other_left_to_read_gets_time_to`).
 
 ## Left as it is
 - A station and a mirror that fail within 5 s of each other still wait, by the proof above. So does a station whose ledger had no write since the mirror died, since idle stations send nothing.

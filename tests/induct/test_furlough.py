@@ -64,6 +64,25 @@ def test_it_ends_when_the_mirror_is_back_which_then_has_everything(crashed: bool
     assert (hall.outcome("p", SECOND), hall.submit("q")) == ("waiting", Verdict.SAVED)
 
 
+def test_a_mirror_with_only_the_other_left_to_read_gets_time_to(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The station, which heard nothing, sent it away again the moment that the other had recalled it."""
+    hall = Hall(robots=0)
+    hall.submit("p")
+
+    def on_fetched(
+        self: CatchUp, peer: NodeId, *page: object, real: Callable[..., None] = CatchUp.on_fetched
+    ) -> None:
+        if peer != FIRST or hall.now > 15:
+            real(self, peer, *page)
+
+    monkeypatch.setattr(CatchUp, "on_fetched", on_fetched)
+    hall.restart(SECOND)
+    hall.submit("q")
+    hall.run(20)
+    assert hall.counts["furlough_proposed"]
+    assert hall.outcome("q", SECOND) == "waiting"
+
+
 def test_a_disk_from_the_time_of_a_furlough_does_not_bring_it_back() -> None:
     hall = without_second(Hall(robots=0))
     hall.back_up()

@@ -200,8 +200,10 @@ class Ledger:
             self.write_head(furlough.proposed(self.head, mirror))
 
     def _advance_furlough(self) -> None:
-        absent = self.absent
-        if absent in self.peers and not any(peer.size for node, peer in self.peers.items() if node != absent):
+        if (absent := self.absent) not in self.peers:
+            return
+        self.peers[absent].unanswered_s = 0.0  # once recalled, it gets the whole time again
+        if not any(peer.size for node, peer in self.peers.items() if node != absent):
             self.write_head(furlough.advanced(self.head, by_station=self._setting.me == self.owner))
 
     def _finish(self, found: CatchUp) -> None:
