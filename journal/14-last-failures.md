@@ -53,6 +53,7 @@ old words were never read; in the other a renewal of the claims did repair's wor
 | 22970 | Promises 3 and 4. A desk had raised its epoch from 1 to 2 by itself, to list a withheld parcel again. After a crash the ledger's next epoch was 2 as well, so the same lots named other parcels, and a claim on one passed for a claim on another. | A life keeps to the epochs that leave its ledger's remainder by 8. Saving each in the ledger would fail while the wire is cut. The price is 8,000 such epochs a station instead of 65,000. | `test_a_new_life_does_not_reuse_the_lots_of_an_epoch_that_the_last_one_began_by_itself` |
 | 26049 | 17294 again, at the commit before its fix. | | |
 | 31584 | A "needless 503" from a station whose only mirror had a failing disk. The 503 was right: the fuzzer recorded such faults only of eject stations, which didn't matter until the checker asked which keeper was in trouble. | It records them of induct stations too. They excuse a 503, but not silence. | `test_a_failing_disk_excuses_a_503_but_not_silence` |
+| 34103 | Promise 3, frozen. A client raised a parcel's priority in a long freeze, and the desk listed it anew, which buries its claim for some milliseconds. | The station goes by the new rank at once, and lists it when the fleet stirs. | `test_a_new_priority_is_listed_only_once_the_fleet_stirs` |
 
 ## A test whose premise went away
 `test_deaf_neighbours_do_not_draw_all_the_questions_of_a_node_that_has_just_started` needs a claim to exist, and got one because parcels were listed with

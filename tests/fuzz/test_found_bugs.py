@@ -182,3 +182,20 @@ def test_a_new_life_does_not_reuse_the_lots_of_an_epoch_that_the_last_one_began_
     rig.split([])
     rig.run(1)
     assert rig.agreed() == {"b": 0}
+
+
+def test_a_new_priority_is_listed_only_once_the_fleet_stirs():
+    """Seed 34103. The station goes by it at once."""
+    rig = Rig()
+    station, member = rig.station(), rig.members[INDUCT]
+    rig.robot(0, 5)
+    rig.offer("a", "b")
+    rig.run(15)
+    changes, lots = rig.view_changes, len(rig.tasks)
+    station.offer("b", EJECT, member.now - 600, member.now, fresh=False)
+    rig.run(15)
+    assert (rig.view_changes, len(rig.tasks)) == (changes, lots)
+    rig.place(0, 5, halted=False)
+    rig.run(1)
+    assert len(rig.tasks) == lots + 1
+    assert station.award([0], member.now) == ("b", 0)

@@ -6,7 +6,7 @@ hears of a turn that it didn't make, that is from before a restart, and it lists
 
 A new epoch sweeps away the hall's claims on the old one, and the views of a fleet that has long stood still
 must not change. So a station that recovers late, in an emergency stop, opens when a robot can drive again or
-a parcel comes or goes. Nothing could be fetched before that anyway.
+a parcel comes or goes. Nothing could be fetched before that anyway. A new rank waits for the robots likewise.
 """
 
 from collections import deque
@@ -37,6 +37,7 @@ _FRESH_BID_S = 7.0
 _LIVES_APART = 8
 """A life keeps to epochs that leave the same remainder as its ledger's. Else the next life, which knows
 nothing of them, could begin in one of them and give its lots to other parcels."""
+_LOOK_EVERY_S = 0.25
 _JUST_STARTED_S = 5.0
 """The station's return is itself news for this long, so it may open even if the fleet stands still."""
 
@@ -48,6 +49,7 @@ class _Parcel:
     listed: Entry | None = None
     awarded: NodeId | None = None
     quiet_lot: int | None = None
+    reranked: bool = False  # since it was listed
 
 
 class AuctionDesk:
@@ -64,6 +66,8 @@ class AuctionDesk:
         self._started = NEVER
         self._opening = False
         """The ledger is ready, and its epoch is to begin once the fleet stirs."""
+        self._look_at = NEVER
+        """When to see again whether the fleet stands, while something is put off."""
         self._ledger_epoch = 0
         self._epoch = 0
         self._places: list[Entry] = []
@@ -85,6 +89,7 @@ class AuctionDesk:
         late = self._demand is None and now >= self._started + _JUST_STARTED_S
         if late and self._fleet_stands(self._gossip.beat.at(now)):
             self._recorder.count("auction_opening_put_off")
+            self._look_at = now
         else:
             self._open_if_put_off(now)
 
@@ -98,6 +103,8 @@ class AuctionDesk:
                 # An island may still have it in its old place, and no view may hold a parcel twice.
                 self._begin_epoch(beat_s)
             self._parcels[task] = _Parcel(eject, rank_s)
+        elif parcel.awarded is None and parcel.rank_s != rank_s and self._fleet_stands(beat_s):
+            parcel.rank_s, parcel.reranked, self._look_at = rank_s, True, now
         elif parcel.awarded is not None or parcel.rank_s != rank_s:
             self._end_quiet_award(parcel)
             parcel.awarded, parcel.rank_s = None, rank_s
@@ -169,11 +176,10 @@ class AuctionDesk:
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         gossip = self._gossip
         beat_s = gossip.hear(frames, now)
+        if now >= self._look_at:
+            self._look(now, beat_s)
         if self._demand is None:
             self._started = min(self._started, now)
-            if self._opening and not self._fleet_stands(beat_s):
-                self._open_if_put_off(now)
-        if self._demand is None:
             self._list_at = NEVER
         else:
             if any(entry.induct == self._me and self._is_foreign(entry) for entry in gossip.book.news):
@@ -184,7 +190,18 @@ class AuctionDesk:
             if now >= self._post_at:
                 self._post(self._demand.rate(now), now, beat_s)
         gossip.book.news.clear()
-        return min(self._post_at, self._list_at, now + gossip.speak(now, beat_s) - beat_s + 1e-6)
+        due = min(self._post_at, self._list_at, self._look_at)
+        return min(due, now + gossip.speak(now, beat_s) - beat_s + 1e-6)
+
+    def _look(self, now: float, beat_s: float) -> None:
+        if self._fleet_stands(beat_s):
+            self._look_at = now + _LOOK_EVERY_S
+            return
+        self._look_at = NEVER
+        self._open_if_put_off(now)
+        for task, parcel in self._parcels.items():
+            if parcel.reranked and parcel.listed is not None and parcel.awarded is None:
+                self._put_up(task, parcel.listed, now)
 
     def _open_if_put_off(self, now: float) -> None:
         if self._opening:
@@ -240,6 +257,7 @@ class AuctionDesk:
         parcel, beat_s = self._parcels[task], self._gossip.beat.at(now)
         self._end_quiet_award(parcel)
         rank = max(0, int((beat_s + parcel.rank_s - now) * TENTHS))
+        parcel.reranked = False
         parcel.listed = place._replace(turn=place.turn + 1, eject=parcel.eject, rank=rank)
         self._recorder.lot(parcel.listed.lot, task)
         self._write(parcel.listed, beat_s)
