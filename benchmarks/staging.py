@@ -22,7 +22,7 @@ from skerry.auction.book import Book
 from skerry.auction.demand import Demand
 from skerry.auction.digest import Digest
 from skerry.auction.entry import TENTHS, Entry
-from skerry.auction.notices import Notices, expecting
+from skerry.auction.notices import Notice, Notices, expecting
 from skerry.auction.plan import Plan
 from skerry.auction.tuning import Tuning
 from skerry.hub.names import NOBODY, NodeId
@@ -76,8 +76,7 @@ class Hall:
                 Setting(robot, self.floor, self.handling_s, b"", Random(f"{seed}/{robot}"), unused, unused),
                 self.book,
                 self.notices,
-                self.publish,
-                lambda notice, now: self.notices.merge(notice.pack(), now),
+                self,
                 tuning,
             )
             for robot in cast.robots
@@ -94,6 +93,12 @@ class Hall:
 
     def publish(self, entry: Entry, now: float) -> None:
         self.book.merge(entry.pack(), now)
+
+    def post(self, notice: Notice, now: float) -> None:
+        self.notices.merge(notice.pack(), now)
+
+    def answer_roll(self, robot: NodeId, now: float) -> None:
+        self.book.roll.merge(self.book.roll.answer(robot), now)
 
     def wake(self, robot: NodeId, at_s: float) -> None:
         if at_s < self.review_s[robot]:
@@ -179,6 +184,7 @@ class Hall:
                 return
 
     def think(self, now: float) -> None:
+        self.book.lapse(now)
         if self.book.news:
             for plan in self.plans:
                 plan.bundle.on_news(now)

@@ -80,8 +80,8 @@ def test_within_a_round_the_lower_cost_wins_whoever_bids(
     cost_s: float, more_s: float, a: int, b: int
 ) -> None:
     parcel = Entry(INDUCT, 0, 1, 1, eject=EJECT)
-    cheap = parcel.claimed(a, worth_of(cost_s, halted=False), 1)
-    dear = parcel.claimed(b, worth_of(cost_s + more_s, halted=False), 9)
+    cheap = parcel.claimed(a, worth_of(cost_s, NOW_S, halted=False), 1)
+    dear = parcel.claimed(b, worth_of(cost_s + more_s, NOW_S, halted=False), 9)
     assert cheap.pack() > dear.pack() > parcel.pack()
 
 

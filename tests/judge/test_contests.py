@@ -158,6 +158,6 @@ def test_an_auction_in_which_the_later_wall_clock_wins_is_caught(monkeypatch: py
 
 def test_so_is_one_whose_bids_are_times_of_arrival_on_a_wall_clock(monkeypatch: pytest.MonkeyPatch) -> None:
     def bug(entry: Entry, skew_s: int) -> Entry:
-        return entry._replace(worth=worth_of(entry.cost_s + skew_s, halted=entry.halted))
+        return entry._replace(worth=worth_of(entry.bid_s + skew_s, 0, halted=entry.halted))
 
     assert with_a_clock(monkeypatch, bug).false_bids

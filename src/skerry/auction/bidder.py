@@ -27,7 +27,7 @@ class AuctionBidder:
         self.goal: NodeId | None = None
         self._setting = setting
         self._gossip = gossip = Gossip(setting, radio, tuning, setting.recorder.view)
-        self._plan = Plan(setting, gossip.book, gossip.notices, gossip.publish, gossip.post, tuning)
+        self._plan = Plan(setting, gossip.book, gossip.notices, gossip, tuning)
         self._tuning = tuning
         self._claims: list[Entry] = []
         """As of the last review."""
@@ -79,7 +79,7 @@ class AuctionBidder:
 
     def _think(self, now: float, beat_s: float) -> None:
         book, bundle = self._gossip.book, self._plan.bundle
-        for entry in defences(book, self._claims, self._tuning):
+        for entry in defences(book, self._claims, self._tuning, beat_s):
             self._setting.recorder.count("auction_claim_defended")
             self._gossip.publish(entry, beat_s)
         bundle.on_news(beat_s)

@@ -2,14 +2,17 @@
 
 Merging keeps the greater entry, so it is commutative, associative and idempotent: loss, reordering and
 the reunion of islands are one case. Two things take entries away, and every node does both alike. A claim
-lapses when the beat passes its expiry. A station's new epoch sweeps away its older ones.
+lapses once it is past its expiry and the roll doesn't vouch for it.
+A station's new epoch sweeps away its older ones.
 """
 
 import math
 from collections.abc import Callable
+from heapq import heappop, heappush
 
 from skerry.auction.digest import Digest
-from skerry.auction.entry import LOT_BYTES, PLACE_BYTES, TENTHS, Entry, Place, expiry_of, induct_of, unpack
+from skerry.auction.entry import PLACE_BYTES, TENTHS, Entry, Place, induct_of, lot_of, unpack, worth_of
+from skerry.auction.roll import CALL_S, Roll
 from skerry.hub.floor import Floor
 from skerry.hub.names import NOBODY, Kind, NodeId
 from skerry.hub.ports import LEASE_S
@@ -18,11 +21,15 @@ NEVER = float("inf")
 _CALM_S = 2.0
 _STIR_FADE_S = 0.5
 _LONGEST_LEASE_S = LEASE_S + 1
+_OVERDUE_S = 8.0
+"""The roll doesn't vouch for a claim whose robot should have arrived this long before the call: a robot that
+is still coming would have said so, and one that is deaf may never learn that its withdrawal was lost."""
 
 
 class Book:
     def __init__(self, floor: Floor, digest: Digest, on_view: Callable[[int, NodeId], None]) -> None:
         self.digest = digest
+        self.roll = Roll()
         self.packed: dict[Place, bytes] = {}
         self.current: set[bytes] = set()
         """The values of `packed`, to sift what is heard without unpacking it."""
@@ -33,11 +40,13 @@ class Book:
         """When each place last got a new parcel or a new claimant."""
         self.epochs: dict[NodeId, int] = {}
         self.news: list[Entry] = []
-        """Changes other than renewals, for the bidder or the desk to take away at every step."""
+        """Changes, for the bidder or the desk to take away at every step."""
         self._stir = 0.0
         self.stirred_s = self._renamed_s = 0.0
         """When claims began to change hands after the last calm."""
-        self.next_lapse_s = NEVER
+        self.next_lapse_s = 0.0
+        self._expiries: list[tuple[int, bytes]] = []
+        self._overdue_worth = 0
         self._on_view = on_view
         self._inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
         self._ejects = range(Kind.EJECT, Kind.EJECT + len(floor.ejects))
@@ -53,11 +62,13 @@ class Book:
         entry = unpack(packed)
         if entry.expiry:
             lease_s = entry.expiry / TENTHS - beat_s
-            if lease_s <= 0:
-                return self.merge(entry.unclaimed().pack(), beat_s)
             if lease_s > _LONGEST_LEASE_S:
                 return False
-            self.next_lapse_s = min(self.next_lapse_s, entry.expiry / TENTHS)
+            if lease_s > 0:
+                heappush(self._expiries, (entry.expiry, packed))
+                self.next_lapse_s = min(self.next_lapse_s, entry.expiry / TENTHS)
+            elif not self._vouched_for(entry):
+                return self.merge(entry.unclaimed().pack(), beat_s)
         elif entry.robot != NOBODY:
             return False
         # What a node with another map, or a captured one, could use to wedge the others is kept out.
@@ -72,15 +83,24 @@ class Book:
         return True
 
     def lapse(self, beat_s: float) -> None:
-        """Claims are renewed long before they end, so this comes round only every few seconds."""
-        self.next_lapse_s = NEVER
-        for key, held in list(self.packed.items()):
-            if expiry_s := expiry_of(held) / TENTHS:
-                if expiry_s > beat_s:
-                    self.next_lapse_s = min(self.next_lapse_s, expiry_s)
-                else:
-                    entry = unpack(held).unclaimed()
-                    self._put(key, entry, entry.pack(), held, beat_s)
+        """Claims end at their own expiry, or with a call of the roll."""
+        expired, expiries = [], self._expiries
+        while expiries and expiries[0][0] / TENTHS <= beat_s:
+            if (packed := heappop(expiries)[1]) in self.current:
+                expired.append(unpack(packed))
+        if self.roll.advance(beat_s):
+            self._overdue_worth = worth_of(0, self.roll.call * CALL_S - _OVERDUE_S, halted=False)
+            expired += [
+                entry
+                for parcels in self.parcels.values()
+                for entry in parcels.values()
+                if 0 < entry.expiry / TENTHS <= beat_s
+            ]
+        for entry in expired:
+            if not self._vouched_for(entry) and (held := entry.pack()) in self.current:
+                entry = entry.unclaimed()
+                self._put(entry.key, entry, entry.pack(), held, beat_s)
+        self.next_lapse_s = min((self.roll.call + 1) * CALL_S, expiries[0][0] / TENTHS if expiries else NEVER)
 
     def parcel(self, key: Place) -> Entry | None:
         parcels = self.parcels.get(induct_of(key))
@@ -99,8 +119,11 @@ class Book:
         """When the last of a station's claimants will arrive; never, if a parcel has none that can drive."""
         if induct not in self._weakest_s:
             parcels = self.parcels[induct].values()
-            self._weakest_s[induct] = max([NEVER if entry.halted else entry.eta_s for entry in parcels])
+            self._weakest_s[induct] = max([NEVER if entry.halted else entry.bid_s for entry in parcels])
         return self._weakest_s[induct]
+
+    def _vouched_for(self, entry: Entry) -> bool:
+        return entry.worth < self._overdue_worth and self.roll.vouches_for(entry.robot, halted=entry.halted)
 
     def _put(self, key: Place, entry: Entry, packed: bytes, held: bytes, beat_s: float) -> None:
         self.current.discard(held)
@@ -118,9 +141,7 @@ class Book:
             self._oldest.pop(induct, None)
             self.named_s[key] = beat_s
             if named != NOBODY:
-                self._on_view(int.from_bytes(held[:LOT_BYTES]), named := NOBODY)
-        elif robot == named and entry.renews(before):
-            return
+                self._on_view(lot_of(held), named := NOBODY)
         self.news.append(entry)
         self._weakest_s.pop(induct, None)
         if entry.eject == NOBODY:
@@ -134,7 +155,7 @@ class Book:
                 self._stir, self._renamed_s = self.stir(beat_s), beat_s
             self._stir += 1
             self.named_s[key] = beat_s
-            self._on_view(int.from_bytes(packed[:LOT_BYTES]), robot)
+            self._on_view(lot_of(packed), robot)
 
     def _sweep(self, induct: NodeId, beat_s: float) -> None:
         if induct not in self.epochs:

@@ -5,40 +5,38 @@ bids are always dearer than earlier ones, which is the condition under which CBB
 parcel releases nothing: those after it have only come nearer, and are priced anew.
 """
 
-import math
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from heapq import heappop, heappush
 
 from skerry.auction.book import NEVER, Book
 from skerry.auction.entry import TENTHS, Entry, Place, induct_of, worth_of
 from skerry.auction.market import Market
 from skerry.auction.notices import Notices
+from skerry.auction.roll import CALL_S
 from skerry.auction.trips import Trips
 from skerry.auction.tuning import Tuning
+from skerry.auction.voice import Voice
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import LEASE_S, Setting
 
 _SOONEST_RENEWAL_S = 0.05
-_SLIP_S = 6.0
-_LAST_RENEWAL_S = 1.8
+_GAIN_S = 6.0
+_SLIP_S = 3.0
+"""A bid is restated at once if it has gained the first, and once a call if it is out by the second."""
+_SLACK_S = 4.5
+_HALTED_SLACK_S = 3.0
+"""The roll is answered at the last call that leaves the answer this long to cross the hall."""
 _HALTED_LEASE_S = 6.5
 """A still fleet has a lease and 2 s to come to rest after a split, and lapsed claims must be sold anew."""
 
 
 class Bundle:
-    def __init__(
-        self,
-        setting: Setting,
-        book: Book,
-        notices: Notices,
-        publish: Callable[[Entry, float], None],
-        tuning: Tuning,
-    ) -> None:
+    def __init__(self, setting: Setting, book: Book, notices: Notices, voice: Voice, tuning: Tuning) -> None:
         self.places: list[Place] = []
         self._me = setting.me
         self._book = book
         self._notices = notices
-        self._publish = publish
+        self._voice = voice
         self._tuning = tuning
         self._market = Market(setting, book, notices, tuning)
         self._legs: list[Trips] = []
@@ -96,7 +94,7 @@ class Bundle:
         while len(self.places) < self._tuning.bundle:
             mine = held.pop(0) if held else None
             tradable = mine is None or self._tradable(mine)
-            if mine and tradable and trips.cost_s(mine.induct) > mine.cost_s + market.margin_s(mine.cost_s):
+            if mine and tradable and self._fallen_behind(mine, trips):
                 self._withdraw(mine, beat_s)  # the robot's plans have changed; others should have a fair go
                 continue
             if tradable and (choice := market.choose(trips, mine, shunned, first=not self.places)):
@@ -127,6 +125,10 @@ class Bundle:
         market = self._market
         return market.trading and market.beat_s >= self._book.named_s[mine.key] + self._tuning.settle_s
 
+    def _fallen_behind(self, mine: Entry, trips: Trips) -> bool:
+        promised_s = mine.remaining_s(self._market.beat_s)
+        return trips.cost_s(mine.induct) > promised_s + self._market.margin_s(promised_s)
+
     def _still_held(self, shunned: Collection[NodeId]) -> list[Entry]:
         held = []
         for position, entry in enumerate(self.entries()):
@@ -138,23 +140,25 @@ class Bundle:
         return held
 
     def _state(self, entry: Entry, cost_s: float) -> float:
-        """Makes or renews a claim if that is due, and says when it next will be."""
-        market = self._market
-        beat_s, halted = market.beat_s, market.halted
-        restate = entry.halted != halted or cost_s < market.remaining_s(entry) - _SLIP_S
-        if entry.robot != self._me or restate or beat_s >= self._renewal_s(entry):
+        """Makes, corrects or renews a claim if that is due, and says when the next renewal is."""
+        beat_s, halted = self._market.beat_s, self._market.halted
+        if entry.robot != self._me or entry.halted != halted or self._is_out(entry, cost_s):
             expiry = int((beat_s + (_HALTED_LEASE_S if halted else LEASE_S)) * TENTHS)
-            entry = entry.claimed(self._me, worth_of(cost_s, halted=halted), expiry)
-            self._publish(entry, beat_s)
+            entry = entry.claimed(self._me, worth_of(cost_s, beat_s, halted=halted), expiry)
+            self._voice.publish(entry, beat_s)
+        if beat_s >= self._renewal_s(entry):
+            self._voice.answer_roll(self._me, beat_s)
         return max(self._renewal_s(entry), beat_s + _SOONEST_RENEWAL_S)
 
+    def _is_out(self, entry: Entry, cost_s: float) -> bool:
+        beat_s = self._market.beat_s
+        slip_s = cost_s + (0.0 if entry.halted else beat_s) - entry.bid_s
+        rested = beat_s >= self._book.changed_s[entry.key] + CALL_S
+        return slip_s < -_GAIN_S or (rested and abs(slip_s) > _SLIP_S)
+
     def _renewal_s(self, entry: Entry) -> float:
-        period_s, expiry_s = self._tuning.renew_s, entry.expiry / TENTHS
-        made_s = expiry_s - (_HALTED_LEASE_S if entry.halted else LEASE_S)
-        if not self._tuning.renew_in_step:
-            return made_s + period_s
-        earliest_s = max(made_s, self._book.named_s[entry.key]) + period_s / 2
-        return min(math.ceil(earliest_s / period_s) * period_s, expiry_s - _LAST_RENEWAL_S)
+        ends_s = max(entry.expiry / TENTHS, self._book.roll.good_until_s(self._me, halted=entry.halted))
+        return (ends_s - (_HALTED_SLACK_S if entry.halted else _SLACK_S)) // CALL_S * CALL_S
 
     def _withdraw(self, entry: Entry, beat_s: float) -> None:
-        self._publish(entry.claimed(NOBODY, 0, int((beat_s + LEASE_S) * TENTHS)), beat_s)
+        self._voice.publish(entry.claimed(NOBODY, 0, int((beat_s + LEASE_S) * TENTHS)), beat_s)

@@ -12,12 +12,12 @@ from skerry.auction.entry import Entry, worth_of
 from skerry.auction.tuning import Tuning
 
 
-def defences(book: Book, claims: Sequence[Entry], tuning: Tuning) -> Iterator[Entry]:
+def defences(book: Book, claims: Sequence[Entry], tuning: Tuning, beat_s: float) -> Iterator[Entry]:
     """`claims` are the robot's own, as it last made them."""
     for mine in claims:
         held = book.parcel(mine.key)
         if held is None or held.robot == mine.robot or held.round <= mine.round or held.lot != mine.lot:
             continue
         margin_s = tuning.narrow_margin_s if mine.halted else tuning.margin_s
-        if held.worth < worth_of(mine.cost_s + margin_s, halted=mine.halted):
+        if held.worth < worth_of(mine.remaining_s(beat_s) + margin_s, beat_s, halted=mine.halted):
             yield mine._replace(round=held.round)

@@ -22,6 +22,11 @@ _SCRAMBLE = 0x9E3779B97F4A7C15
 SALTS = _HASH_BYTES // _PRINT_BYTES
 
 
+def hash_of(packed: bytes) -> int:
+    """Not a CRC: that is linear under XOR, so two like changes to two places would cancel out."""
+    return int.from_bytes(packed) * _SCRAMBLE % _PRIME
+
+
 class Digest:
     def __init__(self) -> None:
         self.whole = 0
@@ -37,8 +42,7 @@ class Digest:
         hashes = self._hashes[bucket]
         change = hashes.pop(key, 0)
         if packed:
-            # Not a CRC: that is linear under XOR, so two like changes to two places would cancel out.
-            hashes[key] = hashed = int.from_bytes(packed) * _SCRAMBLE % _PRIME
+            hashes[key] = hashed = hash_of(packed)
             change ^= hashed
         deltas, left_s = self.deltas, self.left_s
         if len(left_s) >= _REMEMBERED or len(deltas) >= _REMEMBERED:

@@ -1,34 +1,35 @@
-"""An entry: all that the hall knows about one place on one belt, in 23 bytes that sort by precedence.
+"""An entry: all that the hall knows about one place on one belt, in 25 bytes that sort by precedence.
 
     induct, place | epoch, turn | round, worth, robot, expiry | eject, rank
     which place     the station   the claim: any robot          the parcel
 
 Of two entries for a place, the greater byte string wins, and that is the whole of consensus. The station
 raises `turn` whenever a parcel comes or goes, which buries every claim on the last one: no tombstones.
-Within a turn a later round wins, then the better bid, then the higher robot, then the later renewal.
+Within a turn a later round wins, then the better bid, then the higher robot, then the later lease.
 A robot opens a round only to take back a bid of its own. Times are tenths of a second of the beat.
+
+A robot that can drive bids the beat at which it will arrive, which stays true while it drives. A halted one
+bids how long it would need, which stays true while it stands. So a bid is made once, and the roll renews it.
 """
 
 import struct
 from typing import NamedTuple
 
 from skerry.hub.names import NOBODY, NodeId
-from skerry.hub.ports import LEASE_S
 
-_LAYOUT = struct.Struct(">HBHHHHHIHI")
+_LAYOUT = struct.Struct(">HBHHHIHIHI")
 ENTRY_BYTES = _LAYOUT.size
 PLACE_BYTES = 3
-LOT_BYTES = 7
+_LOT_BYTES = 7
 PLACES = 256
 LAST_COUNT = 0xFFFF
 
 TENTHS = 10
-_MOBILE = 0x8000
-UNBEATABLE = 0xFFFF
+_MOBILE = 1 << 31
+UNBEATABLE = 2 * _MOBILE - 1
 """Worth more than any robot can bid."""
-_DEAREST = 0x7FFD
-_COST_STEPS = 4
-_SLIP_S = 2.0
+_LATEST = _MOBILE - 2
+_STEPS = 4
 
 Place = bytes
 """An entry's first three bytes."""
@@ -56,29 +57,20 @@ class Entry(NamedTuple):
     @property
     def lot(self) -> int:
         """Names the parcel in this place in this turn."""
-        return self.induct << 40 | self.place << 32 | self.epoch << 16 | self.turn
-
-    @property
-    def cost_s(self) -> float:
-        """How long the claimant needed to reach the dock when it last renewed."""
-        return max(0, _DEAREST + 1 - (self.worth & ~_MOBILE)) / _COST_STEPS
+        return lot_of(self.pack())
 
     @property
     def halted(self) -> bool:
         return self.worth < _MOBILE
 
     @property
-    def eta_s(self) -> float:
-        """The beat at which the claimant will reach the dock, if it can drive."""
-        return self.expiry / TENTHS - LEASE_S + self.cost_s
+    def bid_s(self) -> float:
+        """The beat at which the claimant will reach the dock; if it is halted, how long it would need."""
+        return (_LATEST - self.worth % _MOBILE) / _STEPS
 
-    def renews(self, before: "Entry") -> bool:
-        """Whether this only says again what `before` said, give or take a few seconds."""
-        if self.robot != before.robot or self.robot == NOBODY or self.halted != before.halted:
-            return False
-        if self.halted:
-            return self.worth == before.worth
-        return abs(self.eta_s - before.eta_s) <= _SLIP_S
+    def remaining_s(self, beat_s: float) -> float:
+        """How far the claimant should be from the dock by now."""
+        return self.bid_s if self.halted else max(0.0, self.bid_s - beat_s)
 
     def unclaimed(self) -> "Entry":
         """What is left when the claim has lapsed."""
@@ -95,14 +87,15 @@ def unpack(packed: bytes) -> Entry:
     return tuple.__new__(Entry, _LAYOUT.unpack(packed))
 
 
+def lot_of(packed: bytes) -> int:
+    return int.from_bytes(packed[:_LOT_BYTES])
+
+
 def induct_of(key: Place) -> NodeId:
     return key[0] << 8 | key[1]
 
 
-def expiry_of(packed: bytes) -> int:
-    return int.from_bytes(packed[13:17])
-
-
-def worth_of(cost_s: float, *, halted: bool) -> int:
+def worth_of(cost_s: float, beat_s: float, *, halted: bool) -> int:
     """Higher is better, and any robot that can drive beats any that can't. Never 0: that is no bid."""
-    return (0 if halted else _MOBILE) + _DEAREST + 1 - min(_DEAREST, max(0, round(cost_s * _COST_STEPS)))
+    bid_s = max(0.0, cost_s) + (0.0 if halted else beat_s)
+    return (0 if halted else _MOBILE) + max(1, _LATEST - round(bid_s * _STEPS))

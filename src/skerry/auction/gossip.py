@@ -16,6 +16,8 @@ from skerry.auction.message import HEAD_BYTES, MOST_ITEMS, Message
 from skerry.auction.neighbours import Neighbours
 from skerry.auction.notices import NOTICE_BYTES, Notice, Notices
 from skerry.auction.repair import Repair
+from skerry.auction.roll import PAGE_BYTES
+from skerry.auction.roll_call import RollCall
 from skerry.auction.tuning import Tuning
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Radio, Setting
@@ -37,7 +39,7 @@ class Gossip:
         self.beat = self._link.beat
         self.book = Book(setting.floor, self._digest, on_view)
         self.notices = Notices()
-        self.neighbours = Neighbours(setting.me, tuning, radio.kbit_s)
+        self.neighbours = Neighbours(setting, tuning, radio.kbit_s)
         self._room = self._link.payload_bytes - HEAD_BYTES
         self._tuning = tuning
         self._random = setting.random
@@ -47,6 +49,7 @@ class Gossip:
         """Places to send, and how many times."""
         self._repeats: dict[Place, int] = {}
         self._postbox: dict[bytes, bytes] = {}
+        self._roll_call = RollCall(self.book.roll, self.neighbours, tuning)
         self._repair = Repair(setting, self.book, self.neighbours, self._outbox, tuning)
         self._repeat_s = NEVER
         self._beacon_s = self._fade_s = self._due_s = 0.0
@@ -69,13 +72,21 @@ class Gossip:
         self._postbox[packed[:2]] = packed
         self._due_s = self._beacon_s = beat_s
 
+    def answer_roll(self, robot: NodeId, beat_s: float) -> None:
+        self._roll_call.answer(robot, beat_s)
+
+    def keep_time(self, now: float) -> float:
+        """Ends what has lapsed, and returns the beat."""
+        beat_s = self.beat.at(now)
+        if beat_s >= self.book.next_lapse_s:
+            self.book.lapse(beat_s)
+        return beat_s
+
     def hear(self, frames: Sequence[bytes], now: float) -> float:
         """Merges what was heard, and returns the beat."""
         heard = self._link.hear(frames, now)
-        beat_s = self.beat.at(now)
-        book, repair = self.book, self._repair
-        if beat_s >= book.next_lapse_s:
-            book.lapse(beat_s)
+        beat_s = self.keep_time(now)
+        roll, repair = self.book.roll, self._repair
         unequal = []
         for sender, payload in heard:
             said = self._read(payload)
@@ -83,10 +94,9 @@ class Gossip:
                 self._count("radio_malformed")
                 continue
             self.neighbours.heard[sender] = said
-            if said.entries and not book.current.issuperset(said.entries):
-                self.take_entries(said.entries, beat_s)
-            if said.notices and not self.notices.current.issuperset(said.notices):
-                self.take_notices(said.notices, beat_s)
+            self.take(said, beat_s)
+            if said.roll != roll.digest and not said.behind:
+                self._roll_call.on_difference(repair.in_flight_s, beat_s)
             if said.digest != self._digest.whole or repair.unequal:
                 unequal.append((sender, said))
         if unequal and self._tuning.repair:
@@ -96,10 +106,19 @@ class Gossip:
             self._due_s = min(self._due_s, repair.ask_s)
         return beat_s
 
-    def take_entries(self, entries: Sequence[bytes], beat_s: float) -> None:
+    def take(self, said: Message, beat_s: float) -> None:
+        """Pages first, since they may vouch for the entries."""
+        if said.pages:
+            self._roll_call.take(said.pages, beat_s)
+        if said.entries and not self.book.current.issuperset(said.entries):
+            self._take_entries(said.entries, beat_s)
+        if said.notices and not self.notices.current.issuperset(said.notices):
+            self._take_notices(said.notices, beat_s)
+
+    def _take_entries(self, entries: Sequence[bytes], beat_s: float) -> None:
         book = self.book
         current, held = book.current, book.packed
-        sends = int(self.neighbours.sends + self._random.random())
+        sends = self.neighbours.draw_sends()
         for packed in entries:
             if packed not in current:
                 key = packed[:PLACE_BYTES]
@@ -109,7 +128,7 @@ class Gossip:
                 elif key not in self._outbox:
                     self._repair.mend(key, beat_s)
 
-    def take_notices(self, notices: Sequence[bytes], beat_s: float) -> None:
+    def _take_notices(self, notices: Sequence[bytes], beat_s: float) -> None:
         current, merge = self.notices.current, self.notices.merge
         passing = not self.neighbours.quiet and len(self._postbox) < _MOST_NOTICES_WAITING
         for packed in notices:
@@ -118,8 +137,8 @@ class Gossip:
 
     def speak(self, now: float, beat_s: float) -> float:
         """Sends what is due, and says at which beat to be called again."""
-        if beat_s < self._due_s and not self._outbox:
-            return self._due_s
+        if not self._outbox and beat_s < (due_s := min(self._due_s, self._roll_call.due_s)):
+            return due_s
         if beat_s >= self.neighbours.census_s:
             self.neighbours.census(beat_s)
         if beat_s >= self._fade_s:
@@ -130,20 +149,31 @@ class Gossip:
             self._repeats, self._repeat_s = {}, NEVER
         while self._credit_s <= beat_s:
             asked, inventory = self._repair.question(self._room, beat_s)
-            if not (inventory or self._outbox or beat_s >= self._beacon_s):
+            if not (inventory or self._outbox or beat_s >= min(self._beacon_s, self._roll_call.due_s)):
                 break
             self._send(asked, inventory, now, beat_s)
-        wanted_s = beat_s if self._outbox else min(self._beacon_s, self._repair.ask_s, self._repeat_s)
+        timers_s = self._beacon_s, self._repair.ask_s, self._repeat_s, self._roll_call.due_s
+        wanted_s = beat_s if self._outbox else min(timers_s)
         self._due_s = min(max(wanted_s, self._credit_s), self.book.next_lapse_s)
         return self._due_s
 
     def _send(self, asked: NodeId, inventory: bytes, now: float, beat_s: float) -> None:
         room = self._room - len(inventory)
+        pages = self._roll_call.next_pages(min(MOST_ITEMS, room // PAGE_BYTES), beat_s)
+        room -= len(pages) * PAGE_BYTES
         entries = self._next_entries(min(MOST_ITEMS, room // ENTRY_BYTES), beat_s)
         notices = self._next_notices(min(MOST_ITEMS, (room - len(entries) * ENTRY_BYTES) // NOTICE_BYTES))
         near, digest = self.neighbours, self._digest
-        standing = digest.whole, bytes(digest.buckets), near.spot, near.degree, near.quiet, bool(self._outbox)
-        payload = Message(entries, notices, *standing, asked, inventory).pack()
+        standing = (
+            digest.whole,
+            bytes(digest.buckets),
+            self.book.roll.digest,
+            near.spot,
+            near.degree,
+            near.quiet,
+            bool(self._outbox),
+        )
+        payload = Message(entries, notices, pages, *standing, asked, inventory).pack()
         self._link.send(payload, now)
         spent_s = (len(payload) + _AIR_OVERHEAD_BYTES) / near.bytes_s
         self._credit_s = max(self._credit_s, beat_s - _CREDIT_S) + spent_s

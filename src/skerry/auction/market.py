@@ -89,10 +89,6 @@ class Market:
                 return choice
         return None
 
-    def remaining_s(self, entry: Entry) -> float:
-        """How far its claimant should be from the dock by now."""
-        return entry.cost_s if entry.halted else max(0.0, entry.eta_s - self.beat_s)
-
     def margin_s(self, cost_s: float) -> float:
         return max(self._margin_s, self._tuning.margin_share * cost_s)
 
@@ -116,7 +112,7 @@ class Market:
         for entry in self._in_order(induct):
             if entry.robot == self._me or (entry.robot == NOBODY and mine is None):
                 return None
-            if entry.robot == NOBODY or self.remaining_s(entry) > cost_s + _APPROACH_MARGIN_S:
+            if entry.robot == NOBODY or entry.remaining_s(self.beat_s) > cost_s + _APPROACH_MARGIN_S:
                 settled = self.beat_s >= self._book.named_s[entry.key] + self._tuning.settle_s * 0.75
                 return entry if settled else None
         return None
@@ -145,7 +141,7 @@ class Market:
                 continue
             # The dock serves one at a time, so nothing is gained by coming before a parcel's turn.
             turn_s = 0.0 if self.halted else position * self._handling_s
-            theirs_s = self.remaining_s(entry)
+            theirs_s = entry.remaining_s(self.beat_s)
             stuck = entry.halted and self.beat_s > self._halted_s + _RESTART_GRACE_S
             gain_s = NEVER if stuck else theirs_s - max(cost_s, turn_s) - self.margin_s(theirs_s)
             if gain_s > best_gain_s:

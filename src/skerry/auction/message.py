@@ -1,4 +1,4 @@
-"""What one frame says: how the sender and its book stand, then entries, notices and perhaps an inventory."""
+"""What one frame says: how the sender stands, then entries, notices, pages and perhaps an inventory."""
 
 import struct
 from collections.abc import Sequence
@@ -9,9 +9,10 @@ from skerry.auction.columns import squeeze, unsqueeze
 from skerry.auction.digest import BUCKETS
 from skerry.auction.entry import ENTRY_BYTES
 from skerry.auction.notices import NOTICE_BYTES
+from skerry.auction.roll import PAGE_BYTES
 from skerry.hub.names import NOBODY, NodeId
 
-_HEAD = struct.Struct(f">I{BUCKETS}sHBBBH")
+_HEAD = struct.Struct(f">I{BUCKETS}sHHBBBBH")
 HEAD_BYTES = _HEAD.size
 MOST_ITEMS = 127
 _SQUEEZED = 0x80
@@ -23,8 +24,10 @@ _QUIET = 0x40
 class Message(NamedTuple):
     entries: Sequence[bytes] = ()
     notices: Sequence[bytes] = ()
+    pages: Sequence[bytes] = ()
     digest: int = 0
     buckets: bytes = bytes(BUCKETS)
+    roll: int = 0
     spot: int = 0
     """Roughly where the sender is: equal for nodes that stand together."""
     degree: int = 0
@@ -44,27 +47,41 @@ class Message(NamedTuple):
             rows
         ):
             entries, rows = entries | _SQUEEZED, squeezed
-        head = _HEAD.pack(self.digest, self.buckets, self.spot, flags, entries, len(self.notices), self.asked)
-        return b"".join((head, rows, *self.notices, self.inventory))
+        counts = entries, len(self.notices), len(self.pages)
+        head = _HEAD.pack(self.digest, self.buckets, self.roll, self.spot, flags, *counts, self.asked)
+        return b"".join((head, rows, *self.notices, *self.pages, self.inventory))
 
 
 def read(payload: bytes) -> Message | None:
     if len(payload) < HEAD_BYTES:
         return None
-    digest, buckets, spot, flags, entries, notices, asked = _HEAD.unpack_from(payload)
+    digest, buckets, roll, spot, flags, entries, notices, pages, asked = _HEAD.unpack_from(payload)
     rest = payload[HEAD_BYTES:]
     if entries & _SQUEEZED:
         entries -= _SQUEEZED
         rest = b"".join(unsqueeze(rest, entries) or ())
-    body = _body(entries, notices)
-    if len(rest) < body.size:
+    notices_at = entries * ENTRY_BYTES
+    pages_at = notices_at + notices * NOTICE_BYTES
+    inventory_at = pages_at + pages * PAGE_BYTES
+    if len(rest) < inventory_at:
         return None
-    items = body.unpack_from(rest)
-    standing = flags % _QUIET, flags & _QUIET > 0, flags >= _BEHIND
-    fields = items[:entries], items[entries:], digest, buckets, spot, *standing, asked, rest[body.size :]
+    fields = (
+        _rows(ENTRY_BYTES, entries).unpack_from(rest) if entries else (),
+        _rows(NOTICE_BYTES, notices).unpack_from(rest, notices_at) if notices else (),
+        _rows(PAGE_BYTES, pages).unpack_from(rest, pages_at) if pages else (),
+        digest,
+        buckets,
+        roll,
+        spot,
+        flags % _QUIET,
+        flags & _QUIET > 0,
+        flags >= _BEHIND,
+        asked,
+        rest[inventory_at:],
+    )
     return tuple.__new__(Message, fields)
 
 
-@lru_cache(maxsize=128)
-def _body(entries: int, notices: int) -> struct.Struct:
-    return struct.Struct(f"{ENTRY_BYTES}s" * entries + f"{NOTICE_BYTES}s" * notices)
+@lru_cache(maxsize=256)
+def _rows(width: int, count: int) -> struct.Struct:
+    return struct.Struct(f"{width}s" * count)

@@ -10,6 +10,7 @@ from skerry.auction.message import Message
 from skerry.auction.tuning import Tuning
 from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import NodeId
+from skerry.hub.ports import Setting
 
 _CENSUS_S = 0.5
 _MOST_SENDS = 3.0
@@ -20,24 +21,28 @@ _SPOT_M = 3.0
 
 
 class Neighbours:
-    def __init__(self, me: NodeId, tuning: Tuning, kbit_s: float) -> None:
+    def __init__(self, setting: Setting, tuning: Tuning, kbit_s: float) -> None:
         self.heard: dict[NodeId, Message] = {}
         """The last word of each since the last census."""
         self.spot = 0
         self.degree = 0
         self.quiet = False
-        self.sends = _MOST_SENDS
+        self._sends = _MOST_SENDS
         """How many times to pass each change on; a fraction is a chance."""
         self.beacon_s = tuning.beacon_s / 2
         self.census_s = 0.0
         self._airtime_bytes_s = kbit_s * 125 * tuning.airtime_share
         self.bytes_s = self._airtime_bytes_s / FEW
-        self._me = me
+        self._me = setting.me
+        self._random = setting.random
         self._tuning = tuning
 
     def move_to(self, floor: Floor, cell: Cell) -> None:
         x, y = (int(part * floor.cell_m / _SPOT_M) & 0xFF for part in floor.xy(cell))
         self.spot = x << 8 | y
+
+    def draw_sends(self) -> int:
+        return int(self._sends + self._random.random())
 
     def census(self, beat_s: float) -> None:
         heard, self.heard = self.heard, {}
@@ -50,7 +55,7 @@ class Neighbours:
             sum(said.spot == self.spot and node > self._me for node, said in heard.items()) >= tuning.voices
         )
         degrees = [said.degree for said in heard.values()] or [0]
-        self.sends = 0.0 if self.quiet else max(1.0, min(_MOST_SENDS, tuning.copies / max(1, min(degrees))))
+        self._sends = 0.0 if self.quiet else max(1.0, min(_MOST_SENDS, tuning.copies / max(1, min(degrees))))
         self.bytes_s = self._airtime_bytes_s / max(FEW, self.degree, *degrees)
         if self.quiet:  # nobody has counted it in
             self.bytes_s /= _QUIET_SHARE

@@ -8,17 +8,18 @@ from skerry.auction.entry import ENTRY_BYTES
 from skerry.auction.gossip import Gossip
 from skerry.auction.message import HEAD_BYTES, Message
 from skerry.auction.notices import NOTICE_BYTES
+from skerry.auction.roll import CALLS_KEPT, PAGE_BYTES
 from skerry.hub.names import NodeId
 from skerry.hub.strategy import NOTE_BYTES
 
 _HEAD = struct.Struct(">HQ")  # the writer, and its beat in milliseconds
-_MOST_ENTRIES = (NOTE_BYTES - _HEAD.size - HEAD_BYTES - NOTICE_BYTES) // ENTRY_BYTES
+_MOST_ENTRIES = (NOTE_BYTES - _HEAD.size - HEAD_BYTES - NOTICE_BYTES - CALLS_KEPT * PAGE_BYTES) // ENTRY_BYTES
 
 
 def write_note(gossip: Gossip, node: NodeId, entries: Sequence[bytes], now: float) -> bytes:
-    """The beat, these entries, and the node's own notice."""
+    """The beat, these entries, and the node's own notice and answers to the roll."""
     notice = gossip.notices.packed.get(node)
-    said = Message(entries[:_MOST_ENTRIES], [notice] if notice else [])
+    said = Message(entries[:_MOST_ENTRIES], [notice] if notice else [], [*gossip.book.roll.pages_of(node)])
     return _HEAD.pack(node, int(gossip.beat.at(now) * 1000)) + said.pack()
 
 
@@ -28,6 +29,5 @@ def read_note(gossip: Gossip, note: bytes, now: float) -> tuple[NodeId, float] |
         return None
     writer, beat_ms = _HEAD.unpack_from(note)
     gossip.beat.catch_up(beat_ms / 1000, now)
-    gossip.take_entries(said.entries, gossip.beat.at(now))
-    gossip.take_notices(said.notices, gossip.beat.at(now))
+    gossip.take(said, gossip.keep_time(now))
     return writer, beat_ms / 1000

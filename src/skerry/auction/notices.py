@@ -50,7 +50,7 @@ class Notice(NamedTuple):
 
     def as_claim(self, parcel: Entry) -> Entry:
         """A robot's notice is a bid for its station's next parcel, with a lease from when it was made."""
-        worth = worth_of(self.figure / _ETA_STEPS, halted=self.halted)
+        worth = worth_of(self.figure / _ETA_STEPS, self.stamp / TENTHS, halted=self.halted)
         return parcel.claimed(self.node, worth, self.stamp + int(LEASE_S * TENTHS))
 
 

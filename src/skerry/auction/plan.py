@@ -5,15 +5,14 @@ parcel has waited; fetch the parcels in the bundle; answer a call, as the last l
 and will be worked off soon. A call is always last, since nobody knows yet where its parcel will go.
 """
 
-from collections.abc import Callable
-
 from skerry.auction.book import Book
 from skerry.auction.bundle import Bundle
-from skerry.auction.entry import TENTHS, Entry
-from skerry.auction.notices import RENEW_S, Notice, Notices, bound_for
+from skerry.auction.entry import TENTHS
+from skerry.auction.notices import RENEW_S, Notices, bound_for
 from skerry.auction.staging import Staging
 from skerry.auction.trips import Trips, nearest
 from skerry.auction.tuning import Tuning
+from skerry.auction.voice import Voice
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Setting
 from skerry.hub.strategy import Outlook
@@ -25,21 +24,13 @@ _BUSY_PATIENCE_S = 240.0
 
 
 class Plan:
-    def __init__(
-        self,
-        setting: Setting,
-        book: Book,
-        notices: Notices,
-        publish: Callable[[Entry, float], None],
-        post: Callable[[Notice, float], None],
-        tuning: Tuning,
-    ) -> None:
+    def __init__(self, setting: Setting, book: Book, notices: Notices, voice: Voice, tuning: Tuning) -> None:
         self.goal: NodeId | None = None
-        self.bundle = Bundle(setting, book, notices, publish, tuning)
+        self.bundle = Bundle(setting, book, notices, voice, tuning)
         self._staging = Staging(setting, book, notices, tuning)
         self._setting = setting
         self._notices = notices
-        self._post = post
+        self._voice = voice
         self._tuning = tuning
         self._shunned: frozenset[NodeId] = frozenset()
         self._searching: NodeId | None = None
@@ -121,6 +112,6 @@ class Plan:
                 return
         me = self._setting.me
         former = self._posted_induct if standing or induct != self._posted_induct else NOBODY
-        self._post(bound_for(me, self._notices.next_stamp(me, beat_s), induct, former, eta_s), beat_s)
+        self._voice.post(bound_for(me, self._notices.next_stamp(me, beat_s), induct, former, eta_s), beat_s)
         self._posted_induct, self._posted_eta_s, self._posted_standing = induct, eta_s, standing
         self._repost_s = beat_s + RENEW_S * (0.75 + 0.25 * self._setting.random.random())

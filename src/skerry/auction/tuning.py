@@ -29,9 +29,6 @@ class Tuning:
     """Parcels that were last heard of longer ago have most likely gone; only the station's line bids."""
     approach_s: float = 9.0
     """This near to the dock, robots trade parcels so that the oldest leaves first."""
-    renew_s: float = 3.0
-    renew_in_step: bool = True
-    """All claims are renewed on the same beats, so that they share frames and the air is still between."""
 
     # Calls.
     calls: bool = True
@@ -79,6 +76,8 @@ class Tuning:
     """How many of the nodes on one spot pass news on."""
     carry: int = 8
     """With this many neighbours or fewer, a node adds an old notice of some station to each frame."""
+    roll_gap_s: float = 0.06
+    """Frames that are sent only for the roll are this far apart, so that answers gather on their way."""
     ask_gap_s: float = 0.04
     ask_share: float = 0.2
     """Inventories are at least this far apart, and take at most this much of a node's share of the air."""
