@@ -9,12 +9,13 @@ from collections.abc import Callable, Iterable, Sequence
 from itertools import islice
 
 from skerry.auction import message
-from skerry.auction.book import NEVER, Book
+from skerry.auction.book import Book
 from skerry.auction.digest import Digest
 from skerry.auction.entry import ENTRY_BYTES, PLACE_BYTES, Entry, Place
 from skerry.auction.message import HEAD_BYTES, MOST_ITEMS, Message
 from skerry.auction.neighbours import Neighbours
 from skerry.auction.notices import NOTICE_BYTES, Notice, Notices
+from skerry.auction.outbox import Outbox
 from skerry.auction.repair import Repair
 from skerry.auction.roll import PAGE_BYTES
 from skerry.auction.roll_call import RollCall
@@ -23,7 +24,6 @@ from skerry.hub.names import NodeId
 from skerry.hub.ports import Radio, Setting
 from skerry.radio import Transceiver
 
-_REPEAT_GAP_S = 0.012
 _FADE_EVERY_S = 2.0
 _AIR_OVERHEAD_BYTES = 76
 _CREDIT_S = 0.03
@@ -45,13 +45,11 @@ class Gossip:
         self._random = setting.random
         self._read = setting.memo(message.read)
         self._count = setting.recorder.count
-        self._outbox: dict[Place, int] = {}
-        """Places to send, and how many times."""
-        self._repeats: dict[Place, int] = {}
+        self._outbox = Outbox(self.book)
+        self._waiting = self._outbox.waiting
         self._postbox: dict[bytes, bytes] = {}
         self._roll_call = RollCall(self.book.roll, self.neighbours, tuning)
-        self._repair = Repair(setting, self.book, self.neighbours, self._outbox, tuning)
-        self._repeat_s = NEVER
+        self._repair = Repair(setting, self.book, self.neighbours, self._waiting, tuning)
         self._beacon_s = self._fade_s = self._due_s = 0.0
         self._credit_s = 0.0
         """The beat up to which this node has used its share of the air."""
@@ -59,11 +57,11 @@ class Gossip:
     def publish(self, entry: Entry, beat_s: float) -> None:
         packed = entry.pack()
         if self.book.merge(packed, beat_s):
-            self._outbox[packed[:PLACE_BYTES]] = 2
+            self._waiting[packed[:PLACE_BYTES]] = 2
 
     def repeat(self, places: Iterable[Place]) -> None:
         for key in places:
-            self._outbox.setdefault(key, 1)
+            self._waiting.setdefault(key, 1)
 
     def post(self, notice: Notice, beat_s: float) -> None:
         """A notice of this node's own goes out at once."""
@@ -124,8 +122,8 @@ class Gossip:
                 key = packed[:PLACE_BYTES]
                 if packed > held.get(key, b"") and book.merge(packed, beat_s):
                     if sends:
-                        self._outbox[key] = sends
-                elif key not in self._outbox:
+                        self._waiting[key] = sends
+                elif key not in self._waiting:
                     self._repair.mend(key, beat_s)
 
     def _take_notices(self, notices: Sequence[bytes], beat_s: float) -> None:
@@ -137,23 +135,22 @@ class Gossip:
 
     def speak(self, now: float, beat_s: float) -> float:
         """Sends what is due, and says at which beat to be called again."""
-        if not self._outbox and beat_s < (due_s := min(self._due_s, self._roll_call.due_s)):
+        if not self._waiting and beat_s < (due_s := min(self._due_s, self._roll_call.due_s)):
             return due_s
         if beat_s >= self.neighbours.census_s:
             self.neighbours.census(beat_s)
         if beat_s >= self._fade_s:
             self._fade_s = beat_s + _FADE_EVERY_S
             self.notices.fade(beat_s)
-        if beat_s >= self._repeat_s:
-            self._outbox.update(self._repeats | self._outbox)
-            self._repeats, self._repeat_s = {}, NEVER
+        if beat_s >= self._outbox.repeat_s:
+            self._outbox.recall_repeats()
         while self._credit_s <= beat_s:
             asked, inventory = self._repair.question(self._room, beat_s)
-            if not (inventory or self._outbox or beat_s >= min(self._beacon_s, self._roll_call.due_s)):
+            if not (inventory or self._waiting or beat_s >= min(self._beacon_s, self._roll_call.due_s)):
                 break
             self._send(asked, inventory, now, beat_s)
-        timers_s = self._beacon_s, self._repair.ask_s, self._repeat_s, self._roll_call.due_s
-        wanted_s = beat_s if self._outbox else min(timers_s)
+        timers_s = self._beacon_s, self._repair.ask_s, self._outbox.repeat_s, self._roll_call.due_s
+        wanted_s = beat_s if self._waiting else min(timers_s)
         self._due_s = min(max(wanted_s, self._credit_s), self.book.next_lapse_s)
         return self._due_s
 
@@ -161,34 +158,27 @@ class Gossip:
         room = self._room - len(inventory)
         pages = self._roll_call.next_pages(min(MOST_ITEMS, room // PAGE_BYTES), beat_s)
         room -= len(pages) * PAGE_BYTES
-        entries = self._next_entries(min(MOST_ITEMS, room // ENTRY_BYTES), beat_s)
-        notices = self._next_notices(min(MOST_ITEMS, (room - len(entries) * ENTRY_BYTES) // NOTICE_BYTES))
-        near, digest = self.neighbours, self._digest
-        standing = (
-            digest.whole,
-            bytes(digest.buckets),
-            self.book.roll.digest,
-            near.spot,
-            near.degree,
-            near.quiet,
-            bool(self._outbox),
+        entries = (
+            self._outbox.first(min(MOST_ITEMS, room // self._tuning.squeezed_bytes)) if self._waiting else []
         )
-        payload = Message(entries, notices, pages, *standing, asked, inventory).pack()
+        spare = max(0, room - len(entries) * ENTRY_BYTES)
+        notices = self._next_notices(min(MOST_ITEMS, spare // NOTICE_BYTES))
+        near, digest = self.neighbours, self._digest
+        digests = digest.whole, bytes(digest.buckets), self.book.roll.digest
+        while True:
+            standing = near.spot, near.degree, near.quiet, len(self._waiting) > len(entries)
+            payload = Message(entries, notices, pages, *digests, *standing, asked, inventory).pack()
+            if len(payload) <= self._link.payload_bytes:
+                break
+            entries = entries[: len(entries) * 3 // 4]  # they squeezed less than hoped
         self._link.send(payload, now)
-        spent_s = (len(payload) + _AIR_OVERHEAD_BYTES) / near.bytes_s
+        self._outbox.on_sent(entries, beat_s)
+        spent_s = max(
+            (len(payload) + _AIR_OVERHEAD_BYTES) / near.bytes_s,
+            min(self._tuning.most_gap_s, self._tuning.gap_s + self._tuning.gap_gain * self._link.delay_s),
+        )
         self._credit_s = max(self._credit_s, beat_s - _CREDIT_S) + spent_s
         self._beacon_s = beat_s + self._beacon_gap_s(beat_s)
-
-    def _next_entries(self, most: int, beat_s: float) -> list[bytes]:
-        entries = []
-        for key in list(islice(self._outbox, most)):
-            sends = self._outbox.pop(key)
-            if key in self.book.packed:
-                entries.append(self.book.packed[key])
-                if sends > 1:
-                    self._repeats[key] = sends - 1
-                    self._repeat_s = min(self._repeat_s, beat_s + _REPEAT_GAP_S)
-        return entries
 
     def _next_notices(self, most: int) -> list[bytes]:
         notices = [self._postbox.pop(node) for node in list(islice(self._postbox, most))]

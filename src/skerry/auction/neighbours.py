@@ -50,11 +50,10 @@ class Neighbours:
         tuning = self._tuning
         # A jammed radio hears nobody. If it took that for loneliness, it and all around would shout louder.
         self.degree = max(sum(not said.quiet for said in heard.values()), int(self.degree * _DEGREE_KEPT))
-        # Stations have the highest ids, and never leave.
-        self.quiet = (
-            sum(said.spot == self.spot and node > self._me for node, said in heard.items()) >= tuning.voices
-        )
         degrees = [said.degree for said in heard.values()] or [0]
+        # Stations have the highest ids, and never leave.
+        voices = sum(said.spot == self.spot and node > self._me for node, said in heard.items())
+        self.quiet = voices >= tuning.voices and min(degrees) >= tuning.lonely
         self._sends = 0.0 if self.quiet else max(1.0, min(_MOST_SENDS, tuning.copies / max(1, min(degrees))))
         self.bytes_s = self._airtime_bytes_s / max(FEW, self.degree, *degrees)
         if self.quiet:  # nobody has counted it in

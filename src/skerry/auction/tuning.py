@@ -76,6 +76,11 @@ class Tuning:
     """How many of the nodes on one spot pass news on."""
     carry: int = 8
     """With this many neighbours or fewer, a node adds an old notice of some station to each frame."""
+    squeezed_bytes: int = 13
+    gap_s: float = 0.0
+    gap_gain: float = 0.0
+    most_gap_s: float = 0.06
+    lonely: int = 3
     roll_gap_s: float = 0.06
     """Frames that are sent only for the roll are this far apart, so that answers gather on their way."""
     ask_gap_s: float = 0.04
