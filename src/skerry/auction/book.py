@@ -90,12 +90,13 @@ class Book:
                 expired.append(unpack(packed))
         if self.roll.advance(beat_s):
             self._overdue_worth = worth_of(0, self.roll.call * CALL_S - _OVERDUE_S, halted=False)
-            expired += [
-                entry
-                for parcels in self.parcels.values()
-                for entry in parcels.values()
-                if 0 < entry.expiry / TENTHS <= beat_s
-            ]
+            vouched_for = self._vouched_for
+            for parcels in self.parcels.values():
+                expired += [
+                    held
+                    for held in parcels.values()
+                    if 0 < held.expiry / TENTHS <= beat_s and not vouched_for(held)
+                ]
         for entry in expired:
             if not self._vouched_for(entry) and (held := entry.pack()) in self.current:
                 entry = entry.unclaimed()

@@ -4,28 +4,30 @@ Written column by column (every first byte, then every second byte, ...) they de
 """
 
 import zlib
+from collections.abc import Iterable
 
 from skerry.auction.entry import ENTRY_BYTES
 
-_RAW_DEFLATE = -10  # no header, and a window of one kilobyte: a frame has no more
+SQUEEZED_BYTES = 13
+"""What an entry seldom exceeds in a full frame."""
+_RAW_DEFLATE = -10  # no header, and the least window: only runs of one byte are looked for
 
 
-def squeeze(rows: bytes) -> bytes:
+def squeeze(entries: Iterable[bytes]) -> bytes:
+    rows = b"".join(sorted(entries))
     deflater = zlib.compressobj(1, zlib.DEFLATED, _RAW_DEFLATE, 3, zlib.Z_RLE)
-    return deflater.compress(_transposed(rows, ENTRY_BYTES)) + deflater.flush()
+    return (
+        deflater.compress(b"".join([rows[at::ENTRY_BYTES] for at in range(ENTRY_BYTES)])) + deflater.flush()
+    )
 
 
-def unsqueeze(data: bytes, entries: int) -> tuple[bytes, bytes] | None:
-    """The rows of that many entries, and whatever follows them."""
+def unsqueeze(data: bytes, entries: int) -> tuple[list[bytes], bytes] | None:
+    """That many entries, and whatever follows them."""
     inflater = zlib.decompressobj(_RAW_DEFLATE)
     try:
         columns = inflater.decompress(data, entries * ENTRY_BYTES + 1)
     except zlib.error:
         return None
-    if not inflater.eof or not entries or len(columns) != entries * ENTRY_BYTES:
+    if not inflater.eof or len(columns) != entries * ENTRY_BYTES:
         return None
-    return _transposed(columns, entries), inflater.unused_data
-
-
-def _transposed(table: bytes, width: int) -> bytes:
-    return memoryview(table).cast("B", (len(table) // width, width)).tobytes("F")
+    return [columns[at::entries] for at in range(entries)], inflater.unused_data

@@ -10,6 +10,7 @@ from itertools import islice
 
 from skerry.auction import message
 from skerry.auction.book import Book
+from skerry.auction.columns import SQUEEZED_BYTES
 from skerry.auction.digest import Digest
 from skerry.auction.entry import ENTRY_BYTES, PLACE_BYTES, Entry, Place
 from skerry.auction.message import HEAD_BYTES, MOST_ITEMS, Message
@@ -46,10 +47,10 @@ class Gossip:
         self._read = setting.memo(message.read)
         self._count = setting.recorder.count
         self._outbox = Outbox(self.book)
-        self._waiting = self._outbox.waiting
+        self._news = self._outbox.news
         self._postbox: dict[bytes, bytes] = {}
         self._roll_call = RollCall(self.book.roll, self.neighbours, tuning)
-        self._repair = Repair(setting, self.book, self.neighbours, self._waiting, tuning)
+        self._repair = Repair(setting, self.book, self.neighbours, self._news, tuning)
         self._beacon_s = self._fade_s = self._due_s = 0.0
         self._credit_s = 0.0
         """The beat up to which this node has used its share of the air."""
@@ -57,11 +58,11 @@ class Gossip:
     def publish(self, entry: Entry, beat_s: float) -> None:
         packed = entry.pack()
         if self.book.merge(packed, beat_s):
-            self._waiting[packed[:PLACE_BYTES]] = 2
+            self._news[packed[:PLACE_BYTES]] = 2
 
     def repeat(self, places: Iterable[Place]) -> None:
         for key in places:
-            self._waiting.setdefault(key, 1)
+            self._news.setdefault(key, 1)
 
     def post(self, notice: Notice, beat_s: float) -> None:
         """A notice of this node's own goes out at once."""
@@ -122,8 +123,8 @@ class Gossip:
                 key = packed[:PLACE_BYTES]
                 if packed > held.get(key, b"") and book.merge(packed, beat_s):
                     if sends:
-                        self._waiting[key] = sends
-                elif key not in self._waiting:
+                        self._news[key] = sends
+                elif key not in self._news:
                     self._repair.mend(key, beat_s)
 
     def _take_notices(self, notices: Sequence[bytes], beat_s: float) -> None:
@@ -135,39 +136,46 @@ class Gossip:
 
     def speak(self, now: float, beat_s: float) -> float:
         """Sends what is due, and says at which beat to be called again."""
-        if not self._waiting and beat_s < (due_s := min(self._due_s, self._roll_call.due_s)):
+        if beat_s < self._credit_s and self._news:
+            return min(self._credit_s, self.book.next_lapse_s)
+        if not self._news and beat_s < (due_s := min(self._due_s, self._roll_call.due_s)):
             return due_s
         if beat_s >= self.neighbours.census_s:
             self.neighbours.census(beat_s)
         if beat_s >= self._fade_s:
             self._fade_s = beat_s + _FADE_EVERY_S
             self.notices.fade(beat_s)
-        if beat_s >= self._outbox.repeat_s:
-            self._outbox.recall_repeats()
         while self._credit_s <= beat_s:
             asked, inventory = self._repair.question(self._room, beat_s)
-            if not (inventory or self._waiting or beat_s >= min(self._beacon_s, self._roll_call.due_s)):
+            if not (inventory or self._news or beat_s >= self._next_frame_s()):
                 break
             self._send(asked, inventory, now, beat_s)
-        timers_s = self._beacon_s, self._repair.ask_s, self._outbox.repeat_s, self._roll_call.due_s
-        wanted_s = beat_s if self._waiting else min(timers_s)
+        wanted_s = beat_s if self._news else min(self._next_frame_s(), self._repair.ask_s)
         self._due_s = min(max(wanted_s, self._credit_s), self.book.next_lapse_s)
         return self._due_s
+
+    def _next_frame_s(self) -> float:
+        return min(self._beacon_s, self._outbox.repeat_s, self._roll_call.due_s)
 
     def _send(self, asked: NodeId, inventory: bytes, now: float, beat_s: float) -> None:
         room = self._room - len(inventory)
         pages = self._roll_call.next_pages(min(MOST_ITEMS, room // PAGE_BYTES), beat_s)
         room -= len(pages) * PAGE_BYTES
-        entries = (
-            self._outbox.first(min(MOST_ITEMS, room // self._tuning.squeezed_bytes)) if self._waiting else []
-        )
+        entries = self._outbox.first(min(MOST_ITEMS, room // SQUEEZED_BYTES))
         spare = max(0, room - len(entries) * ENTRY_BYTES)
         notices = self._next_notices(min(MOST_ITEMS, spare // NOTICE_BYTES))
         near, digest = self.neighbours, self._digest
-        digests = digest.whole, bytes(digest.buckets), self.book.roll.digest
+        standing = (
+            digest.whole,
+            bytes(digest.buckets),
+            self.book.roll.digest,
+            near.spot,
+            near.degree,
+            near.quiet,
+        )
         while True:
-            standing = near.spot, near.degree, near.quiet, len(self._waiting) > len(entries)
-            payload = Message(entries, notices, pages, *digests, *standing, asked, inventory).pack()
+            behind = len(self._news) > len(entries)
+            payload = Message(entries, notices, pages, *standing, behind, asked, inventory).pack()
             if len(payload) <= self._link.payload_bytes:
                 break
             entries = entries[: len(entries) * 3 // 4]  # they squeezed less than hoped

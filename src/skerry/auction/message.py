@@ -43,9 +43,7 @@ class Message(NamedTuple):
     def pack(self) -> bytes:
         flags = min(self.degree, _QUIET - 1) | _QUIET * self.quiet | _BEHIND * self.behind
         entries, rows = len(self.entries), b"".join(self.entries)
-        if entries >= _WORTH_SQUEEZING and len(squeezed := squeeze(b"".join(sorted(self.entries)))) < len(
-            rows
-        ):
+        if entries >= _WORTH_SQUEEZING and len(squeezed := squeeze(self.entries)) < len(rows):
             entries, rows = entries | _SQUEEZED, squeezed
         counts = entries, len(self.notices), len(self.pages)
         head = _HEAD.pack(self.digest, self.buckets, self.roll, self.spot, flags, *counts, self.asked)
@@ -57,31 +55,22 @@ def read(payload: bytes) -> Message | None:
         return None
     digest, buckets, roll, spot, flags, entries, notices, pages, asked = _HEAD.unpack_from(payload)
     rest = payload[HEAD_BYTES:]
+    told: Sequence[bytes] = ()
     if entries & _SQUEEZED:
-        entries -= _SQUEEZED
-        rest = b"".join(unsqueeze(rest, entries) or ())
-    notices_at = entries * ENTRY_BYTES
-    pages_at = notices_at + notices * NOTICE_BYTES
-    inventory_at = pages_at + pages * PAGE_BYTES
-    if len(rest) < inventory_at:
+        if (squeezed := unsqueeze(rest, entries - _SQUEEZED)) is None:
+            return None
+        (told, rest), entries = squeezed, 0
+    body = _body(entries, notices, pages)
+    if len(rest) < body.size:
         return None
-    fields = (
-        _rows(ENTRY_BYTES, entries).unpack_from(rest) if entries else (),
-        _rows(NOTICE_BYTES, notices).unpack_from(rest, notices_at) if notices else (),
-        _rows(PAGE_BYTES, pages).unpack_from(rest, pages_at) if pages else (),
-        digest,
-        buckets,
-        roll,
-        spot,
-        flags % _QUIET,
-        flags & _QUIET > 0,
-        flags >= _BEHIND,
-        asked,
-        rest[inventory_at:],
+    items = body.unpack_from(rest)
+    parts = told or items[:entries], items[entries : entries + notices], items[entries + notices :]
+    standing = digest, buckets, roll, spot, flags % _QUIET, flags & _QUIET > 0, flags >= _BEHIND
+    return tuple.__new__(Message, (*parts, *standing, asked, rest[body.size :]))
+
+
+@lru_cache(maxsize=128)
+def _body(entries: int, notices: int, pages: int) -> struct.Struct:
+    return struct.Struct(
+        f"{ENTRY_BYTES}s" * entries + f"{NOTICE_BYTES}s" * notices + f"{PAGE_BYTES}s" * pages
     )
-    return tuple.__new__(Message, fields)
-
-
-@lru_cache(maxsize=256)
-def _rows(width: int, count: int) -> struct.Struct:
-    return struct.Struct(f"{width}s" * count)

@@ -110,4 +110,4 @@ class Repair:
         patience = _QUIET_PATIENCE if self._neighbours.quiet and not asker else 1
         if self._book.changed_s.get(key, NEVER) <= beat_s - patience * self.in_flight_s:
             # Each round of questions leaves what the link loses, and a lonely asker has no other link.
-            self._outbox.setdefault(key, 2 if asker and asker.degree <= FEW else 1)
+            self._outbox.setdefault(key, self._tuning.answers if asker and asker.degree <= FEW else 1)

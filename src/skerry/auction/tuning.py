@@ -76,7 +76,7 @@ class Tuning:
     """How many of the nodes on one spot pass news on."""
     carry: int = 8
     """With this many neighbours or fewer, a node adds an old notice of some station to each frame."""
-    squeezed_bytes: int = 13
+    answers: int = 3
     gap_s: float = 0.0
     gap_gain: float = 0.0
     most_gap_s: float = 0.06

@@ -44,7 +44,7 @@ class Seal:
             return None
         head = int.from_bytes(frame[:_HEAD_BYTES])
         beat_s = ((head >> 1 & _STAMP_MASK) >> SERIAL_BITS) / 1000
-        return Opened(head, head >> 48, beat_s, bool(head & 1), frame[_HEAD_BYTES:-_TAG_BYTES])
+        return tuple.__new__(Opened, (head, head >> 48, beat_s, head & 1 > 0, frame[_HEAD_BYTES:-_TAG_BYTES]))
 
 
 @lru_cache(maxsize=4)
