@@ -8,7 +8,6 @@ A station's new epoch sweeps away its older ones.
 
 import math
 from collections.abc import Callable
-from heapq import heappop, heappush
 
 from skerry.auction.digest import Digest
 from skerry.auction.entry import PLACE_BYTES, TENTHS, Entry, Place, induct_of, lot_of, unpack, worth_of
@@ -45,7 +44,8 @@ class Book:
         self.stirred_s = self._renamed_s = 0.0
         """When claims began to change hands after the last calm."""
         self.next_lapse_s = 0.0
-        self._expiries: list[tuple[int, bytes]] = []
+        self._expiries_s: dict[Place, float] = {}
+        """Of the claims that are still on their first lease."""
         self._overdue_worth = 0
         self._on_view = on_view
         self._inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
@@ -64,10 +64,7 @@ class Book:
             lease_s = entry.expiry / TENTHS - beat_s
             if lease_s > _LONGEST_LEASE_S:
                 return False
-            if lease_s > 0:
-                heappush(self._expiries, (entry.expiry, packed))
-                self.next_lapse_s = min(self.next_lapse_s, entry.expiry / TENTHS)
-            elif not self._vouched_for(entry):
+            if lease_s <= 0 and not self._vouched_for(entry):
                 return self.merge(entry.unclaimed().pack(), beat_s)
         elif entry.robot != NOBODY:
             return False
@@ -84,24 +81,22 @@ class Book:
 
     def lapse(self, beat_s: float) -> None:
         """Claims end at their own expiry, or with a call of the roll."""
-        expired, expiries = [], self._expiries
-        while expiries and expiries[0][0] / TENTHS <= beat_s:
-            if (packed := heappop(expiries)[1]) in self.current:
-                expired.append(unpack(packed))
+        expired = [key for key, expiry_s in self._expiries_s.items() if expiry_s <= beat_s]
+        for key in expired:
+            del self._expiries_s[key]
         if self.roll.advance(beat_s):
             self._overdue_worth = worth_of(0, self.roll.call * CALL_S - _OVERDUE_S, halted=False)
-            vouched_for = self._vouched_for
-            for parcels in self.parcels.values():
-                expired += [
-                    held
-                    for held in parcels.values()
-                    if 0 < held.expiry / TENTHS <= beat_s and not vouched_for(held)
-                ]
-        for entry in expired:
-            if not self._vouched_for(entry) and (held := entry.pack()) in self.current:
+            expired += [
+                key
+                for parcels in self.parcels.values()
+                for key, entry in parcels.items()
+                if entry.expiry and key not in self._expiries_s and not self._vouched_for(entry)
+            ]
+        for key in expired:
+            if (entry := unpack(held := self.packed[key])).expiry and not self._vouched_for(entry):
                 entry = entry.unclaimed()
-                self._put(entry.key, entry, entry.pack(), held, beat_s)
-        self.next_lapse_s = min((self.roll.call + 1) * CALL_S, expiries[0][0] / TENTHS if expiries else NEVER)
+                self._put(key, entry, entry.pack(), held, beat_s)
+        self.next_lapse_s = min([(self.roll.call + 1) * CALL_S, *self._expiries_s.values()])
 
     def parcel(self, key: Place) -> Entry | None:
         parcels = self.parcels.get(induct_of(key))
@@ -132,6 +127,11 @@ class Book:
         self.packed[key] = packed
         self.changed_s[key] = beat_s
         self.digest.swap(key, packed, beat_s)
+        if (expiry_s := entry.expiry / TENTHS) > beat_s:
+            self._expiries_s[key] = expiry_s
+            self.next_lapse_s = min(self.next_lapse_s, expiry_s)
+        else:
+            self._expiries_s.pop(key, None)
 
         induct, robot = entry.induct, entry.robot
         parcels = self.parcels.setdefault(induct, {})
@@ -169,4 +169,5 @@ class Book:
         for key in [key for key in self.packed if key.startswith(prefix)]:
             held = self.packed.pop(key)
             self.current.remove(held)
+            self._expiries_s.pop(key, None)
             self.digest.swap(key, b"", beat_s)

@@ -3,7 +3,8 @@
 A digest that differs by one known change is answered with that entry. Otherwise the neighbour that differs
 most is shown an inventory, and sends what is missing from it. Only that one neighbour answers: when all did,
 their answers took more airtime than the news itself. A deaf neighbour differs most of all and never answers,
-so until the book changes, those that have been asked in vain go to the back.
+so until the book changes, those that have been asked in vain go to the back. A question that has had no
+answer is asked again a few times, without waiting for the next beacon.
 """
 
 from skerry.auction.book import NEVER, Book
@@ -21,6 +22,7 @@ _MOST_IN_VAIN = 256
 _QUIET_PATIENCE = 3
 """A quiet node lets the others on its spot try first."""
 _MOST_TRIES = 6
+_LONELY_SENDS = 3
 _QUIET_HANDICAP = 1.5
 """In buckets: a quiet neighbour has little airtime to answer with."""
 
@@ -72,36 +74,43 @@ class Repair:
         """Whom to ask, and the inventory to show; nobody if the differences were only news in flight."""
         if beat_s < self.ask_s:
             return NOBODY, b""
-        digest, random = self._digest, self._setting.random
-        if digest.whole != self._asked_with or len(self._in_vain) >= _MOST_IN_VAIN:
-            self._asked_with, self._in_vain = digest.whole, {}
+        if self._digest.whole != self._asked_with or len(self._in_vain) >= _MOST_IN_VAIN:
+            self._asked_with, self._in_vain = self._digest.whole, {}
         elif self._unanswered is not None:
             self.unequal.setdefault(*self._unanswered)
-        asked, most, buckets = NOBODY, -NEVER, list[int]()
-        for sender, said in self.unequal.items():
-            if (
-                said.digest != digest.whole
-                and digest.left_s.get(said.digest, 0.0) < beat_s - _MOST_IN_FLIGHT_S
-            ):
-                differing = digest.differing(said.buckets)
-                handicap = _QUIET_HANDICAP * said.quiet + BUCKETS * self._in_vain.get(sender, 0)
-                if (score := len(differing) - handicap + random.random() / 2) > most:
-                    asked, most, buckets = sender, score, differing or list(range(BUCKETS))
+        asked, buckets = self._most_different(beat_s)
         unequal, self.unequal, self.ask_s, self._unanswered = self.unequal, {}, NEVER, None
         if asked == NOBODY:
             return NOBODY, b""
-        self._in_vain[asked] = self._in_vain.get(asked, 0) + 1
+        random = self._setting.random
         random.shuffle(buckets)
-        inventory = digest.inventory(buckets, random.randrange(SALTS), room)
+        inventory = self._digest.inventory(buckets, random.randrange(SALTS), room)
+        self._pace(asked, unequal[asked], len(inventory), beat_s)
+        return asked, inventory
+
+    def _most_different(self, beat_s: float) -> tuple[NodeId, list[int]]:
+        """The neighbour that is most worth asking, and the buckets in which it differs."""
+        digest = self._digest
+        asked, most, buckets = NOBODY, -NEVER, list[int]()
+        for sender, said in self.unequal.items():
+            only_behind = digest.left_s.get(said.digest, 0.0) >= beat_s - _MOST_IN_FLIGHT_S
+            if said.digest != digest.whole and not only_behind:
+                differing = digest.differing(said.buckets)
+                handicap = _QUIET_HANDICAP * said.quiet + BUCKETS * self._in_vain.get(sender, 0)
+                if (score := len(differing) - handicap + self._setting.random.random() / 2) > most:
+                    asked, most, buckets = sender, score, differing or list(range(BUCKETS))
+        return asked, buckets
+
+    def _pace(self, asked: NodeId, said: Message, inventory_bytes: int, beat_s: float) -> None:
         # A large book is always changing somewhere, and asking about it must not crowd out the news.
         share = 1.0 if self._neighbours.degree <= FEW else self._tuning.ask_share
-        rest_s = len(inventory) / (share * self._neighbours.bytes_s)
+        rest_s = inventory_bytes / (share * self._neighbours.bytes_s)
         self._ask_after_s = beat_s + max(self._tuning.ask_gap_s, rest_s)
-        if self._in_vain[asked] < _MOST_TRIES:
+        self._in_vain[asked] = tries = self._in_vain.get(asked, 0) + 1
+        if tries < _MOST_TRIES:
             # Question or answer is lost every other time on a bad link, and the next beacon is far off.
-            self._unanswered = asked, unequal[asked]
+            self._unanswered = asked, said
             self.ask_s = max(self._ask_after_s, beat_s + 2 * self.in_flight_s)
-        return asked, inventory
 
     def mend(self, key: Place, beat_s: float, *, asker: Message | None = None) -> None:
         """A neighbour is behind on this place."""
@@ -110,4 +119,4 @@ class Repair:
         patience = _QUIET_PATIENCE if self._neighbours.quiet and not asker else 1
         if self._book.changed_s.get(key, NEVER) <= beat_s - patience * self.in_flight_s:
             # Each round of questions leaves what the link loses, and a lonely asker has no other link.
-            self._outbox.setdefault(key, self._tuning.answers if asker and asker.degree <= FEW else 1)
+            self._outbox.setdefault(key, _LONELY_SENDS if asker and asker.degree <= FEW else 1)

@@ -74,13 +74,13 @@ class Tuning:
     """Neighbours repeat a change so that each node can expect to be sent it this many times."""
     voices: int = 3
     """How many of the nodes on one spot pass news on."""
+    lonely: int = 3
+    """No node keeps quiet beside one that has fewer neighbours than this to hear news from."""
     carry: int = 8
     """With this many neighbours or fewer, a node adds an old notice of some station to each frame."""
-    answers: int = 3
     gap_s: float = 0.0
     gap_gain: float = 0.0
     most_gap_s: float = 0.06
-    lonely: int = 3
     roll_gap_s: float = 0.06
     """Frames that are sent only for the roll are this far apart, so that answers gather on their way."""
     ask_gap_s: float = 0.04

@@ -1,0 +1,136 @@
+"""The roll: its laws, and what it may and may not keep alive."""
+
+from collections.abc import Iterable
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from skerry.auction.book import Book
+from skerry.auction.digest import Digest
+from skerry.auction.entry import TENTHS, Entry, worth_of
+from skerry.auction.roll import CALL_S, Roll
+from skerry.hub.ports import LEASE_S
+from tests.auction.rig import CORRIDOR, EJECT, INDUCT, Rig
+from tests.auction.test_stories import hall
+
+NOW_S = 300.0
+ROBOTS = (0, 1, 255, 256, 599)
+
+
+def answer(robot: int, calls_ago: int) -> bytes:
+    roll = Roll()
+    roll.advance(NOW_S - calls_ago * CALL_S)
+    return roll.answer(robot)
+
+
+answers = st.lists(st.builds(answer, st.sampled_from(ROBOTS), st.integers(-1, 4)), max_size=10)
+
+
+def roll_of(*parts: Iterable[bytes]) -> Roll:
+    roll = Roll()
+    roll.advance(NOW_S)
+    for part in parts:
+        for page in part:
+            roll.merge(page, NOW_S)
+    return roll
+
+
+def state(roll: Roll) -> tuple[object, ...]:
+    vouched = [roll.vouches_for(robot, halted=halted) for robot in ROBOTS for halted in (False, True)]
+    return roll.pages, roll.digest, vouched
+
+
+@given(answers, answers, answers)
+def test_merging_is_commutative_associative_and_idempotent(
+    a: list[bytes], b: list[bytes], c: list[bytes]
+) -> None:
+    whole = state(roll_of(a, b, c))
+    assert whole == state(roll_of(c[::-1], b, a, a))
+    assert whole == state(roll_of(a, roll_of(b, c).pages.values()))
+
+
+@given(answers, st.floats(0, 2 * LEASE_S))
+def test_time_passes_alike_for_those_who_heard_early_and_late(a: list[bytes], later_s: float) -> None:
+    early, late = roll_of(a), Roll()
+    pages = list(early.pages.values())
+    for roll in (early, late):
+        roll.advance(NOW_S + later_s)
+        for page in pages:
+            roll.merge(page, NOW_S + later_s)
+    assert state(early) == state(late)
+    assert later_s < LEASE_S or state(early) == state(Roll())
+
+
+def test_keeping_many_claims_costs_no_more_than_keeping_few() -> None:
+    def bytes_in_30_s(bundle: int) -> int:
+        rig = hall(*range(10, 190, 15), bundle=bundle)
+        rig.offer(*(f"p{number}" for number in range(12 * bundle)))
+        rig.run(LEASE_S)
+        claims, before = rig.agreed(), rig.sent_bytes
+        rig.run(30)
+        assert len(claims) == 12 * bundle and rig.agreed() == claims
+        return rig.sent_bytes - before
+
+    assert bytes_in_30_s(8) < 1.1 * bytes_in_30_s(1)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_claims_last_at_the_far_end_of_a_chain_of_bad_links(seed: int) -> None:
+    rig = hall(*range(10, 170, 10), loss=0.3, seed=seed)
+    chain = [INDUCT, *range(16)]
+    rig.hears = lambda sender, hearer: abs(chain.index(sender) - chain.index(hearer)) == 1
+    rig.run(2)
+    rig.offer(*"abcdefghijklmnop")
+    rig.run(LEASE_S)
+    changes = rig.view_changes
+    rig.run(60)
+    assert (len(rig.agreed()), rig.view_changes) == (16, changes)
+
+
+def test_a_newcomer_learns_a_claim_that_only_the_roll_keeps_alive() -> None:
+    rig = hall(10)
+    rig.offer("a")
+    rig.run(3 * LEASE_S)
+    rig.robot(1, 50)
+    rig.run(0.45)
+    assert rig.agreed() == {"a": 0}
+
+
+@pytest.mark.parametrize(("halted", "lasts"), [(False, range(18, 22)), (True, [60])])
+def test_the_roll_does_not_vouch_for_a_robot_that_is_long_overdue(halted: bool, lasts: list[int]) -> None:
+    """It goes on answering for other claims, and never learns that its withdrawal of this one was lost."""
+    book = Book(CORRIDOR, Digest(), lambda lot, robot: None)
+    parcel = Entry(INDUCT, 0, 1, 1, eject=EJECT)
+    book.merge(parcel.claimed(7, worth_of(10, NOW_S, halted=halted), int(NOW_S + 5) * TENTHS).pack(), NOW_S)
+    seconds = 0
+    while seconds < 60 and book.parcel(parcel.key) != parcel:
+        seconds += 1
+        book.lapse(NOW_S + seconds)
+        book.roll.merge(book.roll.answer(7), NOW_S + seconds)
+    assert seconds in lasts
+
+
+def test_a_driving_robot_bids_once() -> None:
+    rig = hall(90, halted=False)
+    rig.offer("a")
+    rig.run(2)
+    book = rig.members[INDUCT].party._gossip.book
+    listed = dict(book.packed)
+    for cell in range(88, 30, -1):
+        rig.place(0, cell, halted=False)
+        rig.run(1)
+    assert (book.packed, rig.agreed()) == (listed, {"a": 0})
+
+
+def test_a_lonely_robot_is_not_left_to_a_quiet_neighbour() -> None:
+    rig = Rig()
+    for robot in range(5):
+        rig.robot(robot, 30)
+    rig.run(2)
+    crowd = rig.members[0].party._gossip.neighbours
+    assert crowd.quiet
+    rig.robot(5, 45)
+    rig.hears = lambda a, b: 5 not in (a, b) or 0 in (a, b)
+    rig.run(2)
+    assert not crowd.quiet
