@@ -42,6 +42,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [51](51-forking.md) Starting 940 processes, and telling the truth about when they stop.
 - [52](52-machines.md) Several machines, none of them special.
 - [53](53-growth.md) From 600 to 3,600 robots, and what would break at 10,000.
+- [54](54-bounds.md) Bounds, and why memory crept.
 
 **The yardsticks**
 - [60](60-fair-baseline.md) What the textbook algorithm needed to be a fair baseline.
