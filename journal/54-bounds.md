@@ -22,6 +22,7 @@ the wall clock's, which may jump; letting mirrors prune would change the ledger'
 - **A `tables()` method on each node** was there already, and shows the flaw: the robot's listed two tables of about forty. The robot's and the eject station's are gone.
 - **Chosen: the garbage collector's list.** After `gc.freeze()` it holds just what the node has made, and no shared page is walked. A robot of the full floor
   takes 0.2 ms for its tables (1 ms the first time) and 1 ms to read `smaps_rollup`. The first time also costs it about 0.3 MB of copied pages.
+  That is with warm caches. In a real fleet on an overloaded host a sample took a robot 2.5 to 6 ms, and an induct station, with its 10,000 objects, 6 to 18; about half is `smaps_rollup`.
 - Attributes are named from `__init__`'s code. `vars()` is shorter, but gives each object a real dictionary for good; we didn't measure by how much that slows it.
 - The first rule for "still grows" compared medians, and failed a sound fleet: a digest's memory is a sawtooth. It now compares with the earlier stretch's fullest.
 
@@ -40,7 +41,7 @@ One robot's inputs were recorded from a full-size `skerry sim` of soak.toml, and
   which Python 3.11 puts on a free list and never takes off. It ends at 2,000, or 0.4 MB, and frames with 20 items fill it in about half an hour. A robot that is started by itself still pays that.
 - My guess was holes in the parent's pools. As in [51](51-forking.md), it was wrong.
 - The rest is pages copied when a rare branch first runs, and tables on their way to their bound: a place for the longest queue yet, a channel's peers. An eject station with
-  500 live blocks gains 0.9 MB in its first five minutes in this way, and 0.05 in the next five. Induct stations were simply keeping every task: 1,400 blocks and 0.1 MB for every two minutes on small.map.
+  500 live blocks gains 0.9 MB in its first five minutes in this way, and 0.1 in the next five. Induct stations were simply keeping every task: 1,400 blocks and 0.1 MB for every two minutes on small.map.
 - This accounts for the shape of the 2.2 MB, but not for all of it: no full-size real fleet was run for this entry.
 
 ## A rehearsal
