@@ -54,7 +54,8 @@ old words were never read; in the other a renewal of the claims did repair's wor
 | 26049 | 17294 again, at the commit before its fix. | | |
 | 31584 | A "needless 503" from a station whose only mirror had a failing disk. The 503 was right: the fuzzer recorded such faults only of eject stations, which didn't matter until the checker asked which keeper was in trouble. | It records them of induct stations too. They excuse a 503, but not silence. | `test_a_failing_disk_excuses_a_503_but_not_silence` |
 | 34103 | Promise 3, frozen. A client raised a parcel's priority in a long freeze, and the desk listed it anew, which buries its claim for some milliseconds. | The station goes by the new rank at once, and lists it when the fleet stirs. | `test_a_new_priority_is_listed_only_once_the_fleet_stirs` |
-| 36092, at a376695 | Promise 3: 5123 again. A station came into earshot of four hearing nodes and nine deaf ones, and lacked a claim for 3.7 s. What the deaf ones said kept changing its book, which wipes the count of those asked in vain, so all its 22 questions went to them. | **Open.** The seed passes since 7b37853, but only because it is dealt anew. | |
+| 36092, at a376695 | Promise 3: 5123 again. A station came into earshot of four hearing nodes and nine deaf ones, and lacked a claim for 3.7 s. What the deaf ones said kept changing its book, which wipes the count of those asked in vain, so all its 22 questions went to them. | A deaf node gives itself away: every frame says how many it hears. Those that say none are asked last. | `test_nor_do_deaf_neighbours_that_keep_changing_its_book` |
+| 721, at 7b37853 | Promise 1, under the tighter checker: `carrier_lost` after 17 s of a patience of 28. A silent eject station makes a parcel overdue early, and a restarted station took *overdue* to mean that the trip's time had passed. | A restarted station waits the whole time again. | `test_a_restart_does_not_count_an_early_overdue_as_a_finished_trip` |
 
 ## A test whose premise went away
 `test_deaf_neighbours_do_not_draw_all_the_questions_of_a_node_that_has_just_started` needs a claim to exist, and got one because parcels were listed with

@@ -115,6 +115,29 @@ def test_deaf_neighbours_do_not_draw_all_the_questions_of_a_node_that_has_just_s
     assert rig.view(OTHER_INDUCT) == rig.view(INDUCT) != {}
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_nor_do_deaf_neighbours_that_keep_changing_its_book(seed):
+    rig, deaf = Rig(seed=seed), range(1, 10)
+    rig.station()
+    rig.robot(0, 5)
+    rig.offer("a")
+    rig.split([INDUCT, 0])
+    for robot in deaf:
+        rig.robot(robot, 200 - robot)
+    other = rig.station(OTHER_INDUCT)
+    rig.offer(*(f"p{number}" for number in range(18)), at=OTHER_INDUCT)
+    rig.run(2)
+    rig.hears = lambda sender, hearer: hearer not in deaf and {sender, hearer} <= {INDUCT, 0}
+    other.open(2, rig.members[OTHER_INDUCT].now)  # so the deaf differ from it in every bucket
+    rig.run(5)
+    rig.hears = lambda sender, hearer: hearer not in deaf
+    for number in range(40):
+        other.close(f"p{number}", rig.members[OTHER_INDUCT].now)
+        rig.offer(f"p{number + 18}", at=OTHER_INDUCT)
+        rig.run(0.03)
+    assert rig.view(OTHER_INDUCT).get("a") == 0
+
+
 def test_a_neighbour_that_echoes_first_does_not_hide_the_beat_of_one_that_is_ahead():
     rig = Rig()
     rig.hears = lambda sender, hearer: {sender, hearer} in ({2, 3}, {1, INDUCT})

@@ -45,6 +45,18 @@ def test_overdue_then_void_then_the_reject_lane(disk: DiskFate) -> None:
     assert (hall.delivered, hall.rejected, hall.counts["voided_token"]) == ([], ["p"], 1)
 
 
+def test_a_restart_does_not_count_an_early_overdue_as_a_finished_trip() -> None:
+    """The parcel is overdue after a minute only because its eject station is silent."""
+    hall = loaded(trip_m=600)
+    hall.pause(EJECT)
+    hall.run(90)
+    assert hall.status("p").overdue
+    hall.restart(HOME)
+    hall.resume(EJECT)
+    hall.run(400)
+    assert hall.outcome("p") == "delivered"
+
+
 def test_a_long_trip_and_a_long_freeze_are_not_given_up_on() -> None:
     hall = loaded(trip_m=1500)
     hall.pause(0)

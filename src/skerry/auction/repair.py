@@ -3,8 +3,8 @@
 A digest that differs by one known change is answered with that entry. Otherwise the neighbour that differs
 most is shown an inventory, and sends what is missing from it. Only that one neighbour answers: when all did,
 their answers took more airtime than the news itself. A deaf neighbour differs most of all and never answers,
-so until the book changes, those that have been asked in vain go to the back. A question that has had no
-answer is asked again a few times, without waiting for the next beacon.
+so those that say they hear nobody go to the back, and until the book changes, so do those that have been asked
+in vain. A question that has had no answer is asked again a few times, without waiting for the next beacon.
 """
 
 from skerry.auction.book import NEVER, Book
@@ -96,7 +96,8 @@ class Repair:
             only_behind = digest.left_s.get(said.digest, 0.0) >= beat_s - _MOST_IN_FLIGHT_S
             if said.digest != digest.whole and not only_behind:
                 differing = digest.differing(said.buckets)
-                handicap = _QUIET_HANDICAP * said.quiet + BUCKETS * self._in_vain.get(sender, 0)
+                doubts = self._in_vain.get(sender, 0) + (not said.degree)
+                handicap = _QUIET_HANDICAP * said.quiet + BUCKETS * doubts
                 if (score := len(differing) - handicap + self._setting.random.random() / 2) > most:
                     asked, most, buckets = sender, score, differing or list(range(BUCKETS))
         return asked, buckets

@@ -189,11 +189,8 @@ class Pursuit:
     def _first_trail(self, row: Row, now: float) -> _Trail:
         if not row.picked:  # on the belt of a retired station, as far as is known
             return _Trail(now, -inf, now)
-        trail = self._trail(0.0 if row.sighting.at_eject else self._drive_s(row), now)
-        if row.sighting.overdue:  # an earlier life has done that much of the waiting
-            waited_s = trail.overdue_at - now
-            return _Trail(now, trail.late_at - waited_s, trail.void_from - waited_s)
-        return trail
+        # Overdue says nothing of how long an earlier life waited: a silent eject station makes it so early.
+        return self._trail(0.0 if row.sighting.at_eject else self._drive_s(row), now)
 
     def _drive_s(self, row: Row) -> float:
         floor = self._setting.floor
