@@ -3,8 +3,8 @@
 A digest that differs by one known change is answered with that entry. Otherwise the neighbour that differs
 most is shown an inventory, and sends what is missing from it. Only that one neighbour answers: when all did,
 their answers took more airtime than the news itself. A deaf neighbour differs most of all and never answers,
-so those that say they hear nobody go to the back, and until the book changes, so do those that have been asked
-in vain. A question that has had no answer is asked again a few times, without waiting for the next beacon.
+so those that say they hear nobody go to the back, and until the book changes, so do those that have been
+asked in vain. A question with no answer is asked again a few times, without waiting for the next beacon.
 """
 
 from skerry.auction.book import NEVER, Book
