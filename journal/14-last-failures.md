@@ -48,6 +48,8 @@ Our first tests for 195 and 5123 passed on the old code too. In the one a restar
 old words were never read; in the other a renewal of the claims did repair's work.
 
 ## Seeds from 20,000
+Run in batches as the code changed. The last, 4,300 seeds from 37,000 at 7b37853, had no failure.
+
 | seed | what was wrong | now | test |
 | --- | --- | --- | --- |
 | 22970 | Promises 3 and 4. A desk had raised its epoch from 1 to 2 by itself, to list a withheld parcel again. After a crash the ledger's next epoch was 2 as well, so the same lots named other parcels, and a claim on one passed for a claim on another. | A life keeps to the epochs that leave its ledger's remainder by 8. Saving each in the ledger would fail while the wire is cut. The price is 8,000 such epochs a station instead of 65,000. | `test_a_new_life_does_not_reuse_the_lots_of_an_epoch_that_the_last_one_began_by_itself` |

@@ -59,6 +59,8 @@ catch a start that does without any silent mirror, but in 300 seeds not the reca
 - We took that for the whole cause. But a mirror that had read the station and had only the other mirror left was recalled by that one, and at once sent away again by the station, which still heard nothing
   (ordeal 1114). Silence is now counted from the end of a furlough (`test_a_mirror_with_only_the_other_left_to_read_gets_time_to`).
 
+After these, ordeals 2,000 to 4,999 pass, with 2,617 starts that did without a mirror.
+
 ## Left as it is
 - A station and a mirror that fail within 5 s of each other still wait, by the proof above. So does a station whose ledger had no write since the mirror died, since idle stations send nothing.
 - With the station down, A has everything while B is on furlough, and could answer reads alone. It doesn't: it may have been retired unawares.
