@@ -9,6 +9,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [04](04-consensus-as-a-merge.md) Consensus as a merge: one register for each place on a belt.
 - [05](05-gossip.md) Gossip: getting 300 claims to 640 nodes within a second.
 - [06](06-staging.md) Robots that are there before the parcel.
+- [06a](06a-old-news.md) Old news: a design that halves the wait in a hall in pieces, and why it is not in.
 - [07](07-what-each-is-worth.md) What each mechanism is worth, other ground, and the final runs.
 
 **The stations**
