@@ -3,8 +3,8 @@
 The variant is commit abd8d1b; f5a0e63 takes it out. **It is out because peak.toml's p99 measured worse**, on one seed in four.
 
 ## The problem
-With a 10 m radio, and on small.toml, p99 was 3.7 and 2.1 times central's. We printed the stations round each worst parcel, every 4 s.
-No dead or far claimant showed. Robots were on the road: at 10 m, 5% of the fleet stood ready and 44% drove empty. A station's notice was carried
+With a 10 m radio, and on small.toml, p99 was 3.7 and 2.1 times central's. We sampled the fleet each second, and read the worst parcels' stories under drafts of the variant.
+Robots were on the road: at 10 m, 5% of the fleet stood ready and 44% drove empty. A station's notice was carried
 between pieces but its line was not, so a station out of earshot looked forsaken, and each piece sent its own robots.
 
 ## The variant
