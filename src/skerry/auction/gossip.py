@@ -181,10 +181,7 @@ class Gossip:
             entries = entries[: len(entries) * 3 // 4]  # they squeezed less than hoped
         self._link.send(payload, now)
         self._outbox.on_sent(entries, beat_s)
-        spent_s = max(
-            (len(payload) + _AIR_OVERHEAD_BYTES) / near.bytes_s,
-            min(self._tuning.most_gap_s, self._tuning.gap_s + self._tuning.gap_gain * self._link.delay_s),
-        )
+        spent_s = (len(payload) + _AIR_OVERHEAD_BYTES) / near.bytes_s
         self._credit_s = max(self._credit_s, beat_s - _CREDIT_S) + spent_s
         self._beacon_s = beat_s + self._beacon_gap_s(beat_s)
 

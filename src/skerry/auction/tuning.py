@@ -78,9 +78,6 @@ class Tuning:
     """No node keeps quiet beside one that has fewer neighbours than this to hear news from."""
     carry: int = 8
     """With this many neighbours or fewer, a node adds an old notice of some station to each frame."""
-    gap_s: float = 0.0
-    gap_gain: float = 0.0
-    most_gap_s: float = 0.06
     roll_gap_s: float = 0.06
     """Frames that are sent only for the roll are this far apart, so that answers gather on their way."""
     ask_gap_s: float = 0.04
