@@ -11,7 +11,7 @@ from skerry.auction.digest import Digest
 from skerry.auction.entry import TENTHS, Entry, worth_of
 from skerry.auction.roll import CALL_S, Roll
 from skerry.hub.ports import LEASE_S
-from tests.auction.rig import CORRIDOR, EJECT, INDUCT, Rig
+from tests.auction.rig import CORRIDOR, EJECT, INDUCT, Member, Rig
 from tests.auction.test_stories import hall
 
 NOW_S = 300.0
@@ -86,6 +86,23 @@ def test_claims_last_at_the_far_end_of_a_chain_of_bad_links(seed: int) -> None:
     changes = rig.view_changes
     rig.run(60)
     assert (len(rig.agreed()), rig.view_changes) == (16, changes)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_claims_last_where_a_frame_holds_one_page(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Each difference began again at the oldest page, so the newest was never sent."""
+    monkeypatch.setattr(Member, "mtu", 128)
+    rig, chain = Rig(loss=0.2, seed=seed), [INDUCT, 0, 300, 599, 1, 301, 598]
+    rig.station()
+    for place, robot in enumerate(chain[1:], 1):
+        rig.robot(robot, 10 * place)
+    rig.hears = lambda sender, hearer: abs(chain.index(sender) - chain.index(hearer)) == 1
+    rig.run(1)
+    rig.offer(*"abcdefghijkl")
+    rig.run(LEASE_S + 5)
+    changes = rig.view_changes
+    rig.run(40)
+    assert (len(rig.agreed()), rig.view_changes) == (12, changes)
 
 
 def test_a_newcomer_learns_a_claim_that_only_the_roll_keeps_alive() -> None:

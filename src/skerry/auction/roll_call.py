@@ -36,7 +36,8 @@ class RollCall:
     def on_difference(self, in_flight_s: float, beat_s: float) -> None:
         """A neighbour's digest is not this node's."""
         if beat_s > self._roll.changed_s + self._gap_s + in_flight_s:
-            self._waiting = dict.fromkeys(self._roll.pages, 1) | self._waiting
+            # Behind those that wait: if a frame holds few pages, the last must still get their turn.
+            self._waiting |= {title: 1 for title in reversed(self._roll.pages) if title not in self._waiting}
             if not self._neighbours.quiet:  # which waits for its beacon
                 self.due_s = self._rest_until_s
 
