@@ -31,7 +31,7 @@ stations send and write nothing (`test_idle_stations_send_and_write_nothing`).
 ## The price: a restart needs both mirrors
 A row may be on the station and either mirror, and the station can't tell an old disk from a good one. Asking
 one mirror is the planted bug `CATCH_UP_FROM_ONE`, which spin catches. So a station that restarts while a mirror
-is down waits, unless that mirror is on [furlough](15-furlough.md). Catching up is four rows a round trip: with 1 ms each way, 0.6 s for an hour's 1,200 rows, and
+is down waits ([15](15-furlough.md) tried to avoid that). Catching up is four rows a round trip: with 1 ms each way, 0.6 s for an hour's 1,200 rows, and
 9 s for a full ledger of 18,000.
 
 ## Things that were less obvious

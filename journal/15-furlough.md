@@ -1,4 +1,6 @@
-# 15. Restarting beside a dead mirror
+# 15. Restarting beside a dead mirror: built, and taken out
+
+The *furlough* below is commit d819c64 (with fad2371 and 2e14a2b). **It is not in the product:** see the last section.
 
 [The audit](90-audit.md) found that one dead station can stop two healthy ones for five minutes: it dies, they restart with their
 disks kept, and they wait until it is retired. [Entry 10](10-ledger.md) had called that the price of disks that may be old.
@@ -22,7 +24,7 @@ Hence **at any moment S may either be able to work with B alone, or to restart w
 2. **Always the second,** by writing to all three. Then any one dead mirror stops the station.
 3. **A lease:** A vouches that S had no time to work without it. That covers only a restart shorter than the lease, with A running, and rests a right answer on clocks. Not built.
 4. **Other stations as witnesses.** The bound says nothing of their disks. Not built.
-5. **The first, until B has been silent for a while; then, by agreement with A, the second.** Chosen: a *furlough* ([docs/ledger.md](../docs/ledger.md)).
+5. **The first, until B has been silent for a while; then, by agreement with A, the second.** Built: a *furlough*.
 
 It is a trade. A mirror that crashed needs both others to return anyway, so there it costs nothing. One that was only paused or cut off now needs them too, and
 if one of them has died meanwhile the ledger waits for a retirement that it used not to need. But a death opens a window of five minutes for any restart, and a pause only one of its own length for a death.
@@ -56,12 +58,17 @@ catch a start that does without any silent mirror, but in 300 seeds not the reca
   made good a lost disk and the other had lost its own, which counted as two at once: 503 until an operator came. Had the second loss gone unnoticed, the good copy would have been ignored. Whoever answers first is now called again,
   at one round trip a start (`test_two_losses_within_one_long_catch_up_of_the_third_keeper_are_not_two_at_once`).
 - With `furlough_s` under a second, a mirror that was catching up was sent away again between any two of its questions, for ever. The setting is now at least 2.
-- We took that for the whole cause. But a mirror that had read the station and had only the other mirror left was recalled by that one, and at once sent away again by the station, which still heard nothing
-  (ordeal 1114). Silence is now counted from the end of a furlough (`test_a_mirror_with_only_the_other_left_to_read_gets_time_to`).
 
 After these, ordeals 2,000 to 4,999 pass, with 2,617 starts that did without a mirror.
 
-## Left as it is
-- A station and a mirror that fail within 5 s of each other still wait, by the proof above. So does a station whose ledger had no write since the mirror died, since idle stations send nothing.
-- With the station down, A has everything while B is on furlough, and could answer reads alone. It doesn't: it may have been retired unawares.
-- A retired mirror is not replaced. Eject stations, robots' words and clients all find a ledger's keepers from the site's plan, so that would take a plan that changes while the site runs.
+## Why it went
+It is safe within the bound of one lost disk. But the promises also say what happens beyond it: the stations "say so and refuse to guess". A reviewer who had not written it found this story.
+
+1. Disks are backed up during a furlough of B, and the furlough ends. A task is saved and cancelled, and B is cut off.
+2. S and A both come back with those old disks. To them it is the furlough still, so they start without B.
+3. S answers 404 for the task, then 201 for its id with another eject station, and the ledger is never marked damaged.
+
+Without furloughs S waits for B, whose disk shows both losses. No code can tell that story from a fair restart. So the choice was between 293 fewer refusals in 9,984 beside a dead
+station, and never a wrong answer while one good disk is left. We keep the second. The model didn't show it, because we had only asked it about one lost disk.
+
+The second roll call stays. A retired mirror is still not replaced: eject stations, robots and clients all find a ledger's keepers from the site's plan, so that would take a plan that changes while the site runs.

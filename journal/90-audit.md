@@ -45,7 +45,7 @@ Those from `skerry sim` use small.map, 30 robots, 3,000 parcels an hour for 60 s
    `count = 2`, no `for_s`: a parcel that never left the belt ends `unconfirmed` with a healthy eject station, and the run exits 1.
    With `count = 3`, seed 2, 11 saved tasks get no outcome. That is beyond the bound only if a retired station counts as a lost disk, which promises.md didn't say.
 4. **One dead station can stop two healthy ones for five minutes.** One never returns; its neighbours restart for 2 s with
-   their disks kept. The two that it mirrors then take no task until it is retired, 290 s later. The runbook admits it. (Mended, unless they fail together: [15](15-furlough.md).)
+   their disks kept. The two that it mirrors then take no task until it is retired, 290 s later. The runbook admits it. ([15](15-furlough.md) shows why it stays.)
 5. **"Its mirrors answer reads" needs both mirrors.** With a station and one mirror down, the other answered 503 to 20 reads in
    the run above. That is a refusal to guess, but the promise is made for any number of failures.
 6. **Figures that flatter.**

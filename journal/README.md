@@ -18,7 +18,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [12](12-dock-and-wire.md) Fresh messages without clocks, and a dock that doesn't idle.
 - [13](13-exploration.md) Exploring the protocol exhaustively, twice.
 - [14](14-last-failures.md) The fuzzer's last failures: six bugs, each one seed in thousands.
-- [15](15-furlough.md) Restarting beside a dead mirror: what is impossible, and what can be agreed beforehand.
+- [15](15-furlough.md) Restarting beside a dead mirror: built, and taken out.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.

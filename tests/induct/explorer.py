@@ -20,7 +20,7 @@ from skerry.hub.names import NodeId
 from skerry.hub.orders import OUTCOMES, Answer, Order, Verdict
 from skerry.robot import RobotRules
 from tests.induct.fittings import DiskFate, Point, PowerCut
-from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, Hall
+from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, Hall
 
 TASK = "p"
 _SPARE = 1  # a second robot, which only some stories start
@@ -204,27 +204,6 @@ def retirement(run: Run) -> None:
     run.finish()
 
 
-def furlough(run: Run) -> None:
-    """The mirror that saved the task is cut off. The others restart without it, and then it is back."""
-    hall = run.hall
-    hall.crash(0)
-    hall.run(2.0)
-    hall.parted.add(frozenset((HOME, FIRST)))
-    hall.at(hall.now + 1.0, hall.parted.clear)
-    run.save()
-    hall.cut.add(SECOND)
-    hall.send(HOME, "prioritise", TASK, 1)
-    hall.run(7.0)
-    hall.crash(HOME, for_s=0.1)
-    hall.crash(FIRST, for_s=0.1)
-    hall.start(0)
-    end = hall.now + 4.0
-    run.watch(lambda: hall.now > end)
-    assert hall.handovers or run.plan, "the story misses its point"
-    hall.cut.clear()
-    run.finish()
-
-
 def refusal(run: Run) -> None:
     """A task races others for the last place. If it gets a 429 in the end, it is never picked up."""
     hall = run.hall
@@ -252,7 +231,6 @@ STORIES: tuple[Story, ...] = (
     photo_finish,
     cancel_race,
     retirement,
-    furlough,
     refusal,
 )
 

@@ -5,17 +5,13 @@
  * in any order, or lost. Requests and answers between keepers and the eject station are flags that stay
  * set, so they arrive at any later time, any number of times, or never. A row is a set of facts.
  *
- * -DCRASHES, -DVISITS, -DLIVES, -DIN_FLIGHT, -DRETIRE and -DFURLOUGH set the size. The other options each
- * plant one bug. With -DFURLOUGH keeper 2 may be sent on one at any time, however well it is.
+ * -DCRASHES, -DVISITS, -DIN_FLIGHT and -DRETIRE set the size. The other options each plant one bug.
  */
 #ifndef CRASHES
 #define CRASHES 1
 #endif
 #ifndef VISITS
 #define VISITS 1
-#endif
-#ifndef LIVES
-#define LIVES 2
 #endif
 #ifndef IN_FLIGHT
 #define IN_FLIGHT 1
@@ -37,14 +33,6 @@
 #define foreign(r, n, l) (((r) & VISIT(n)) && life_of[n] != (l) && !withdrawn[n])
 #define NOBODY 3
 
-#define PROPOSED 1
-#define SECONDED 2
-#define GRANTED 3
-#define RECALLED 4
-#define OVER 5
-#define greater(a, b) ((a) > (b) -> (a) : (b))
-#define absent(k, p) ((p) == 2 && stage[k] && stage[k] < OVER && !parted[k])
-
 mtype = { outside, belt, deck, chute, diverted };
 mtype parcel = outside;
 
@@ -55,10 +43,7 @@ byte awaits[3];           /* while it catches up: whom it has still to read */
 bool parted[3];           /* this keeper knows that the station, keeper 0, is retired */
 bool offered;             /* in the station's memory: a scan showed the parcel */
 byte lost = NOBODY, crashes;
-byte stage[3];            /* of the furlough, on the disk */
-bool was_granted;
-byte from[IN_FLIGHT], to[IN_FLIGHT], value[IN_FLIGHT], head[IN_FLIGHT];
-#define used(i) (value[i] || head[i])
+byte from[IN_FLIGHT], to[IN_FLIGHT], value[IN_FLIGHT]; /* a value of 0 is a free place */
 
 byte life = 1, visit, visits, life_of[3];
 bool took, granted, withdrawn[3], void_sent, voided[3];
@@ -87,64 +72,39 @@ inline start_catching_up(k) {
     awaits[k] = (parted[k] -> 6 : 7) & ~(1 << k)
 }
 
-inline forget(i) { from[i] = 0; to[i] = 0; value[i] = 0; head[i] = 0 }
+inline forget(i) { from[i] = 0; to[i] = 0; value[i] = 0 }
 
 inline fetch(k, p) {
 #ifndef NO_FENCE
-    for (i : 0 .. IN_FLIGHT - 1) { if :: used(i) && from[i] == k && to[i] == p -> forget(i) :: else fi }
+    for (i : 0 .. IN_FLIGHT - 1) { if :: value[i] && from[i] == k && to[i] == p -> forget(i) :: else fi }
     i = 0;
 #endif
     row[k] = join(row[k], row[p]);
-    stage[k] = greater(stage[k], stage[p]);
     awaits[k] = awaits[k] & ~(1 << p);
-#ifdef FURLOUGH
-    /* What it has read and now holds exactly has settled. */
-    if :: !awaits[k] && row[k] && row[k] == row[p] && !absent(k, p) -> settle(k) :: else fi;
-#endif
 #ifdef CATCH_UP_FROM_ONE
     awaits[k] = 0;
 #endif
 }
 
-/* The partner has just shown that it holds all that this keeper does. */
-inline advance(k) {
-    if
-    :: (k == 1 && stage[k] == PROPOSED) || (k == 0 && stage[k] == SECONDED) || stage[k] == RECALLED -> stage[k]++
-    :: else
-    fi;
-    was_granted = was_granted || stage[k] == GRANTED
-}
-
-inline post(k, p, with_row) {
+inline post(k, p) {
     i = 0;
-    do :: used(i) -> i++ :: else -> break od;
-    from[i] = k; to[i] = p; head[i] = stage[k];
-#ifdef SHOW_THE_ABSENT_A_ROW
-    value[i] = row[k];
-#else
-    value[i] = (absent(k, p) || !with_row -> 0 : row[k]);
-#endif
+    do :: value[i] -> i++ :: else -> break od;
+    from[i] = k; to[i] = p; value[i] = row[k];
     i = 0
 }
 
-#define room (!used(0) || !used(IN_FLIGHT - 1))
+#define room (!value[0] || !value[IN_FLIGHT - 1])
 #define NEXT ((k + 1) % 3)
 #define LAST ((k + 2) % 3)
-#ifdef LET_THE_ABSENT_CATCH_UP
-#define answers(p) true
-#else
-#define answers(p) !absent(p, k)
-#endif
-/* A roll call names the retired. */
-#define may_read(p) ((awaits[k] & (1 << p)) && (parted[p] || !parted[k]) && answers(p))
-#define may_write_to(p) (whole[k] && (row[k] || stage[k]) && room && !(parted[k] && p == 0))
+#define may_read(p) ((awaits[k] & (1 << p)) && (parted[p] || !parted[k])) /* a roll call names the retired */
+#define may_write_to(p) (whole[k] && row[k] && room && !(parted[k] && p == 0))
 
 proctype keeper(byte k) {
     byte i;
 end:
     do
-    :: d_step { may_write_to(NEXT) -> post(k, NEXT, true) }
-    :: d_step { may_write_to(LAST) -> post(k, LAST, true) }
+    :: d_step { may_write_to(NEXT) -> post(k, NEXT) }
+    :: d_step { may_write_to(LAST) -> post(k, LAST) }
 
     /* For the eject station. */
     :: d_step { whole[k] && visits >= 1 && deliverable(row[k]) -> row[k] = row[k] | VISIT(1) }
@@ -174,8 +134,7 @@ end:
         crashes++; settled[k] = 0; offered = offered && k; start_catching_up(k);
         if
         :: skip
-        :: lost == NOBODY || lost == k -> lost = k; row[k] = 0; stage[k] = 0
-        :: (lost == NOBODY || lost == k) && was_granted -> lost = k; row[k] = 0; stage[k] = GRANTED /* old */
+        :: lost == NOBODY || lost == k -> lost = k; row[k] = 0
         fi
        }
     :: d_step { may_read(NEXT) -> fetch(k, NEXT) }
@@ -185,16 +144,6 @@ end:
         whole[k] = true;
         lost = (lost == k && !parted[1] && !parted[2] -> NOBODY : lost)
        }
-#ifdef FURLOUGH
-    :: d_step { k == 0 && whole[k] && !stage[k] -> stage[k] = PROPOSED }
-    :: d_step { k != 2 && stage[k] && may_write_to(1 - k) -> post(k, 1 - k, false) } /* about another parcel */
-#ifdef RECALL_ALONE
-    :: d_step { k != 2 && whole[k] && absent(k, 2) -> stage[k] = OVER }
-#else
-    :: d_step { k != 2 && whole[k] && absent(k, 2) -> stage[k] = RECALLED }
-#endif
-    :: d_step { awaits[k] == 1 << 2 && stage[k] == GRANTED && !parted[k] -> awaits[k] = 0 }
-#endif
 #ifdef RETIRE
     /* The station doesn't learn of it, and goes on. Its mirrors learn one at a time. */
     :: d_step { k && !parted[k] && (lost == NOBODY || lost == 0) -> lost = 0; parted[k] = true; start_catching_up(k) }
@@ -205,20 +154,11 @@ end:
 proctype wire(byte i) {
 end:
     do
-    :: d_step { used(i) -> forget(i) }
+    :: d_step { value[i] -> forget(i) }
     :: d_step {
-        used(i) && whole[to[i]] && !(parted[to[i]] && from[i] == 0) && (parted[to[i]] || !parted[from[i]]) ->
+        value[i] && whole[to[i]] && !(parted[to[i]] && from[i] == 0) && (parted[to[i]] || !parted[from[i]]) ->
         row[to[i]] = join(row[to[i]], value[i]);
-        stage[to[i]] = greater(stage[to[i]], head[i]);
-        if
-        :: row[to[i]] == value[i] && !absent(to[i], from[i]) ->
-            if :: value[i] -> settle(to[i]) :: else fi;
-            if :: to[i] != 2 && stage[to[i]] == head[i] && !parted[to[i]] -> advance(to[i]) :: else fi
-        :: else
-        fi;
-#ifdef GRANT_WHILE_ROWS_DIFFER
-        if :: to[i] + from[i] == 1 && stage[to[i]] == head[i] -> advance(to[i]) :: else fi;
-#endif
+        if :: row[to[i]] == value[i] -> settle(to[i]) :: else fi;
         forget(i)
        }
     od
@@ -250,7 +190,7 @@ end:
     :: d_step { visit && granted && parcel == deck -> parcel = chute; took = true; granted = false; visit = 0 }
     :: d_step { visit -> withdrawn[visit] = true; granted = false; visit = 0 }
     :: d_step { void_sent && !took -> granted = false; visit = 0; voided[life] = true }
-    :: atomic { life < LIVES -> life++; granted = false; visit = 0; if :: took = false :: skip fi }
+    :: atomic { life == 1 -> life = 2; granted = false; visit = 0; if :: took = false :: skip fi }
     od
 }
 

@@ -99,7 +99,7 @@ def spin(folder: Path, *options: str) -> str:
 
 
 @pytest.mark.full
-@pytest.mark.parametrize("size", ["CRASHES=1", "CRASHES=0 VISITS=2", "CRASHES=0 RETIRE", "FURLOUGH LIVES=1"])
+@pytest.mark.parametrize("size", ["CRASHES=1", "CRASHES=0 VISITS=2", "CRASHES=0 RETIRE"])
 def test_the_model_keeps_the_promises_in_every_state(size: str, tmp_path: Path) -> None:
     report = spin(tmp_path, *size.split())
     assert "errors: 0" in report
@@ -117,10 +117,6 @@ def test_the_model_keeps_the_promises_in_every_state(size: str, tmp_path: Path) 
         "TRUST_ANY_LIFE",
         "TRUST_THE_LEDGER_NOT_THE_BELT",
         "GRANT_ON_AN_OLD_VALUE VISITS=2",
-        "GRANT_WHILE_ROWS_DIFFER FURLOUGH LIVES=1",
-        "SHOW_THE_ABSENT_A_ROW FURLOUGH LIVES=1",
-        "RECALL_ALONE FURLOUGH LIVES=1",
-        "LET_THE_ABSENT_CATCH_UP FURLOUGH LIVES=1 CRASHES=2",
     ],
 )
 def test_the_model_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:

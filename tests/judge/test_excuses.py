@@ -102,12 +102,6 @@ class TestPartition:
         assert refused(*cut, *crashed(INDUCT, 5, 10)) == NEEDLESS
         assert not refused(*cut, Retire(INDUCT + 2, t=20))
 
-    def test_or_one_that_left_before_the_other_was_back_from_a_long_absence(self) -> None:
-        cut = paused(INDUCT + 1, 50, 990)
-        assert not refused(*cut, *paused(INDUCT + 2, 40, 60))
-        assert refused(*cut, *paused(INDUCT + 2, 48, 52)) == NEEDLESS
-        assert refused(*cut, *paused(INDUCT + 2, 20, 40)) == NEEDLESS
-
     def test_and_at_the_last_try(self) -> None:
         for end, broken in ((101, NEEDLESS), (125, set())):
             cuts = (event for mirror in (1, 2) for event in apart(INDUCT, INDUCT + mirror, end=end))
@@ -241,7 +235,6 @@ class TestShippedPatience:
     def test_is_what_a_history_that_states_none_is_held_to(self) -> None:
         start, rules = Start(0, 0, 0, 0, 0), InductRules(mirrors={})
         assert (start.give_up_s, start.grace_s) == (rules.give_up_s, rules.grace_s)
-        assert start.furlough_s == rules.furlough_s
 
     def test_an_eject_station_is_gone_after_270_s(self) -> None:
         assert self.carried(*paused(EJECT, 10, 900), given_up("unconfirmed", 260)) == UNCONFIRMED

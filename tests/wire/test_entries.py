@@ -12,7 +12,6 @@ from skerry.wire.entries import (
     LIVES_MAX,
     End,
     Ending,
-    Furlough,
     Head,
     Mark,
     Notice,
@@ -20,7 +19,6 @@ from skerry.wire.entries import (
     Row,
     Service,
     Sighting,
-    Stage,
     join_clearances,
 )
 from skerry.wire.messages import (
@@ -51,8 +49,7 @@ rows = st.builds(
     st.builds(End, st.sampled_from(Ending), small),
     st.booleans(),
 )
-furloughs = st.builds(Furlough, small, st.sampled_from(Stage), small)
-heads = st.builds(Head, small, small, small, small, small, st.sets(small).map(sorted).map(tuple), furloughs)
+heads = st.builds(Head, small, small, small, small, small, st.sets(small).map(sorted).map(tuple))
 notices = st.builds(Notice, st.just(1), small, st.sampled_from(Service))
 
 
@@ -92,7 +89,7 @@ def test_the_largest_messages_fit() -> None:
         True,
         End(Ending.DELIVERED, big),
     )
-    head = Head(count, big, count, count, count, (node, node), Furlough(big, Stage.OVER, node))
+    head = Head(count, big, count, count, count, (node, node))
     standing = Standing(head, Mark(count, big, big), (node, node))
     for message in (
         Copy(node, standing, True, (row,) * ROWS_A_MESSAGE, big),

@@ -36,7 +36,6 @@ class Start(Event):
     # The induct stations' patience. A history that doesn't state it is held to what is shipped.
     give_up_s: float = 270.0
     grace_s: float = 120.0
-    furlough_s: float = 5.0
 
 
 class Setup(Event):

@@ -2,7 +2,7 @@
 
 An old disk looks just like a good one, and a settled row may be on any two keepers, so it asks *all* the
 others. They answer even while they are catching up themselves, or a site could never start: as long as at
-most one disk was lost, the union of all is complete. The one exception is a mirror on furlough (`furlough`).
+most one disk was lost, the union of all is complete.
 
 First comes a roll call. Hearing it fences off this keeper's earlier lives (see `skerry.channel`), and the
 answers show whose disk has gone back in time. Whoever answered first is called again once all have: it may
@@ -15,13 +15,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from skerry.hub.names import NodeId
-from skerry.wire.entries import Head, Mark, Row, Stage
+from skerry.wire.entries import Head, Mark, Row
 from skerry.wire.messages import Fetch, Fetched, Roll, RollCall, Wire
 
 _FIRST_RETRY_S = 0.05
 _LAST_RETRY_S = 1.0
-_EXCUSE_AT_RETRY_S = 0.8
-"""A mirror on furlough is still asked four times: if it lives, it may be the only witness of two losses."""
 
 
 class Self(NamedTuple):
@@ -34,7 +32,7 @@ class Self(NamedTuple):
 
 
 class CatchUp:
-    def __init__(self, wire: Wire, call: RollCall, peers: tuple[NodeId, ...], own: Head) -> None:
+    def __init__(self, wire: Wire, call: RollCall, peers: tuple[NodeId, ...]) -> None:
         self._wire = wire
         self._call = call
         self._peers = peers
@@ -43,7 +41,7 @@ class CatchUp:
         self._due = -inf
         self._retry_s = _FIRST_RETRY_S
         self.rolls: dict[NodeId, Roll] = {}
-        self.head = own
+        self.head = Head()
         self.copies: dict[NodeId, dict[str, Row]] = {peer: {} for peer in peers}
         self.shaky: set[NodeId] = set()  # those whose rows weren't all on their disk
 
@@ -57,9 +55,6 @@ class CatchUp:
 
     def step(self, now: float) -> float:
         if now >= self._due:
-            if self._retry_s >= _EXCUSE_AT_RETRY_S and self._may_excuse(self.head.absent):
-                self._excuse(self.head.absent)
-                return now
             for peer in self.awaited:
                 self.ask(peer)
             self._due = now + self._retry_s
@@ -73,9 +68,8 @@ class CatchUp:
             self._wire.send(peer, Fetch(self._call.owner, self._call.nonce, self._after[peer]))
 
     def on_roll(self, peer: NodeId, roll: Roll, now: float) -> None:
-        if roll.nonce == self._call.nonce and peer in self._peers and peer not in self.rolls:
+        if roll.nonce == self._call.nonce and peer not in self.rolls:
             self.rolls[peer] = roll
-            self.head = self.head.join(roll.standing.head)
             if len(self.rolls) == len(self._peers):
                 self._due, self._retry_s = now, _FIRST_RETRY_S
                 if not self._called_again:
@@ -96,18 +90,6 @@ class CatchUp:
             del self._after[peer]
         self._retry_s = _FIRST_RETRY_S
         self._due = min(self._due, now + _FIRST_RETRY_S)
-
-    def _may_excuse(self, mirror: NodeId) -> bool:
-        """Our disk may be old, or the partner's, but not both: a recall that took effect is on the other."""
-        partners = [peer for peer in self._peers if peer != mirror]
-        granted = self.head.furlough.stage is Stage.GRANTED
-        return granted and mirror in self._after and bool(partners) and partners[0] in self.rolls
-
-    def _excuse(self, mirror: NodeId) -> None:
-        self._peers = tuple(peer for peer in self._peers if peer != mirror)
-        del self._after[mirror], self.copies[mirror]
-        self.rolls.pop(mirror, None)
-        self._retry_s = _FIRST_RETRY_S
 
     def lost(self, me: Self) -> set[NodeId]:
         """Keepers that haven't caught up, and whose disk is behind what another saw in an earlier life."""

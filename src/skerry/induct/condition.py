@@ -62,9 +62,6 @@ class Condition:
             return f"catching up: waiting for {', '.join(map(name_of, ledger.awaited)) or 'the disk'}"
         if office is self._own and self._fence.up:
             return "woken from a pause: waiting for a mirror"
-        if ledger.absent in ledger.peers:
-            (partner,) = ledger.peers.keys() - {ledger.absent}
-            return f"waiting for {name_of(partner)}, without which {name_of(ledger.absent)} can't return"
         return "no other keeper of the ledger has answered in time"
 
     def health(self) -> Health:

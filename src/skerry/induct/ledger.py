@@ -11,14 +11,12 @@ value. A keeper that has started takes no part until it has caught up, so a lost
 """
 
 from collections.abc import Callable, Iterable, Mapping
-from functools import partial
 from math import inf
 
 from msgspec.structs import replace
 
-from skerry.hub.names import NOBODY, NodeId, name_of
+from skerry.hub.names import NodeId, name_of
 from skerry.hub.ports import Setting
-from skerry.induct import furlough
 from skerry.induct.catch_up import CatchUp, Self
 from skerry.induct.peer import Peer
 from skerry.induct.shelf import Shelf
@@ -40,9 +38,7 @@ _DISK_RETRY_S = 0.25
 
 
 class Ledger:
-    def __init__(
-        self, setting: Setting, wire: Wire, shelf: Shelf, keepers: tuple[NodeId, ...], furlough_s: float
-    ) -> None:
+    def __init__(self, setting: Setting, wire: Wire, shelf: Shelf, keepers: tuple[NodeId, ...]) -> None:
         self.owner = keepers[0]
         self.keepers = keepers  # those not retired; the first of them is the steward
         self.peers = {keeper: Peer() for keeper in keepers if keeper != setting.me}
@@ -52,7 +48,6 @@ class Ledger:
         self._setting = setting
         self._wire = wire
         self._shelf = shelf
-        self._furlough_s = furlough_s
         self._retired: tuple[NodeId, ...] = ()
         self._intact = False
         self._catch_up: CatchUp | None = self._new_catch_up()
@@ -76,11 +71,6 @@ class Ledger:
     @property
     def awaited(self) -> list[NodeId]:
         return self._catch_up.awaited if self._catch_up else []
-
-    @property
-    def absent(self) -> NodeId:
-        """The mirror on furlough, or nobody."""
-        return NOBODY if self._retired else (self._catch_up.head if self._catch_up else self.head).absent
 
     @property
     def disk_failing(self) -> bool:
@@ -123,7 +113,6 @@ class Ledger:
             if not self._catch_up.done:
                 return self._catch_up.step(now)
             self._finish(self._catch_up)
-        self._advance_furlough()
         if not self._flush(now):
             return self._flush_at
         for key in self._alone:
@@ -132,10 +121,7 @@ class Ledger:
         wake = inf
         for node, peer in self.peers.items():
             for keys in peer.batches(now):
-                rows = () if node == self.absent else self._held(keys)
-                self._wire.send(node, Copy(self.owner, self._standing(), False, rows))
-                if self._is_due_furlough(node):
-                    self.probe(None, partial(self._propose_furlough, node))
+                self._wire.send(node, Copy(self.owner, self._standing(), False, self._held(keys)))
             wake = min(wake, peer.retry_at)
         return wake
 
@@ -144,9 +130,7 @@ class Ledger:
             return
         if self._catch_up and peer.life not in (0, life):  # what it told us in its last life is out of date
             self._catch_up = self._new_catch_up()
-        is_new, peer.life, peer.unanswered_s = peer.life != life, life, 0.0
-        if self.whole and sender == self.absent:
-            self.write_head(furlough.recalled(self.head))
+        is_new, peer.life = peer.life != life, life
         match message:
             case Copy() if self.whole and not self._shelf.swamped:
                 self._on_copy(sender, message, now)
@@ -155,7 +139,7 @@ class Ledger:
                 self._wire.send(sender, roll)
                 if self._catch_up and sender not in self._catch_up.rolls and is_new:
                     self._catch_up.ask(sender)  # it has only just started: no need to wait for our timer
-            case Fetch(_, nonce, after) if sender != self.absent:
+            case Fetch(_, nonce, after):
                 rows = self._held(peer.page(nonce, after, self.rows))
                 self._wire.send(sender, Fetched(self.owner, nonce, after, self.head, rows, self._shelf.clean))
             case Roll() if self._catch_up:
@@ -164,6 +148,7 @@ class Ledger:
                 self._catch_up.on_fetched(sender, message, now)
 
     def _on_copy(self, sender: NodeId, copy: Copy, now: float) -> None:
+        peer = self.peers[sender]
         self._shelf.saw(sender, copy.standing.mark)
         # The owner tells both mirrors itself. What a mirror wrote is passed on, as the owner may be away.
         onward = [sender] if sender == self.owner else list(self.peers)
@@ -174,13 +159,6 @@ class Ledger:
                 self._owe(row.task, onward if self.rows[row.task] == row else self.peers)
         if not self._flush(now):
             return
-        if sender != self.absent:
-            self._acknowledge(sender, copy, now)
-        if copy.is_reply and (then := self._probes.pop(copy.probe, None)):
-            then()
-
-    def _acknowledge(self, sender: NodeId, copy: Copy, now: float) -> None:
-        peer = self.peers[sender]
         peer.heard(now)
         agreed = [row.task for row in copy.rows if self.rows.get(row.task) == row]
         for key in [*agreed, _HEAD] if self.head == copy.standing.head else agreed:
@@ -189,29 +167,13 @@ class Ledger:
         if not copy.is_reply:
             rows = self._held([*(row.task for row in copy.rows), *copy.asks])
             self._wire.send(sender, Copy(self.owner, self._standing(), True, rows, copy.probe))
-
-    def _is_due_furlough(self, mirror: NodeId) -> bool:
-        may_propose = self._setting.me == self.owner and len(self.peers) > 1 and self.absent == NOBODY
-        return may_propose and self.peers[mirror].unanswered_s >= self._furlough_s
-
-    def _propose_furlough(self, mirror: NodeId) -> None:
-        if self._is_due_furlough(mirror) and self.settled_head == self.head:
-            self._setting.recorder.count("furlough_proposed")
-            self.write_head(furlough.proposed(self.head, mirror))
-
-    def _advance_furlough(self) -> None:
-        if (absent := self.absent) not in self.peers:
-            return
-        self.peers[absent].unanswered_s = 0.0  # once recalled, it gets the whole time again
-        if not any(peer.size for node, peer in self.peers.items() if node != absent):
-            self.write_head(furlough.advanced(self.head, by_station=self._setting.me == self.owner))
+        elif then := self._probes.pop(copy.probe, None):
+            then()
 
     def _finish(self, found: CatchUp) -> None:
         """Takes in all that was found, as one commit: a half-recovered disk must never look recovered."""
         me, shelf = self._setting.me, self._shelf
         head, ignored = self._count_losses(found)
-        if len(found.copies) < len(self.peers):
-            self._setting.recorder.count("caught_up_from_one")
         if me in ignored:
             for task in list(self.rows):
                 shelf.drop(task)
@@ -232,7 +194,7 @@ class Ledger:
         self._owe(_HEAD, self.peers)
         for task, row in self.rows.items():
             agree = {node for node, copy in found.copies.items() if copy.get(task) == row}
-            agree = agree - ignored - found.shaky - {self.absent} if flushed else set()
+            agree = agree - ignored - found.shaky if flushed else set()
             self._owe(task, self.peers.keys() - agree)
             if agree:
                 self._settle(task)
@@ -310,4 +272,4 @@ class Ledger:
 
     def _new_catch_up(self) -> CatchUp:
         call = RollCall(self.owner, self._setting.random.getrandbits(62), self._retired)
-        return CatchUp(self._wire, call, tuple(self.peers), self.head)
+        return CatchUp(self._wire, call, tuple(self.peers))

@@ -15,7 +15,6 @@ _IN_FLIGHT = 8 * ROWS_A_MESSAGE
 class Peer:
     def __init__(self) -> None:
         self.life = 0
-        self.unanswered_s = 0.0  # summed over retries, so a pause of ours adds nothing
         self._unsent: dict[str, None] = {}
         self._sent: dict[str, None] = {}
         self._retry_s = _FIRST_RETRY_S
@@ -60,7 +59,6 @@ class Peer:
         if self._sent and now >= self.retry_at:
             self._unsent = self._sent | self._unsent
             self._sent = {}
-            self.unanswered_s += self._retry_s
             self._retry_s = min(2 * self._retry_s, _LAST_RETRY_S)
         if not self._sent:
             self.retry_at = now + self._retry_s if self._unsent else inf

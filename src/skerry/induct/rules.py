@@ -1,8 +1,6 @@
 """An induct station's settings. Every station of a site has the same."""
 
-from typing import Annotated
-
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from skerry.wire import Mirrors
 
@@ -17,9 +15,6 @@ class InductRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """Finished tasks are kept this long ..."""
     rows_max: int = 20_000
     """... or until the ledger is nine tenths of this size. A ledger of this size takes no new task."""
-    furlough_s: Annotated[float, Meta(ge=2)] = 5.0
-    """A mirror that leaves a write unanswered for this long is done without, until it is heard again.
-    One that is catching up asks only once a second, and must not count as silent in between."""
 
     overdue_s: float = 30.0
     """A parcel is overdue this long after its carrier should have arrived."""

@@ -41,7 +41,7 @@ class Induct(Counter):
         self._dock = open_dock(setting, dock, _ROBOTS_REMEMBERED)
         channel, stored, waits = open_wire(setting, wire), disk.load(), Waits()
         ledgers = {
-            owner: Ledger(setting, channel, Shelf(setting, disk, stored, owner), keepers, rules.furlough_s)
+            owner: Ledger(setting, channel, Shelf(setting, disk, stored, owner), keepers)
             for owner in sorted(rules.mirrors)
             if setting.me in (keepers := keepers_of(rules.mirrors, owner))
         }

@@ -1,8 +1,7 @@
 """When a ledger could not settle anything, by what the world did to its three keepers (docs/ledger.md).
 
 A keeper is *out* while it is stopped, off the wire, short of a working disk or retired, and after a start
-until it has had a moment with both of the others. So is a mirror that has been away for long enough to be put
-on furlough. No other station's trouble has any bearing.
+until it has had a moment with both of the others. No other station's trouble has any bearing.
 """
 
 import math
@@ -18,7 +17,6 @@ _CATCH_UP_S = 3.0
 class Keepers:
     def __init__(self, evidence: Evidence, induct: NodeId) -> None:
         self._outages = evidence.outages
-        self._furlough_s = evidence.start.furlough_s
         self._own = induct
         self._mirrors = evidence.setup.mirrors_of.get(induct, ()) if evidence.setup else ()
         self.nodes = (induct, *self._mirrors)
@@ -47,12 +45,8 @@ class Keepers:
         for peer in self.nodes:
             awaited = [(-math.inf, self._retired_s.get(peer, math.inf))]
             hindered += common(self._outages.away(peer, [keeper]), awaited)
-        starts = [0.0, *(outage.end for outage in self._outages.of(keeper) if outage.kind == "crash")]
-        if keeper != self._own and len(self._mirrors) > 1:
-            absences = union(self._outages.away(keeper, [self._own]))
-            starts += [until for since, until in absences if until - since >= self._furlough_s]
         spans = []
-        for start in starts:
+        for start in (0.0, *(outage.end for outage in self._outages.of(keeper) if outage.kind == "crash")):
             chances = (a + _CATCH_UP_S for a, b in gaps(hindered, start) if b - a >= _CATCH_UP_S)
             spans.append((start, next(chances, math.inf)))
         return spans

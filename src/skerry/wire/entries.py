@@ -113,22 +113,6 @@ class Row(Struct, frozen=True, array_like=True):
         )
 
 
-class Stage(IntEnum):
-    PROPOSED = 0
-    SECONDED = 1
-    GRANTED = 2
-    RECALLED = 3
-    OVER = 4
-
-
-class Furlough(NamedTuple):
-    """The latest agreement to do without a mirror (`induct/furlough.py`)."""
-
-    number: int = 0
-    stage: Stage = Stage.OVER
-    mirror: NodeId = NOBODY
-
-
 class Head(Struct, frozen=True, array_like=True):
     epoch: int = 0  # the steward's
     horizon: int = 0  # rows with a lower serial are finished and pruned
@@ -136,12 +120,6 @@ class Head(Struct, frozen=True, array_like=True):
     gap_epoch: int = 0  # ... and the station's own was one of them: whole rows may be missing
     accepted_epoch: int = 0  # an operator has accepted the gap
     parted: tuple[NodeId, ...] = ()  # retired keepers whose loss the others have made good
-    furlough: Furlough = Furlough()
-
-    @property
-    def absent(self) -> NodeId:
-        """The mirror on furlough, if any. After a retirement the two that are left need each other."""
-        return NOBODY if self.parted or self.furlough.stage is Stage.OVER else self.furlough.mirror
 
     @property
     def has_gap(self) -> bool:
@@ -155,7 +133,6 @@ class Head(Struct, frozen=True, array_like=True):
             max(self.gap_epoch, other.gap_epoch),
             max(self.accepted_epoch, other.accepted_epoch),
             tuple(sorted({*self.parted, *other.parted})),
-            max(self.furlough, other.furlough),
         )
 
 

@@ -69,7 +69,6 @@ class Chronicle(FactBook):
                 rules.retention_s,
                 rules.give_up_s,
                 rules.grace_s,
-                rules.furlough_s,
             )
         )
         self._write(
