@@ -66,8 +66,6 @@ class Hall:
         self.handling_s = self.scenario.fleet.handling_s
         self.book = Book(self.floor, Digest(), self.on_view)
         self.notices = Notices()
-        self.notices.near_since_s = dict.fromkeys(cast.inducts, -math.inf)
-        self.notices.move_near = lambda inducts, beat_s: None  # type: ignore[method-assign]
         self.belts = {induct: Belt(induct, tuning) for induct in cast.inducts}
         self.at_cell = {self.floor.cell_of(induct): belt for induct, belt in self.belts.items()}
         unused: Any = None
@@ -117,8 +115,9 @@ class Hall:
             for belt in self.belts.values():
                 if belt.waiting and belt.ready and now >= belt.free_s - 1e-6:
                     self.load(belt, now, counted)
-                if tick % 20 == 0:
-                    self.notices.merge(expecting(belt.induct, tick, belt.demand.rate(now), 0).pack(), now)
+                if tick % 5 == 0:
+                    stock = self.notices.at_dock(belt.induct, now) - len(belt.waiting)
+                    self.notices.merge(expecting(belt.induct, tick, belt.demand.rate(now), stock).pack(), now)
             self.think(now)
         hours = (scenario.duration_s - scenario.warmup_s) / 3600
         served = [belt.served for belt in self.belts.values()]

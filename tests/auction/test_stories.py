@@ -281,7 +281,6 @@ def test_a_deaf_stations_parcels_reach_a_robot_that_missed_their_listing() -> No
 
 def test_a_parcel_is_listed_with_the_bid_of_the_robot_that_answered_its_call() -> None:
     rig = hall(4, 8, halted=False)
-    rig.station(OTHER_INDUCT)  # so that the whole hall is heard
     rig.run(1)
     station = rig.members[INDUCT]
     rig.members[0].running = False
@@ -317,16 +316,6 @@ def test_a_still_fleet_is_at_rest_a_lease_and_two_seconds_after_a_split(seed: in
     changes = rig.view_changes
     rig.run(10)
     assert rig.view_changes == changes
-
-
-def test_in_a_hall_in_pieces_a_parcel_is_listed_with_no_bid() -> None:
-    rig = hall(4, 8, halted=False)  # one of the two stations is never heard
-    station = rig.members[INDUCT]
-    rig.offer("a")
-    station.party.step(station.now, ())
-    assert rig.view(INDUCT) == {}
-    rig.run(0.1)
-    assert rig.agreed() == {"a": 0}
 
 
 def catch_up_s(seed: int) -> float:

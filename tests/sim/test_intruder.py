@@ -74,7 +74,8 @@ def test_mutants_and_replays_are_counted_and_change_nothing(
                 if link == "radio" or sent % 10 == 0:  # dock and wire answer a replay, which fills the tape
                     host.call(partial(deliver, link, message))
 
-    simulation.run(each_second=attack)
+    # The last parcel may be delivered before the last mutant is sent.
+    simulation.run(each_second=attack, linger_s=ATTACK_S - int(scenario.duration_s))
     history = simulation.writer.history()
     assert judge(history).violations == []
     assert len(history.of(events.Drop)) == len(history.of(events.Ack)) > 10

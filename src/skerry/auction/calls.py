@@ -33,7 +33,6 @@ class Calls:
     def __init__(self, tuning: Tuning) -> None:
         self._saved = array("f")
         seconds = np.arange(_HORIZON_S + 1, dtype=float)
-        unmet_s = seconds - tuning.backfill_share * np.maximum(0, seconds - tuning.backfill_s)
         weight = np.exp(-seconds / tuning.foresight_s) + tuning.far_sight
         weight[-1] = 0
         arrivals = np.arange(4 * _DEEPEST_STOCK)
@@ -44,7 +43,7 @@ class Calls:
             # The first of a backlog has waited for as long as it took the others to come.
             gap_s = min(1 / rate, _LONGEST_GAP_S)
             harm = np.where(backlog > 0, 1 + (backlog - 1) * gap_s / tuning.tail_s, 0)
-            chances = _negative_binomial(rate * unmet_s, tuning.doubt, arrivals.size)
+            chances = _negative_binomial(rate * seconds, tuning.doubt, arrivals.size)
             from_then_on = np.cumsum((harm @ chances * weight)[:, ::-1], axis=1)[:, ::-1]
             self._saved.frombytes(from_then_on.astype(np.float32).tobytes())
 

@@ -7,7 +7,7 @@ from skerry.auction.tuning import Tuning
 USUAL_RATE = 0.05
 """Parcels a second, for a station of which nothing is known."""
 
-_GUESS_COUNTS_FOR_S = 20.0
+_GUESS_COUNTS_FOR_S = 50.0
 
 
 class Demand:

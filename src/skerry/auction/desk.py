@@ -19,7 +19,7 @@ from skerry.auction.demand import Demand
 from skerry.auction.entry import LAST_COUNT, PLACES, TENTHS, UNBEATABLE, Entry
 from skerry.auction.gossip import Gossip
 from skerry.auction.note import read_note, write_note
-from skerry.auction.notices import AT_HAND_S, RENEW_S, Notice, expecting
+from skerry.auction.notices import RENEW_S, Notice, expecting
 from skerry.auction.trips import nearest
 from skerry.auction.tuning import Tuning
 from skerry.hub.names import NOBODY, NodeId
@@ -29,7 +29,8 @@ _UNLISTED = 1 << 56
 """Marks the lot of a parcel that is awarded before it is listed: only the station ever names it."""
 _QUIET_AWARD_S = 0.05
 _AWARD_LEASE_S = 3.0
-_RATE_NEWS_GAP_S = 2.0
+_COUNT_EVERY_S = 0.5
+_WAITING_NEWS_GAP_S = 2.0
 _LATE_NOTE_S = 4.0
 _MOST_LATE = 64
 _FRESH_BID_S = 7.0
@@ -58,9 +59,7 @@ class AuctionDesk:
         self._recorder = setting.recorder
         self._tuning = tuning
         self._gossip = Gossip(setting, radio, tuning, setting.recorder.view)
-        self._gossip.notices.move_near(
-            nearest(setting.floor, setting.floor.cell_of(setting.me), tuning.reach), 0
-        )
+        self._near = nearest(setting.floor, setting.floor.cell_of(setting.me), tuning.reach)
         self._gossip.neighbours.move_to(setting.floor, setting.floor.cell_of(setting.me))
         self._demand: Demand | None = None
         self._started = NEVER
@@ -111,8 +110,6 @@ class AuctionDesk:
             if parcel.listed is not None:
                 self._put_up(task, parcel.listed, now)
         self._list_at = min(self._list_at, now)
-        if self._demand is not None:
-            self._post_at = min(self._post_at, self._posted + _RATE_NEWS_GAP_S)
         if fresh and self._demand is not None:
             self._demand.arrive(now)
 
@@ -218,10 +215,16 @@ class AuctionDesk:
         return bool(halted) and all(halted)
 
     def _post(self, rate: float, now: float, beat_s: float) -> None:
+        """Counts the stock, and says so if it has changed or has not been said for a while."""
         gossip, notices = self._gossip, self._gossip.notices
-        stock = sum(time_s <= AT_HAND_S for time_s, _ in notices.line(self._me, beat_s)) - len(self._parcels)
+        self._post_at = now + _COUNT_EVERY_S
+        stock = notices.at_dock(self._me, beat_s) - len(self._parcels)
+        gap_s = _WAITING_NEWS_GAP_S if self._parcels else RENEW_S
+        if stock == notices.stocks.get(self._me) and now < self._posted + gap_s:
+            return
+        self._posted = now
+        notices.move_near(self._near, beat_s)
         gossip.post(expecting(self._me, notices.next_stamp(self._me, beat_s), rate, stock), beat_s)
-        self._posted, self._post_at = now, now + (_RATE_NEWS_GAP_S if self._parcels else RENEW_S)
         if not gossip.neighbours.degree:
             # If it is deaf, it is heard, so nobody comes to look, but it can't hear what they lack.
             gossip.repeat(entry.key for entry in self._places if entry.eject != NOBODY)
@@ -270,8 +273,6 @@ class AuctionDesk:
         """The first robot that has answered a call here and has no parcel yet. Its bid goes out with the
         parcel, so the hall hears one piece of news instead of an offer and a scramble."""
         notices = self._gossip.notices
-        if notices.in_pieces(beat_s):
-            return None  # it may have changed its mind unheard, and a robot in earshot would do better
         taken = {entry.robot for entry in self._gossip.book.parcels[self._me].values()}
         for _, robot in notices.line(self._me, beat_s):
             bid = notices.of(robot)

@@ -187,10 +187,9 @@ class Gossip:
 
     def _next_notices(self, most: int) -> list[bytes]:
         notices = [self._postbox.pop(node) for node in list(islice(self._postbox, most))]
-        sparse = self.neighbours.degree <= self._tuning.carry
-        if sparse and len(notices) < most and (kept := self.notices.keepsake()):
-            notices.append(kept)
-        return notices
+        if self.neighbours.degree <= self._tuning.carry and not self.neighbours.quiet:
+            notices += self.notices.keepsakes(self._random)
+        return notices[:most]
 
     def _beacon_gap_s(self, beat_s: float) -> float:
         """Shorter while much is changing hands: a link that has just come up may have a lot to carry."""

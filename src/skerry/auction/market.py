@@ -50,9 +50,8 @@ class Market:
             self._halted_s = beat_s
         self.beat_s, self.halted = beat_s, halted
         # Wide, or robots would leave their own stations bare to save a neighbour's parcel a few seconds.
-        # In a halt a change wastes no driving, and in a hall in pieces calls can't be relied on to help.
-        narrow = halted or self._notices.in_pieces(beat_s)
-        self._margin_s = self._tuning.narrow_margin_s if narrow else self._tuning.margin_s
+        # In a halt a change wastes no driving.
+        self._margin_s = self._tuning.narrow_margin_s if halted else self._tuning.margin_s
 
     @property
     def trading(self) -> bool:

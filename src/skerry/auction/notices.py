@@ -4,11 +4,15 @@ A station's notice gives its rate of arrivals and its stock of robots. A robot's
 bound for and when it will be there; those bound for one station are its *line*. Notices are not tasks, so no
 promise covers them: they ride on beacons, go only as far as they matter, and are never repaired. A robot's
 fades unless it is renewed.
+
+Where the hall is in pieces, robots carry them from piece to piece: a station's count, and with it the robots
+that were still on their way then. The count alone would make every piece answer the same call.
 """
 
 import math
 import struct
-from collections.abc import Collection, Iterable
+from collections.abc import Sequence
+from random import Random
 from typing import NamedTuple
 
 from skerry.auction.entry import TENTHS, Entry, worth_of
@@ -22,12 +26,11 @@ RENEW_S = 6.5
 _ROLL_CALL_S = 20.0
 """One of a station's notices in each period of this length goes to the whole hall."""
 UNHEARD_S = 60.0
-AT_HAND_S = 30.0
-"""A robot counts towards a station's stock if it is this near."""
 _FADE_S = 20.0
 _SILENCE_FADE_S = 60.0
 _CROSSING_S = 2.5
-_MOSTLY_WHOLE = 0.6
+_MOSTLY_WHOLE = 0.9
+_CARRYING_SHARE = 0.5
 _ETA_STEPS = 4
 _RATE_STEPS = 4000
 _SILENT = -1
@@ -75,16 +78,17 @@ class Notices:
         self.rates: dict[NodeId, float] = {}
         """Parcels a second. Kept when the notice fades: an old rate is better than none."""
         self.stocks: dict[NodeId, int] = {}
-        """Robots at hand less parcels waiting, by each station's own last count."""
+        """Robots at the dock less parcels waiting, by each station's own last count."""
         self.heard_s: dict[NodeId, float] = {}
         """When there was last any word of each station."""
         self.listening_since_s = 0.0
         self.silent: set[NodeId] = set()
-        self.near_since_s: dict[NodeId, float] = {}
-        """The stations whose notices this node passes on, and since when."""
+        self._near: set[NodeId] = set()
+        """The stations whose notices this node passes on."""
+        self._carried: Sequence[NodeId] = ()
+        """The same, nearest first, while the hall is in pieces; else none."""
         self.bound: dict[NodeId, NodeId] = {}
         """The station in whose line each robot is."""
-        self._round: list[NodeId] = []
         self._lines: dict[NodeId, dict[NodeId, tuple[float, bool]]] = {}
 
     def line(self, induct: NodeId, beat_s: float) -> list[tuple[float, NodeId]]:
@@ -92,14 +96,13 @@ class Notices:
         line = self._lines.get(induct, {})
         return sorted([(time_s - beat_s * driving, robot) for robot, (time_s, driving) in line.items()])
 
-    def share_heard(self, inducts: Collection[NodeId], beat_s: float) -> float:
-        """How many of these stations' last notices have come through: whether the hall is in one piece."""
-        since_s = beat_s - RENEW_S - _CROSSING_S
-        return sum(self.heard_s.get(induct, 0.0) > since_s for induct in inducts) / len(inducts)
+    def at_dock(self, induct: NodeId, beat_s: float) -> int:
+        """How many robots of a station's line should be there by now."""
+        return sum(time_s <= 0 for time_s, _ in self.line(induct, beat_s))
 
-    def in_pieces(self, beat_s: float) -> bool:
-        """Whether much of the hall is out of earshot."""
-        return bool(self.near_since_s) and self.share_heard(self.near_since_s, beat_s) < _MOSTLY_WHOLE
+    def age_s(self, induct: NodeId, beat_s: float) -> float:
+        """How old the last word of a station is."""
+        return max(0.0, beat_s - self.heard_s.get(induct, self.listening_since_s))
 
     def of(self, node: NodeId) -> Notice:
         return Notice(*_LAYOUT.unpack(self.packed[node]))
@@ -109,8 +112,12 @@ class Notices:
         since_s = beat_s - RENEW_S - _CROSSING_S
         return [notice for notice in map(self.of, self.bound) if notice.stamp / TENTHS > since_s]
 
-    def move_near(self, inducts: Iterable[NodeId], beat_s: float) -> None:
-        self.near_since_s = {induct: self.near_since_s.get(induct, beat_s) for induct in inducts}
+    def move_near(self, inducts: Sequence[NodeId], beat_s: float) -> None:
+        """`inducts` are in order of distance."""
+        self._near = set(inducts)
+        since_s = beat_s - RENEW_S - _CROSSING_S
+        heard = sum(self.heard_s.get(induct, 0.0) > since_s for induct in inducts)
+        self._carried = inducts if heard < _MOSTLY_WHOLE * len(inducts) else ()
 
     def merge(self, packed: bytes, beat_s: float) -> bool:
         """Says whether the notice is news that this node should pass on."""
@@ -123,7 +130,7 @@ class Notices:
         self.current.discard(held)
         self.current.add(packed)
         self.packed[node] = packed
-        near = self.near_since_s
+        near = self._near
         if node < Kind.INDUCT:
             left = self._leave(node)
             if induct == NOBODY:
@@ -145,11 +152,15 @@ class Notices:
         self.silent.discard(node)
         return node in near or roll_call or revived
 
-    def keepsake(self) -> bytes | None:
-        """The stations' notices in turn: where the hall is in pieces, robots carry them between pieces."""
-        if not self._round:
-            self._round = [node for node in self.near_since_s if node in self.packed]
-        return self.packed.get(self._round.pop()) if self._round else None
+    def keepsakes(self, random: Random) -> list[bytes]:
+        """Old notices to add to a frame: all that prices the call of one station, most often a near one."""
+        if not self._carried or random.random() > _CARRYING_SHARE:
+            return []
+        induct = self._carried[int(len(self._carried) * random.random() ** 2)]
+        heard_s = self.heard_s.get(induct, 0.0)
+        line = self._lines.get(induct, {})
+        nodes = [induct, *(robot for robot, (eta_s, _) in line.items() if eta_s > heard_s)]
+        return [self.packed[node] for node in nodes if node in self.packed]
 
     def next_stamp(self, node: NodeId, beat_s: float) -> int:
         held = self.packed.get(node)

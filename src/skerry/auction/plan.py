@@ -18,7 +18,7 @@ from skerry.hub.ports import Setting
 from skerry.hub.strategy import Outlook
 
 _REVIEW_S = 1.0
-_CALL_REVIEW_S = 3.0
+_CALL_REVIEW_S = 4.0
 _ETA_SLIP_S = 3.0
 _BUSY_PATIENCE_S = 240.0
 
@@ -27,7 +27,7 @@ class Plan:
     def __init__(self, setting: Setting, book: Book, notices: Notices, voice: Voice, tuning: Tuning) -> None:
         self.goal: NodeId | None = None
         self.bundle = Bundle(setting, book, notices, voice, tuning)
-        self._staging = Staging(setting, book, notices, tuning)
+        self._staging = Staging(setting, notices, tuning)
         self._setting = setting
         self._notices = notices
         self._voice = voice

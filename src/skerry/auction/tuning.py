@@ -25,42 +25,32 @@ class Tuning:
     """How long a new claim is left in peace, so that the hall hears one name at a time."""
     storm: float = 50.0
     """No claim is traded while more than this many have changed hands in the last half second."""
-    stale_s: float = 7.0
-    """Parcels that were last heard of longer ago have most likely gone; only the station's line bids."""
+    stale_s: float = 4.0
+    """Only a station's line bids for parcels last heard of longer ago. The rest is left to its calls."""
     approach_s: float = 9.0
     """This near to the dock, robots trade parcels so that the oldest leaves first."""
 
     # Calls.
     calls: bool = True
-    commit_s: float = 50.0
+    commit_s: float = 65.0
     """A loaded robot answers a call once it will be free within this time."""
-    choices: int = 10
+    choices: int = 12
     far_choices: int = 30
-    far_chance: float = 0.15
+    far_chance: float = 0.2
     """A robot weighs the calls of its nearest `choices` stations, and now and then of `far_choices`."""
-    blind_choices: int = 6
-    whole: float = 0.9
-    """Unless it has lately heard this share of them, only of the nearest `blind_choices`."""
-    recount: bool = True
-    """Whether a station's own count of its stock overrules a shorter line."""
     reach: int = 40
     """A node passes on notices about this many of the nearest stations."""
-    hearsay: float = 0.5
-    """What is left of a call's worth when its station is out of touch: others will have answered it."""
-    loyalty: float = 1.15
+    loyalty: float = 1.35
     """Another station's call must be worth this many times as much as the one in hand."""
-    toll: float = 0.03
+    toll: float = 0.014
     """What a second of empty driving costs, in seconds of waiting."""
-    foresight_s: float = 25.0
+    foresight_s: float = 13.0
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
-    far_sight: float = 0.02
+    far_sight: float = 0.0008
     """What is left of that, however far ahead: it moves spare robots between distant groups of stations."""
-    backfill_s: float = 25.0
-    """From here on, robots that have not chosen yet are expected to meet most new demand."""
-    backfill_share: float = 0.8
-    doubt: float = 3.0
+    doubt: float = 2.0
     """A station's rate is trusted like an average over this many parcels."""
-    tail_s: float = 4.0
+    tail_s: float = 5.0
     """Waiting counts double for a parcel that has already waited this long: the tail is what matters."""
     memory_s: float = 150.0
     """The time constant of a station's moving average."""
@@ -77,7 +67,7 @@ class Tuning:
     lonely: int = 3
     """No node keeps quiet beside one that has fewer neighbours than this to hear news from."""
     carry: int = 8
-    """With this many neighbours or fewer, a node adds an old notice of some station to each frame."""
+    """In a hall in pieces, a node with this many neighbours or fewer repeats old notices."""
     roll_gap_s: float = 0.06
     """Frames that are sent only for the roll are this far apart, so that answers gather on their way."""
     ask_gap_s: float = 0.04
