@@ -37,6 +37,7 @@ class Gossip:
     ) -> None:
         self._link = Transceiver(setting, radio)
         self._digest = Digest()
+        self._radio = radio
         self.beat = self._link.beat
         self.book = Book(setting.floor, self._digest, on_view)
         self.notices = Notices()
@@ -93,6 +94,8 @@ class Gossip:
                 self._count("radio_malformed")
                 continue
             self.neighbours.heard[sender] = said
+            if said.earshot:
+                self.neighbours.earshots[sender] = said.earshot
             self.take(said, beat_s)
             if said.roll != roll.digest and not said.behind:
                 self._roll_call.on_difference(repair.in_flight_s, beat_s)
@@ -142,6 +145,8 @@ class Gossip:
             return due_s
         if beat_s >= self.neighbours.census_s:
             self.neighbours.census(beat_s)
+            if self._tuning.nap_s:
+                self._radio.gap_s = self._tuning.nap_s if self.neighbours.quiet else 0.01
         if beat_s >= self._fade_s:
             self._fade_s = beat_s + _FADE_EVERY_S
             self.notices.fade(beat_s)
@@ -159,6 +164,10 @@ class Gossip:
 
     def _send(self, asked: NodeId, inventory: bytes, now: float, beat_s: float) -> None:
         room = self._room - len(inventory)
+        earshot = b""
+        if len(self.neighbours.earshot) <= room // 2:
+            earshot, self.neighbours.earshot = self.neighbours.earshot, b""
+        room -= len(earshot)
         pages = self._roll_call.next_pages(min(MOST_ITEMS, room // PAGE_BYTES), beat_s)
         room -= len(pages) * PAGE_BYTES
         entries = self._outbox.first(min(MOST_ITEMS, room // SQUEEZED_BYTES))
@@ -175,7 +184,7 @@ class Gossip:
         )
         while True:
             behind = len(self._news) > len(entries)
-            payload = Message(entries, notices, pages, *standing, behind, asked, inventory).pack()
+            payload = Message(entries, notices, pages, *standing, behind, asked, inventory, earshot).pack()
             if len(payload) <= self._link.payload_bytes:
                 break
             entries = entries[: len(entries) * 3 // 4]  # they squeezed less than hoped

@@ -12,7 +12,7 @@ from skerry.auction.notices import NOTICE_BYTES
 from skerry.auction.roll import PAGE_BYTES
 from skerry.hub.names import NOBODY, NodeId
 
-_HEAD = struct.Struct(f">I{BUCKETS}sHHBBBBH")
+_HEAD = struct.Struct(f">I{BUCKETS}sHHBBBBHB")
 HEAD_BYTES = _HEAD.size
 MOST_ITEMS = 127
 _SQUEEZED = 0x80
@@ -39,6 +39,7 @@ class Message(NamedTuple):
     asked: NodeId = NOBODY
     """The one neighbour that is to send what the inventory lacks."""
     inventory: bytes = b""
+    earshot: bytes = b""
 
     def pack(self) -> bytes:
         flags = min(self.degree, _QUIET - 1) | _QUIET * self.quiet | _BEHIND * self.behind
@@ -46,15 +47,17 @@ class Message(NamedTuple):
         if entries >= _WORTH_SQUEEZING and len(squeezed := squeeze(self.entries)) < len(rows):
             entries, rows = entries | _SQUEEZED, squeezed
         counts = entries, len(self.notices), len(self.pages)
-        head = _HEAD.pack(self.digest, self.buckets, self.roll, self.spot, flags, *counts, self.asked)
-        return b"".join((head, rows, *self.notices, *self.pages, self.inventory))
+        head = _HEAD.pack(self.digest, self.buckets, self.roll, self.spot, flags, *counts, self.asked, len(self.earshot) // 2)
+        return b"".join((head, self.earshot, rows, *self.notices, *self.pages, self.inventory))
 
 
 def read(payload: bytes) -> Message | None:
     if len(payload) < HEAD_BYTES:
         return None
-    digest, buckets, roll, spot, flags, entries, notices, pages, asked = _HEAD.unpack_from(payload)
-    rest = payload[HEAD_BYTES:]
+    digest, buckets, roll, spot, flags, entries, notices, pages, asked, links = _HEAD.unpack_from(payload)
+    earshot, rest = payload[HEAD_BYTES : HEAD_BYTES + 2 * links], payload[HEAD_BYTES + 2 * links :]
+    if len(earshot) != 2 * links:
+        return None
     told: Sequence[bytes] = ()
     if entries & _SQUEEZED:
         if (squeezed := unsqueeze(rest, entries - _SQUEEZED)) is None:
@@ -66,7 +69,7 @@ def read(payload: bytes) -> Message | None:
     items = body.unpack_from(rest)
     parts = told or items[:entries], items[entries : entries + notices], items[entries + notices :]
     standing = digest, buckets, roll, spot, flags % _QUIET, flags & _QUIET > 0, flags >= _BEHIND
-    return tuple.__new__(Message, (*parts, *standing, asked, rest[body.size :]))
+    return tuple.__new__(Message, (*parts, *standing, asked, rest[body.size :], earshot))
 
 
 @lru_cache(maxsize=128)

@@ -6,6 +6,8 @@ it is not the one bridge between two halves of the hall. It does so again if a n
 hear from, and no faster than its share of the most crowded neighbour's airtime.
 """
 
+from array import array
+from skerry.auction.cover import is_covered
 from skerry.auction.message import Message
 from skerry.auction.tuning import Tuning
 from skerry.hub.floor import Cell, Floor
@@ -25,6 +27,9 @@ class Neighbours:
         self.heard: dict[NodeId, Message] = {}
         """The last word of each since the last census."""
         self.spot = 0
+        self.earshot = b''
+        self.earshots = {}
+        self._before = {}
         self.degree = 0
         self.quiet = False
         self._sends = _MOST_SENDS
@@ -54,6 +59,13 @@ class Neighbours:
         # Stations have the highest ids, and never leave.
         voices = sum(said.spot == self.spot and node > self._me for node, said in heard.items())
         self.quiet = voices >= tuning.voices and min(degrees) >= tuning.lonely
+        if tuning.cover:
+            known, self._before = self._before | heard, heard
+            self.earshots = {node: earshot for node, earshot in self.earshots.items() if node in known}
+            mine = (len(known) // 4, self._me) if tuning.by_degree else (0, self._me)
+            earshots = {node: set(array("H", earshot)) for node, earshot in self.earshots.items() if node in heard and (tuning.by_degree or not heard[node].quiet) and (len(earshot) // 8 * tuning.by_degree, node) > mine}
+            self.quiet = min(degrees) >= tuning.lonely - 1 and is_covered(known.keys(), earshots, tuning.cover)
+            self.earshot = b"" if self.quiet and not tuning.by_degree else array("H", list(known)[:255]).tobytes()
         self._sends = 0.0 if self.quiet else max(1.0, min(_MOST_SENDS, tuning.copies / max(1, min(degrees))))
         self.bytes_s = self._airtime_bytes_s / max(FEW, self.degree, *degrees)
         if self.quiet:  # nobody has counted it in

@@ -76,6 +76,9 @@ class Tuning:
     """How many of the nodes on one spot pass news on."""
     lonely: int = 3
     """No node keeps quiet beside one that has fewer neighbours than this to hear news from."""
+    cover: int = 0
+    by_degree: bool = False
+    nap_s: float = 0.0
     carry: int = 8
     """With this many neighbours or fewer, a node adds an old notice of some station to each frame."""
     gap_s: float = 0.0

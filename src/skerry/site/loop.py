@@ -66,6 +66,6 @@ def run_loop(node: Node, radio: Inbox[bytes] | None, feeds: Sequence[Feed], cloc
             rests = False
             frames = hear()
         if frames:
-            rests, rest_until = True, now + RADIO_GAP_S
+            rests, rest_until = True, now + getattr(radio, 'gap_s', RADIO_GAP_S)
         if frames or fed or now >= wake:
             wake = step(now, frames)
