@@ -1,6 +1,6 @@
-# Old news: a design that halves the wait in pieces, and is not in
+# Old news: halving the wait in a hall in pieces, at a price
 
-The variant is commit abd8d1b; f5a0e63 takes it out. **It is out because peak.toml's p99 measured worse**, on one seed in four.
+The design is abd8d1b. f5a0e63 took it out, because peak.toml measured worse on one seed in four. After more seeds, 5c73293 put it back: see the last section. The loser is c9d0662.
 
 ## The problem
 With a 10 m radio, and on small.toml, p99 was 3.7 and 2.1 times central's. We sampled the fleet each second, and read the worst parcels' stories under drafts of the variant.
@@ -56,3 +56,14 @@ In a throwaway model with radio groups and a crude auction, not kept. Its figure
 
 We guessed that less driving is always better. In pieces it is not: robots that drive are the network.
 With a radio that reaches everywhere, the model gave 19.5 s on small.toml's floor, so much of that gap is greed and not silence.
+
+## The choice
+Four seeds could not tell a loss at peak from noise, so we ran thirteen more that nothing was tuned on: peak.toml on virtual time, seeds 302 to 314, `--drain 30`. (Seed 301's pair had not finished when we chose.)
+
+| | belt wait p99, pooled (bound 7.6 s) | mean beyond the bound | claims kept | a robot's bytes a second | seeds with the lower p99 |
+| --- | --- | --- | --- | --- | --- |
+| before (f5a0e63) | **9.9 s** | 0.31 s | 91.0% | 1,657 | 8 |
+| the design (abd8d1b) | 10.9 s | **0.25 s** | **92.3%** | **1,499** | 4 |
+
+So it probably does cost about a second of p99 at peak, on the one number that matters most. We took it all the same. It gains 16 s with a short radio and 11 s on a small floor, which brings
+the latter within 1.5 times central's, and it has six settings fewer. A hub whose radio is worse than planned should not wait three times as long. Winning that second back is the first thing to try next.

@@ -8,8 +8,9 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [03](03-the-beat.md) Leases without clocks: the beat.
 - [04](04-consensus-as-a-merge.md) Consensus as a merge: one register for each place on a belt.
 - [05](05-gossip.md) Gossip: getting 300 claims to 640 nodes within a second.
+- [05a](05a-the-roll.md) The roll: one bit renews all of a robot's claims.
 - [06](06-staging.md) Robots that are there before the parcel.
-- [06a](06a-old-news.md) Old news: a design that halves the wait in a hall in pieces, and why it is not in.
+- [06a](06a-old-news.md) Old news: halving the wait in a hall in pieces, at a price.
 - [07](07-what-each-is-worth.md) What each mechanism is worth, other ground, and the final runs.
 
 **The stations**
@@ -17,7 +18,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [11](11-outcomes.md) Outcomes that stay true when the eject station forgets.
 - [12](12-dock-and-wire.md) Fresh messages without clocks, and a dock that doesn't idle.
 - [13](13-exploration.md) Exploring the protocol exhaustively, twice.
-- [14](14-last-failures.md) The fuzzer's last failures: six bugs, each one seed in thousands.
+- [14](14-last-failures.md) The fuzzer's last failures: each one seed in thousands.
 - [15](15-furlough.md) Restarting beside a dead mirror: built, and taken out.
 
 **The test world**
