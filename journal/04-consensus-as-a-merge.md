@@ -23,7 +23,7 @@ step, and lists nothing. That is why the median allocation time at peak is zero.
 We first meant to bid an arrival time, which doesn't go stale. But in a frozen fleet every arrival time slips for
 ever, and a borderline outbid could come at any moment, which promise 3 forbids. So a bid is a cost as of its
 renewal, with a `halted` bit. Between halted robots only costs are compared, and no timer has a say. A robot that can
-drive beats any that can't, which also settles the robot that renews but doesn't come.
+drive beats any that can't, which also settles the robot that renews but doesn't come. (Since [05a](05a-the-roll.md), a robot that drives does bid its arrival, and an entry has 25 bytes.)
 
 ## Bugs, all found by the fuzzer or the checker
 | seen as | cause | test |

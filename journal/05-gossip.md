@@ -64,7 +64,7 @@ scenarios/other/storm.toml has about 2,400 tasks arrive during a split of a stil
   (b32ce36) was worse: 2.98 s on seed 1, 7.81 s on seed 101. Taken out.
 - Where the time goes: most of the news is everywhere after 1.5 s. Then come a wave of trades and a wave of 1,200 renewals, the processors are
   saturated (422 frames were over 1 s old when read), and the last nodes, which have one or two links, are still catching up. Nothing is lost to airtime.
-  Next to try: renew all of a robot's claims with one small record, and let trading wait for the neighbours' digests to agree.
+  [05a](05a-the-roll.md) goes on from here.
 
 ## Bugs
 | seen as | cause | test |

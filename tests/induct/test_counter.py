@@ -51,6 +51,15 @@ def test_a_task_that_may_yet_be_saved_is_never_refused_and_justifies_no_refusal(
     assert [hall.submit(task) for task in "qpq"] == [503, 201, 429]
 
 
+def test_a_belt_that_is_full_of_a_task_whose_client_gave_up_is_soon_called_full() -> None:
+    hall = Hall(robots=0, queue=1)
+    hall.cut |= {FIRST, SECOND}
+    assert hall.submit("p") == 503
+    hall.cut.clear()
+    hall.run(6)
+    assert [hall.submit(task) for task in "qp"] == [429, 201]
+
+
 def test_an_old_disk_does_not_revive_an_attempt_at_a_task_that_was_then_refused() -> None:
     hall = Hall(robots=0, queue=1)
     hall.cut |= {FIRST, SECOND}

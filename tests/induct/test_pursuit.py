@@ -112,6 +112,17 @@ def test_parcels_wait_on_the_belt_for_a_silent_eject_station_and_go_when_it_is_b
     assert hall.outcome("p") == "delivered"
 
 
+def test_questions_that_were_lost_before_an_outage_do_not_shorten_the_patience() -> None:
+    hall = Hall(robots=0)
+    hall.cut.add(EJECT)
+    hall.submit("p")
+    hall.run(6)
+    hall.cut.clear()
+    hall.pause(EJECT)
+    hall.run(hall.rules.give_up_s - 1)
+    assert hall.outcome("p") == "waiting"
+
+
 def test_a_lossy_wire_is_not_taken_for_a_dead_eject_station() -> None:
     """Found by the fuzzer, with short timeouts: a few questions in a row were lost."""
     hall, dice = Hall(robots=0, give_up_s=16.0), Random(0)

@@ -2,7 +2,8 @@
 
 A 429 must be true twice over: the belt is full of tasks whose clients have been told so, and this task will
 never be picked up. So a task that has a row, even one that hasn't settled, is never refused, and while the
-last places are held by saves in flight the request waits to see how they end.
+last places are held by saves in flight the request waits to see how they end. A client that has given up
+is never told, so its task counts once it has had a few seconds to ask again.
 """
 
 import re
@@ -23,6 +24,7 @@ from skerry.wire.entries import Ending, Priority
 PRIORITIES = range(10)
 _BARCODE = re.compile(r"[ -~]{1,64}")
 _UNTOLD_S = 35.0  # a client that hasn't come back for its answer by now isn't going to
+_RETURN_S = 5.0  # one that is still asking is back by now, so its task can count towards a full belt
 _STRAGGLER_S = 1.0
 _REFUSED_MAX = 4096
 
@@ -72,15 +74,14 @@ class Intake:
         _expire(self._untold, now - _UNTOLD_S)
         _expire(self._refused, now - _STRAGGLER_S)
         if task in ledger.rows:
+            if task not in ledger.settled and self._untold.pop(task, None) is not None:
+                self._untold[task] = now  # its client is still asking, and there is nothing to tell yet
             return self._repeat(order)
         if ledger.head.has_gap:  # it may be a repeat of a task that has been forgotten
             return Answer(Verdict.UNAVAILABLE, detail=obstacle or "")
         rows, belt = ledger.rows, self._bay.parcels
         self._saving = {t for t in self._saving if t in rows and rows[t].open and not rows[t].picked}
-        if (
-            sum(t in ledger.settled and rows[t].open and t not in self._untold for t in belt)
-            >= self._rules.queue
-        ):
+        if self._places_taken(now) >= self._rules.queue:
             if len(self._refused) < _REFUSED_MAX:
                 self._refused.setdefault(task, now)
             return Answer(Verdict.FULL, detail=f"{self._rules.queue} tasks are waiting on the belt")
@@ -118,6 +119,14 @@ class Intake:
     def set_priority(self, task: str, level: int) -> None:
         if (row := self._ledger.rows[task]).level != level and task in self._bay.parcels:
             self._ledger.write(replace(row, priority=Priority(row.priority.version + 1, level)))
+
+    def _places_taken(self, now: float) -> int:
+        """By tasks that are saved, and whose clients know that or have had time to ask."""
+        rows, settled, untold = self._ledger.rows, self._ledger.settled, self._untold
+        told_by = now - _RETURN_S
+        return sum(
+            t in settled and rows[t].open and untold.get(t, told_by) <= told_by for t in self._bay.parcels
+        )
 
     def _repeat(self, order: Order) -> Answer | None:
         if (row := self._ledger.settled.get(order.task)) is None:

@@ -28,6 +28,7 @@ from skerry.wire.messages import TASKS_A_MESSAGE, Inquiry, Report, Void, Voided,
 _TICK_S = 1.0
 _ASK_AHEAD_S = 10.0  # so that a robot in a long queue is seen there before it counts as overdue
 _ABSENT_S = 3.0  # an eject station that has just started or woken has yet to hear who is waiting
+_LOST_S = 8.0  # a silence may begin with questions that the wire lost while the eject station still ran
 _WATCHED_S = (
     24.0  # even one that has long been silent is watched closely for this long before a task is ended
 )
@@ -168,7 +169,7 @@ class Pursuit:
         silent_s = self.lookout.silent_s(eject)
         if silent_s >= self._rules.withhold_s:
             self._withhold(eject, True)
-        if silent_s >= self._rules.give_up_s and self.lookout.watched_s(eject) >= _WATCHED_S:
+        if silent_s >= self._rules.give_up_s + _LOST_S and self.lookout.watched_s(eject) >= _WATCHED_S:
             for row in rows:
                 if row.order.eject != eject:
                     continue
