@@ -21,6 +21,8 @@ _MERGE_S = 5.0
 _BIRTH_S = 0.1  # a robot may speak this long before the harness records that it is up
 
 Table = NDArray[np.int16]
+Spell = tuple[str, float, float]
+"""Who named a robot, from when to when."""
 
 
 class Windows:
@@ -155,26 +157,33 @@ def _check_still(
 
 
 def _check_leases(truth: Truth, verdict: Verdict, task: str, changes: list[Change]) -> None:
+    def expect_lapsed(check: str, robot: str, spells: list[Spell], expiry_s: float) -> None:
+        stale = [
+            (max(from_s, expiry_s), f"{task}: {node} named {robot} until {to_s:.2f} s")
+            for node, from_s, to_s in spells
+            if to_s > expiry_s and _ran(truth, node, max(from_s, expiry_s), to_s)
+        ]
+        if spells:
+            verdict.expect(check, not stale, *min(stale, default=(0.0, "")), timed=True)
+
     for robot in {robot for _, _, robot in changes if robot}:
         for crash in truth.outages.get(robot, ()):
             expiry_s, back_s = (
                 crash.from_s + truth.lease_s + _SETTLE_S,
                 min(crash.to_s - _BIRTH_S, truth.end_s),
             )
-            if crash.kind != "crash" or expiry_s >= back_s:
+            if crash.kind != "crash" or expiry_s >= truth.end_s:
                 continue
-            spells = [spell for spell in _spells(changes, robot, back_s) if spell[2] > crash.from_s]
-            stale = [
-                (max(from_s, expiry_s), f"{task}: {node} named {robot} until {to_s:.2f} s")
-                for node, from_s, to_s in spells
-                if to_s > expiry_s and _ran(truth, node, max(from_s, expiry_s), to_s)
-            ]
-            if spells:
-                verdict.expect("5 lease", not stale, *min(stale, default=(0.0, "")), timed=True)
+            if expiry_s < back_s:
+                spells = [spell for spell in _spells(changes, robot, back_s) if spell[2] > crash.from_s]
+                expect_lapsed("5 lease", robot, spells, expiry_s)
+            # One bit renews all of a robot's claims, so a new life could renew some that it knows nothing of.
+            elif not any(back_s < t <= expiry_s and node == named == robot for t, node, named in changes):
+                spells = [s for s in _spells(changes, robot, truth.end_s) if s[1] < crash.from_s < s[2]]
+                expect_lapsed("5 a restart renews no forgotten claim", robot, spells, expiry_s)
 
 
-def _spells(changes: list[Change], robot: str, until_s: float) -> list[tuple[str, float, float]]:
-    """Who named this robot, from when to when."""
+def _spells(changes: list[Change], robot: str, until_s: float) -> list[Spell]:
     since: dict[str, float] = {}
     spells = []
     for t, node, named in changes:

@@ -104,6 +104,12 @@ def dissent(from_s, to_s, node=R0):
     return [*views(from_s, "a", None, [node]), *views(to_s, "a", R1, [node])]
 
 
+def outliving_its_crash(story):
+    """The robot is back after 3 s, and is named for 15."""
+    story.lines = [{**one, "t": 45} if one["t"] == 40 else one for one in story.lines]
+    story.lines.append(line(33, "up", node=R1))
+
+
 FLAPPING = [line(t, "groups", groups=[[HOME, R0], [R1]] if t % 2 else [RADIOS]) for t in range(11, 23)]
 
 LIES = {
@@ -129,6 +135,7 @@ LIES = {
     "3 agreement in 2 s": adding(*dissent(12, 14.2)),
     "3 frozen views are identical": adding(*dissent(25, 25.001)),
     "4 merge in 5 s": adding(*FLAPPING, *dissent(12, 17.2)),
+    "5 a restart renews no forgotten claim": outliving_its_crash,
     "5 lease": adding(*views(42.1, "a", R1, [R0]), *views(42.2, "a", R0, [R0])),
     "5 no client is shown a dead claimant": adding(answer(43, "read", "a", 200, "claimed", robot=R1)),
     "6 429 has Retry-After": adding(replace(answer(15, "submit", "b", 429), retry_after=False)),
@@ -175,3 +182,11 @@ def test_an_instant_of_agreement_between_two_ticks_is_enough():
 def test_only_the_merge_promise_binds_a_group_that_keeps_changing():
     assert broken_by(adding(*FLAPPING, *dissent(12, 16.8))) == set()
     assert broken_by(adding(*FLAPPING, *dissent(12, 20, R1))) == set()
+
+
+def test_a_restarted_robot_may_take_its_claim_up_again_or_let_it_lapse():
+    def taken_up(story):
+        outliving_its_crash(story)
+        story.lines += [*views(34, "a", R1, [R1]), *views(45, "a", None, [R1])]
+
+    assert broken_by(taken_up) == broken_by(adding(line(33, "up", node=R1))) == set()
