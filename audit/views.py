@@ -19,6 +19,7 @@ _TICK_S = 0.1
 _SETTLE_S = 2.0
 _MERGE_S = 5.0
 _BIRTH_S = 0.1  # a robot may speak this long before the harness records that it is up
+_FROZEN = "3 frozen views are identical"
 
 Table = NDArray[np.int16]
 Spell = tuple[str, float, float]
@@ -59,6 +60,7 @@ def check_views(truth: Truth, verdict: Verdict) -> None:
         "4 merge in 5 s": Windows(truth, seats, _MERGE_S, unchanged=False),
     }
     stills = _stills(truth)
+    verdict.judged[_FROZEN] = 0  # shown even so: pickups at the docks can fill the whole of a freeze
     for task, changes in truth.views.items():
         first_tick, table = _tabulate(changes, seats, truth.end_s)
         for check, windows in promises.items():
@@ -151,9 +153,7 @@ def _check_still(
         if len(group) > 1 and (named != {None} or moved):
             story = f"{task}: {named} in a group of {len(group)}, of which {len(moved)} changed their view"
             kept = len(named) == 1 and not moved
-            verdict.expect(
-                "3 frozen views are identical", kept, min(moved, default=from_s), story, timed=True
-            )
+            verdict.expect(_FROZEN, kept, min(moved, default=from_s), story, timed=True)
 
 
 def _check_leases(truth: Truth, verdict: Verdict, task: str, changes: list[Change]) -> None:

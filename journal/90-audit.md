@@ -139,3 +139,55 @@ The rest adds tests, tightens the checker, or goes with a feature that was remov
 After the last change to the code (535f0a2), the same command was run once more, unchanged, by the code's author: no finding, exit 0.
 The test suite ran beside it for most of the time. Of the second round's findings, the first storm is back as scenarios/other/flood.toml, the two-fault
 test is back and passes (9,522 runs), and fuzz seeds 0 to 9,999 pass at that commit. The checker's two lenient excuses are still open.
+
+## Fourth round
+By another auditor, who wrote none of the system. `python -m audit scenarios/peak.toml --out runs/audit --seed 7411`, at 6f6c950 (`src/` as of 5c73293), once:
+**no finding, exit 0, but the frozen form of promise 3 was not judged.** 600 robots, 561 s; at most 1.43 of load a core, and the audit's timer at most 0.14 s late.
+
+| | |
+| --- | --- |
+| parcels; answers; 429s | 1,473; 37,041; 438 |
+| saved | 1,069: 973 delivered, 64 cancelled, 15 `induct_retired`, 10 `unconfirmed`, 6 `carrier_lost`, 1 `eject_down` |
+| pickups; reads at a mirror | 989; 1,183 |
+| robots crashed (51 old, 52 empty); paused | 158; 83 |
+| induct stations crashed (3 old, 2 empty); paused; cut off; retired | 12; 2; 2; 1 |
+| eject stations crashed (12 old, 12 empty); paused | 37; 23 |
+| judged for agreement; frozen views; merge; lease | 174; **0**; 684; 79 |
+
+One check is new, "a restart renews no forgotten claim". It was written during the run and then applied to its record: 21 judged, none broken.
+
+### Findings, worst first
+1. **The roll lets a crashed robot's claim outlive its lease, against promise 5.** A bit names a robot, not a life. A robot that is back within the lease, is heard, can't hear its
+   old claim and makes a new one, renews both. In `tests/auction/rig.py`: robot 0 claims a parcel from 90 m, crashes 1 to 6 s later, is back after 1 s, hears only the other station, and drives there for a parcel.
+
+   | the old claim is gone after, by the time of the crash | robot drives | robot is halted |
+   | --- | --- | --- |
+   | 3dd4bc8 | 6.5 to 9.5 s | 3 to 6 s |
+   | 5c73293 | **97.5 to 99.5 s** in five of six | **not within 120 s** in one of six |
+
+   It takes a lasting one-way link, and was not seen in the full run. It delays a parcel and can't lose one. Neither the checker nor the audit followed a robot that was back within 12 s.
+2. **The frozen check judged nothing, and the table did not say so.** Robots at the docks went on loading until 8 s before the thaw, so the 30 s freeze had no 12 s of calm. The table now shows
+   the 0. The freeze is still too short to be sure of one, so for the roll that clause rests on the fuzzer and the tests.
+3. **Two of 10,000 fuzz seeds failed at this code:** 7816 (promise 6) and 9939 (promise 1). I replayed both. Their mends (24c62b6, [14](14-last-failures.md)) came after this run, which doesn't cover them.
+4. **The soak holds tables to less than [bounds.md](../docs/bounds.md) states.** Outside the auction and the radio it has one limit: 1,452 entries at Hallbrook, and two for each row. So a robot's 16 peers and 4 unfiled drops,
+   or a belt's `queue`, are not held to those numbers, and a channel's tables are spared the test for growth as well. Growth is a mean over all nodes of a kind, which hides one node's leak below that limit.
+5. **"To the best" in a merge means within the margin,** by the robots' own word. `judge/contests.py` also has an excuse that checker.md doesn't list: a winner that has recorded no bid. The report counts it apart.
+6. **The revert c9d0662 also took the ledger's random ordeals,** which had found a bug older than the furlough. That bug's own test stays. No test is weaker than at 3dd4bc8: the model, the explorer and the wire's tests are the same, byte for byte.
+
+### Looked for, and not found
+A node that reads what it couldn't hear: `Setting.memo` caches pure functions of a frame's bytes, and only in `sim`; the bid diary and stocktaking only write. A dock note now carries whole pages of the roll,
+so other robots' bits too, but only those that its writer has heard. No wait has been left out of belt wait, allocation time or merge time.
+
+### Tests and checks that were changed (from 3dd4bc8)
+By a further reviewer, who wrote none of the changes. That reviewer also found the roll's bug with a small MTU (mended, 2c8bc9c) and the furlough's wrong answer (removed, c9d0662).
+
+| change | verdict |
+| --- | --- |
+| The checker's excuse for a mirror on furlough (2e14a2b) | **Too loose.** Gone with the furlough. |
+| A failing disk excuses a 503, but not silence (c05cf4c) | Looser; justified by promise 6. |
+| Five old stories of the checker (cb647e0) | Stricter. |
+| soak.toml's `retention_s = 900`, and the checker's lesser of that and 1,800 s | Looser, for the soak only; justified, since an hour would otherwise prune nothing. |
+| `tables()` removed from the robot and the eject station | As strict. |
+| `test_book.py` and `test_contests.py` follow the new `worth_of` | As strict. |
+| `test_intruder.py` lingers until its last mutant | As strict. |
+| "In a hall in pieces a parcel is listed with no bid", removed | It pinned a heuristic that went; justified. |

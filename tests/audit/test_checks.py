@@ -190,3 +190,10 @@ def test_a_restarted_robot_may_take_its_claim_up_again_or_let_it_lapse():
         story.lines += [*views(34, "a", R1, [R1]), *views(45, "a", None, [R1])]
 
     assert broken_by(taken_up) == broken_by(adding(line(33, "up", node=R1))) == set()
+
+
+def test_a_freeze_that_left_nothing_to_judge_is_shown_as_such():
+    story = Story()
+    story.lines.append(line(20, "freeze", on=False))
+    story.lines.remove(line(29, "freeze", on=False))
+    assert dict(story.verdict().judged)["3 frozen views are identical"] == 0
