@@ -65,3 +65,4 @@ networked machines the burst has no slack, and the harsher storm missed 5 s in t
 | seen as | cause | test |
 | --- | --- | --- |
 | a review: with an MTU of 128, living robots' claims lapsed | Each differing beacon began the pages anew with the oldest, and a frame held only two. | `test_claims_last_where_a_frame_holds_one_page` |
+| the audit: a crashed robot's claim stood for 99 s (promise 5) | A bit names a robot, not a life. Back at once, unable to hear its old claim, it made a new one and so renewed both. The checker excuses a robot that has returned, so no fuzz seed could show it. For 12 s after a start, claims are now renewed one by one. | `test_a_new_life_renews_no_claim_that_it_has_not_heard_of` |

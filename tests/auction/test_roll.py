@@ -11,7 +11,7 @@ from skerry.auction.digest import Digest
 from skerry.auction.entry import TENTHS, Entry, worth_of
 from skerry.auction.roll import CALL_S, Roll
 from skerry.hub.ports import LEASE_S
-from tests.auction.rig import CORRIDOR, EJECT, INDUCT, Member, Rig
+from tests.auction.rig import CORRIDOR, EJECT, INDUCT, OTHER_INDUCT, Member, Rig
 from tests.auction.test_stories import hall
 
 NOW_S = 300.0
@@ -128,8 +128,30 @@ def test_the_roll_does_not_vouch_for_a_robot_that_is_long_overdue(halted: bool, 
     assert seconds in lasts
 
 
+@pytest.mark.parametrize("claimed_s", range(1, 7))
+@pytest.mark.parametrize("halted", [False, True])
+def test_a_new_life_renews_no_claim_that_it_has_not_heard_of(halted: bool, claimed_s: int) -> None:
+    rig = Rig()
+    rig.station()
+    rig.station(OTHER_INDUCT)
+    rig.robot(0, 90, halted=halted)
+    rig.split([OTHER_INDUCT])
+    rig.run(LEASE_S + 3)
+    rig.offer("a")
+    rig.run(claimed_s)
+    assert rig.view(INDUCT) == {"a": 0}
+    rig.offer("b", at=OTHER_INDUCT)
+    rig.robot(0, 90, halted=halted)
+    rig.hears = lambda sender, hearer: sender == 0 or (sender, hearer) == (OTHER_INDUCT, 0)
+    for second in range(30):
+        rig.place(0, 90 if halted else 90 + second, halted=halted)
+        rig.run(1)
+        assert second < LEASE_S or rig.view(INDUCT) == {"b": 0}
+
+
 def test_a_driving_robot_bids_once() -> None:
     rig = hall(90, halted=False)
+    rig.run(LEASE_S + 2)  # until then it renews each claim by itself
     rig.offer("a")
     rig.run(2)
     book = rig.members[INDUCT].party._gossip.book

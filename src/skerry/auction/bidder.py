@@ -12,11 +12,13 @@ from skerry.auction.notices import found_silent
 from skerry.auction.plan import Plan
 from skerry.auction.tuning import Tuning
 from skerry.hub.names import NodeId
-from skerry.hub.ports import Radio, Setting
+from skerry.hub.ports import LEASE_S, Radio, Setting
 from skerry.hub.strategy import Outlook
 
 _LISTEN_S = 0.5
 """After a start, so that the first bids are made on what the neighbours know."""
+_FORMER_LIFE_S = LEASE_S + 2
+"""By then every claim from before a restart has lapsed, unless it was heard and taken up again."""
 _GIVE_UP_ON_DOCK_S = 30.0
 """Longer than a station takes to restart: its line should still be there when it does."""
 _SILENCE_BROKEN_S = 15.0
@@ -90,6 +92,7 @@ class AuctionBidder:
             return
         if bundle.wants_revising(beat_s) or beat_s >= self._review_s:
             self._gossip.neighbours.move_to(self._setting.floor, self._outlook.cell)
+            bundle.newborn = now < self._listen_until + _FORMER_LIFE_S
             held = bundle.entries()
             self._review_s = self._plan.review(self._outlook, beat_s)
             self._claims = bundle.entries()

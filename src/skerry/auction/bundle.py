@@ -33,6 +33,8 @@ _HALTED_LEASE_S = 6.5
 class Bundle:
     def __init__(self, setting: Setting, book: Book, notices: Notices, voice: Voice, tuning: Tuning) -> None:
         self.places: list[Place] = []
+        self.newborn = False
+        """Claims of an earlier life may still stand, which an answer to the roll would renew as well."""
         self._me = setting.me
         self._book = book
         self._notices = notices
@@ -142,12 +144,15 @@ class Bundle:
     def _state(self, entry: Entry, cost_s: float) -> float:
         """Makes, corrects or renews a claim if that is due, and says when the next renewal is."""
         beat_s, halted = self._market.beat_s, self._market.halted
+        expiry = int((beat_s + (_HALTED_LEASE_S if halted else LEASE_S)) * TENTHS)
         if entry.robot != self._me or entry.halted != halted or self._is_out(entry, cost_s):
-            expiry = int((beat_s + (_HALTED_LEASE_S if halted else LEASE_S)) * TENTHS)
             entry = entry.claimed(self._me, worth_of(cost_s, beat_s, halted=halted), expiry)
             self._voice.publish(entry, beat_s)
         if beat_s >= self._renewal_s(entry):
-            self._voice.answer_roll(self._me, beat_s)
+            if self.newborn:
+                self._voice.publish(entry := entry._replace(expiry=expiry), beat_s)
+            else:
+                self._voice.answer_roll(self._me, beat_s)
         return max(self._renewal_s(entry), beat_s + _SOONEST_RENEWAL_S)
 
     def _is_out(self, entry: Entry, cost_s: float) -> bool:
