@@ -150,15 +150,19 @@ def test_a_new_life_renews_no_claim_that_it_has_not_heard_of(halted: bool, claim
 
 
 def test_a_driving_robot_bids_once() -> None:
-    rig = hall(90, halted=False)
-    rig.run(LEASE_S + 2)  # until then it renews each claim by itself
-    rig.offer("a")
-    rig.run(2)
+    rig = hall(95, halted=False)
     book = rig.members[INDUCT].party._gossip.book
+
+    def drive(cells: range) -> None:
+        for cell in cells:
+            rig.place(0, cell, halted=False)
+            rig.run(1)
+
+    drive(range(95, 80, -1))  # just after its start it renews each claim by itself
+    rig.offer("a")
+    drive(range(80, 78, -1))
     listed = dict(book.packed)
-    for cell in range(88, 30, -1):
-        rig.place(0, cell, halted=False)
-        rig.run(1)
+    drive(range(78, 20, -1))
     assert (book.packed, rig.agreed()) == (listed, {"a": 0})
 
 
