@@ -59,6 +59,7 @@ Run in batches as the code changed. The last, 4,300 seeds from 37,000 at 7b37853
 | 36092, at a376695 | Promise 3: 5123 again. A station came into earshot of four hearing nodes and nine deaf ones, and lacked a claim for 3.7 s. What the deaf ones said kept changing its book, which wipes the count of those asked in vain, so all its 22 questions went to them. | A deaf node gives itself away: every frame says how many it hears. Those that say none are asked last. | `test_nor_do_deaf_neighbours_that_keep_changing_its_book` |
 | 7816, at 5c73293 | Promise 6: 503 for 16 s from a station that was simply full. One of its parcels belonged to a client that had given up, and a task counted towards a 429 only once its client knew, or after 35 s. | It counts 5 s after its client last asked in vain. | `test_a_belt_that_is_full_of_a_task_whose_client_gave_up_is_soon_called_full` |
 | 9939, at 5c73293 | Promise 1: `eject_down` after an outage of 25 s, with a patience of 28. The wire had lost every question of the 3 s before it. | The station waits 8 s more. That makes it rarer, and can't make it impossible. | `test_questions_that_were_lost_before_an_outage_do_not_shorten_the_patience` |
+| 103352, at 24c62b6: the one failure in 10,000 unseen seeds | Promise 1: `carrier_lost` for a robot that stood on the dock throughout. Its eject station had restarted 8 s before, and had not heard it yet. | No token is voided in an eject station's first 15 s. | `test_a_restarted_eject_station_gets_time_to_hear_the_carrier_on_its_dock` |
 | 721, at 7b37853 | Promise 1, under the tighter checker: `carrier_lost` after 17 s of a patience of 28. A silent eject station makes a parcel overdue early, and a restarted station took *overdue* to mean that the trip's time had passed. | A restarted station waits the whole time again. | `test_a_restart_does_not_count_an_early_overdue_as_a_finished_trip` |
 
 ## A test whose premise went away

@@ -123,6 +123,18 @@ def test_questions_that_were_lost_before_an_outage_do_not_shorten_the_patience()
     assert hall.outcome("p") == "waiting"
 
 
+def test_a_restarted_eject_station_gets_time_to_hear_the_carrier_on_its_dock() -> None:
+    hall = loaded()
+    hall.crash(EJECT)
+    hall.run(262)
+    hall.fate = lambda point: math.inf if {point.node, point.to} == {0, EJECT} else 0.0
+    hall.start(EJECT)
+    hall.run(14)
+    hall.fate = lambda point: 0.0
+    hall.run(30)
+    assert hall.outcome("p") == "delivered"
+
+
 def test_a_lossy_wire_is_not_taken_for_a_dead_eject_station() -> None:
     """Found by the fuzzer, with short timeouts: a few questions in a row were lost."""
     hall, dice = Hall(robots=0, give_up_s=16.0), Random(0)

@@ -28,6 +28,7 @@ from skerry.wire.messages import TASKS_A_MESSAGE, Inquiry, Report, Void, Voided,
 _TICK_S = 1.0
 _ASK_AHEAD_S = 10.0  # so that a robot in a long queue is seen there before it counts as overdue
 _ABSENT_S = 3.0  # an eject station that has just started or woken has yet to hear who is waiting
+_NEW_LIFE_S = 15.0  # one that has restarted needs a handshake with each of them, on a link that may be bad
 _LOST_S = 8.0  # a silence may begin with questions that the wire lost while the eject station still ran
 _WATCHED_S = (
     24.0  # even one that has long been silent is watched closely for this long before a task is ended
@@ -141,7 +142,7 @@ class Pursuit:
                 continue
             trail.meet(life, now)
             trail.absent_since = min(trail.absent_since, now)
-            if now >= max(trail.void_at, trail.absent_since + _ABSENT_S):
+            if now >= max(trail.void_at, trail.absent_since + _ABSENT_S, trail.life_since + _NEW_LIFE_S):
                 self._recorder.count("token_voided")
                 self._ledger.write(replace(row, void=True))
 
