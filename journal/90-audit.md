@@ -191,3 +191,35 @@ By a further reviewer, who wrote none of the changes. That reviewer also found t
 | `test_book.py` and `test_contests.py` follow the new `worth_of` | As strict. |
 | `test_intruder.py` lingers until its last mutant | As strict. |
 | "In a hall in pieces a parcel is listed with no bid", removed | It pinned a heuristic that went; justified. |
+
+## Fifth run
+By another auditor, who wrote none of the system. `python -m audit scenarios/peak.toml --out runs/audit --seed 6173`, at 59a6c52, once, with no check changed:
+**no finding in 36 checks, exit 0, but the 37th, the frozen form of promise 3, again judged nothing.** 600 robots, 571 s; at most 3.14 of load a core, and the audit's timer at most 0.15 s late.
+
+| | |
+| --- | --- |
+| parcels; answers; 429s | 1,540; 38,200; 507 |
+| saved | 1,079: 973 delivered, 76 cancelled, 16 `induct_retired`, 8 `unconfirmed`, 5 `carrier_lost`, 1 `eject_down` |
+| pickups; reads at a mirror | 986; 1,627 |
+| robots crashed (51 old, 51 empty); paused | 157; 83 |
+| induct stations crashed (3 old, 3 empty); paused; cut off; retired | 13; 3; 2; 1 |
+| eject stations crashed (12 old, 12 empty); paused | 37; 23 |
+| judged for agreement; frozen views; merge; lease; forgotten claims | 139; **0**; 709; 76; 30 |
+
+### Findings from reading the last mends, worst first
+The times are from `tests/induct/hall.py`, with the shipped rules, and with the new constant as it is and undone.
+
+1. **Since 59a6c52, an eject station that keeps restarting puts off a lost parcel's outcome for as long as it does so.** Each new life starts the 15 s again, and it answers, so it is never gone.
+   With `trip_m=60`, the carrier crashes for good 5 s after the submission, and the eject station crashes for 1 s at a fixed interval:
+
+   | it crashes every | 10 s | 14 s | 20 s | 30 s |
+   | --- | --- | --- | --- | --- |
+   | `carrier_lost` after, without `_NEW_LIFE_S` | 266 s | 272 s | 267 s | 268 s |
+   | with it | **not in 900 s** | **not in 900 s** | **899 s** | 268 s |
+
+   The parcel is shown as overdue meanwhile, and no outcome is false. When the 10 s restarts stopped, it ended 20 s later. So promise 1's "ends" now needs a life of 15 to 20 s of the eject station. Not mended.
+2. **A dead eject station's parcels are decided after 281 to 291 s** (273 to 283 before 24c62b6). That is within 5 minutes, but runbook.md, ledger.md and `rules.py` still say 270 s.
+3. **The 5 minutes run from the last silence.** A carrier dies, and its eject station 250 s later: `unconfirmed` came 535 s after the first. That is older than these mends.
+
+24c62b6 keeps promise 6: only settled, open parcels on the belt count towards a 429, and a task that has a row is never refused. A belt that is full of an abandoned task answers 429 after 5 s, not 35,
+and a client that comes back then still gets its 201. I only read 1d03b8f, and saw no fault in it. `test_a_driving_robot_bids_once` now leaves out a robot's first 15 s, as that mend requires, and asks the same for as long.
