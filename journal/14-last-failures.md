@@ -66,3 +66,10 @@ Run in batches as the code changed. The last, 4,300 seeds from 37,000 at 7b37853
 `test_deaf_neighbours_do_not_draw_all_the_questions_of_a_node_that_has_just_started` needs a claim to exist, and got one because parcels were listed with
 a bid. Since 2ad665b that is not done where most stations are unheard, as in its rig, and its own guard against an empty view failed. The second station now
 runs from the start and is restarted. The timing, seeds and assertion are unchanged.
+
+## Where it stands (59a6c52)
+Seeds 0 to 9,999 pass. The rare paths were reached: an old disk found in 851 seeds, a late carrier meeting a voided token in 340, a handover inferred from the belt's scan in 618, an `unconfirmed` corrected in 70.
+Of 10,000 unseen seeds from 200,000, one fails, and is **open**. In 209426 an eject station crashed in the act of taking a parcel and stayed down for longer than the fuzzer's short patience, so the carrier had
+gone. The task read `unconfirmed` for 8 s, until a late word made it `delivered`. Promise 1 allows that only if the carrier stopped too.
+
+The fix for 103352 has a price, which the audit found: an eject station that restarts every 15 s or so puts off a lost parcel's outcome until it stops doing that.
