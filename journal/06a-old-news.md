@@ -58,7 +58,7 @@ We guessed that less driving is always better. In pieces it is not: robots that 
 With a radio that reaches everywhere, the model gave 19.5 s on small.toml's floor, so much of that gap is greed and not silence.
 
 ## The choice
-Four seeds could not tell a loss at peak from noise, so we ran thirteen more that nothing was tuned on: peak.toml on virtual time, seeds 302 to 314, `--drain 30`. (Seed 301's pair had not finished when we chose.)
+Four seeds could not tell a loss at peak from noise, so we ran thirteen more that nothing was tuned on: peak.toml on virtual time, seeds 302 to 314, `--drain 30`. (Seed 301's pair had not finished when we chose. It is worse too: 18.9 against 16.6 s.)
 
 | | belt wait p99, pooled (bound 7.6 s) | mean beyond the bound | claims kept | a robot's bytes a second | seeds with the lower p99 |
 | --- | --- | --- | --- | --- | --- |

@@ -1,8 +1,10 @@
-# What each mechanism is worth, other ground, and the final runs
+# What each mechanism is worth, other ground, and the first full set of runs
+
+[08](08-final-figures.md) has later figures.
 
 All seeds here are 101 and up, which nothing was tuned on. "VM" is a machine of 8 cores; speeds differ between them by up to a factor of 2.
 
-## The final runs
+## The runs
 `skerry run scenarios/NAME.toml --seed N`, real processes. No promise was broken except where it says so. The auction changed twice after
 09c7251: 2ad665b acts only where most of the hall is out of earshot, and the last change repeats unanswered questions (`05`).
 

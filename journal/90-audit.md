@@ -223,3 +223,5 @@ The times are from `tests/induct/hall.py`, with the shipped rules, and with the 
 
 24c62b6 keeps promise 6: only settled, open parcels on the belt count towards a 429, and a task that has a row is never refused. A belt that is full of an abandoned task answers 429 after 5 s, not 35,
 and a client that comes back then still gets its 201. I only read 1d03b8f, and saw no fault in it. `test_a_driving_robot_bids_once` now leaves out a robot's first 15 s, as that mend requires, and asks the same for as long.
+
+The docs now give the new times, and the README's limits have findings 1 and 3.

@@ -11,7 +11,8 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [05a](05a-the-roll.md) The roll: one bit renews all of a robot's claims.
 - [06](06-staging.md) Robots that are there before the parcel.
 - [06a](06a-old-news.md) Old news: halving the wait in a hall in pieces, at a price.
-- [07](07-what-each-is-worth.md) What each mechanism is worth, other ground, and the final runs.
+- [07](07-what-each-is-worth.md) What each mechanism is worth, other ground, and the first full set of runs.
+- [08](08-final-figures.md) The final figures, and the soak.
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
