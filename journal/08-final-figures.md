@@ -5,7 +5,7 @@ Real processes, `skerry run scenarios/NAME.toml --seed N`. A "VM" has 8 cores. N
 
 | scenario | commit | where | result, by seed |
 | --- | --- | --- | --- |
-| peak, 401-403, `--drain 120` | 59a6c52 | 32 cores, Intel | the README's table |
+| peak, 401-403, `--drain 120` | 59a6c52 | 32 cores, Intel | the README's table. 8.6 s is less than [07](07-what-each-is-worth.md)'s 11.5 only because these seeds are easier: the ratio to central went from 1.16 to 1.23. |
 | peak, central, 401-403 | 5c73293 | one VM each | 6.27, 7.74, 6.27 s |
 | burst, 401-403, `--drain 30` | 59a6c52 | 32 cores, AMD | allocation p99 0.74, 0.80, 0.50 s |
 | burst, 401-403, `--drain 60`, alternately | 3dd4bc8; 5c73293 | the same | 0.47, 0.95, 0.66 s; 0.68, 0.75, 0.85 s. **No gain**, and none in cores: 17.4 against 17.8. |
