@@ -56,6 +56,9 @@ class Desk:
     def claimant(self, task: str) -> NodeId | None:
         return self.named.get(task)
 
+    def take_reports(self) -> list[bytes]:
+        return []
+
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         task = min(self.ranks, key=self.ranks.__getitem__)
         self.named[task] = ready[0]
@@ -79,6 +82,9 @@ class Bidder:
 
     def on_outlook(self, outlook: Outlook, now: float) -> None:
         self.outlook = outlook
+
+    def report(self, packed: bytes, now: float) -> None:
+        self.reported = packed
 
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         self.silent_docks.append(induct)

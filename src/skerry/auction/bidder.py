@@ -62,6 +62,9 @@ class AuctionBidder:
             self._review_s = 0.0
         self._outlook = outlook
 
+    def report(self, packed: bytes, now: float) -> None:
+        """This strategy carries no status reports."""
+
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         if induct != self._silent_dock or now > self._silent_last + _SILENCE_BROKEN_S:
             self._silent_dock, self._silent_since = induct, now

@@ -131,6 +131,9 @@ class AuctionDesk:
         entry = self._gossip.book.parcel(parcel.listed.key)
         return entry.robot if entry and entry.robot != NOBODY else None
 
+    def take_reports(self) -> list[bytes]:
+        return []
+
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         """The first parcel in order goes: to its claimant if that is here, else to the robot here that has
         the least to lose. So a claimant that has stopped, or is late, holds up nothing."""

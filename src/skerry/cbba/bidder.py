@@ -40,6 +40,9 @@ class CbbaBidder:
     def on_outlook(self, outlook: Outlook, now: float) -> None:
         self._outlook = outlook
 
+    def report(self, packed: bytes, now: float) -> None:
+        """This strategy carries no status reports."""
+
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         self._shunned_until[number_of(induct)] = now + _SHUN_S
         self._haunt = None

@@ -78,6 +78,9 @@ class CbbaDesk:
         robot = self._book.claims.get(parcel.serial, UNCLAIMED).robot
         return None if robot == NOBODY else robot
 
+    def take_reports(self) -> list[bytes]:
+        return []
+
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         """A robot gets the parcel that it won. If no winner has come, the most urgent parcel goes."""
         waiting = self._waiting(now)

@@ -48,6 +48,11 @@ class Bidder(Party, Protocol):
     def on_outlook(self, outlook: Outlook, now: float) -> None:
         """Called with every vehicle report."""
 
+    def report(self, packed: bytes, now: float) -> None:
+        """Sends the robot's status report (`hub.telemetry`) towards the nearest induct station, as best it
+        can. The first two bytes name the robot, and a newer report replaces an older one that is still
+        queued. The rest is opaque, and no decision may depend on it. A strategy may drop every report."""
+
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         """The robot has stood at this station for some seconds and it doesn't answer, or is drained."""
 
@@ -65,6 +70,10 @@ class Desk(Party, Protocol):
         """The parcel has left the belt, or may not be fetched any more. Unknown tasks are ignored."""
 
     def claimant(self, task: str) -> NodeId | None: ...
+
+    def take_reports(self) -> list[bytes]:
+        """The robots' status reports that have arrived since the last call. The station calls it about once
+        a second. A strategy keeps a bounded number meanwhile."""
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         """The dock is free, and these robots stand on it empty (longest first), which is a bid for any

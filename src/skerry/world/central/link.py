@@ -69,6 +69,9 @@ class CentralBidder(_NoNotes):
         self._outlook = outlook
         self._report_at = now
 
+    def report(self, packed: bytes, now: float) -> None:
+        """This strategy carries no status reports."""
+
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         """The dispatcher hears the station's silence too, and decides how long to wait."""
 
@@ -128,6 +131,9 @@ class CentralDesk(_NoNotes):
 
     def claimant(self, task: str) -> NodeId | None:
         return self._parcels[task].awarded_to if task in self._parcels else None
+
+    def take_reports(self) -> list[bytes]:
+        return []
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         waiting = self._waiting()
