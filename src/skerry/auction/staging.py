@@ -17,7 +17,7 @@ from skerry.auction.notices import UNHEARD_S, Notices
 from skerry.auction.trips import Trips, nearest
 from skerry.auction.tuning import Tuning
 from skerry.hub.floor import Cell
-from skerry.hub.names import Kind, NodeId
+from skerry.hub.names import NodeId
 from skerry.hub.ports import Setting
 
 _MOST_FORGIVEN_S = 10.0
@@ -50,9 +50,8 @@ class Staging:
 
         The nearest robot notices first, since each adds its own time to get there to "too long".
         """
-        stations = len(self._setting.floor.inducts)
         best, best_s = None, UNHEARD_S + longer_than_s
-        for induct in range(Kind.INDUCT, Kind.INDUCT + stations):
+        for induct in self._setting.floor.induct_ids:
             if (unheard_s := self._notices.age_s(induct, beat_s)) > best_s:
                 cost_s = trips.cost_s(induct)
                 if unheard_s - cost_s > best_s and not self.ahead(induct, cost_s, beat_s):

@@ -33,5 +33,6 @@ class Trips:
 
 def nearest(floor: Floor, cell: Cell, count: int) -> list[NodeId]:
     """The induct stations nearest to a cell, nearest first."""
+    count = min(count, len(floor.induct_ids))  # removed stations sort last
     order: list[int] = floor.to_inducts[cell].argsort(kind="stable")[:count].tolist()
     return [_FIRST_INDUCT + number for number in order]

@@ -95,7 +95,8 @@ class CbbaBidder:
                 self._roam_at = now + _UNHEARD_S
             return
         steps = self._setting.floor.to_inducts[outlook.cell].tolist()
-        choices = [n for n in range(len(steps)) if n not in self._shunned_until]
+        existing = map(number_of, self._setting.floor.induct_ids)
+        choices = [n for n in existing if n not in self._shunned_until]
         self._roam_at = now + _UNHEARD_S
         if self._haunt is None:
             self._haunt = min(choices, key=steps.__getitem__, default=None)

@@ -2,9 +2,13 @@
 
 A cell is one integer, `y * width + x`. A *field* holds every cell's distance, in steps, to one goal.
 The induct stations' fields are made once, since every bid reads them; others are made on demand.
+
+A station's number lasts for ever. `inducts` and `ejects` are indexed by it, so they also hold the last cell
+of every station that has been removed, and an old task can still be described. `induct_ids` and `eject_ids`
+list the stations that exist. A floor never changes: a new site plan gives a node a new floor.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import lru_cache
 from pathlib import Path
 
@@ -24,7 +28,14 @@ _HEADER_LINES = 4
 
 class Floor:
     def __init__(
-        self, free: NDArray[np.bool_], inducts: Sequence[Cell], ejects: Sequence[Cell], cell_m: float = 1.0
+        self,
+        free: NDArray[np.bool_],
+        inducts: Sequence[Cell],
+        ejects: Sequence[Cell],
+        cell_m: float = 1.0,
+        *,
+        removed: Collection[NodeId] = (),
+        closed: Collection[NodeId] = (),
     ) -> None:
         self.free = free
         self.height: int = free.shape[0]
@@ -32,13 +43,39 @@ class Floor:
         self.inducts = tuple(inducts)
         self.ejects = tuple(ejects)
         self.cell_m = cell_m
+        self.removed = frozenset(removed)
+        self.closed = frozenset(closed)
+        """Eject stations that exist and unload what is on its way, but for which no new task is taken."""
+        self.induct_ids = self._existing(Kind.INDUCT, self.inducts)
+        self.eject_ids = self._existing(Kind.EJECT, self.ejects)
+        self._stations = frozenset((*self.induct_ids, *self.eject_ids))
+        self._station_at = {self.cell_of(station): station for station in self._stations}
         self.field = lru_cache(maxsize=max(1, _FIELD_CACHE_BYTES // (2 * free.size)))(self._flood)
         # One row a cell, so that a bidder reads its distance to every station from one cache line or two.
-        self.to_inducts: Field = np.stack([self.field(cell) for cell in self.inducts], axis=1)
+        # A column is a station's number. A removed station is UNREACHABLE from everywhere.
+        self.to_inducts: Field = np.full((free.size, len(self.inducts)), UNREACHABLE, np.uint16)
+        for induct in self.induct_ids:
+            self.to_inducts[:, number_of(induct)] = self.field(self.cell_of(induct))
+        self.reachable: NDArray[np.bool_] = self.to_inducts[:, number_of(self.induct_ids[0])] != UNREACHABLE
+        """For each cell, whether a robot can drive from it to the stations."""
+
+    def _existing(self, kind: Kind, cells: Sequence[Cell]) -> tuple[NodeId, ...]:
+        return tuple(node for node in range(kind, kind + len(cells)) if node not in self.removed)
 
     def keep_fields(self, most: int) -> None:
         """The test world wants every goal's field at hand. A lone node needs only its last few."""
         self.field = lru_cache(maxsize=most)(self._flood)
+
+    def has(self, station: NodeId) -> bool:
+        """Whether this station exists: it has been added, and has not been removed."""
+        return station in self._stations
+
+    def knows(self, station: NodeId) -> bool:
+        """Whether `cell_of` can answer. False for a station that only a later plan has."""
+        return station in self._stations or station in self.removed
+
+    def station_at(self, cell: Cell) -> NodeId | None:
+        return self._station_at.get(cell)
 
     def cell_of(self, station: NodeId) -> Cell:
         cells = self.inducts if kind_of(station) is Kind.INDUCT else self.ejects
@@ -111,7 +148,7 @@ def parse_floor(
     )
     for kind, stations in (("induct", floor.inducts), ("eject", floor.ejects)):
         for number, cell in enumerate(stations):
-            if floor.to_inducts[cell, 0] == UNREACHABLE:
+            if not floor.reachable[cell]:
                 x, y = floor.xy(cell)
                 raise BadInput(f"{source}: {kind}-{number} at x={x}, y={y} can't be reached from induct-0")
     return floor

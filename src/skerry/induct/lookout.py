@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from math import inf
 
-from skerry.hub.names import Kind, NodeId
+from skerry.hub.names import NodeId
 from skerry.hub.ports import Setting
 from skerry.wire.messages import Ping, Wire
 
@@ -91,8 +91,7 @@ class Lookout:
                     self._wire.send(eject, Ping())
             wake = min(wake, self._call_at)
         if in_doubt:
-            ejects = len(self._setting.floor.ejects)
-            others = (Kind.EJECT + self._setting.random.randrange(ejects) for _ in range(_REFERENCES))
+            others = (self._setting.random.choice(self._setting.floor.eject_ids) for _ in range(_REFERENCES))
             for node in (*references, *others):
                 self._wire.send(node, Ping())
         return silent, wake

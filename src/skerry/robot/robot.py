@@ -178,10 +178,7 @@ class Robot:
     def _station_at(self, cell: Cell) -> NodeId | None:
         if self._stay and self._floor.cell_of(self._stay.station) == cell:
             return self._stay.station
-        for kind, cells in ((Kind.INDUCT, self._floor.inducts), (Kind.EJECT, self._floor.ejects)):
-            if cell in cells:
-                return kind + cells.index(cell)
-        return None
+        return self._floor.station_at(cell)
 
     def _leave(self, state: VehicleState) -> None:
         if self._stay and self._stay.task is None and state.deck is None:

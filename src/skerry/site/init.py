@@ -14,7 +14,7 @@ import numpy as np
 import tomli_w
 
 from skerry.hub.errors import BadInput
-from skerry.hub.floor import UNREACHABLE, read_floor
+from skerry.hub.floor import read_floor
 from skerry.hub.names import CAPACITY, Kind, name_of
 from skerry.site.config import address_of
 
@@ -50,7 +50,7 @@ def write_site(
     for name in _names(Kind.EJECT, len(floor.ejects)):
         nodes[name] = addresses("dock", "wire")
         own[name] = {}
-    free = np.flatnonzero(floor.to_inducts[:, 0] != UNREACHABLE)
+    free = np.flatnonzero(floor.reachable)
     for number, name in enumerate(_names(Kind.ROBOT, robots)):
         nodes[name] = addresses("dock")
         start = floor.xy(int(free[(2 * number + 1) * free.size // (2 * robots)]))

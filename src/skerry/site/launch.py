@@ -8,7 +8,7 @@ from time import monotonic
 from typing import NoReturn
 
 from skerry.hub.errors import BadInput
-from skerry.hub.floor import UNREACHABLE, Cell, Floor
+from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind
 from skerry.site.config import Bench, EjectFile, InductFile, RobotFile, Tls, read_file, read_token
 from skerry.site.disk import SqliteDisk
@@ -102,7 +102,7 @@ def _radio(plan: Plan, interface: str) -> UdpRadio:
 
 def _start_cell(floor: Floor, x: int, y: int) -> Cell:
     cell = y * floor.width + x
-    if not (0 <= x < floor.width and 0 <= y < floor.height) or floor.to_inducts[cell, 0] == UNREACHABLE:
+    if not (0 <= x < floor.width and 0 <= y < floor.height) or not floor.reachable[cell]:
         raise BadInput(f"start = [{x}, {y}]: expected a floor cell from which the stations can be reached")
     return cell
 

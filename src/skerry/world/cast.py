@@ -5,7 +5,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from skerry.eject import EjectRules
-from skerry.hub.floor import UNREACHABLE, Cell, Floor
+from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind, NodeId
 from skerry.induct import InductRules
 from skerry.wire import Mirrors
@@ -51,6 +51,6 @@ class Cast:
 
     def _draw_cells(self) -> list[Cell]:
         # A free cell that shelving walls in is no place to start from.
-        cells: list[Cell] = np.flatnonzero(self.floor.to_inducts[:, 0] != UNREACHABLE).tolist()
+        cells: list[Cell] = np.flatnonzero(self.floor.reachable).tolist()
         dice, robots = self.scenario.dice("cells"), len(self.robots)
         return dice.sample(cells, robots) if robots <= len(cells) else dice.choices(cells, k=robots)

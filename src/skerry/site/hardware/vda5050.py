@@ -20,7 +20,7 @@ from typing import Literal
 
 from msgspec import DecodeError, Struct, json
 
-from skerry.hub.floor import UNREACHABLE, Cell, Floor
+from skerry.hub.floor import Cell, Floor
 from skerry.site.config import Vda5050
 from skerry.site.hardware.chassis import Aim, Lift, Pose, route
 
@@ -215,7 +215,7 @@ class Pilot:
         if not (position.position_initialized and 0 <= x < floor.width and 0 <= y < floor.height):
             return None
         cell = int(y) * floor.width + int(x)
-        return None if floor.to_inducts[cell, 0] == UNREACHABLE else cell
+        return cell if floor.reachable[cell] else None
 
 
 def _name(aim: Aim) -> str:
