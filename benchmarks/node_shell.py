@@ -30,6 +30,11 @@ class Idle:
         return now + 0.25
 
 
+class UrgentOnly(UdpInbox):
+    def drain_background(self):
+        return ()
+
+
 def poll(radio):
     loop.run_loop(Idle(), radio, [], time.monotonic)
 
@@ -49,7 +54,7 @@ def clerk(radio):
 def wake(run, frames_s: int) -> float:
     ear = bind_udp(("127.0.0.1", 0))
     if not (pid := os.fork()):
-        run(UdpInbox(ear))
+        run(UrgentOnly(ear))
     mouth, dice = socket.socket(type=socket.SOCK_DGRAM), random.Random(1)
     due = began = time.monotonic()
     while (due := due + dice.expovariate(frames_s)) < began + SECONDS:

@@ -98,3 +98,13 @@ def test_a_frame_above_the_mtu_is_the_senders_error(tmp_path: Path, monkeypatch:
     assert bench.advance(0.005) == [bytes(1200)]
     with pytest.raises(ValueError, match="MTU"):
         bench.radios[0].send(bytes(1201))
+
+
+def test_a_background_frame_goes_to_the_socket_that_nobody_waits_on(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bench = Bench(tmp_path, monkeypatch)
+    bench.radios[0].send(b"no hurry", urgent=False)
+    assert bench.advance(0.001) == bench.radios[1].drain_background() == []
+    assert bench.advance(0.1) == []
+    assert bench.radios[1].drain_background() == [b"no hurry"]

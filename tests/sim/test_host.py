@@ -11,6 +11,7 @@ from skerry.sim.host import NodeFailed
 from skerry.sim.network import Network
 from skerry.sim.timeline import Timeline
 from skerry.world.facts import Hit
+from skerry.world.links import Links
 from skerry.world.physics import Physics
 from tests.world.floors import cast_of
 
@@ -60,6 +61,17 @@ def test_a_frame_wakes_a_quiet_node_and_further_frames_gather_for_the_gap():
         bench.network.beam(bench.hosts[0], bytes([at_ms]))
     bench.until(100)
     assert bench.hosts[0].node.steps == [(0, []), (5, [b"\x04"]), (15, [b"\x06", b"\x09"]), (41, [b"\x28"])]
+
+
+def test_a_background_frame_wakes_nobody_and_starts_no_rest():
+    bench = Bench("radio = {loss = 0.0, edge_loss = 0.0, fade_share = 0.0, jitter_ms = 0.0}", period_s=0.1005)
+    bench.network.air.tune(Links(bench.physics.cast).at(0.0))
+    for at_ms, urgent in ((10, False), (102, True), (150, False), (160, True)):
+        bench.until(at_ms)
+        bench.network.broadcast(1, bytes([at_ms]), urgent)
+    bench.until(190)
+    heard = [(ms, [frame[0] for frame in frames]) for ms, frames in bench.hosts[0].node.steps if frames]
+    assert heard == [(101, [10]), (104, [102]), (162, [150, 160])]
 
 
 def test_timers_run_on_the_nodes_own_drifting_clock():

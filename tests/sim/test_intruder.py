@@ -50,7 +50,7 @@ def test_mutants_and_replays_are_counted_and_change_nothing(
         real = getattr(Network, method)
 
         def tapped(self: Network, sender: int, *rest) -> None:
-            taped[link].append((rest[0] if link != "radio" else None, rest[-1]))
+            taped[link].append((None, rest[0]) if link == "radio" else rest)
             real(self, sender, *rest)
 
         monkeypatch.setattr(Network, method, tapped)

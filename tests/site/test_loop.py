@@ -16,9 +16,17 @@ class Enough(Exception):
     pass
 
 
+class Link(UdpInbox):
+    background = ()
+
+    def drain_background(self):
+        frames, self.background = self.background, ()
+        return frames
+
+
 def link():
     near, far = socket.socketpair(socket.AF_UNIX, socket.SOCK_DGRAM)
-    return UdpInbox(near), far
+    return Link(near), far
 
 
 def on_poll(node, radio, feeds):
@@ -94,3 +102,25 @@ def test_every_message_is_followed_by_a_step(run):
     with pytest.raises(Enough):
         run(Node(), radio, [Feed(dock, lambda message, now: heard.append(message))])
     assert heard == [b"hello"]
+
+
+@both_loops
+def test_background_frames_come_with_the_next_step_whatever_causes_it(run):
+    radio, air = link()
+    steps = []
+
+    class Node:
+        def step(self, now, frames):
+            if frames:
+                steps.append(list(frames))
+            if len(steps) == 2:
+                raise Enough
+            radio.background = [b"background"]
+            if not steps:
+                return now + RADIO_GAP_S
+            air.send(b"urgent")
+            return float("inf")
+
+    with pytest.raises(Enough):
+        run(Node(), radio, [])
+    assert steps == [[b"background"], [b"background", b"urgent"]]

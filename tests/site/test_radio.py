@@ -12,6 +12,9 @@ def test_a_frame_reaches_everyone_but_its_sender(channel):
     sender.send(b"hello")
     assert [eventually(radio.drain, 10) for radio in others] == [[b"hello"], [b"hello"]]
     assert sender.drain() == []
+    sender.send(b"no hurry", urgent=False)
+    assert [eventually(radio.drain_background, 10) for radio in others] == [[b"no hurry"], [b"no hurry"]]
+    assert sender.drain_background() == others[0].drain() == []
     with pytest.raises(ValueError, match="MTU"):
         sender.send(bytes(1201))
 

@@ -11,6 +11,7 @@ from skerry.harness import calls
 from skerry.harness.children import Orphaned
 from skerry.harness.mast import SENT
 from skerry.harness.stage import LOOPBACK, Stage
+from skerry.harness.trunk import roomy
 from skerry.history import NodeRecorder, Writer
 from skerry.hub.floor import Cell
 from skerry.hub.names import NodeId
@@ -39,21 +40,29 @@ class Antenna(UdpInbox):
         self._mast = stage.mast_address
         self._clock = stage.panel.true_clock()
         stage.panel.radio_port[self._place] = self._sock.getsockname()[1]
+        self._background = roomy(bind_udp(LOOPBACK))
+        stage.panel.background_port[self._place] = self._background.getsockname()[1]
 
-    def send(self, frame: bytes) -> None:
+    def send(self, frame: bytes, urgent: bool = True) -> None:
         if len(frame) > self.mtu:
             raise ValueError(f"a frame of {len(frame)} bytes, on a radio whose MTU is {self.mtu}")
-        self._send(SENT.pack(self._place, len(frame), self._clock()) + frame, self._mast)
+        self._send(SENT.pack(self._place, len(frame), urgent, self._clock()) + frame, self._mast)
 
     def drain(self) -> list[bytes]:
-        frames: list[bytes] = []
-        receive = self._sock.recv
-        try:
-            for _ in range(DRAIN_LIMIT):
-                frames += _decode_frames(receive(_DATAGRAM_BYTES))
-        except (OSError, msgspec.DecodeError):
-            pass
-        return frames
+        return _frames_in(self._sock)
+
+    def drain_background(self) -> list[bytes]:
+        return _frames_in(self._background)
+
+
+def _frames_in(sock: socket.socket) -> list[bytes]:
+    frames: list[bytes] = []
+    try:
+        for _ in range(DRAIN_LIMIT):
+            frames += _decode_frames(sock.recv(_DATAGRAM_BYTES))
+    except (OSError, msgspec.DecodeError):
+        pass
+    return frames
 
 
 class Tether:

@@ -27,8 +27,8 @@ from skerry.history import FileWriter, events
 from skerry.site.udp import Address
 from skerry.world.air import OVERHEAD_BYTES
 
-SENT = struct.Struct("<HHd")
-"""What comes before each frame: its sender's place, its length, and the true time at which it was sent."""
+SENT = struct.Struct("<HH?d")
+"""Comes before each frame: its sender's place, its length, whether it is urgent, and when it was sent."""
 
 TICK_S = 0.001
 TALLY_S = 5.0
@@ -141,7 +141,7 @@ class Mast:
                 record = receive(most)
                 if len(record) < SENT.size:
                     continue
-                sender, length, _ = SENT.unpack_from(record)
+                sender, length, _, _ = SENT.unpack_from(record)
                 if sender >= radios or length != len(record) - SENT.size:
                     continue
                 traffic.frames_sent += 1

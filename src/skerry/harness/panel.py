@@ -42,6 +42,7 @@ class Panel:
         self.spent_cpu_s = _dials("d", nodes)  # by its earlier lives
         # By each node's drivers.
         self.radio_port = _dials("H", nodes)
+        self.background_port = _dials("H", nodes)
         self.claiming = _dials("?", nodes)
         # By the mast, if there are other machines.
         self.turned_at = _dials("d", 1)  # on the monotonic clock

@@ -90,7 +90,7 @@ class Shard:
             while (now := self._now()) < until:
                 batch, at = self._sock.recv(_DATAGRAM_BYTES), 0
                 while at < len(batch):
-                    sender, length, sent_at = unpack(batch, at)
+                    sender, length, urgent, sent_at = unpack(batch, at)
                     at += head_bytes + length
                     # A clock on another machine may be ahead, but no frame comes before it is sent.
                     sent_at = min(sent_at, now)
@@ -98,7 +98,8 @@ class Shard:
                         frame = batch[at - length : at]
                         first = math.ceil((sent_at + delay_s) * slots_a_second) - delay_s * slots_a_second
                         for receiver, after_s in deliveries:
-                            wheel[int(first + after_s * slots_a_second + 1e-6)][receiver].append(frame)
+                            slot = wheel[int(first + after_s * slots_a_second + 1e-6)]
+                            slot[receiver if urgent else ~receiver].append(frame)
             return True
         return False
 
@@ -114,13 +115,14 @@ class Shard:
             for receiver, frames in slot.items():
                 post[receiver] += frames
         send, most = self._sock.sendto, self._frames_a_datagram
-        host, ports = LOOPBACK[0], self._stage.panel.radio_port
+        host, panel = LOOPBACK[0], self._stage.panel
         for receiver, frames in post.items():
+            port = panel.radio_port[receiver] if receiver >= 0 else panel.background_port[~receiver]
             try:
                 while len(frames) > most:
-                    send(_encode(frames[:most]), (host, ports[receiver]))
+                    send(_encode(frames[:most]), (host, port))
                     del frames[:most]
-                send(_encode(frames), (host, ports[receiver]))
+                send(_encode(frames), (host, port))
             except OSError:
                 self._lags[-2] += len(frames)
         now = self._now()

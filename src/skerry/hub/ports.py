@@ -23,7 +23,7 @@ LEASE_S = 10.0
 """A claim that its robot stops renewing is gone after this long."""
 
 RADIO_GAP_S = 0.010
-"""After a step that had frames, a driver lets further frames gather for this long before the next."""
+"""After a step that had urgent frames, a driver lets further ones gather for this long before the next."""
 
 WIRE_MTU = 1200
 """The longest dock or wire message, in bytes."""
@@ -48,7 +48,13 @@ class Radio(Protocol):
     def kbit_s(self) -> float:
         """From the radio's data sheet: frames are lost while a node hears more than this."""
 
-    def send(self, frame: bytes) -> None: ...
+    def send(self, frame: bytes, urgent: bool = True) -> None:
+        """Broadcasts one hop. An urgent frame wakes those who hear it.
+
+        A background frame (`urgent=False`) takes the same air, loss and delay, but wakes nobody. It is handed
+        over at the hearer's next step, whatever causes that, ahead of the step's urgent frames. So the two
+        kinds may overtake each other, and a background frame's age says little about the radio.
+        """
 
 
 class Line(Protocol):

@@ -129,16 +129,12 @@ class Fleet:
         return Machinery(node, port, self._physics, self._timeline, self._hazards)
 
     def _radio(self, node: NodeId) -> SimRadio:
-        network, touch, spec = self._network, self._hazards.touch, self._cast.scenario.radio
-        carry = (
-            partial(network.beam, self._dispatcher) if self._dispatcher else partial(network.broadcast, node)
+        network, dispatcher, spec = self._network, self._dispatcher, self._cast.scenario.radio
+        if dispatcher is None:
+            return SimRadio(node, spec.mtu, spec.kbit_s, self._hazards, network.broadcast)
+        return SimRadio(
+            node, spec.mtu, spec.kbit_s, self._hazards, lambda _, frame, __: network.beam(dispatcher, frame)
         )
-
-        def send(frame: bytes) -> None:
-            touch(node, "radio")
-            carry(frame)
-
-        return SimRadio(spec.mtu, spec.kbit_s, send)
 
     def _wall(self, node: NodeId) -> Callable[[], float]:
         clock, health, timeline = self._cast.clocks[node], self._physics.health, self._timeline

@@ -1,8 +1,9 @@
 """The stand-in for one node's process: its clock, its socket buffers, and the loop that steps it.
 
-It steps a node as the real loop does: when the node asked to be woken, after any other call, and when a frame
-comes, unless the last step with frames was less than `RADIO_GAP_S` ago. What comes for a paused node waits in
-its buffers; what comes for a crashed one is lost.
+It steps a node as the real loop does: when the node asked to be woken, after any other call, and when an
+urgent frame comes, unless the last step with such frames was less than `RADIO_GAP_S` ago. Background frames
+wait for the next step. What comes for a paused node waits in its buffers; what comes for a crashed one is
+lost.
 """
 
 import traceback
@@ -34,7 +35,7 @@ class NodeFailed(RunFailed):
 class Host:
     __slots__ = (
         "_backlog", "_on_power_cut", "_origin_s", "_rate", "_timeline", "_wake_s", "_wakes",
-        "inbox", "name", "node", "paused", "rest_ms", "timer_ms",
+        "background", "inbox", "name", "node", "paused", "rest_ms", "timer_ms",
     )  # fmt: skip
 
     def __init__(
@@ -49,6 +50,7 @@ class Host:
         self.node: Steps | None = None
         self.paused = False
         self.inbox: list[bytes] = []
+        self.background: list[bytes] = []
         self.rest_ms = 0  # frames don't wake it before this
         self.timer_ms = NEVER_MS
         self._rate = rate
@@ -76,6 +78,7 @@ class Host:
         self.node = self._wake_s = None
         self.timer_ms = NEVER_MS
         self.inbox.clear()
+        self.background.clear()
         self._backlog.clear()
 
     def resume(self) -> None:
@@ -106,6 +109,9 @@ class Host:
         if self.inbox and self.rest_ms <= ms:
             frames, self.inbox = self.inbox, []
             self.rest_ms = ms + _GAP_MS
+        if background := self.background:
+            background += frames
+            frames, self.background = background, []
         try:
             wake_s = node.step(self._origin_s + timeline.now * self._rate, frames)
         except (PowerCut, Exception) as error:

@@ -39,11 +39,13 @@ class Network:
         self._timeline = timeline
         self._hazards = hazards
         self._frames: Agenda[tuple[Host, bytes]] = Agenda(timeline)
+        self._background: Agenda[tuple[Host, bytes]] = Agenda(timeline)
         self._traffic = events.Traffic(0.0)
         self._traffic_since_s = 0.0
 
-    def broadcast(self, sender: NodeId, frame: bytes) -> None:
-        frames, radios, timeline, traffic = self._frames, self._radios, self._timeline, self._traffic
+    def broadcast(self, sender: NodeId, frame: bytes, urgent: bool = True) -> None:
+        radios, timeline, traffic = self._radios, self._timeline, self._traffic
+        frames = self._frames if urgent else self._background
         deliveries = self.air.carry(self._place[sender], len(frame), timeline.now)
         ms = timeline.ms
         for receiver, delay_s in deliveries:
@@ -85,6 +87,8 @@ class Network:
         """Delivers this millisecond's frames, and steps the hosts that they or their timers wake."""
         wakes = self.wakes
         woken = wakes.pop(ms, None) or []
+        for host, frame in self._background.pop(ms, ()):
+            host.background.append(frame)
         for host, frame in self._frames.pop(ms, ()):
             inbox = host.inbox
             if not inbox:

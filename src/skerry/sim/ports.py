@@ -15,9 +15,15 @@ from skerry.world.physics import Physics
 
 @dataclass(frozen=True, slots=True)
 class SimRadio:
+    me: NodeId
     mtu: int
     kbit_s: float
-    send: Callable[[bytes], None]
+    hazards: Hazards
+    carry: Callable[[NodeId, bytes, bool], None]
+
+    def send(self, frame: bytes, urgent: bool = True) -> None:
+        self.hazards.touch(self.me, "radio")
+        self.carry(self.me, frame, urgent)
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,14 +16,14 @@ from skerry.hub.orders import Answer, Verdict
 from skerry.hub.ports import RADIO_GAP_S
 from skerry.induct import Induct
 from skerry.induct.answers import Reply
-from skerry.site.drivers import Clock, Inbox
+from skerry.site.drivers import Clock, RadioInbox
 from skerry.site.loop import LONGEST_WAIT_S, Feed, by_descriptor
 
 _GONE = Answer(Verdict.UNAVAILABLE, detail="the station is stopping")
 
 
 class Clerk:
-    def __init__(self, station: Induct, radio: Inbox[bytes], feeds: Sequence[Feed], clock: Clock) -> None:
+    def __init__(self, station: Induct, radio: RadioInbox, feeds: Sequence[Feed], clock: Clock) -> None:
         self.station = station
         self.clock = clock
         self._loop = asyncio.get_running_loop()
@@ -81,6 +81,8 @@ class Clerk:
 
     def _step(self, frames: Sequence[bytes] = ()) -> None:
         self._step_queued = False
+        if background := self._radio.drain_background():
+            frames = [*background, *frames]
         wake = self.station.step(self.clock(), frames)
         # An alarm that rings early costs one idle step, which is cheaper than moving it at every step.
         if wake < self._alarm_at:

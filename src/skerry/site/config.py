@@ -37,7 +37,7 @@ class FloorTable(_Table, frozen=True, kw_only=True):
 
 
 class RadioTable(_Table, frozen=True, kw_only=True):
-    channel: HostPort  # a multicast or broadcast address
+    channel: HostPort  # a multicast or broadcast address; the next port is used too
     mtu: Annotated[int, Meta(ge=256, le=1472)] = 1200
     kbit_s: Positive = 6000.0
 

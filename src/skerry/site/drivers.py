@@ -23,7 +23,14 @@ class Inbox(Protocol[_T_co]):
         """What has arrived since the last call, oldest first. Never blocks, and may be empty."""
 
 
-class RadioDriver(Radio, Inbox[bytes], Protocol): ...
+class RadioInbox(Inbox[bytes], Protocol):
+    """Its descriptor and `drain` are for urgent frames alone."""
+
+    def drain_background(self) -> Sequence[bytes]:
+        """Like `drain`, for the frames that wake nobody."""
+
+
+class RadioDriver(Radio, RadioInbox, Protocol): ...
 
 
 class LineDriver(Line, Inbox[bytes], Protocol): ...

@@ -1,8 +1,9 @@
 """The loop of a robot or an eject station: wait, hand over what came, step.
 
-A frame wakes a quiet node at once. After a step that had frames the radio is left out of the wait for
-`RADIO_GAP_S`, so in a storm a node steps 100 times a second, not once for each frame. Hundreds of these
-loops may share a machine, which is why this is a bare `poll` and not asyncio.
+An urgent frame wakes a quiet node at once. After a step that had some, the radio is left out of the wait for
+`RADIO_GAP_S`, so in a storm a node steps 100 times a second, not once for each frame. Background frames are
+never waited for: they are collected just before each step. Hundreds of these loops may share a machine, which
+is why this is a bare `poll` and not asyncio.
 """
 
 import select
@@ -10,7 +11,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, NoReturn
 
 from skerry.hub.ports import RADIO_GAP_S, Node
-from skerry.site.drivers import Clock, Inbox
+from skerry.site.drivers import Clock, Inbox, RadioInbox
 
 LONGEST_WAIT_S = 60.0
 _NO_FRAMES: Sequence[bytes] = ()
@@ -30,7 +31,7 @@ def by_descriptor(feeds: Sequence[Feed]) -> dict[int, list[Feed]]:
     return sharing
 
 
-def run_loop(node: Node, radio: Inbox[bytes] | None, feeds: Sequence[Feed], clock: Clock) -> NoReturn:
+def run_loop(node: Node, radio: RadioInbox | None, feeds: Sequence[Feed], clock: Clock) -> NoReturn:
     listening, resting = select.poll(), select.poll()
     feeds_of = by_descriptor(feeds)
     for fd in feeds_of:
@@ -41,6 +42,7 @@ def run_loop(node: Node, radio: Inbox[bytes] | None, feeds: Sequence[Feed], cloc
         radio_fd = radio.fileno()
         listening.register(radio_fd, select.POLLIN)
     hear = tuple if radio is None else radio.drain
+    overhear = tuple if radio is None else radio.drain_background
     step = node.step
 
     rest_until = 0.0
@@ -68,4 +70,6 @@ def run_loop(node: Node, radio: Inbox[bytes] | None, feeds: Sequence[Feed], cloc
         if frames:
             rests, rest_until = True, now + RADIO_GAP_S
         if frames or fed or now >= wake:
+            if background := overhear():
+                frames = [*background, *frames]
             wake = step(now, frames)
