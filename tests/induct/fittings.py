@@ -77,6 +77,7 @@ class Desk:
 class Bidder:
     def __init__(self) -> None:
         self.goal: NodeId | None = HOME
+        self.charger: Cell | None = None
         self.outlook: Outlook | None = None
         self.silent_docks: list[NodeId] = []
 

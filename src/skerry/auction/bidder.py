@@ -11,6 +11,7 @@ from skerry.auction.note import read_note, write_note
 from skerry.auction.notices import found_silent
 from skerry.auction.plan import Plan
 from skerry.auction.tuning import Tuning
+from skerry.hub.floor import Cell
 from skerry.hub.names import NodeId
 from skerry.hub.ports import LEASE_S, Radio, Setting
 from skerry.hub.strategy import Outlook
@@ -27,6 +28,7 @@ _SILENCE_BROKEN_S = 15.0
 class AuctionBidder:
     def __init__(self, setting: Setting, radio: Radio, tuning: Tuning) -> None:
         self.goal: NodeId | None = None
+        self.charger: Cell | None = None
         self._setting = setting
         self._gossip = gossip = Gossip(setting, radio, tuning, setting.recorder.view)
         self._plan = Plan(setting, gossip.book, gossip.notices, gossip, tuning)

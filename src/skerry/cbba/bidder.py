@@ -10,6 +10,7 @@ from math import inf
 
 from skerry.cbba.bundle import Bundle
 from skerry.cbba.peer import Peer
+from skerry.hub.floor import Cell
 from skerry.hub.names import Kind, NodeId, number_of
 from skerry.hub.ports import Radio, Setting
 from skerry.hub.strategy import Outlook
@@ -21,6 +22,7 @@ _UNHEARD_S = 30.0
 
 class CbbaBidder:
     def __init__(self, setting: Setting, radio: Radio) -> None:
+        self.charger: Cell | None = None
         self._setting = setting
         self.peer = Peer(setting, radio)
         self.bundle = Bundle(setting)

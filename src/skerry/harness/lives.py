@@ -138,4 +138,5 @@ class _Life:
             random=random,
             wall=lambda: start + error.rate * true() + jump_s[place],
             recorder=recorder,
+            equipment=cast.equipment,
         )

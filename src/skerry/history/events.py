@@ -57,7 +57,7 @@ class Setup(Event):
 
     def floor(self) -> Floor:
         free = np.array([list(row) for row in self.rows]) != "@"
-        return Floor(free, self.cells("E"), self.cells("S"), self.cell_m)
+        return Floor(free, self.cells("E"), self.cells("S"), self.cell_m, chargers=self.cells("C"))
 
 
 def rows_of(floor: Floor) -> list[str]:
@@ -65,6 +65,7 @@ def rows_of(floor: Floor) -> list[str]:
     grid = np.where(floor.free, ".", "@")
     grid.flat[list(floor.inducts)] = "E"
     grid.flat[list(floor.ejects)] = "S"
+    grid.flat[list(floor.chargers)] = "C"
     return ["".join(row) for row in grid.tolist()]
 
 

@@ -2,6 +2,7 @@
 
 A cell is one integer, `y * width + x`. A *field* holds every cell's distance, in steps, to one goal.
 The induct stations' fields are made once, since every bid reads them; others are made on demand.
+A field of *legs* holds, for every cell, the fewest straight legs that a shortest way to the goal can have.
 
 A station's number lasts for ever. `inducts` and `ejects` are indexed by it, so they also hold the last cell
 of every station that has been removed, and an old task can still be described. `induct_ids` and `eject_ids`
@@ -9,7 +10,7 @@ list the stations that exist. A floor never changes: a new site plan gives a nod
 """
 
 from collections.abc import Collection, Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from pathlib import Path
 
 import numpy as np
@@ -34,6 +35,7 @@ class Floor:
         ejects: Sequence[Cell],
         cell_m: float = 1.0,
         *,
+        chargers: Sequence[Cell] = (),
         removed: Collection[NodeId] = (),
         closed: Collection[NodeId] = (),
     ) -> None:
@@ -42,6 +44,7 @@ class Floor:
         self.width: int = free.shape[1]
         self.inducts = tuple(inducts)
         self.ejects = tuple(ejects)
+        self.chargers = tuple(chargers)
         self.cell_m = cell_m
         self.removed = frozenset(removed)
         self.closed = frozenset(closed)
@@ -50,7 +53,7 @@ class Floor:
         self.eject_ids = self._existing(Kind.EJECT, self.ejects)
         self._stations = frozenset((*self.induct_ids, *self.eject_ids))
         self._station_at = {self.cell_of(station): station for station in self._stations}
-        self.field = lru_cache(maxsize=max(1, _FIELD_CACHE_BYTES // (2 * free.size)))(self._flood)
+        self.keep_fields(max(1, _FIELD_CACHE_BYTES // (2 * free.size)))
         # One row a cell, so that a bidder reads its distance to every station from one cache line or two.
         # A column is a station's number. A removed station is UNREACHABLE from everywhere.
         self.to_inducts: Field = np.full((free.size, len(self.inducts)), UNREACHABLE, np.uint16)
@@ -65,6 +68,20 @@ class Floor:
     def keep_fields(self, most: int) -> None:
         """The test world wants every goal's field at hand. A lone node needs only its last few."""
         self.field = lru_cache(maxsize=most)(self._flood)
+        self.legs = lru_cache(maxsize=most)(self._count_legs)
+
+    @cached_property
+    def to_chargers(self) -> Field:
+        """Like `to_inducts`. The floor must have a charger."""
+        return np.stack([self.field(cell) for cell in self.chargers], axis=1)
+
+    @cached_property
+    def legs_to_inducts(self) -> Field:
+        return np.stack([self.legs(cell) for cell in self.inducts], axis=1)
+
+    @cached_property
+    def legs_to_chargers(self) -> Field:
+        return np.stack([self.legs(cell) for cell in self.chargers], axis=1)
 
     def has(self, station: NodeId) -> bool:
         """Whether this station exists: it has been added, and has not been removed."""
@@ -109,6 +126,24 @@ class Floor:
             frontier = np.concatenate(reached)
         return steps.reshape(-1, stride)[1:-1, 1:-1].ravel()
 
+    def _count_legs(self, goal: Cell) -> Field:
+        """A cell needs one leg more than the best cell that a straight run towards the goal reaches from it.
+
+        That is a running minimum along each row and column, which starts anew wherever a step doesn't lead
+        towards the goal. Lowering each run below all earlier ones lets one `accumulate` do a whole direction.
+        """
+        steps = self.field(goal).reshape(self.free.shape).astype(np.int32)
+        legs = np.where(steps == 0, 0, UNREACHABLE).astype(np.int32)
+        directions = []
+        for turns in range(4):
+            new_run = np.diff(np.rot90(steps, turns), axis=0, prepend=UNREACHABLE) != 1
+            directions.append((np.rot90(legs, turns), new_run.cumsum(axis=0, dtype=np.int32) << 16))
+        before = None
+        while before != (before := int(legs.sum())):
+            for view, lowered_by in directions:
+                np.minimum(view, np.minimum.accumulate(view - lowered_by, axis=0) + lowered_by + 1, out=view)
+        return legs.astype(np.uint16).ravel()
+
 
 def read_floor(
     path: Path, cell_m: float = 1.0, tile: tuple[int, int] = (1, 1), inducts: int = 0, ejects: int = 0
@@ -145,8 +180,9 @@ def parse_floor(
         np.flatnonzero(grid == b"E").tolist(),
         np.flatnonzero(grid == b"S").tolist(),
         cell_m,
+        chargers=np.flatnonzero(grid == b"C").tolist(),
     )
-    for kind, stations in (("induct", floor.inducts), ("eject", floor.ejects)):
+    for kind, stations in (("induct", floor.inducts), ("eject", floor.ejects), ("charger", floor.chargers)):
         for number, cell in enumerate(stations):
             if not floor.reachable[cell]:
                 x, y = floor.xy(cell)
@@ -167,7 +203,7 @@ def _grid(text: str, source: str) -> NDArray[np.bytes_]:
     for line, row in enumerate(rows, _HEADER_LINES + 1):
         if len(row) != width:
             raise BadInput(f"{source}:{line}: has {len(row)} cells, expected {width}")
-        if odd := set(row) - set(".@TES"):
+        if odd := set(row) - set(".@TESC"):
             column = min(map(row.index, odd))
-            raise BadInput(f"{source}:{line}:{column + 1}: {row[column]!r}: expected one of . @ T E S")
+            raise BadInput(f"{source}:{line}:{column + 1}: {row[column]!r}: expected one of . @ T E S C")
     return np.array([list(row) for row in rows], dtype="S1")

@@ -9,13 +9,16 @@ All links carry datagrams that may be lost, repeated, reordered or forged.
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from enum import IntEnum
 from random import Random
 from typing import Protocol, TypeVar
 
 from msgspec import Struct
 
+from skerry.hub.equipment import Equipment
 from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import NodeId
+from skerry.hub.travel import TravelTimes
 
 T = TypeVar("T")
 
@@ -71,8 +74,19 @@ class Label(Struct, frozen=True):
     eject: NodeId
 
 
+class Docking(IntEnum):
+    """Whether a vehicle has, or waits for, a place that holds only one."""
+
+    NONE = 0
+    WAITING_FOR_BERTH = 1  # it stands beside a station, and has no dock link yet
+    IN_BERTH = 2  # only where there is a swap time; others may be waiting for it to leave
+    WAITING_FOR_CHARGER = 3  # another vehicle holds the charger on this cell
+    ON_CHARGER = 4  # it is plugging in, charging or full, and holds the charger until it drives off
+
+
 class VehicleState(Struct, frozen=True):
-    """A vehicle's report: at start, at every change, and twice a second while it moves."""
+    """A vehicle's report: at start, at every change, twice a second while it moves, and every few seconds
+    while it stands, if it has a battery."""
 
     cell: Cell
     goal: Cell | None  # None while it stands where it was last sent
@@ -82,6 +96,9 @@ class VehicleState(Struct, frozen=True):
     handling: bool  # loading or unloading; it drives on by itself afterwards if it has a goal
     halted: bool  # an emergency stop is in force: it can't drive
     rejected: Label | None = None  # what it has itself put into a reject lane since it was last loaded
+    charge: float = 1.0  # from 0 to 1; at 0 it never drives again
+    docking: Docking = Docking.NONE
+    to_go_s: float | None = None  # until it stands at its goal, loading apart, if the vehicle can tell
 
 
 class Vehicle(Protocol):
@@ -160,6 +177,9 @@ def _afresh(work: Callable[[bytes], T]) -> Callable[[bytes], T]:
     return work
 
 
+_IDEAL = Equipment()
+
+
 @dataclass(frozen=True, slots=True)
 class Setting:
     """What every node is given at its start."""
@@ -172,3 +192,8 @@ class Setting:
     wall: WallClock
     recorder: Recorder
     memo: Memo = _afresh
+    equipment: Equipment = _IDEAL
+
+    @property
+    def travel(self) -> TravelTimes:
+        return TravelTimes(self.floor, self.equipment)

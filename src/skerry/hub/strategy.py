@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from skerry.hub.floor import Cell
 from skerry.hub.names import NodeId
-from skerry.hub.ports import Radio, Setting
+from skerry.hub.ports import Docking, Radio, Setting
 
 NOTE_BYTES = 900
 """The most that a strategy may add to a dock message."""
@@ -24,9 +24,11 @@ class Outlook(Struct, frozen=True):
     cell: Cell
     speed_m_s: float
     free_cell: Cell  # the eject station's cell while it carries a parcel, else `cell`
-    free_in_s: float  # 0 with an empty deck
+    free_in_s: float  # 0 with an empty deck; it counts loading, turns, braking and unloading
     halted: bool
-    available: bool  # False while it is drained, or waits at an eject station that doesn't answer
+    available: bool  # False while it is drained or flat, or waits at an eject station that doesn't answer
+    charge: float = 1.0  # now, from 0 to 1
+    docking: Docking = Docking.NONE
 
 
 class Party(Protocol):
@@ -44,6 +46,11 @@ class Bidder(Party, Protocol):
     @property
     def goal(self) -> NodeId | None:
         """The induct station to drive to once the deck is empty; None to stay."""
+
+    @property
+    def charger(self) -> Cell | None:
+        """The cell of a charger to drive to once the deck is empty, and to stay on. It comes before `goal`,
+        and holds for a drained robot too."""
 
     def on_outlook(self, outlook: Outlook, now: float) -> None:
         """Called with every vehicle report."""

@@ -43,6 +43,7 @@ class Robot:
         rules: RobotRules | None = None,
     ) -> None:
         self._floor = setting.floor
+        self._travel = setting.travel
         self._handling_s = setting.handling_s
         self._recorder = setting.recorder
         self._bidder = bidder
@@ -55,6 +56,7 @@ class Robot:
         )
         self._state: VehicleState | None = None
         self._goal: NodeId | None = None  # the bidder's, when last looked at
+        self._charger: Cell | None = None  # likewise
         self._due = inf
         self._order: tuple[Cell, float] | None = None  # the last drive order, and when it was given
         self._stay: Stay | None = None
@@ -63,13 +65,13 @@ class Robot:
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         wake = self._bidder.step(now, frames)
-        if now < self._due and self._bidder.goal == self._goal:
+        if now < self._due and self._bidder.goal == self._goal and self._bidder.charger == self._charger:
             return wake if wake < self._due else self._due
-        self._goal = self._bidder.goal
+        self._goal, self._charger = self._bidder.goal, self._bidder.charger
         self._due, self._dock.now = inf, now
         if self._state is not None and self._act(self._state, now):
             wake = self._bidder.step(now, ())
-            if self._bidder.goal != self._goal:
+            if self._bidder.goal != self._goal or self._bidder.charger != self._charger:
                 return now
         return min(wake, self._due)
 
@@ -130,6 +132,8 @@ class Robot:
         station = self._destination(state)
         if station is not None:
             self._drive(state, self._floor.cell_of(station), now)
+        elif self._charger is not None:
+            self._drive(state, self._charger, now)
         elif self._order is not None:
             self._order = None
             self._vehicle.drive(state.cell)
@@ -142,6 +146,7 @@ class Robot:
         if state.deck and state.handling and self._pocket.token(state.deck.task) == "":
             self._ask_token(state.deck, now)
         wanted = here is not None and not state.handling and station in (here, None)
+        wanted = wanted and (station is not None or self._charger is None)
         if here is None or not wanted or (state.deck is None and kind_of(here) is not Kind.INDUCT):
             self._leave(state)
             return False
@@ -161,6 +166,8 @@ class Robot:
             return state.deck.eject
         if self._witness.staying_for:
             return self._witness.staying_for.eject
+        if self._charger is not None:
+            return None
         if self._pocket.drained:  # it parks where it can hear that it is wanted again
             return Kind.INDUCT + int(self._floor.to_inducts[state.cell].argmin())
         return self._goal
@@ -243,12 +250,21 @@ class Robot:
         if state.deck:
             free_cell = self._floor.cell_of(state.deck.eject)
             if state.goal == free_cell or state.cell == free_cell:
-                to_go_m = state.to_go_m
+                to_go_s = state.to_go_m / state.speed_m_s if state.to_go_s is None else state.to_go_s
             else:  # the vehicle has no route yet
-                to_go_m = self._floor.induct_m(free_cell, state.deck.induct)
-            free_in_s = max(0.0, self._handled_at - now) + to_go_m / state.speed_m_s + self._handling_s
+                to_go_s = self._travel.induct_s(free_cell, state.deck.induct, state.speed_m_s)
+            free_in_s = max(0.0, self._handled_at - now) + to_go_s + self._handling_s
         stuck = state.deck is not None and self._stay is not None and self._stay.silent_s >= _SILENT_S
         stuck = stuck or (self._witness.staying_for is not None and not state.handling)
-        available = not (stuck or self._pocket.drained)
-        outlook = Outlook(state.cell, state.speed_m_s, free_cell, free_in_s, state.halted, available)
+        available = not (stuck or self._pocket.drained) and state.charge > 0
+        outlook = Outlook(
+            state.cell,
+            state.speed_m_s,
+            free_cell,
+            free_in_s,
+            state.halted,
+            available,
+            state.charge,
+            state.docking,
+        )
         self._bidder.on_outlook(outlook, now)

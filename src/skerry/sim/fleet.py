@@ -84,6 +84,7 @@ class Fleet:
             self._wall(node),
             witness,
             self._memo,
+            cast.equipment,
         )
         self._network.hosts[node].boot(partial(self._build, setting), dice.uniform(0, _LATEST_CLOCK_START_S))
 

@@ -13,6 +13,7 @@ from typing import Annotated, Any, Literal, TypeVar
 import msgspec
 from msgspec import Meta, Struct, field
 
+from skerry.hub.equipment import Equipment
 from skerry.hub.errors import BadInput
 from skerry.site.udp import Address
 
@@ -54,6 +55,7 @@ class SiteFile(_Table, frozen=True, kw_only=True):
     radio: RadioTable
     nodes: Mapping[str, Mapping[str, Any]]  # each is converted to Addresses, so that an error can name it
     handling_s: Positive = 3.0
+    equipment: Equipment = Equipment()
     strategy: str | None = None
     # The fields of RobotRules, InductRules and EjectRules, which check them.
     robot: Mapping[str, Any] = field(default_factory=dict)

@@ -12,6 +12,7 @@ from skerry.hub.errors import BadInput
 from skerry.hub.floor import read_floor
 from skerry.hub.names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.hub.ports import Setting
+from skerry.hub.travel import TravelTimes
 from skerry.induct import InductRules
 from skerry.robot import RobotRules
 from skerry.site.config import (
@@ -45,6 +46,8 @@ class Plan:
     def __init__(self, path: Path, node: EjectFile, kind: Kind) -> None:
         self.site = site = read_file(node.site, SiteFile)
         floor = read_floor(site.floor.map, site.floor.cell_m, (1, 1), site.floor.inducts, site.floor.ejects)
+        if site.equipment.battery and not floor.chargers:
+            raise BadInput(f"{node.site}: equipment.battery: {site.floor.map} has no chargers")
         floor.keep_fields(_FIELDS_KEPT)
         inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
         stations = {*inducts, *range(Kind.EJECT, Kind.EJECT + len(floor.ejects))}
@@ -85,8 +88,18 @@ class Plan:
         self.robot_rules = convert(site.robot, RobotRules, node.site, "robot")
         self.induct_rules = convert({**site.induct, **mirrors}, InductRules, node.site, "induct")
         self.eject_rules = convert({**site.eject, **mirrors}, EjectRules, node.site, "eject")
+        TravelTimes(floor, site.equipment).prepare()
         key = read_key(site.key_file)
-        self.setting = Setting(me, floor, site.handling_s, key, SystemRandom(), time.time, LogRecorder())
+        self.setting = Setting(
+            me,
+            floor,
+            site.handling_s,
+            key,
+            SystemRandom(),
+            time.time,
+            LogRecorder(),
+            equipment=site.equipment,
+        )
 
 
 def _resolved(key: str, text: str | None) -> Address:

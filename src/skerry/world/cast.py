@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from skerry.eject import EjectRules
 from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind, NodeId
+from skerry.hub.travel import TravelTimes
 from skerry.induct import InductRules
 from skerry.wire import Mirrors
 from skerry.world.scenario import Scenario
@@ -23,6 +24,8 @@ class Cast:
     def __init__(self, scenario: Scenario, floor: Floor) -> None:
         self.scenario = scenario
         self.floor = floor
+        self.equipment = scenario.equipment()
+        TravelTimes(floor, self.equipment).prepare()
         self.robots = range(scenario.fleet.robots)
         self.inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
         self.ejects = range(Kind.EJECT, Kind.EJECT + len(floor.ejects))

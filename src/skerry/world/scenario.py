@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
+from skerry.hub.equipment import Battery, Equipment
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Floor, read_floor
 from skerry.hub.names import CAPACITY, Kind
@@ -56,11 +57,19 @@ class FleetSpec(_Table, frozen=True):
     robots: Annotated[int, Meta(ge=1, le=CAPACITY[Kind.ROBOT])] = 600
     speed_m_s: tuple[Positive, Positive] = (1.5, 1.5)
     handling_s: Amount = 3.0
+    accel_m_s2: Amount = 0.0
+    turn_s: Amount = 0.0
+
+
+class BatterySpec(Battery, frozen=True, kw_only=True):
+    start: tuple[Share, Share] = (0.2, 1.0)
 
 
 class StationsSpec(_Table, frozen=True):
     queue: Count = 16
     retention_s: Positive = 3600
+    berths: Annotated[int, Meta(ge=1, le=64)] = 1
+    swap_s: Amount = 0.0
 
 
 class RadioSpec(_Table, frozen=True):
@@ -74,6 +83,7 @@ class RadioSpec(_Table, frozen=True):
     jitter_ms: Amount = 2.0
     mtu: Annotated[int, Meta(ge=128, le=60_000)] = 1200
     kbit_s: Positive = 6000
+    mac: Literal["cap", "csma"] = "cap"
 
 
 class ClocksSpec(_Table, frozen=True):
@@ -123,6 +133,7 @@ class Scenario(_Table, frozen=True):
     drain_s: Amount = 900
     floor: FloorSpec = FloorSpec()
     fleet: FleetSpec = FleetSpec()
+    battery: BatterySpec | None = None
     stations: StationsSpec = StationsSpec()
     radio: RadioSpec = RadioSpec()
     clocks: ClocksSpec = ClocksSpec()
@@ -132,7 +143,22 @@ class Scenario(_Table, frozen=True):
 
     def read_floor(self) -> Floor:
         spec = self.floor
-        return read_floor(Path(spec.map), spec.cell_m, spec.tile, spec.inducts or 0, spec.ejects or 0)
+        floor = read_floor(Path(spec.map), spec.cell_m, spec.tile, spec.inducts or 0, spec.ejects or 0)
+        if self.battery and not floor.chargers:
+            raise BadInput(f"{spec.map}: has no chargers: expected at least one 'C', or no [battery] table")
+        return floor
+
+    def equipment(self) -> Equipment:
+        """What the nodes are told. The range of the first charges is no part of a data sheet."""
+        fleet, stations, spec = self.fleet, self.stations, self.battery
+        battery = spec and Battery(**{key: getattr(spec, key) for key in Battery.__struct_fields__})
+        return Equipment(
+            accel_m_s2=fleet.accel_m_s2,
+            turn_s=fleet.turn_s,
+            berths=stations.berths,
+            swap_s=stations.swap_s,
+            battery=battery,
+        )
 
     def dice(self, purpose: str) -> Random:
         """A random stream for each purpose, so that drawing more for one changes no other."""
@@ -175,6 +201,8 @@ def _explain(complaint: str) -> str:
         schema = next(field.type for field in schema.fields if field.name == name)
         if isinstance(schema, msgspec.inspect.VarTupleType):
             schema = schema.item_type
+        elif isinstance(schema, msgspec.inspect.UnionType):  # a key that may be left out
+            schema = schema.types[0]
     if isinstance(schema, msgspec.inspect.StructType) and (odd := re.search("unknown field `(.*)`", what)):
         known = ", ".join(field.name for field in schema.fields)
         return f"{key + '.' if key else ''}{odd[1]}: unknown key: expected one of {known}"
@@ -191,6 +219,8 @@ def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
         yield "warmup_s", within_run
     if scenario.fleet.speed_m_s[0] > scenario.fleet.speed_m_s[1]:
         yield "fleet.speed_m_s", "[slowest, fastest]"
+    if scenario.battery and scenario.battery.start[0] > scenario.battery.start[1]:
+        yield "battery.start", "[least, most]"
     for table, mixes in (("load", scenario.load), ("burst", scenario.burst)):
         for n, mix in enumerate(mixes):
             if mix.cutoff_s[0] > mix.cutoff_s[1]:

@@ -9,6 +9,7 @@ from math import inf
 
 from msgspec import Struct, msgpack
 
+from skerry.hub.floor import Cell
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Radio, Setting
 from skerry.hub.strategy import Outlook
@@ -23,6 +24,7 @@ MOST_PARCELS = 48
 class Errand(Struct, frozen=True, array_like=True):
     induct: NodeId | None = None
     lot: int | None = None  # if the robot's turn is for a parcel that is already waiting
+    charger: Cell | None = None
 
 
 class RobotReport(Struct, frozen=True, array_like=True, tag=0):
@@ -64,6 +66,10 @@ class CentralBidder(_NoNotes):
     @property
     def goal(self) -> NodeId | None:
         return self._errand.induct
+
+    @property
+    def charger(self) -> Cell | None:
+        return self._errand.charger
 
     def on_outlook(self, outlook: Outlook, now: float) -> None:
         self._outlook = outlook

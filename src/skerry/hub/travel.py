@@ -1,0 +1,56 @@
+"""How long a vehicle needs between any cell and each induct station or charger, from a stand to a stand.
+
+A trip is a number of steps and a number of straight legs, and the floor has a table of each. Neither depends on
+the vehicle, so one copy serves all robots of a process, and forked robots share its pages. The time is
+
+    steps x cell_m / speed + legs x (speed / accel_m_s2 + turn_s)
+
+in either direction. It allows one quarter turn for setting off, where the truth is none, one or two. It overrates a
+leg that is too short to reach full speed on. With ideal equipment it is the distance over the speed.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skerry.hub.equipment import Equipment
+from skerry.hub.floor import Cell, Floor
+from skerry.hub.names import Kind, NodeId
+
+Seconds = NDArray[np.float64]
+
+
+class TravelTimes:
+    __slots__ = ("_equipment", "_floor", "_has_body")
+
+    def __init__(self, floor: Floor, equipment: Equipment) -> None:
+        self._floor = floor
+        self._equipment = equipment
+        self._has_body = equipment.has_body
+
+    def prepare(self) -> None:
+        """Builds the tables now, and not at their first use. Call it before forking."""
+        if self._has_body:
+            _ = self._floor.legs_to_inducts
+        if self._equipment.battery:
+            self.to_chargers_s(0, 1.0)
+
+    def to_inducts_s(self, cell: Cell, speed_m_s: float) -> Seconds:
+        """One time for each of `floor.inducts`."""
+        times_s = self._floor.to_inducts[cell] * (self._floor.cell_m / speed_m_s)
+        if self._has_body:
+            times_s += self._floor.legs_to_inducts[cell] * self._equipment.leg_overhead_s(speed_m_s)
+        return times_s
+
+    def to_chargers_s(self, cell: Cell, speed_m_s: float) -> Seconds:
+        """One time for each of `floor.chargers`."""
+        times_s = self._floor.to_chargers[cell] * (self._floor.cell_m / speed_m_s)
+        if self._has_body:
+            times_s += self._floor.legs_to_chargers[cell] * self._equipment.leg_overhead_s(speed_m_s)
+        return times_s
+
+    def induct_s(self, cell: Cell, induct: NodeId, speed_m_s: float) -> float:
+        time_s = self._floor.induct_m(cell, induct) / speed_m_s
+        if self._has_body:
+            legs = int(self._floor.legs_to_inducts[cell, induct - Kind.INDUCT])
+            time_s += legs * self._equipment.leg_overhead_s(speed_m_s)
+        return time_s
