@@ -5,14 +5,24 @@ import msgspec
 import pytest
 
 from skerry.hub.errors import BadInput
-from skerry.world.scenario import BurstSpec, FaultSpec, LoadSpec, Scenario, parse_scenario, read_scenario
+from skerry.world.scenario import (
+    BatterySpec,
+    BurstSpec,
+    FaultSpec,
+    LoadSpec,
+    Scenario,
+    parse_scenario,
+    read_scenario,
+)
 
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
 
 
 def test_the_defaults_are_those_that_the_format_shows():
     example = re.search(r"```toml\n(.*?)```", (SCENARIOS / "FORMAT.md").read_text(), re.S)[1]
-    defaults = Scenario(load=(LoadSpec(to_s=900),), burst=(BurstSpec(),), fault=(FaultSpec(for_s=30),))
+    defaults = Scenario(
+        battery=BatterySpec(), load=(LoadSpec(to_s=900),), burst=(BurstSpec(),), fault=(FaultSpec(for_s=30),)
+    )
     assert parse_scenario(example) == defaults
 
 

@@ -1,7 +1,7 @@
 """What every node knows of the site's vehicles and docks, from their data sheets.
 
-The defaults describe ideal equipment: vehicles that start, stop and turn at once and never run down, and docks
-with one berth in which one robot replaces another at once. scenarios/FORMAT.md gives each figure's meaning.
+The defaults describe ideal equipment: vehicles that start, stop and turn at once and never run down, and
+docks with one berth in which one robot replaces another at once. scenarios/FORMAT.md gives the meanings.
 """
 
 from typing import Annotated

@@ -1,12 +1,12 @@
 """How long a vehicle needs between any cell and each induct station or charger, from a stand to a stand.
 
-A trip is a number of steps and a number of straight legs, and the floor has a table of each. Neither depends on
-the vehicle, so one copy serves all robots of a process, and forked robots share its pages. The time is
+A trip is a number of steps and a number of straight legs, and the floor has a table of each. Neither
+depends on the vehicle, so one copy serves all robots of a process, and forked robots share its pages:
 
     steps x cell_m / speed + legs x (speed / accel_m_s2 + turn_s)
 
-in either direction. It allows one quarter turn for setting off, where the truth is none, one or two. It overrates a
-leg that is too short to reach full speed on. With ideal equipment it is the distance over the speed.
+in either direction. It allows one quarter turn for setting off, where the truth is none, one or two.
+It overrates a leg that is too short to reach full speed on. With ideal equipment it is distance / speed.
 """
 
 import numpy as np
