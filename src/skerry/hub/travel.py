@@ -36,14 +36,14 @@ class TravelTimes:
 
     def to_inducts_s(self, cell: Cell, speed_m_s: float) -> Seconds:
         """One time for each of `floor.inducts`."""
-        times_s = self._floor.to_inducts[cell] * (self._floor.cell_m / speed_m_s)
+        times_s: Seconds = self._floor.to_inducts[cell] * (self._floor.cell_m / speed_m_s)
         if self._has_body:
             times_s += self._floor.legs_to_inducts[cell] * self._equipment.leg_overhead_s(speed_m_s)
         return times_s
 
     def to_chargers_s(self, cell: Cell, speed_m_s: float) -> Seconds:
         """One time for each of `floor.chargers`."""
-        times_s = self._floor.to_chargers[cell] * (self._floor.cell_m / speed_m_s)
+        times_s: Seconds = self._floor.to_chargers[cell] * (self._floor.cell_m / speed_m_s)
         if self._has_body:
             times_s += self._floor.legs_to_chargers[cell] * self._equipment.leg_overhead_s(speed_m_s)
         return times_s
