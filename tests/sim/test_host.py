@@ -127,3 +127,14 @@ def test_an_old_disk_is_as_it_was_60_s_before_the_crash(fate, left):
     timeline.advance(100_000)
     disk.suffer(fate)
     assert disk.load() == left
+
+
+def test_on_shared_air_a_frame_is_late_by_its_backoff_its_airtime_and_the_scenarios_delay():
+    bench = Bench('radio = {mac = "csma", loss = 0.0, edge_loss = 0.0, fade_share = 0.0}')
+    bench.network.air.tune(Links(bench.physics.cast).at(0.0))
+    for number in range(2000):
+        bench.network.broadcast(1, bytes(1200))
+        bench.until(20 * number + 20)
+    delays_ms = [ms % 20 for ms, frames in bench.hosts[0].node.steps if frames]
+    assert len(delays_ms) == 2000
+    assert sum(delays_ms) / 2000 == pytest.approx(0.034 + 7.5 * 0.009 + 1.712 + 3.0, abs=0.06)

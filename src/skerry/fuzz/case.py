@@ -6,6 +6,9 @@ are small and the nodes' patience is short, so that a minute of virtual time rea
 
 from dataclasses import dataclass
 from random import Random
+from typing import Literal
+
+from msgspec.structs import replace
 
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Floor, parse_floor
@@ -50,6 +53,7 @@ _FAULTS: tuple[tuple[FaultKind, Target], ...] = (
     ("freeze", "robot"),
 )
 _ROBOT_WHENS: tuple[When, ...] = ("any", "claiming", "claiming", "carrying", "docked")
+_MACS: tuple[Literal["cap", "csma"], ...] = ("cap", "cap", "csma")
 _STATION_WHENS: tuple[When, ...] = ("any", "busiest")
 
 # The history states this patience, and the checker holds the stations to it.
@@ -99,7 +103,7 @@ def draw_case(seed: int) -> Case:
         floor=FloorSpec(map="drawn"),
         fleet=FleetSpec(robots, (slowest, slowest * dice.choice((1, 1, 2))), dice.choice((0.2, 1, 1, 3))),
         stations=StationsSpec(dice.choice((1, 2, 4, 16))),
-        radio=_radio(dice),
+        radio=replace(_radio(dice), mac=Random(f"mac/{seed}").choice(_MACS)),
         clocks=ClocksSpec(dice.choice((0, 30, 3600)), dice.choice((0, 500))),
         load=(load,),
         burst=tuple(bursts),

@@ -272,6 +272,7 @@ class Traffic(Event):
     frames_heard: int = 0  # one for each receiver
     lost_to_airtime: int = 0  # likewise
     robot_air_bytes: int = 0  # `robot_tx_bytes` and each frame's overhead
+    dropped_unsent: int = 0  # by a sender's queue, on shared air
 
 
 class Lag(Event):

@@ -34,6 +34,7 @@ class Cost(Struct, frozen=True):
     emulator_fell_behind: bool
     by_kind: dict[str, KindCost]
     robot_air_bytes_s: float | None = None  # with each frame's overhead, which short frames would hide
+    frames_dropped_unsent: int = 0  # by their senders' queues, on shared air
 
 
 def share(amount: Usage | Traffic | Driven, start: float, end: float) -> float:
@@ -71,6 +72,7 @@ def cost(evidence: Evidence, start: float, end: float) -> Cost:
         emulator_fell_behind=p99_ms is not None and p99_ms > LAG_BUDGET_MS,
         by_kind=by_kind,
         robot_air_bytes_s=air_bytes_s,
+        frames_dropped_unsent=sum(t.dropped_unsent for t in traffic),
     )
 
 

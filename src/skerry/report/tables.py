@@ -172,7 +172,10 @@ def _cost(record: Record) -> Table:
         lost = cost.frames_lost_to_airtime / max(arriving, 1)
         rows.append(("A robot sends, payload", number(cost.robot_tx_bytes_s, "bytes/s")))
         rows.append(("A robot sends, on the air", number(cost.robot_air_bytes_s, "bytes/s")))
-        rows.append(("Frames lost to the airtime cap", f"{cost.frames_lost_to_airtime:,} ({lost:.2%})"))
+        label = "Frames lost to the airtime cap, or in collisions"
+        rows.append((label, f"{cost.frames_lost_to_airtime:,} ({lost:.2%})"))
+        if cost.frames_dropped_unsent:
+            rows.append(("Frames dropped by a sender's queue", f"{cost.frames_dropped_unsent:,}"))
     if cost.emulator_lag_p99_ms is not None:
         lags = (number(ms, "ms") for ms in (cost.emulator_lag_p99_ms, cost.emulator_lag_max_ms))
         rows.append(("Emulator lag p99; max", "; ".join(lags)))

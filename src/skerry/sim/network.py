@@ -13,7 +13,10 @@ from skerry.sim.hazards import Hazards, PowerCut
 from skerry.sim.host import Host
 from skerry.sim.timeline import Agenda, Timeline
 from skerry.world.air import OVERHEAD_BYTES, Air
+from skerry.world.csma import SharedAir
 from skerry.world.physics import Physics
+
+_Deliveries = Agenda[tuple[Host, bytes]]
 
 
 class Network:
@@ -25,7 +28,12 @@ class Network:
         on_power_cut: Callable[[NodeId, PowerCut], None],
     ) -> None:
         cast = physics.cast
-        self.air = Air(cast, cast.scenario.dice("air"))
+        spec, dice = cast.scenario.radio, cast.scenario.dice("air")
+        self.air: Air | SharedAir[tuple[_Deliveries, bytes]] = (
+            SharedAir(spec, len(cast.radios), dice) if spec.mac == "csma" else Air(cast, dice)
+        )
+        self._phase = dice.random
+        self._sending_at_us: dict[NodeId, int] = {}
         self.wakes: Agenda[Host] = Agenda(timeline)
         self.hosts = {
             node: Host(
@@ -38,20 +46,26 @@ class Network:
         self._physics = physics
         self._timeline = timeline
         self._hazards = hazards
-        self._frames: Agenda[tuple[Host, bytes]] = Agenda(timeline)
-        self._background: Agenda[tuple[Host, bytes]] = Agenda(timeline)
+        self._frames: _Deliveries = Agenda(timeline)
+        self._background: _Deliveries = Agenda(timeline)
         self._traffic = events.Traffic(0.0)
         self._traffic_since_s = 0.0
 
     def broadcast(self, sender: NodeId, frame: bytes, urgent: bool = True) -> None:
-        radios, timeline, traffic = self._radios, self._timeline, self._traffic
-        frames = self._frames if urgent else self._background
-        deliveries = self.air.carry(self._place[sender], len(frame), timeline.now)
-        ms = timeline.ms
-        for receiver, delay_s in deliveries:
-            frames[ms + (int(delay_s * 1000.0 + 0.5) or 1)].append((radios[receiver], frame))
+        air, timeline, traffic = self.air, self._timeline, self._traffic
+        frames, ms = self._frames if urgent else self._background, timeline.ms
+        if isinstance(air, SharedAir):
+            # Nodes step on whole milliseconds. If they also sent on them, far too many frames would collide.
+            if (at_us := self._sending_at_us.get(sender, -1)) < 1000 * ms:
+                at_us = self._sending_at_us[sender] = 1000 * ms + int(1000 * self._phase())
+            air.offer(self._place[sender], len(frame), at_us, (frames, frame))
+            self.wakes[ms + 1]  # asking puts that millisecond on the timeline
+        else:
+            deliveries, radios = air.carry(self._place[sender], len(frame), timeline.now), self._radios
+            for receiver, delay_s in deliveries:
+                frames[ms + (int(delay_s * 1000.0 + 0.5) or 1)].append((radios[receiver], frame))
+            traffic.frames_heard += len(deliveries)
         traffic.frames_sent += 1
-        traffic.frames_heard += len(deliveries)
         if sender < Kind.INDUCT:
             traffic.robot_tx_bytes += len(frame)
             traffic.robot_air_bytes += len(frame) + OVERHEAD_BYTES
@@ -86,6 +100,8 @@ class Network:
     def run(self, ms: int) -> None:
         """Delivers this millisecond's frames, and steps the hosts that they or their timers wake."""
         wakes = self.wakes
+        if isinstance(self.air, SharedAir):
+            self._advance_shared_air(self.air, ms)
         woken = wakes.pop(ms, None) or []
         for host, frame in self._background.pop(ms, ()):
             host.background.append(frame)
@@ -98,11 +114,25 @@ class Network:
             if host.timer_ms <= ms or (host.inbox and host.rest_ms <= ms):
                 host.step()
 
+    def _advance_shared_air(self, air: SharedAir[tuple[_Deliveries, bytes]], ms: int) -> None:
+        """A millisecond stands for the 1,000 µs that follow it, for sending and for receiving alike."""
+        radios = self._radios
+        for (frames, frame), end_us, hearers in air.advance(1000 * ms):
+            end_ms = end_us / 1000
+            for receiver, delay_s in hearers.items():
+                due_ms = int(end_ms + delay_s * 1000.0)
+                frames[due_ms if due_ms > ms else ms].append((radios[receiver], frame))
+            self._traffic.frames_heard += len(hearers)
+        if not air.idle:
+            self.wakes[ms + 1]
+
     def traffic(self) -> events.Traffic:
         """Since the last call."""
         traffic, self._traffic = self._traffic, events.Traffic(0.0)
         traffic.over_s, self._traffic_since_s = self._timeline.now - self._traffic_since_s, self._timeline.now
         traffic.lost_to_airtime, self.air.lost_to_airtime = self.air.lost_to_airtime, 0
+        if isinstance(self.air, SharedAir):
+            traffic.dropped_unsent, self.air.dropped_unsent = self.air.dropped_unsent, 0
         return traffic
 
 

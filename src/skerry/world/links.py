@@ -15,6 +15,7 @@ from scipy.spatial import cKDTree
 
 from skerry.hub.names import NodeId
 from skerry.world.cast import Cast
+from skerry.world.csma import CAPTURE_RATIO
 from skerry.world.facts import Fact, Hit, Trip
 from skerry.world.fades import TICK_S, Fades
 from skerry.world.health import Health
@@ -28,7 +29,17 @@ Flags = NDArray[np.bool_]
 Shares = NDArray[np.float64]
 
 _FEW_PAIRS = 150  # below this, SciPy's overhead costs more than a loop
+_LEAST_M = 1.0  # on shared air, no sender counts as nearer than this
 _SLACK_M = 1e-4  # so that rounding decides nothing at the very edge of the range
+
+
+@dataclass(frozen=True)
+class Unlinked:
+    """Pairs that have no link, because of a fade or the distance, but can spoil each other's reception."""
+
+    a: Places
+    b: Places
+    metres: Shares
 
 
 @dataclass(frozen=True)
@@ -40,18 +51,34 @@ class Mesh:
     loss: Shares
     hears: Flags
     running: Flags
+    metres: Shares | None = None  # each link's length, shelving included; on shared air only
+    unlinked: Unlinked | None = None  # likewise
 
     @cached_property
     def by_sender(self) -> tuple[Places, Places, Shares]:
         """`starts, receivers, loss`: a sender's links run from `starts[sender]` to `starts[sender + 1]`."""
-        senders, receivers = np.concatenate((self.a, self.b)), np.concatenate((self.b, self.a))
+        starts, receivers, pairs = self._both_ways(self.a, self.b)
+        return starts, receivers, self.loss[pairs]
+
+    @cached_property
+    def reach_by_sender(self) -> tuple[Places, Places, Shares, Shares]:
+        """`starts, receivers, metres, loss`: as `by_sender`, and the unlinked pairs with a loss of -1."""
+        assert self.metres is not None and self.unlinked is not None
+        a, b = np.concatenate((self.a, self.unlinked.a)), np.concatenate((self.b, self.unlinked.b))
+        metres = np.maximum(np.concatenate((self.metres, self.unlinked.metres)), _LEAST_M)
+        loss = np.concatenate((self.loss, np.full(self.unlinked.a.size, -1.0)))
+        starts, receivers, pairs = self._both_ways(a, b)
+        return starts, receivers, metres[pairs], loss[pairs]
+
+    def _both_ways(self, a: Places, b: Places) -> tuple[Places, Places, Places]:
+        senders, receivers = np.concatenate((a, b)), np.concatenate((b, a))
         # Deaf receivers sort to the end. NumPy's stable sort of 16-bit keys is a radix sort.
         radios = self.running.size
         keys = np.where(self.hears[receivers], senders, radios).astype(np.uint16)
         order = keys.argsort(kind="stable")
         starts = keys[order].searchsorted(np.arange(radios + 1, dtype=np.uint16))
         order = order[: starts[-1]]
-        return starts, receivers[order], np.concatenate((self.loss, self.loss))[order]
+        return starts, receivers[order], np.where(order < a.size, order, order - a.size)
 
     def groups(self) -> NDArray[np.int32]:
         """For each radio, the lowest place in its group; -1 if it isn't running."""
@@ -68,7 +95,10 @@ class Links:
         self._cast = cast
         self._radio = cast.scenario.radio
         self._fades = Fades(cast)
-        self._shelving = Shelving(cast.floor, self._radio.range_m)
+        self._shared = self._radio.mac == "csma"
+        range_m = self._radio.range_m
+        self._reach_m = CAPTURE_RATIO * max(range_m, _LEAST_M) if self._shared else range_m
+        self._shelving = Shelving(cast.floor, self._reach_m)
         self._induct_cells = np.array(cast.floor.inducts, np.int32)
         self._induct_xy = np.array([cast.floor.xy(cell) for cell in cast.floor.inducts], float).T
         self._take_stock()
@@ -86,15 +116,20 @@ class Links:
         xy_m = np.concatenate((robot_xy, self._induct_xy), axis=1) * self._cast.floor.cell_m
         cells = np.concatenate((robot_cells, self._induct_cells))
         tree = cKDTree(xy_m.T, balanced_tree=False, compact_nodes=False)
-        a, b = tree.query_pairs(radio.range_m + _SLACK_M, output_type="ndarray").T
-        kept = (self._sides[a] == self._sides[b]) & self._fades.clear(a, b, self.health.fade_time_s(now))
-        a, b = a[kept], b[kept]
+        a, b = tree.query_pairs(self._reach_m + _SLACK_M, output_type="ndarray").T
+        clear = self._fades.clear(a, b, self.health.fade_time_s(now))
+        kept = (self._sides[a] == self._sides[b]) & (clear | self._shared)
+        a, b, clear = a[kept], b[kept], clear[kept]
         x_m, y_m = xy_m
         used_m = np.sqrt((x_m[a] - x_m[b]) ** 2 + (y_m[a] - y_m[b]) ** 2)
         used_m += radio.shelf_cost_m * self._shelving.between_m(cells[a], cells[b])
-        kept = used_m <= radio.range_m + _SLACK_M
+        kept = clear & (used_m <= radio.range_m + _SLACK_M)
         loss = radio.loss + (radio.edge_loss - radio.loss) * (used_m[kept] / radio.range_m) ** 2
-        return Mesh(a[kept], b[kept], loss, self._hears, self._running)
+        if not self._shared:
+            return Mesh(a[kept], b[kept], loss, self._hears, self._running)
+        rest = ~kept & (used_m <= self._reach_m + _SLACK_M)
+        unlinked = Unlinked(a[rest], b[rest], used_m[rest])
+        return Mesh(a[kept], b[kept], loss, self._hears, self._running, used_m[kept], unlinked)
 
     def _take_stock(self) -> None:
         """Links stay within a side. A radio that is down or mute is a side of its own."""
