@@ -12,7 +12,7 @@ $(READY): requirements.txt pyproject.toml
 
 demo: $(READY)
 	rm -rf runs/demo
-	$(BIN)/skerry run scenarios/small.toml --out runs/demo
+	$(BIN)/skerry demo --out runs/demo
 
 lint: $(READY)
 	$(BIN)/ruff check .

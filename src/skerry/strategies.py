@@ -1,6 +1,11 @@
-"""The strategies that a site can run, by name. The all-knowing `central` lives with the test world."""
+"""The strategies that a site can run, by name. The all-knowing `central` lives with the test world.
+
+Another package adds one with an entry point in the group `skerry.strategies` (docs/research.md). It is
+imported only when it is asked for, so a broken plugin harms no run that doesn't use it.
+"""
 
 from collections.abc import Mapping
+from dataclasses import replace
 
 from skerry import auction, cbba
 from skerry.hub.errors import BadInput
@@ -10,9 +15,24 @@ STRATEGIES: Mapping[str, Strategy] = {
     strategy.name: strategy for strategy in (auction.STRATEGY, cbba.STRATEGY)
 }
 DEFAULT = auction.STRATEGY.name
+ENTRY_POINT_GROUP = "skerry.strategies"
 
 
 def strategy_named(name: str, among: Mapping[str, Strategy] = STRATEGIES) -> Strategy:
-    if name not in among:
-        raise BadInput(f"{name!r} is not a strategy: expected one of {', '.join(sorted(among))}")
-    return among[name]
+    """One of `among`, or else an installed plugin."""
+    if name in among:
+        return among[name]
+    from importlib.metadata import entry_points  # only a node that runs a plugin pays for this import
+
+    plugins = entry_points(group=ENTRY_POINT_GROUP)
+    if name not in plugins.names:
+        known = ", ".join(sorted({*among, *plugins.names}))
+        raise BadInput(f"{name!r} is not a strategy: expected one of {known}")
+    plugin = plugins[name]
+    try:
+        strategy = plugin.load()
+    except Exception as error:
+        raise BadInput(f"strategy {name}: can't load {plugin.value}: {error!r}") from None
+    if not isinstance(strategy, Strategy):
+        raise BadInput(f"strategy {name}: {plugin.value}: expected a skerry.hub.strategy.Strategy")
+    return replace(strategy, name=name)

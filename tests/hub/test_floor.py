@@ -1,8 +1,10 @@
 """Station numbers outlive the stations."""
 
 import numpy as np
+import pytest
 
-from skerry.hub.floor import UNREACHABLE, Floor
+from skerry.hub.errors import BadInput
+from skerry.hub.floor import parse_floor, UNREACHABLE, Floor
 from skerry.hub.names import Kind
 
 GONE = (Kind.INDUCT + 0, Kind.EJECT + 1)
@@ -23,3 +25,10 @@ def test_nothing_leads_to_a_removed_station() -> None:
     assert FLOOR.to_inducts[1].tolist() == [UNREACHABLE, 3, 1]
     assert (FLOOR.station_at(0), FLOOR.station_at(7)) == (None, Kind.EJECT + 2)
     assert FLOOR.reachable.all()
+
+
+def test_a_map_with_a_service_point_at_every_shelf_is_refused_with_a_remedy_that_works():
+    text = "type octile\nheight 101\nwidth 300\nmap\n" + "\n".join(["E" * 300] + ["S" * 300] * 100)
+    with pytest.raises(BadInput, match=r"has 30,000 ejects.*`inducts = 40` and `ejects = 300`"):
+        parse_floor(text)
+    assert len(parse_floor(text, inducts=40, ejects=300).eject_ids) == 300

@@ -9,6 +9,8 @@ import click
 from skerry.hub.errors import BadInput, RunFailed
 
 _COMMANDS = {
+    "demo": "demo",
+    "scenarios": "demo",
     "run": "fleet",
     "up": "fleet",
     "gather": "fleet",
@@ -44,6 +46,7 @@ class _Commands(click.Group):
 
 
 @click.group(cls=_Commands)
+@click.version_option(package_name="skerry", prog_name="skerry", message="%(prog)s %(version)s")
 def skerry() -> None:
     """Warehouse robots that split transport jobs among themselves, with no central server.
 

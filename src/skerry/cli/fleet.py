@@ -7,11 +7,12 @@ from typing import Any, TypeVar
 
 import click
 
+from skerry.cli.shipped import find_scenario
 from skerry.harness.launch import launch
 from skerry.harness.machines import Machines
 from skerry.hub.errors import BadInput
 from skerry.hub.strategy import Strategy
-from skerry.strategies import DEFAULT, STRATEGIES
+from skerry.strategies import DEFAULT, strategy_named
 from skerry.world.scenario import read_scenario
 
 # The report, the central dispatcher and gathering are imported only when needed: they load SciPy and
@@ -26,7 +27,7 @@ def _fleet_options(command: Command) -> Command:
         click.option("--out", required=True, type=click.Path(path_type=Path), help="The run's folder."),
         click.option("--seed", type=int, help="Instead of the scenario's."),
         click.option(
-            "--strategy", default=DEFAULT, show_default=True, help=", ".join([*STRATEGIES, "central"])
+            "--strategy", default=DEFAULT, show_default=True, help="Or cbba, central, or a plugin's name."
         ),
         click.option(
             "--listen", metavar="ADDRESS", help="Default: loopback, or this machine's in --machines."
@@ -55,7 +56,9 @@ def run(
     On several machines, give each the same command but for --place. To bring one back, run its command again.
     """
     machines = _machines(**where)
-    if launch(read_scenario(scenario, seed), _strategy(strategy), machines, out, drain_s=drain):
+    if launch(
+        read_scenario(find_scenario(scenario), seed), _strategy(strategy), machines, out, drain_s=drain
+    ):
         _conclude(out)
 
 
@@ -67,7 +70,7 @@ def up(scenario: Path, out: Path, seed: int | None, strategy: str, **where: Any)
     Once it is ready, OUT/endpoints.json has its addresses and its token.
     """
     machines = _machines(**where)
-    launch(read_scenario(scenario, seed), _strategy(strategy), machines, out, endless=True)
+    launch(read_scenario(find_scenario(scenario), seed), _strategy(strategy), machines, out, endless=True)
 
 
 @click.command()
@@ -89,11 +92,12 @@ def _machines(listen: str | None, machines: str | None, place: int | None, key_f
 
 
 def _strategy(name: str) -> Strategy:
-    if name in STRATEGIES:
-        return STRATEGIES[name]
-    from skerry.world.central import any_strategy
+    try:
+        return strategy_named(name)
+    except BadInput:
+        from skerry.world.central import any_strategy
 
-    return any_strategy(name)
+        return any_strategy(name)
 
 
 def _conclude(run: Path) -> None:

@@ -20,7 +20,7 @@ _PROGRESS_EVERY = 100
 @click.option("--seeds", type=click.IntRange(min=1), default=200, show_default=True, help="How many to run.")
 @click.option("--first", type=int, default=0, show_default=True, help="The first of them.")
 @click.option("--jobs", type=click.IntRange(min=1), help="Processes; by default one for each core.")
-@click.option("--strategy", default=DEFAULT, show_default=True, help="Or cbba, or central.")
+@click.option("--strategy", default=DEFAULT, show_default=True, help="Or cbba, central, or a plugin's name.")
 @click.option("--seed", type=int, help="Replay this seed alone, and keep its history.")
 @click.option("--out", type=click.Path(path_type=Path), help="Where to keep it; by default runs/fuzz-SEED.")
 def fuzz(seeds: int, first: int, jobs: int | None, strategy: str, seed: int | None, out: Path | None) -> None:

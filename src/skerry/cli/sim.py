@@ -9,6 +9,7 @@ from pathlib import Path
 
 import click
 
+from skerry.cli.shipped import find_scenario
 from skerry.history import FileWriter
 from skerry.history.files import FOLDER
 from skerry.hub.errors import BadInput
@@ -26,12 +27,12 @@ _PROGRESS_EVERY_S = 30
 @click.argument("scenario", type=click.Path(path_type=Path))
 @click.option("--out", required=True, type=click.Path(path_type=Path), help="Folder for history and reports.")
 @click.option("--seed", type=int, help="Overrides the scenario's seed.")
-@click.option("--strategy", default=DEFAULT, show_default=True, help="Or cbba, or central.")
+@click.option("--strategy", default=DEFAULT, show_default=True, help="Or cbba, central, or a plugin's name.")
 @click.option("--drain", type=click.FloatRange(0, 1e7), help="Seconds; overrides the scenario's drain_s.")
 def sim(scenario: Path, out: Path, seed: int | None, strategy: str, drain: float | None) -> None:
     """Run a scenario in one process on virtual time. One seed gives one history."""
     chosen = any_strategy(strategy)
-    spec = read_scenario(scenario, seed)
+    spec = read_scenario(find_scenario(scenario), seed)
     cast = Cast(spec, spec.read_floor())
     try:
         shutil.rmtree(out / FOLDER, ignore_errors=True)

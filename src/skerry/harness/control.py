@@ -78,7 +78,7 @@ def control_app(stage: Stage, fleet: Fleet) -> web.Application:
         if spec.tasks > _MOST_TASKS:
             raise BadInput(f"request: tasks: expected at most {_MOST_TASKS:,}")
         cast = copy.copy(stage.cast)
-        cast.scenario = replace(cast.scenario, seed=secrets.randbits(32), load=(), burst=(spec,))
+        cast.scenario = replace(cast.scenario, seed=secrets.randbits(32), load=(), replay=(), burst=(spec,))
         drawn, prefix, at_s = Load(cast).arrivals, f"B{secrets.token_hex(3)}-", now()
         arrivals = [replace(one, at_s=at_s, task=f"{prefix}{number}") for number, one in enumerate(drawn)]
         fleet.submit(arrivals)

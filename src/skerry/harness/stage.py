@@ -88,6 +88,7 @@ class Stage:
         cast = self.cast
         scenario = msgspec.to_builtins(cast.scenario)
         del scenario["floor"]["map"]  # the path may differ between machines; the floor may not
+        scenario["replay"] = list(cast.replayed.values())
         floor = (cast.floor.free.tobytes(), cast.floor.inducts, cast.floor.ejects)
         package = Path(__file__).parents[1]
         code = (

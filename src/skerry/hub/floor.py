@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.hub.errors import BadInput
-from skerry.hub.names import Kind, NodeId, kind_of, number_of
+from skerry.hub.names import CAPACITY, Kind, NodeId, kind_of, number_of
 
 Cell = int
 Field = NDArray[np.uint16]
@@ -168,13 +168,17 @@ def parse_floor(
     for letter, keep, key in ((b"E", inducts, "inducts"), (b"S", ejects, "ejects")):
         cells = np.flatnonzero(grid == letter)
         if not cells.size:
-            raise BadInput(f"{source}: has no {key}: expected at least one {letter.decode()!r}")
+            raise BadInput(
+                f"{source}: has no {key}: expected at least one {letter.decode()!r}. "
+                "Write E on the free cell of each induct station, and S on that of each eject station"
+            )
         if keep > cells.size:
             raise BadInput(f"{source}: {key} = {keep}, but the map has only {cells.size}")
         if keep:
             grid.flat[cells] = b"."
             grid.flat[cells[np.arange(keep) * cells.size // keep]] = letter
     grid = np.tile(grid, (tile[1], tile[0]))
+    _check_station_counts(grid, source)
     floor = Floor(
         (grid != b"@") & (grid != b"T"),
         np.flatnonzero(grid == b"E").tolist(),
@@ -186,8 +190,22 @@ def parse_floor(
         for number, cell in enumerate(stations):
             if not floor.reachable[cell]:
                 x, y = floor.xy(cell)
-                raise BadInput(f"{source}: {kind}-{number} at x={x}, y={y} can't be reached from induct-0")
+                raise BadInput(
+                    f"{source}: {kind}-{number} at x={x}, y={y} can't be reached from induct-0. "
+                    "Open a way to it, or write . in its place"
+                )
     return floor
+
+
+def _check_station_counts(grid: NDArray[np.bytes_], source: str) -> None:
+    """League of Robot Runners maps mark every cell beside a shelf as a service point: tens of thousands."""
+    for letter, kind, key in ((b"E", Kind.INDUCT, "inducts"), (b"S", Kind.EJECT, "ejects")):
+        if (count := int((grid == letter).sum())) > CAPACITY[kind]:
+            raise BadInput(
+                f"{source}: has {count:,} {key}, and each is a process: expected at most {CAPACITY[kind]:,}. "
+                "Keep some of them, evenly spread: for example `inducts = 40` and `ejects = 300` under a "
+                "scenario's [floor], or `skerry init --inducts 40 --ejects 300`"
+            )
 
 
 def _grid(text: str, source: str) -> NDArray[np.bytes_]:

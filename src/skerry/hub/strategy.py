@@ -2,6 +2,9 @@
 
 A strategy is a `Bidder` in each robot and a `Desk` in each induct station. They own the radio and the
 node's view. Safety does not rest on them: whatever they decide, the station's ledger gives one token.
+
+A class that inherits from `Bidder` or `Desk` may leave out the methods that return nothing, and `note` and
+`take_reports`. docs/research.md has a worked example.
 """
 
 from collections.abc import Callable, Sequence
@@ -37,6 +40,7 @@ class Party(Protocol):
 
     def note(self, now: float) -> bytes:
         """What to tell the other end of the dock link, which radio faults don't touch. May be empty."""
+        return b""
 
     def on_note(self, note: bytes, now: float) -> None:
         """The other end's note, already authenticated."""
@@ -81,6 +85,7 @@ class Desk(Party, Protocol):
     def take_reports(self) -> list[bytes]:
         """The robots' status reports that have arrived since the last call. The station calls it about once
         a second. A strategy keeps a bounded number meanwhile."""
+        return []
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         """The dock is free, and these robots stand on it empty (longest first), which is a bid for any

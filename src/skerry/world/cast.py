@@ -10,6 +10,7 @@ from skerry.hub.names import Kind, NodeId
 from skerry.hub.travel import TravelTimes
 from skerry.induct import InductRules
 from skerry.wire import Mirrors
+from skerry.world.replay import read_arrivals
 from skerry.world.scenario import Scenario
 
 
@@ -33,6 +34,9 @@ class Cast:
         self.nodes: tuple[NodeId, ...] = (*self.radios, *self.ejects)
         self.place = {node: place for place, node in enumerate(self.nodes)}
         """Each node's place in `nodes`, and so in `radios`: the index of every array in the world."""
+
+        self.replayed = {spec: read_arrivals(spec, floor, scenario.duration_s) for spec in scenario.replay}
+        """Read here, so that a bad file is refused before a run has touched its folder."""
 
         self.start_cells = self._draw_cells()
         dice = scenario.dice("speeds")

@@ -1,4 +1,4 @@
-"""The load: every task's arrival, drawn from the seed before the run starts.
+"""The load: every task's arrival, drawn from the seed or read from a file before the run starts.
 
 Nothing that happens in a run can change the plan, so both drivers and every strategy meet the same arrivals.
 Stations are ranked once for all loads and bursts, and again at each reshuffle.
@@ -62,6 +62,8 @@ class Load:
             dice = scenario.dice(f"burst/{number}")
             for _ in range(burst.tasks if burst.at_s <= scenario.duration_s else 0):
                 yield burst.at_s, *self._task(burst, 0, dice)
+        for replay in scenario.replay:
+            yield from self._cast.replayed[replay]
 
     def _task(self, mix: Mix, shuffle: int, dice: Random) -> tuple[NodeId, NodeId, float]:
         flow = self._flow(mix, shuffle)

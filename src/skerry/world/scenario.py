@@ -112,6 +112,12 @@ class BurstSpec(Mix, frozen=True):
     tasks: Count = 300
 
 
+class ReplaySpec(_Table, frozen=True):
+    csv: str
+    from_s: Amount = 0
+    cutoff_s: Amount = 1800
+
+
 class FaultSpec(_Table, frozen=True):
     at_s: Amount = 60
     kind: FaultKind = "crash"
@@ -139,6 +145,7 @@ class Scenario(_Table, frozen=True):
     clocks: ClocksSpec = ClocksSpec()
     load: tuple[LoadSpec, ...] = ()
     burst: tuple[BurstSpec, ...] = ()
+    replay: tuple[ReplaySpec, ...] = ()
     fault: tuple[FaultSpec, ...] = ()
 
     def read_floor(self) -> Floor:
@@ -169,14 +176,19 @@ class Scenario(_Table, frozen=True):
 
 
 def read_scenario(path: Path, seed: int | None = None) -> Scenario:
-    """The map's path comes back absolute, so the record can travel to other processes."""
+    """The files' paths come back absolute, so the record can travel to other processes."""
     try:
         text = path.read_text(encoding="utf-8")
     except (OSError, UnicodeDecodeError) as error:
         raise BadInput(f"{path}: can't read the scenario: {error}") from None
     scenario = parse_scenario(text, str(path))
     floor = msgspec.structs.replace(scenario.floor, map=str((path.parent / scenario.floor.map).absolute()))
-    return msgspec.structs.replace(scenario, floor=floor, seed=scenario.seed if seed is None else seed)
+    replay = tuple(
+        msgspec.structs.replace(spec, csv=str((path.parent / spec.csv).absolute()))
+        for spec in scenario.replay
+    )
+    seed = scenario.seed if seed is None else seed
+    return msgspec.structs.replace(scenario, floor=floor, replay=replay, seed=seed)
 
 
 def parse_scenario(text: str, source: str = "scenario") -> Scenario:

@@ -1,0 +1,105 @@
+"""Skerry as somebody has it who installed it, away from the checkout."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+EXAMPLE = ROOT / "examples" / "shuttle"
+
+
+def skerry(folder: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
+    env = os.environ | {"PYTHONPATH": os.pathsep.join([str(ROOT / "src"), str(EXAMPLE), str(folder)])}
+    command = [sys.executable, "-m", "skerry", *arguments]
+    return subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True, check=False)
+
+
+def register(folder: Path, strategies: dict[str, str]) -> None:
+    """Writes what pip would for a package with these entry points."""
+    info = folder / "plugin-1.0.dist-info"
+    info.mkdir()
+    (info / "METADATA").write_text("Name: plugin\nVersion: 1.0\n")
+    lines = [f"{name} = {target}\n" for name, target in strategies.items()]
+    (info / "entry_points.txt").write_text("[skerry.strategies]\n" + "".join(lines))
+
+
+def test_the_example_strategy_plugs_in_by_name_and_keeps_the_promises(tmp_path: Path) -> None:
+    project = tomllib.loads((EXAMPLE / "pyproject.toml").read_text())["project"]
+    register(tmp_path, project["entry-points"]["skerry.strategies"])
+    done = skerry(tmp_path, "sim", "small", "--strategy", "shuttle", "--out", "run")
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert "30 robots, shuttle" in done.stdout
+    assert re.search(r"Delivered +\d+ \(100% of those saved\)", done.stdout)
+
+
+@pytest.mark.parametrize(
+    ("name", "message"),
+    [
+        ("missing", "strategy missing: can't load no_such_module:STRATEGY"),
+        ("odd", "strategy odd: math:pi: expected a skerry.hub.strategy.Strategy"),
+        ("typo", "expected one of auction, cbba, central, missing, odd"),
+    ],
+)
+def test_a_bad_plugin_is_bad_input(tmp_path: Path, name: str, message: str) -> None:
+    register(tmp_path, {"missing": "no_such_module:STRATEGY", "odd": "math:pi"})
+    done = skerry(tmp_path, "sim", "small", "--strategy", name, "--out", "run")
+    assert done.returncode == 2
+    assert message in done.stderr
+
+
+def test_the_guide_s_csv_is_replayed_and_a_bad_one_leaves_the_last_run_alone(tmp_path: Path) -> None:
+    guide = (ROOT / "docs" / "research.md").read_text()
+    for name, text in re.findall(r"cat > (\S+) <<'END'\n(.*?)END\n", guide, re.DOTALL):
+        (tmp_path / name).write_text(text)
+    assert skerry(tmp_path, "scenarios", "--copy", "mine").returncode == 0
+    done = skerry(tmp_path, "sim", "monday.toml", "--out", "run")
+    assert re.search(r"Delivered +2 ", done.stdout), done.stdout + done.stderr
+
+    def files() -> dict[Path, bytes]:
+        return {path: path.read_bytes() for path in (tmp_path / "run").rglob("*") if path.is_file()}
+
+    before = files()
+    with (tmp_path / "monday.csv").open("a") as csv:
+        csv.write("2030-01-28T06:00:03Z,induct-99,eject-0,\n")
+    for command in ("sim", "run"):
+        done = skerry(tmp_path, command, "monday.toml", "--out", "run")
+        assert done.returncode == 2
+        assert "monday.csv:4: induct: 'induct-99': expected one of" in done.stderr
+        assert files() == before
+
+
+@pytest.mark.full
+def test_a_wheel_has_the_scenarios_and_runs_the_demo(tmp_path: Path) -> None:
+    source, installed, away = tmp_path / "source", tmp_path / "installed", tmp_path / "away"
+    for folder in ("src", "scenarios"):
+        shutil.copytree(
+            ROOT / folder, source / folder, symlinks=True, ignore=shutil.ignore_patterns("*.egg-info")
+        )
+    for name in ("pyproject.toml", "LICENSE"):
+        shutil.copy(ROOT / name, source)
+    pip = [sys.executable, "-m", "pip", "install", "--quiet", "--no-deps", "--target"]
+    subprocess.run([*pip, installed, source], check=True)
+    shutil.rmtree(source)
+    away.mkdir()
+    env = os.environ | {"PYTHONPATH": str(installed)}
+
+    def output(*arguments: str) -> str:
+        command = [sys.executable, str(installed / "bin" / "skerry"), *arguments]
+        return subprocess.check_output(command, cwd=away, env=env, text=True)
+
+    assert re.fullmatch(r"skerry \d+\.\d+\.\d+\n", output("--version"))
+    assert "other/shed" in output("scenarios")
+    for folder in ("scenarios", "live/static"):
+        shipped = {path.name for path in (installed / "skerry" / folder).rglob("*")}
+        assert shipped == {path.name for path in (ROOT / "src" / "skerry" / folder).rglob("*")}
+    # The demo's scenario is cut to a few seconds: its full length is run by the fleet's own tests.
+    small = installed / "skerry" / "scenarios" / "small.toml"
+    small.write_text('duration_s = 2\nfloor = { map = "small.map" }\nfleet = { robots = 3 }\n')
+    assert "No promise was broken" in output("demo")
+    assert (away / "runs" / "demo" / "report.html").exists()
