@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from skerry.hub.errors import BadInput
-from skerry.hub.floor import parse_floor, UNREACHABLE, Floor
+from skerry.hub.floor import UNREACHABLE, Floor, parse_floor
 from skerry.hub.names import Kind
 
 GONE = (Kind.INDUCT + 0, Kind.EJECT + 1)
