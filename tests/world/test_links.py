@@ -137,6 +137,19 @@ def test_groups_are_the_connected_sets(robots):
     assert 1 < len(set(expected)) < robots
 
 
+def test_a_machine_works_out_exactly_the_links_that_touch_its_own_radios():
+    rows = ["E" + "." * 58 + "S", *(["." * 60] * 3 + ["..@@@@@@.." * 6]) * 10]
+    links = Links(cast_of(rows, "fleet.robots = 300"))
+    mine = np.random.default_rng(1).random(301) < 0.1
+
+    def losses(mesh):
+        return sorted(zip(mesh.a.tolist(), mesh.b.tolist(), mesh.loss.tolist(), strict=True))
+
+    expected = [(a, b, loss) for a, b, loss in losses(links.at(7.0)) if mine[a] or mine[b]]
+    assert losses(links.mesh(links.layout(7.0), mine)) == expected
+    assert any(mine[a] and mine[b] for a, b, _ in expected)
+
+
 def test_loss_and_delay_of_frames():
     air = air_of(in_a_row(20, 21, 35))
     heard = [delivery for frame in range(20_000) for delivery in air.carry(0, 100, frame / 100)]

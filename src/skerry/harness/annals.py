@@ -133,8 +133,9 @@ class Annals:
                 timed.append((self.last_pulse.get(stream, 0.0), entry))
         return [entry for _, entry in sorted(timed, key=operator.itemgetter(0))]
 
-    def save(self) -> None:
-        for stream, data in self.streams.items():
+    def save(self, only: Iterable[StreamId] | None = None) -> None:
+        for stream in self.streams if only is None else only:
+            data = self.streams.get(stream, b"")
             if (saved := self._saved.get(stream, 0)) < len(data):
                 path = self._folder / f"{stream:08x}.stream"
                 path.touch()

@@ -114,9 +114,13 @@ class Channel(Generic[T]):
         self._sock.close()
 
     def send(self, message: object) -> None:
+        self.queue(message)
+        self.flush()
+
+    def queue(self, message: object) -> None:
+        """It goes with the next `send` or `flush`, so that the other end wakes once for many."""
         body = msgspec.msgpack.encode(message)
         self._unsent += _LENGTH.pack(len(body)) + body
-        self.flush()
 
     def flush(self) -> bool:
         """Sends what the other end had no room for. Call it now and then; true once nothing is left."""

@@ -4,6 +4,10 @@ A machine that is out of contact may be dead, paused or only cut off, and nobody
 keeper merely treats its nodes as absent, in its own copy of the world and off the record. What really
 happened is settled by the machine itself when it is back (a gap in its own pulse was a pause), or else by
 `gather`.
+
+Sending every entry to every machine at once would cost the square of their number. So an entry goes at once
+only to those that act on it and, if it must outlive this machine, to two *backups*. All others get it with
+the next pulse, which is timed to arrive just before they next work out the links.
 """
 
 import math
@@ -12,21 +16,24 @@ from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
-from skerry.harness.annals import PULSE_S, SILENT_S, Annals, Entry, Pulse, Share, author
+from skerry.harness.annals import PULSE_S, SILENT_S, Annals, Entry, Pulse, Share, Synced, author
 from skerry.harness.children import await_data
 from skerry.harness.gossip import Gossip
 from skerry.harness.panel import PAUSE_S
 from skerry.harness.stage import Stage
 from skerry.harness.strikes import own_serial
+from skerry.history.events import Event
 from skerry.hub.errors import RunFailed
 from skerry.hub.names import NodeId
-from skerry.world.facts import Hit
+from skerry.world.facts import Admitted, Diverted, Drop, Handover, Hit, Trip
 from skerry.world.scenario import DiskFate
 
 JOIN_S = 600.0
 
 _SETTLE_S = 1.0  # before a run's first moment, or a newcomer's: time enough to have heard every peer
 _CLOCK_EVERY_S = 5.0
+_BACKUPS = 2
+_PULSE_LEAD_S = 0.03  # before each tick of the links
 
 Waiter = Callable[[str], None]
 
@@ -40,7 +47,10 @@ class Company(Gossip):
         self.lost_at: float | None = None
         """When its last life ended, if it has rejoined."""
         self._absent: dict[int, Hit] = {}
-        self._pulse_s = self._clock_s = self._hailed_at = self._grace_s = -math.inf
+        self.pulse_due_s = -math.inf
+        self._backups = stage.machines.peers[:_BACKUPS]
+        self._urgent: set[int] = set()
+        self._clock_s = self._hailed_at = self._grace_s = -math.inf
         self._error_s = 0.0
         self._turned_at = math.inf
 
@@ -71,6 +81,27 @@ class Company(Gossip):
         self.write(Share(now, self._stage.mine))
         return entries
 
+    def publish(self, entry: Entry) -> None:
+        """Writes it, and notes which machines are to have it at the next `push_urgent`."""
+        self.write(entry)
+        home = self._stage.home
+        match entry:
+            case Trip():
+                # A station must know at once that a robot has left it, or it would load the robot.
+                if (station := self._stage.cast.floor.station_at(entry.origin)) is not None:
+                    self._urgent.add(home[station])
+            case Handover() | Drop():
+                self._urgent.update((home[entry.robot], *self._backups))
+            case Admitted() | Diverted() | Event() | Synced():
+                self._urgent.update(self._backups)
+            case _:
+                self._urgent.update(self._machines.peers)
+
+    def push_urgent(self) -> None:
+        if self._urgent:
+            self.push(self._urgent - {self._machines.place})
+            self._urgent.clear()
+
     def idle(self) -> None:
         self.listen()
         if time.monotonic() >= self._hailed_at + PULSE_S:
@@ -84,6 +115,8 @@ class Company(Gossip):
             await_data(self.fileno(), PULSE_S)
             self.idle()
         self.hail()
+        assert self._annals
+        self._annals.save()
 
     def paused_since(self) -> float | None:
         """Call it first in each turn. A pause excuses the nodes, so it takes two witnesses: a keeper may
@@ -107,6 +140,7 @@ class Company(Gossip):
             else self._panel.in_contact(self._machines.place)
         )
         self.rank = present.index(self._machines.place)
+        self._backups = [*present[self.rank + 1 :], *present[: self.rank]][:_BACKUPS]
         for machine in self._machines.peers:
             if machine in present and machine in self._absent:
                 yield replace(self._absent.pop(machine), t=now, on=False)
@@ -115,13 +149,11 @@ class Company(Gossip):
                 self._absent[machine] = Hit(now, own_serial(), "pause", nodes, endless=True)
                 yield self._absent[machine]
 
-    def pulse(self, now: float) -> float | None:
-        """Now and then it returns the most by which the true clock has lately been off."""
-        if now < self._pulse_s:
-            return None
-        self._pulse_s = now + PULSE_S
+    def pulse(self, now: float, groups: int) -> float | None:
+        """Call it at `pulse_due_s`. Now and then it returns the most by which the true clock has been off."""
+        self.pulse_due_s = now - (now + _PULSE_LEAD_S) % PULSE_S + PULSE_S
         self.write(Pulse(now))
-        self.hail()
+        self.hail(groups)
         self._error_s = max(self._error_s, self.follow_clock())
         if now < self._clock_s:
             return None

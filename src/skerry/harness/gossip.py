@@ -1,8 +1,9 @@
 """How keepers talk: they agree on a run and its clock, copy the annals, and pass dock messages across.
 
-An author pushes what it writes to every peer at once. Ten times a second each also hails every other with the
-lengths of the streams that it has, and whoever is behind asks for the rest, from any holder. That one rule
-mends a lost datagram, a healed partition, and a machine that comes back with nothing.
+An author pushes what it has written to every peer ten times a second, and at once to the few peers that can't
+wait for it (`Company.publish`). Each also hails the others with the lengths of the streams that it has, and
+whoever is behind asks for the rest, from any holder. That one rule mends a lost datagram, a healed partition,
+and a machine that comes back with nothing.
 
 A run begins when all machines hear each other: the first in the list names it, and sets second 0 once all
 have their nodes ready. From then on none is special. One that starts while a run is on takes the name and the
@@ -13,12 +14,12 @@ reach.
 import math
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 from msgspec import Struct
 
-from skerry.harness.annals import Annals, Entry, StreamId, new_stream, pack
+from skerry.harness.annals import PULSE_S, Annals, Entry, StreamId, new_stream, pack
 from skerry.harness.machines import Port
 from skerry.harness.stage import Stage
 from skerry.harness.trunk import PAYLOAD_BYTES, Trunk
@@ -28,7 +29,11 @@ _CHUNK_BYTES = PAYLOAD_BYTES - 32
 _CHUNKS_AN_ASK = 32
 _CLAIMANTS_A_HAIL = 128
 _ASK_AGAIN_S = 0.05
+_STALLED_S = 2 * PULSE_S  # a stream that grew more lately needs no asking for: its author's push is coming
+_HAILS_A_PULSE = 8  # in a running fleet of more machines, peers are hailed in turn
+_MOST_PULSES_A_HAIL = 4
 _HAIL_LASTS_S = 1.0
+_SAVE_S = 1.0  # for the copies of other machines' streams
 _LEAD_S = 1.0
 _NUDGE_S = 0.000_1  # a pulse: enough to follow a clock that is 1,000 ppm off
 
@@ -43,6 +48,7 @@ class _Hail(_Word, frozen=True, tag=0):
     start_unix: float
     lengths: dict[StreamId, int]
     claiming: list[NodeId]  # for faults that aim at claimants
+    groups: int  # 0 unless it is a witness
 
 
 class _Chunk(_Word, frozen=True, tag=1):
@@ -77,7 +83,10 @@ class Gossip:
         self._asked_at: dict[StreamId, float] = {}
         self._grown: set[StreamId] = set()
         self._docked: list[_Docked] = []
-        self._pushed = 0
+        self._grown_at: dict[StreamId, float] = {}
+        self._pushed = dict.fromkeys(stage.machines.peers, 0)
+        self._hail_count = 0
+        self._saved_at = -math.inf
         self._annals: Annals | None = None
         self.stream = new_stream(stage.machines.place)
         self.ready = False
@@ -136,27 +145,34 @@ class Gossip:
 
     def dock(self, to: NodeId, message: bytes) -> None:
         # First what happened, then what is said about it.
-        self.push()
+        self.push([self._stage.home[to]])
         self._send(self._stage.home[to], _Docked(self._run_id, to, message))
 
-    def push(self) -> None:
-        if self._annals and self._pushed < (length := self._annals.length(self.stream)):
-            for chunk in self._chunks(self.stream, self._pushed):
-                for peer in self._machines.peers:
+    def push(self, peers: Iterable[int]) -> None:
+        length = self._annals.length(self.stream) if self._annals else 0
+        for peer in peers:
+            if self._pushed[peer] < length:
+                for chunk in self._chunks(self.stream, self._pushed[peer]):
                     self._send(peer, chunk)
-            self._pushed = length
+                self._pushed[peer] = length
 
-    def hail(self) -> None:
+    def hail(self, groups: int = 0) -> None:
         """Call it every `PULSE_S`."""
-        self.push()
-        panel = self._panel
+        panel, peers = self._panel, self._machines.peers
+        self.push(peers)
         lengths = self._annals.lengths() if self._annals else {}
         claiming = [robot for robot in self._robots if self._panel.claiming[robot]][:_CLAIMANTS_A_HAIL]
-        for peer in self._machines.peers:
-            self._send(
-                peer, _Hail(self._run_id, self.ready, panel.origin[0], panel.start_unix[0], lengths, claiming)
-            )
-        if self._annals:
+        hail = _Hail(
+            self._run_id, self.ready, panel.origin[0], panel.start_unix[0], lengths, claiming, groups
+        )
+        turns = min(math.ceil(len(peers) / _HAILS_A_PULSE), _MOST_PULSES_A_HAIL) if panel.serving[0] else 1
+        self._hail_count += 1
+        for peer in peers[self._hail_count % turns :: turns]:
+            self._send(peer, hail)
+        if self._annals and time.monotonic() < self._saved_at + _SAVE_S:
+            self._annals.save([self.stream])
+        elif self._annals:
+            self._saved_at = time.monotonic()
             self._annals.save()
 
     def listen(self) -> None:
@@ -177,6 +193,10 @@ class Gossip:
         hail = self._hails.get(self._stage.home[robot])
         return hail is not None and robot in hail[1].claiming
 
+    def groups(self) -> int:
+        """How many groups the first witness among the peers counts."""
+        return next((hail.groups for hail in self._fresh_hails().values() if hail.groups), 0)
+
     def pass_on_docked(self) -> None:
         """After the news, which they may speak of."""
         for word in self._docked:
@@ -194,12 +214,15 @@ class Gossip:
     def _hear(self, peer: int, word: _Word, annals: Annals) -> None:
         match word:
             case _Hail(lengths=lengths):
+                stalled_at = time.monotonic() - _STALLED_S
                 for stream, length in lengths.items():
-                    if annals.length(stream) < length:
+                    if annals.length(stream) < length and self._grown_at.get(stream, -math.inf) < stalled_at:
                         self._ask(peer, stream, annals)
             case _Chunk(stream=stream) if stream != self.stream:
                 whole = annals.extend(stream, word.offset, word.data)
                 self._grown.add(stream)
+                if whole:
+                    self._grown_at[stream] = time.monotonic()
                 if whole and word.more:
                     self._asked_at.pop(stream, None)
                 if word.more or not whole:

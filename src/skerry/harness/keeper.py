@@ -1,10 +1,11 @@
 """The world server: one machine's copy of the physics, behind its nodes' vehicle, dock, belt and chute.
 
 Whatever is decided here goes through `_publish`, and whatever any machine decided through `_learn`, so a lone
-machine and one of many differ only in whether there is a `Company` to tell. A fact is on its way to the other
+machine and one of many differ only in whether there is a `Company` to tell. A fact is on its way to other
 machines before the node that caused it has its answer.
 """
 
+import math
 import select
 import signal
 import socket
@@ -32,6 +33,7 @@ from skerry.world.physics import Physics
 
 _BOOT_S = 300.0
 _TIDINGS_S = 0.5
+_REPORT_GRID_S = 0.01  # vehicles' reports are sent together, up to this late and never early
 _RESTART_S = 5.0
 _WAKE_MARGIN_S = 0.1
 _FOR_CONDUCTOR = (events.Submit, events.Ack, events.Refuse, events.Outcome, Admitted, Hit, Parting)
@@ -80,10 +82,9 @@ class Keeper:
         for source in filter(None, sources):
             poll.register(source.fileno(), select.POLLIN)
         while True:
-            due_s = min(self._tick_s, self._physics.next_s, self._strikes.next_s)
-            ready = {fd for fd, _ in poll.poll(max(0.0, 1000 * (due_s - self._now())))}
+            ready = {fd for fd, _ in poll.poll(max(0.0, 1000 * (self._due_s - self._now())))}
             if self._company:
-                self._keep_company(self._company)
+                self._keep_company(self._company, has_news=self._company.fileno() in ready)
             if self._board.fileno() in ready:
                 self._board.attend()
             for nursery in self._nurseries.values():
@@ -99,6 +100,13 @@ class Keeper:
             nursery.close()
         if self._company:
             self._company.leave()
+        self._survey.finish()
+
+    @property
+    def _due_s(self) -> float:
+        reports_s = math.ceil(min(self._physics.next_s, self._tick_s) / _REPORT_GRID_S) * _REPORT_GRID_S
+        pulse_s = self._company.pulse_due_s if self._company else math.inf
+        return min(self._tick_s, reports_s, self._strikes.next_s, pulse_s)
 
     # Starting.
 
@@ -154,11 +162,11 @@ class Keeper:
             self._links.apply(fact)
             self._note(fact)
             if self._company:
-                self._company.write(fact)
+                self._company.publish(fact)
 
     def _publish(self, entry: Entry) -> None:
         if self._company:
-            self._company.write(entry)
+            self._company.publish(entry)
         self._learn(entry)
 
     def _learn(self, entry: Entry) -> None:
@@ -169,7 +177,7 @@ class Keeper:
     def _note(self, entry: Entry) -> None:
         self._scribe.write(entry)
         if isinstance(entry, _FOR_CONDUCTOR):
-            self._conductor.send(notes.Told(pack(entry)))
+            self._conductor.queue(notes.Told(pack(entry)))
 
     def _apply(self, fact: Fact) -> None:
         self._links.apply(fact)
@@ -202,9 +210,10 @@ class Keeper:
             self._tidings_s = now + _TIDINGS_S
             running = len(self._stage.cast.nodes) - len(self._physics.health.down)
             quiet = self._strikes.over and not self._physics.carriers()
-            self._conductor.send(notes.Tidings(running, self._survey.groups, quiet))
+            groups = self._survey.groups or (self._company.groups() if self._company else 0)
+            self._conductor.send(notes.Tidings(running, groups, quiet))
         if self._company:
-            self._company.push()
+            self._company.push_urgent()
 
     def _enforce(self, now: float) -> None:
         struck, self._struck = sorted(self._struck), set()
@@ -215,21 +224,22 @@ class Keeper:
             self._panel.jump_s[place] = self._physics.health.jump_s(node)
             self._on_hello(node)
 
-    def _keep_company(self, company: Company) -> None:
+    def _keep_company(self, company: Company, *, has_news: bool) -> None:
         if (since := company.paused_since()) is not None:
             for node in self._roster.running():
                 self._publish(events.Down(node, "pause", t=since))
                 # The nodes woke when we did, and some of them will have had a processor first.
                 self._publish(events.Up(node, t=self._now() - _WAKE_MARGIN_S))
             self._outage(Hit(since, own_serial(), "pause", tuple(self._stage.mine)))
-        for entry in company.news():
+        for entry in company.news() if has_news else ():
             self._learn(entry)
-        for hit in company.absences(self._now()):
-            self._apply(hit)
-            self._writer.write(events.Apart(hit.nodes, hit.on))
+        if (now := self._now()) >= company.pulse_due_s:
+            for hit in company.absences(now):
+                self._apply(hit)
+                self._writer.write(events.Apart(hit.nodes, hit.on))
+            if (error_s := company.pulse(now, self._survey.groups)) is not None:
+                self._writer.write(events.Clock(0.0, error_s))
         company.pass_on_docked()
-        if (error_s := company.pulse(self._now())) is not None:
-            self._writer.write(events.Clock(0.0, error_s))
 
     # Who calls.
 
@@ -260,9 +270,9 @@ class Keeper:
             case calls.Take():
                 answer = physics.take(node, call.task, call.robot, now)
             case calls.Name() if self._company:
-                self._company.write(events.Lot(node, call.lot, call.task, t=call.t))
+                self._company.publish(events.Lot(node, call.lot, call.task, t=call.t))
         if self._company and answer is not None:
-            self._company.push()
+            self._company.push_urgent()
         return answer
 
     def _pass_docked(self, to: NodeId, message: bytes) -> None:

@@ -1,13 +1,21 @@
-"""The links, ten times a second: on the panel for the emulator, and in the history as groups."""
+"""The links, ten times a second: in shared memory for the emulator, and in the history as groups.
+
+The emulator needs only the links that have an end on this machine, so that work grows with the machine's
+share of the fleet. Groups need every link of the floor, and only the first few machines, the *witnesses*,
+record them. A witness does that on a thread of its own, from a copy of the radios' positions, so that the
+world server goes on answering its nodes meanwhile. No tick is ever skipped there.
+"""
 
 import pickle
+from collections import deque
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import numpy as np
 
 from skerry.harness.stage import Stage
 from skerry.history import Writer, events
 from skerry.world.chronicle import Chronicle
-from skerry.world.links import Links, Mesh
+from skerry.world.links import Layout, Links, Mesh
 from skerry.world.physics import Physics
 
 NAME = "floor"
@@ -26,26 +34,25 @@ class Survey:
         self._chronicle = Chronicle(stage.cast, writer)
         self._writer = writer
         self._witness: Chronicle | None = None
+        self._thread = ThreadPoolExecutor(1)
+        self._pending: deque[Future[None]] = deque()
         self._homes = stage.homes[:radios]
         self._mine = self._homes == stage.machines.place
+        self._alone = stage.machines.count == 1
         self._audience = np.frombuffer(stage.panel.audience, np.uint64)[:radios]
-        self._mesh: Mesh | None = None
         self._positions_s = self._driven_s = 0.0
 
     @property
     def groups(self) -> int:
-        return int((self._mesh.groups() == np.arange(self._mine.size)).sum()) if self._mesh else 0
+        """How many groups there are; 0 on a machine that is no witness."""
+        return self._witness.group_count if self._witness else 0
 
     def tick(self, now: float, rank: int) -> None:
         """`rank`: this machine's place among those in contact."""
-        self._mesh = mesh = self._links.at(now)
+        layout = self._links.layout(now)
+        mesh = self._links.mesh(layout, None if self._alone else self._mine)
         self._post(mesh)
-        if rank < _WITNESSES:
-            self._witness = self._witness or Chronicle(self._stage.cast, self._writer)
-            self._witness.groups(mesh)
-        elif self._witness:
-            self._witness = None
-            self._writer.write(events.Groups.of([]))
+        self._record_groups(layout, mesh, is_witness=rank < _WITNESSES)
         if self._witness and now >= self._positions_s:
             self._positions_s = now - now % _POSITIONS_S + _POSITIONS_S
             self._chronicle.positions(self._physics, now)
@@ -53,14 +60,32 @@ class Survey:
             self._driven_s = now - now % _DRIVEN_S + _DRIVEN_S
             self._chronicle.driven(self._physics, now)
 
+    def finish(self) -> None:
+        """Waits until the groups of every tick are recorded."""
+        while self._pending:
+            self._pending.popleft().result()
+
     def _post(self, mesh: Mesh) -> None:
-        near = self._mine[mesh.a] | self._mine[mesh.b]
-        mesh = Mesh(mesh.a[near], mesh.b[near], mesh.loss[near], mesh.hears, mesh.running)
         starts, receivers, _ = mesh.by_sender  # cached, and so posted with it: no shard has to sort
         self._stage.panel.links.post(pickle.dumps(mesh))
-        if self._stage.machines.count > 1:
+        if not self._alone:
             senders = np.repeat(np.arange(self._mine.size), np.diff(starts))
             far = ~self._mine[receivers]
             audience = np.zeros_like(self._audience)
             np.bitwise_or.at(audience, senders[far], np.uint64(1) << self._homes[receivers[far]])
             self._audience[:] = audience
+
+    def _record_groups(self, layout: Layout, mesh: Mesh, *, is_witness: bool) -> None:
+        posted_at = self._writer.clock()
+        while self._pending and self._pending[0].done():
+            self._pending.popleft().result()
+        if is_witness:
+            witness = self._witness = self._witness or Chronicle(self._stage.cast, self._writer)
+            if self._alone:
+                witness.groups(mesh, posted_at)
+            else:
+                job = self._thread.submit(lambda: witness.groups(self._links.mesh(layout), posted_at))
+                self._pending.append(job)
+        elif self._witness:
+            self._witness = None
+            self._pending.append(self._thread.submit(self._writer.write, events.Groups.of([], posted_at)))

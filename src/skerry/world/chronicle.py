@@ -1,5 +1,7 @@
 """What the world writes into the history. Each fact is recorded by its author only."""
 
+import math
+
 import msgspec
 import numpy as np
 
@@ -54,6 +56,8 @@ class Chronicle(FactBook):
         self._cast = cast
         self._radios = np.array(cast.radios)
         self._groups = b""
+        self.group_count = 0
+        """How many groups it last recorded."""
         self._driven = (0.0, 0.0, 0.0)
 
     def start(self, strategy: str, driver: str, rules: InductRules) -> None:
@@ -86,12 +90,13 @@ class Chronicle(FactBook):
             )
         )
 
-    def groups(self, mesh: Mesh) -> None:
+    def groups(self, mesh: Mesh, t: float = math.nan) -> None:
         """Records them if they have changed."""
         groups = mesh.groups()
         if groups.tobytes() != self._groups:
             self._groups = groups.tobytes()
-            self._write(events.Groups.labelled(self._radios[mesh.running], groups[mesh.running]))
+            self.group_count = int(np.count_nonzero(groups == np.arange(groups.size)))
+            self._write(events.Groups.labelled(self._radios[mesh.running], groups[mesh.running], t))
 
     def positions(self, physics: Physics, now: float) -> None:
         robots = self._cast.robots

@@ -22,7 +22,7 @@ from skerry.world.health import Health
 from skerry.world.motion import Motion
 from skerry.world.shelving import Shelving
 
-__all__ = ["TICK_S", "Links", "Mesh"]
+__all__ = ["TICK_S", "Layout", "Links", "Mesh"]
 
 Places = NDArray[np.intp]
 Flags = NDArray[np.bool_]
@@ -88,6 +88,18 @@ class Mesh:
         return np.where(self.running, lowest, -1).astype(np.int32)
 
 
+@dataclass(frozen=True)
+class Layout:
+    """All that the links depend on at one instant. Nothing in it changes later, so a thread may read it."""
+
+    xy_m: NDArray[np.float64]  # two rows
+    cells: NDArray[np.int32]
+    sides: Places
+    hears: Flags
+    running: Flags
+    fade_time_s: float
+
+
 class Links:
     def __init__(self, cast: Cast) -> None:
         self.motion = Motion(cast)
@@ -111,25 +123,31 @@ class Links:
             self._take_stock()
 
     def at(self, now: float) -> Mesh:
-        radio = self._radio
+        return self.mesh(self.layout(now))
+
+    def layout(self, now: float) -> Layout:
         robot_xy, robot_cells = self.motion.positions(now)
         xy_m = np.concatenate((robot_xy, self._induct_xy), axis=1) * self._cast.floor.cell_m
         cells = np.concatenate((robot_cells, self._induct_cells))
-        tree = cKDTree(xy_m.T, balanced_tree=False, compact_nodes=False)
-        a, b = tree.query_pairs(self._reach_m + _SLACK_M, output_type="ndarray").T
-        clear = self._fades.clear(a, b, self.health.fade_time_s(now))
-        kept = (self._sides[a] == self._sides[b]) & (clear | self._shared)
+        return Layout(xy_m, cells, self._sides, self._hears, self._running, self.health.fade_time_s(now))
+
+    def mesh(self, layout: Layout, touching: Flags | None = None) -> Mesh:
+        """All links, or only those with an end among the `touching` radios, at a cost in proportion."""
+        radio, cells = self._radio, layout.cells
+        a, b = _pairs_within(layout.xy_m.T, self._reach_m + _SLACK_M, touching)
+        clear = self._fades.clear(a, b, layout.fade_time_s)
+        kept = (layout.sides[a] == layout.sides[b]) & (clear | self._shared)
         a, b, clear = a[kept], b[kept], clear[kept]
-        x_m, y_m = xy_m
+        x_m, y_m = layout.xy_m
         used_m = np.sqrt((x_m[a] - x_m[b]) ** 2 + (y_m[a] - y_m[b]) ** 2)
         used_m += radio.shelf_cost_m * self._shelving.between_m(cells[a], cells[b])
         kept = clear & (used_m <= radio.range_m + _SLACK_M)
         loss = radio.loss + (radio.edge_loss - radio.loss) * (used_m[kept] / radio.range_m) ** 2
         if not self._shared:
-            return Mesh(a[kept], b[kept], loss, self._hears, self._running)
+            return Mesh(a[kept], b[kept], loss, layout.hears, layout.running)
         rest = ~kept & (used_m <= self._reach_m + _SLACK_M)
         unlinked = Unlinked(a[rest], b[rest], used_m[rest])
-        return Mesh(a[kept], b[kept], loss, self._hears, self._running, used_m[kept], unlinked)
+        return Mesh(a[kept], b[kept], loss, layout.hears, layout.running, used_m[kept], unlinked)
 
     def _take_stock(self) -> None:
         """Links stay within a side. A radio that is down or mute is a side of its own."""
@@ -144,6 +162,21 @@ class Links:
 
     def _flags(self, nodes: set[NodeId]) -> Flags:
         return np.array([node in nodes for node in self._cast.radios])
+
+
+def _pairs_within(
+    points: NDArray[np.float64], distance: float, touching: Flags | None
+) -> tuple[Places, Places]:
+    """Each pair once, with the lower place first."""
+    tree = cKDTree(points, balanced_tree=False, compact_nodes=False)
+    if touching is None:
+        a, b = tree.query_pairs(distance, output_type="ndarray").T
+        return a, b
+    chosen = np.flatnonzero(touching)
+    found = cKDTree(points[chosen]).sparse_distance_matrix(tree, distance, output_type="ndarray")
+    a, b = chosen[found["i"]], found["j"]
+    once = (a < b) | ~touching[b]
+    return np.minimum(a, b)[once], np.maximum(a, b)[once]
 
 
 def _few_groups(a: Places, b: Places, radios: int) -> Places:
