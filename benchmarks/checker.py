@@ -16,6 +16,7 @@ import numpy as np
 
 from skerry.history import FileWriter, events
 from skerry.history.files import FOLDER, VIEW
+from skerry.history.packed import pack_folder
 from skerry.hub.names import NOBODY, Kind
 from skerry.report import conclude
 
@@ -64,6 +65,10 @@ def make_up(run: Path, robots: int, tasks: int, seconds: float) -> None:
 @click.option("--seconds", default=1000.0)
 def main(run: Path, robots: int, tasks: int, seconds: float) -> None:
     make_up(run, robots, tasks, seconds)
+    began = time.perf_counter()
+    pack_folder(run / FOLDER)
+    packed_mb = sum(path.stat().st_size for path in (run / FOLDER).glob("*.packed")) / 1e6
+    click.echo(f"Packed into {packed_mb:,.0f} MB in {time.perf_counter() - began:.1f} s")
     began = time.perf_counter()
     conclude(run)
     peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024

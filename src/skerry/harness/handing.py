@@ -18,9 +18,9 @@ from skerry.harness.gather import gather
 from skerry.harness.machines import Port, folder_of
 from skerry.harness.stage import Stage
 from skerry.history import files
+from skerry.history.packed import pack_folder
 from skerry.hub.errors import RunFailed
 
-_PARTS = (files.FOLDER, annals.FOLDER, "run-id")
 _SILENCE_S = 120.0
 
 
@@ -33,10 +33,11 @@ class Handing:
     async def gather_at(self, gatherer: int, present: Sequence[int]) -> bool:
         """True if the whole history is now on this machine."""
         machines = self._stage.machines
+        await asyncio.to_thread(pack_folder, self._stage.folder / files.FOLDER)
         if machines.count == 1:
             return True
         if gatherer != machines.place:
-            await self._send(gatherer)
+            await self._send(gatherer, present)
             print(f"machine {gatherer} has this machine's history, and writes the report", file=sys.stderr)
             return False
         self._received.add(machines.place)
@@ -56,13 +57,20 @@ class Handing:
             await asyncio.to_thread(_unpack, archive, folder_of(self._stage.out, machine))
         self._received.add(machine)
 
-    async def _send(self, gatherer: int) -> None:
+    async def _send(self, gatherer: int, present: Sequence[int]) -> None:
         machines, folder = self._stage.machines, self._stage.folder
+        # Every machine has a copy of every stream. A stream's author has the longest, and hands it in itself.
+        others = set(present) - {machines.place}
+        streams = [
+            path
+            for path in (folder / annals.FOLDER).glob("*.stream")
+            if annals.author(int(path.stem, 16)) not in others
+        ]
         url = "http://{}:{}/v1/histories/{}".format(*machines.address(gatherer, Port.CONTROL), machines.place)
         with tempfile.TemporaryFile(dir=folder) as archive:
             with tarfile.open(fileobj=archive, mode="w:gz", compresslevel=1) as tar:
-                for part in _PARTS:
-                    tar.add(folder / part, part)
+                for path in (folder / files.FOLDER, folder / "run-id", *streams):
+                    tar.add(path, path.relative_to(folder))
             archive.seek(0)
             timeout = aiohttp.ClientTimeout(sock_connect=_SILENCE_S, sock_read=10 * _SILENCE_S)
             try:
@@ -79,7 +87,7 @@ class Handing:
 
 def _unpack(archive: IO[bytes], folder: Path) -> None:
     archive.seek(0)
-    for part in _PARTS[:-1]:
+    for part in (files.FOLDER, annals.FOLDER):
         shutil.rmtree(folder / part, ignore_errors=True)
     with tarfile.open(fileobj=archive, mode="r|gz") as tar:
         # By hand, so that nothing but plain files comes out, and only inside the folder.

@@ -7,6 +7,8 @@ are stores into a small mapped window. What a kill can leave is a torn or zero t
 - `.events`: a 32-bit length, then an event in MessagePack; again and again.
 - `.views`: rows of `VIEW`. The last byte of a row is stored last, and says that the row is whole.
 - `.counts`: slots of `COUNT`.
+
+When a run of real processes is over, its views and counters are replaced by the files of `packed`.
 """
 
 import functools

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from skerry.history.events import Drop, Event, Groups, Note, Positions, Setup
+from skerry.history.events import Drop, Event, Groups, Lot, Note, Positions, Setup
 from skerry.history.lots import LotBook
 from skerry.history.reader import History, ViewPiece
 from skerry.hub.names import NOBODY, name_of
@@ -59,7 +59,8 @@ def _views(history: History, only: str | None) -> Iterator[tuple[float, bytes]]:
     book = LotBook(history)
     wanted = np.array([only in (None, task) for task in book.tasks] + [False])
     pieces = []
-    for piece in history.views():
+    lots = np.array([event.lot for event in history.of(Lot) if only in (None, event.task)], np.uint64)
+    for piece in history.views(lots):
         keep = wanted[book.numbers(piece.lot, piece.t)]
         pieces.append(ViewPiece(piece.t[keep], piece.lot[keep], piece.node[keep], piece.claimant[keep]))
     if not pieces:

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from skerry.history.events import Clock, End, Event, Start
 from skerry.history.files import FOLDER, ViewRows, read_counts, read_events, read_views
+from skerry.history.packed import Lots, PackedViews, open_packed, unpacked_files
 from skerry.hub.errors import BadInput
 
 E = TypeVar("E", bound=Event)
@@ -32,11 +33,12 @@ class Source:
     events: Sequence[Event]
     views: Callable[[], Iterable[ViewRows]]
     counters: Counter[str]
+    packed: Sequence[PackedViews] = ()
 
 
 @dataclass(frozen=True)
 class ViewPiece:
-    """Columns of views. Those of one life of one node come in the order in which it recorded them."""
+    """Columns of views. A stable sort by time puts one node's in the order in which it recorded them."""
 
     t: NDArray[np.float64]
     lot: NDArray[np.uint64]
@@ -87,13 +89,29 @@ class History:
         errors = sorted(max((clock.error_s for clock in clocks), default=0.0) for clocks in self._clocks)
         return sum(errors[-2:])
 
-    def views(self) -> Iterator[ViewPiece]:
+    @property
+    def packed(self) -> list[PackedViews]:
+        return [file for source in self._sources for file in source.packed]
+
+    def views(self, lots: Lots | None = None) -> Iterator[ViewPiece]:
+        """All views; or at least those of some lots, which saves unpacking the others."""
+        yield from self.unpacked_views()
+        yield from self.packed_views(lots)
+
+    def unpacked_views(self) -> Iterator[ViewPiece]:
         for source, clocks in zip(self._sources, self._clocks, strict=True):
             for file in source.views():
                 for first in range(0, len(file), _PIECE_ROWS):
-                    rows = file[first : first + _PIECE_ROWS]
-                    t = true_times(rows["t"], clocks) - self._origin
-                    yield ViewPiece(t, rows["lot"].copy(), rows["node"].copy(), rows["claimant"].copy())
+                    yield self._piece(file[first : first + _PIECE_ROWS], clocks)
+
+    def packed_views(self, lots: Lots | None = None) -> Iterator[ViewPiece]:
+        for source, clocks in zip(self._sources, self._clocks, strict=True):
+            for file in source.packed:
+                yield self._piece(file.read(file.lots if lots is None else lots), clocks)
+
+    def _piece(self, rows: ViewRows, clocks: Sequence[Clock]) -> ViewPiece:
+        t = true_times(rows["t"], clocks) - self._origin
+        return ViewPiece(t, rows["lot"].copy(), rows["node"].copy(), rows["claimant"].copy())
 
 
 def true_times(times: NDArray[np.float64], clocks: Sequence[Clock]) -> NDArray[np.float64]:
@@ -117,8 +135,9 @@ def read_history(run: Path, until: float | None = None) -> History:
 
 
 def _read_machine(folder: Path, event_paths: Sequence[Path]) -> Source:
-    counters: Counter[str] = Counter()
-    for path in sorted(folder.glob("*.counts")):
+    packed = open_packed(folder)
+    counters = sum((file.counters for file in packed), Counter[str]())
+    for path in unpacked_files(folder, ".counts", packed):
         counters.update(read_counts(path))
     events = [event for path in event_paths for event in read_events(path)[0]]
-    return Source(events, lambda: map(read_views, sorted(folder.glob("*.views"))), counters)
+    return Source(events, lambda: map(read_views, unpacked_files(folder, ".views", packed)), counters, packed)

@@ -54,15 +54,15 @@ class Sieve:
         self.edges: Times = origin + self._cell_s * np.arange((self._end - origin) // self._cell_s + 1)
         # For each cell and seat, one seat that stands for its class. At first everyone stands alone.
         self.heads = np.tile(np.arange(evidence.roster.size, dtype=np.uint16), (len(self.edges) - 1, 1))
-        self.windows = 0
 
-    def suspects(self, track: Track) -> Iterator[tuple[int, int]]:
-        """The cells, and the heads of their classes, that differ on this task at both ends."""
+    def suspects(self, track: Track) -> tuple[int, list[tuple[int, int]]]:
+        """In how many classes of all cells the task was claimed; and the cells, with the heads of their
+        classes, that differ on it at both ends."""
         start, end = track.span(self._end)
         first = int(self.edges.searchsorted(start))
         last = int(self.edges.searchsorted(end, "right")) - 1
         if last <= first:
-            return
+            return 0, []
         views = track.views_at(self.edges[first : last + 1])
         heads = self.heads[first:last]
         # Flat indices, from each seat to the head of its class in the same cell.
@@ -72,10 +72,8 @@ class Sieve:
         for differs, ends in ((opening, views[:-1].ravel()), (closing, views[1:].ravel())):
             differs[head[ends != ends[head]]] = True
         named[head[(views[:-1].ravel() != NOBODY) & (head != own)]] = True
-        self.windows += int(np.count_nonzero(named | opening))
-        for place in np.flatnonzero(opening & closing).tolist():
-            cell, seat = divmod(place, heads.shape[1])
-            yield first + cell, seat
+        places = (divmod(place, heads.shape[1]) for place in np.flatnonzero(opening & closing).tolist())
+        return int(np.count_nonzero(named | opening)), [(first + cell, seat) for cell, seat in places]
 
 
 def check_steady(evidence: Evidence) -> Finding:
@@ -90,13 +88,19 @@ def check_steady(evidence: Evidence) -> Finding:
         cells = range(sieve.edges.searchsorted(stint.start), sieve.edges.searchsorted(stint.end) - 1)
         sieve.heads[cells.start : cells.stop, stint.seats] = stint.seats[0]
         stint_of |= {(cell, int(stint.seats[0])): number for cell in cells}
-    for task, track in evidence.tracks.items():
-        for number in dict.fromkeys(stint_of[suspect] for suspect in sieve.suspects(track)):
-            if quarrel := _quarrel(track, stints[number], limit_s):
-                at = quarrel.start + STEADY_S
-                finding.add("steady", at, task, quarrel.story(track, "of an unchanged group", at))
-                break
-    finding.judged["seconds of a claimed task in an unchanged group"] = sieve.windows
+
+    def first_quarrel(track: Track) -> tuple[int, Quarrel | None]:
+        windows, suspects = sieve.suspects(track)
+        numbers = dict.fromkeys(stint_of[suspect] for suspect in suspects)
+        return windows, next(filter(None, (_quarrel(track, stints[n], limit_s) for n in numbers)), None)
+
+    judged = 0
+    for task, (windows, quarrel) in evidence.map_tracks(first_quarrel):
+        judged += windows
+        if quarrel:
+            at = quarrel.start + STEADY_S
+            finding.add("steady", at, task, quarrel.story(evidence.tracks[task], "of an unchanged group", at))
+    finding.judged["seconds of a claimed task in an unchanged group"] = judged
     _check_frozen(evidence, finding)
     return finding
 
@@ -145,14 +149,23 @@ def check_merged(evidence: Evidence) -> Finding:
         keys = islands.keys(islands.at(sieve.edges[cell]), islands.at(sieve.edges[cell + 1]))
         _, first, inverse = np.unique(keys, return_index=True, return_inverse=True)
         heads[:] = first[inverse]
-    for task, track in evidence.tracks.items():
-        for cell, head in sieve.suspects(track):
+
+    def first_quarrel(track: Track) -> tuple[int, Quarrel | None]:
+        windows, suspects = sieve.suspects(track)
+        for cell, head in suspects:
             seats = np.flatnonzero(sieve.heads[cell] == head)
             if quarrel := _quarrel_among(evidence, track, seats, *sieve.edges[cell : cell + 2]):
-                at = quarrel.start + MERGED_S
-                finding.add("merged", at, task, quarrel.story(track, "that stayed in one group", at))
-                break
-    finding.judged["windows of a claimed task among nodes that stayed together"] = sieve.windows
+                return windows, quarrel
+        return windows, None
+
+    judged = 0
+    for task, (windows, quarrel) in evidence.map_tracks(first_quarrel):
+        judged += windows
+        if quarrel:
+            at = quarrel.start + MERGED_S
+            story = quarrel.story(evidence.tracks[task], "that stayed in one group", at)
+            finding.add("merged", at, task, story)
+    finding.judged["windows of a claimed task among nodes that stayed together"] = judged
     return finding
 
 

@@ -9,6 +9,7 @@ from msgspec import Struct
 from skerry.history.events import Submit
 from skerry.hub.names import NOBODY, NodeId
 from skerry.judge.evidence import Evidence
+from skerry.judge.parallel import parallel_map
 from skerry.judge.parcels import Parcel
 
 SMALL_GROUP_ROBOTS = 10
@@ -37,7 +38,9 @@ def fares(evidence: Evidence) -> list[Fare]:
     """Of every task that was submitted, those of the warm-up too."""
     submitted = [(parcel, parcel.submit) for parcel in evidence.parcels.values() if parcel.submit]
     bounds = dock_bounds([submit for _, submit in submitted], evidence.start.handling_s, evidence.start.queue)
-    return [_fare(evidence, parcel, submit, bounds[parcel.task]) for parcel, submit in submitted]
+    return parallel_map(
+        lambda pair: _fare(evidence, *pair, bounds[pair[0].task]), submitted, evidence.workers
+    )
 
 
 def dock_bounds(submits: list[Submit], handling_s: float, queue: int) -> dict[str, float]:

@@ -1,7 +1,7 @@
 """A history, sorted for the questions that the promises and the figures ask of it."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import cached_property
 
 from skerry.history import History
@@ -11,8 +11,10 @@ from skerry.hub.floor import Floor
 from skerry.hub.names import NodeId
 from skerry.judge.islands import Islands, Roster
 from skerry.judge.outages import Outages
+from skerry.judge.parallel import Result, parallel_map
 from skerry.judge.parcels import Parcel, parcels_of
 from skerry.judge.spans import Span
+from skerry.judge.tracks import Track
 from skerry.judge.views import ViewsByTask
 
 _ROUNDING_S = 1e-7
@@ -20,10 +22,12 @@ _FIRST_LOOK_S = 2.0
 
 
 class Evidence:
-    def __init__(self, history: History) -> None:
+    def __init__(self, history: History, workers: int = 1) -> None:
+        """`workers`: how many processes may share the work on the tasks."""
         if not history.of(Start):
             raise BadInput("the history has no start event: the run never began")
         self.history = history
+        self.workers = workers
         self.start = history.of(Start)[0]
         self.setup = next(iter(history.of(Setup)), None)
         self.radio = self.setup is None or self.setup.radio
@@ -43,7 +47,7 @@ class Evidence:
             views.seen[groups.arrays()[0]] = True
         views.seen[[parcel.induct for parcel in self.parcels.values() if parcel.induct is not None]] = True
         self.roster = Roster(views.seen)
-        self.tracks = views.tracks(self.roster)
+        self.tracks = views.tracks(self.roster, workers)
         self.islands = Islands(history, self.roster, self.end)
 
     @cached_property
@@ -54,6 +58,10 @@ class Evidence:
     def speeds_m_s(self) -> list[float]:
         """The slowest and the fastest that a robot may be, if the history says."""
         return list(self.setup.scenario.get("fleet", {}).get("speed_m_s", ())) if self.setup else []
+
+    def map_tracks(self, work: Callable[[Track], Result]) -> Iterator[tuple[str, Result]]:
+        """Each task, with what `work` returns for its track. It may be called in another process."""
+        return zip(self.tracks, parallel_map(work, list(self.tracks.values()), self.workers), strict=True)
 
     def looks(self, start: float) -> Iterator[float]:
         """Ever later ends for a search from `start`. Most are over in a moment; long ones are dear."""

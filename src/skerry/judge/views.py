@@ -1,5 +1,10 @@
-"""From the nodes' records, which are by node and by lot, to one track for each task."""
+"""From the nodes' records, which are by node and by lot, to one track for each task.
 
+Packed views are read for a few tasks at a time, in as many processes as there are workers, so only the tracks
+are ever in memory all together: 14 bytes a view. Views that are not packed are sorted by task first.
+"""
+
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
@@ -7,14 +12,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.history import History
-from skerry.history.events import Down, Life
+from skerry.history.events import Down, Life, Lot
 from skerry.history.lots import LotBook
 from skerry.history.reader import ViewPiece
 from skerry.hub.names import NOBODY
 from skerry.judge.islands import Roster
+from skerry.judge.parallel import parallel_map
 from skerry.judge.tracks import Track
 
 _BATCH_ROWS = 1 << 21
+
+_Columns = Sequence[NDArray[Any]]  # times, nodes and claimants
+_Sorted = tuple[list[int], _Columns]  # where each task's rows begin, and the rows
 
 
 class ViewsByTask:
@@ -22,38 +31,58 @@ class ViewsByTask:
 
     def __init__(self, history: History) -> None:
         self._history = history
-        book = LotBook(history)
-        self.tasks = book.tasks
+        self._book = LotBook(history)
+        self.tasks = self._book.tasks
         self.seen = np.zeros(NOBODY + 1, bool)
-        self._batches = []
-        for piece in _batched(history.views()):
+        self._unpacked = []
+        for piece in _batched(history.unpacked_views()):
             self.seen[piece.node] = True
-            task = book.numbers(piece.lot, piece.t)
-            order = np.argsort(task, kind="stable")
-            cuts = task[order].searchsorted(np.arange(len(self.tasks) + 1, dtype=task.dtype)).tolist()
-            order = order[: cuts[-1]]
-            self._batches.append((cuts, (piece.t[order], piece.node[order], piece.claimant[order])))
+            self._unpacked.append(self._sorted(piece))
+        for file in history.packed:
+            self.seen[file.nodes] = True
+        self._lots: defaultdict[str, set[int]] = defaultdict(set)
+        for event in history.of(Lot):
+            self._lots[event.task].add(event.lot)
 
-    def tracks(self, roster: Roster) -> dict[str, Track]:
+    def tracks(self, roster: Roster, workers: int) -> dict[str, Track]:
         # A new life forgets before it acts, and a crash wipes what was done at its own instant.
         births = _wipes(self._history.of(Life), roster)
         crashes = _wipes([down for down in self._history.of(Down) if down.kind == "crash"], roster)
-        tracks = {}
-        for number, task in enumerate(self.tasks):
-            parts = [
-                [column[cuts[number] : cuts[number + 1]] for column in columns]
-                for cuts, columns in self._batches
-                if cuts[number] < cuts[number + 1]
-            ]
-            if parts:
-                first = min(part[0].min() for part in parts)
-                since = [[column[wipes[0] >= first] for column in wipes] for wipes in (births, crashes)]
-                t, node, claimant = map(np.concatenate, zip(since[0], *parts, since[1], strict=True))
-                tracks[task] = Track(roster, t, roster.seat[node], claimant)
-        return tracks
+
+        def tracks_of(numbers: Sequence[int]) -> dict[str, Track]:
+            lots = np.array([lot for number in numbers for lot in self._lots[self.tasks[number]]], np.uint64)
+            batches = [*self._unpacked, *map(self._sorted, _batched(self._history.packed_views(lots)))]
+            tracks = {}
+            for number in numbers:
+                parts = [
+                    [column[cuts[number] : cuts[number + 1]] for column in columns]
+                    for cuts, columns in batches
+                    if cuts[number] < cuts[number + 1]
+                ]
+                if parts:
+                    first = min(part[0].min() for part in parts)
+                    since = [[column[wipes[0] >= first] for column in wipes] for wipes in (births, crashes)]
+                    t, node, claimant = map(np.concatenate, zip(since[0], *parts, since[1], strict=True))
+                    tracks[self.tasks[number]] = Track(roster, t, roster.seat[node], claimant)
+            return tracks
+
+        # Tasks whose lots are close together lie in the same blocks of a packed file.
+        by_lot = sorted(range(len(self.tasks)), key=lambda number: min(self._lots[self.tasks[number]]))
+        shares = np.array_split(by_lot, 1 + sum(map(len, self._history.packed)) // _BATCH_ROWS)
+        found: dict[str, Track] = {}
+        for tracks in parallel_map(tracks_of, [share.tolist() for share in shares], workers):
+            found |= tracks
+        return {task: found[task] for task in self.tasks if task in found}
+
+    def _sorted(self, piece: ViewPiece) -> _Sorted:
+        task = self._book.numbers(piece.lot, piece.t)
+        order = np.argsort(task, kind="stable")
+        cuts = task[order].searchsorted(np.arange(len(self.tasks) + 1, dtype=task.dtype)).tolist()
+        order = order[: cuts[-1]]
+        return cuts, (piece.t[order], piece.node[order], piece.claimant[order])
 
 
-def _wipes(events: Sequence[Life | Down], roster: Roster) -> list[NDArray[Any]]:
+def _wipes(events: Sequence[Life | Down], roster: Roster) -> _Columns:
     seated = [event for event in events if roster.seat[event.node] != NOBODY]
     return [
         np.array([event.t for event in seated], np.float64),

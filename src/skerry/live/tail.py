@@ -9,6 +9,7 @@ import numpy as np
 
 from skerry.history.events import Clock, Event, Lot, Start
 from skerry.history.files import read_events, read_views
+from skerry.history.packed import open_packed
 from skerry.history.reader import event_files, true_times
 from skerry.hub.names import NodeId
 
@@ -55,8 +56,12 @@ class Tail:
         claims: list[tuple[float, NodeId]] = []
         for path, lot in {(path, lot.lot): (path, lot) for path, lot in self._lots.get(task, ())}.values():
             if (views := path.with_suffix(".views")).exists():
-                rows = read_views(views)
-                rows = rows[rows["lot"] == np.uint64(lot.lot)]
+                files = [read_views(views)]
+            else:
+                packed = [file for file in open_packed(path.parent) if views.name in file.replaces]
+                files = [file.read(np.array([lot.lot], np.uint64)) for file in packed]
+            for file in files:
+                rows = file[file["lot"] == np.uint64(lot.lot)]
                 rows = rows[rows["node"] == lot.node]
                 times = true_times(rows["t"], self._clocks[path.parent]) - (self._origin or 0.0)
                 claims += zip(times.tolist(), rows["claimant"].tolist(), strict=True)

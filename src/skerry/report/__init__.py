@@ -4,6 +4,7 @@
 it into words, once for both `summary` and `page`. `compare` lays several records side by side.
 """
 
+import os
 from pathlib import Path
 
 from skerry.history import read_history
@@ -14,10 +15,14 @@ from skerry.report.summary import summary
 
 __all__ = ["Record", "conclude", "record_of"]
 
+_VIEWS_A_WORKER = 5_000_000  # fewer are not worth a process
+
 
 def conclude(run: Path) -> int:
     """Judges a run's folder, writes its reports, prints the summary, and gives the exit status."""
-    record = record_of(read_history(run))
+    history = read_history(run)
+    workers = min(1 + sum(map(len, history.packed)) // _VIEWS_A_WORKER, len(os.sched_getaffinity(0)))
+    record = record_of(history, workers)
     print(summary(record))
     try:
         record.save(run)

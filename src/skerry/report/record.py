@@ -106,8 +106,8 @@ def load_record(run: Path) -> Record:
         raise BadInput(f"{run / FILE}: {error}: `skerry check {run}` writes it anew") from None
 
 
-def record_of(history: History) -> Record:
-    evidence = Evidence(history)
+def record_of(history: History, workers: int = 1) -> Record:
+    evidence = Evidence(history, workers)
     all_fares = fares(evidence)
     return Record(
         setup=evidence.setup or Setup("unnamed", 0, "unknown", "unknown", evidence.roster.robots, [], t=0.0),
