@@ -1,13 +1,18 @@
 import os
 import signal
+from collections import defaultdict
+from itertools import accumulate
 from pathlib import Path
+from random import Random
 
 import numpy as np
 import pytest
 
-from skerry.history import FileWriter, MemoryWriter, read_history
+from skerry.history import FileWriter, MemoryWriter, packed, read_history
 from skerry.history.events import Ack, Clock, Groups, Life, Note, Start
+from skerry.history.reader import ViewPiece
 from skerry.hub.errors import BadInput
+from skerry.hub.names import NOBODY
 
 START = {"warmup_s": 0, "duration_s": 60, "lease_s": 10, "handling_s": 3, "queue": 16}
 
@@ -75,3 +80,64 @@ def test_memory_and_files_hold_the_same(tmp_path: Path) -> None:
     assert memory.history().events == read_history(tmp_path).events
     assert memory.history().counters == read_history(tmp_path).counters
     assert memory.history().of(Groups)[0].lists() == [[0], [1, 2]]
+
+
+def views_by_node(run: Path, lots: list[int] | None = None) -> dict[int, list[tuple[float, int, int]]]:
+    pieces = read_history(run).views(None if lots is None else np.array(lots, np.uint64))
+    views, found = ViewPiece.joined(list(pieces)), defaultdict(list)
+    for row in np.argsort(views.t, kind="stable"):
+        found[int(views.node[row])].append((views.t[row], int(views.lot[row]), int(views.claimant[row])))
+    return found
+
+
+def record_at_random(run: Path) -> None:
+    """Lots are large and small, and two views in three share their time with the one before."""
+    random, lots = Random(1), [*range(30), 2**64 - 1]
+    for node in range(5):
+        times = accumulate(random.choice([0, 0, random.random()]) for _ in range(3000))
+        recorder = FileWriter(run, f"robot-{node}", times.__next__).recorder(node)
+        for _ in range(2999):
+            recorder.view(random.choice(lots), random.choice([1, 2, NOBODY]))
+        recorder.count("bids", node)
+
+
+@pytest.mark.parametrize("bytes_a_file", [1, 1 << 30])
+def test_packing_keeps_every_view_and_each_nodes_order(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, bytes_a_file: int
+) -> None:
+    monkeypatch.setattr(packed, "_RAW_BYTES_A_FILE", bytes_a_file)
+    record_at_random(tmp_path)
+    before = views_by_node(tmp_path)
+    packed.pack_folder(tmp_path / "history")
+    assert {path.suffix for path in (tmp_path / "history").iterdir()} == {".events", ".packed"}
+    assert sum(path.stat().st_size for path in tmp_path.rglob("*.packed")) < 7 * 5 * 3000
+    assert read_history(tmp_path).counters == {"bids": 10}
+    for lots in (None, [3, 4, 29, 2**64 - 1, 77]):
+        after = views_by_node(tmp_path, lots)
+        for node, views in before.items():
+            wanted = [view for view in views if lots is None or view[1] in lots]
+            assert [view[1:] for view in after[node]] == [view[1:] for view in wanted]
+            assert [view[0] for view in after[node]] == pytest.approx([view[0] for view in wanted], abs=5e-6)
+
+
+def test_packing_that_was_interrupted_counts_nothing_twice(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    record_at_random(tmp_path)
+    monkeypatch.setattr(Path, "unlink", lambda _: None)
+    for _ in range(2):
+        packed.pack_folder(tmp_path / "history")
+        assert len(lots_in(tmp_path)) == 5 * 2999
+        assert read_history(tmp_path).counters == {"bids": 10}
+
+
+@pytest.mark.parametrize("place", [100, -3])
+def test_damage_to_packed_views_is_an_error(tmp_path: Path, place: int) -> None:
+    record_at_random(tmp_path)
+    packed.pack_folder(tmp_path / "history")
+    (path,) = tmp_path.rglob("*.packed")
+    data = bytearray(path.read_bytes())
+    data[place] ^= 1
+    path.write_bytes(data)
+    with pytest.raises(BadInput, match="damaged"):
+        lots_in(tmp_path)
