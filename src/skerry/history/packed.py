@@ -128,7 +128,8 @@ def _pack(sources: Sequence[Path]) -> None:
         if path.suffix == ".counts":
             counters.update(read_counts(path))
         else:
-            files.append(_before_any_hole(read_views(path).copy()))
+            views = _before_any_hole(read_views(path))
+            files.append(views.take(views["t"].argsort(kind="stable")))
     lots, rows = _sorted_rows(files)
     firsts = np.flatnonzero(np.concatenate(([True], lots[1:] != lots[:-1]))[: len(lots)])
     draft = sources[0].with_name(f"{sources[0].name}.draft")
