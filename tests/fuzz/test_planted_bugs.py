@@ -29,7 +29,8 @@ def acknowledging_before_the_write_is_durable(patch):
     submit = Intake.submit
 
     def eager(self, order, *rest):
-        return submit(self, order, *rest) or (Answer(Verdict.SAVED) if order.task in self._saving else None)
+        answer, task = submit(self, order, *rest), self._ledger.index.find(order.barcode, order.attempt)
+        return answer or (Answer(Verdict.SAVED) if task in self._saving else None)
 
     patch.setattr(Intake, "submit", eager)
 
@@ -40,7 +41,7 @@ def a_second_token_after_a_restart(patch):
 
     def credulous(self, *args):
         me, rows = self._setting.me, self._ledger.rows.values()
-        labels = [Label(row.task, me, row.order.eject) for row in rows if row.open]
+        labels = [Label(row.task, me, row.eject) for row in rows if row.open]
         with patch.context() as inner:
             inner.setattr(Machinery, "scan", lambda belt: labels)
             return open_bay(self, *args)

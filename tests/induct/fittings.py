@@ -9,6 +9,7 @@ from skerry.hub.floor import Cell
 from skerry.hub.names import Kind, NodeId
 from skerry.hub.ports import DiskError, Label, VehicleState
 from skerry.hub.strategy import Outlook
+from skerry.hub.task_id import barcode_of
 
 if TYPE_CHECKING:
     from tests.induct.hall import Hall
@@ -37,20 +38,25 @@ class Desk:
     """The lowest rank goes to the robot that has waited longest."""
 
     def __init__(self) -> None:
-        self.ranks: dict[str, float] = {}
+        self._ranks: dict[str, float] = {}
         self.named: dict[str, NodeId] = {}
-        self.offers: list[str] = []
+        self.offers: list[str] = []  # barcodes
+
+    @property
+    def ranks(self) -> dict[str, float]:
+        """By barcode."""
+        return {barcode_of(task): rank_s for task, rank_s in self._ranks.items()}
 
     def open(self, epoch: int, now: float) -> None:
         self.epoch = epoch
 
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
-        self.ranks[task] = rank_s
+        self._ranks[task] = rank_s
         self.named.pop(task, None)
-        self.offers.append(task)
+        self.offers.append(barcode_of(task))
 
     def close(self, task: str, now: float) -> None:
-        self.ranks.pop(task, None)
+        self._ranks.pop(task, None)
         self.named.pop(task, None)
 
     def claimant(self, task: str) -> NodeId | None:
@@ -60,7 +66,7 @@ class Desk:
         return []
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
-        task = min(self.ranks, key=self.ranks.__getitem__)
+        task = min(self._ranks, key=self._ranks.__getitem__)
         self.named[task] = ready[0]
         return task, ready[0]
 
@@ -127,7 +133,7 @@ class Vehicle:
 
     def reject(self, task: str) -> None:
         if self.deck and self.deck.task == task:
-            self.hall.rejected.append(task)
+            self.hall.rejected.append(barcode_of(task))
             self.handle(None, rejected=self.deck)
 
     def handle(self, deck: Label | None, rejected: Label | None = None) -> None:
@@ -163,8 +169,13 @@ class Fittings:
         self.backup: Table = {}
         self.failing: Literal["", "unwritten", "written"] = ""
         self.commits = 0
-        self.belt: dict[str, Label] = {}
+        self.parcels: dict[str, Label] = {}
         self.busy_until = 0.0
+
+    @property
+    def belt(self) -> dict[str, Label]:
+        """By barcode."""
+        return {barcode_of(task): label for task, label in self.parcels.items()}
 
     def load(self) -> Mapping[str, bytes]:
         return dict(sorted(self.table.items()))
@@ -180,26 +191,26 @@ class Fittings:
 
     def admit(self, label: Label) -> None:
         if all(task != label.task for _, task, _, _ in self.hall.handovers):
-            self.belt[label.task] = label
+            self.parcels[label.task] = label
         self._pass("after belt")
 
     def divert(self, task: str) -> None:
-        self.belt.pop(task, None)
+        self.parcels.pop(task, None)
         self._pass("after belt")
 
     def scan(self) -> Sequence[Label]:
-        return list(self.belt.values())
+        return list(self.parcels.values())
 
     def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
         hall, vehicle = self.hall, self.hall.vehicles[robot]
         if hall.now < self.busy_until or not vehicle.stands_at(self.node) or vehicle.deck:
             return False
         self._pass("before belt")
-        assert task in self.belt, f"{task} was handed over twice"
+        assert task in self.parcels, f"{task} was handed over twice"
         assert hall.desks[self.node].claimant(task) == robot
         hall.handovers.append((hall.now, task, robot, token))
         self.busy_until = hall.now + HANDLING_S
-        vehicle.handle(self.belt.pop(task))
+        vehicle.handle(self.parcels.pop(task))
         self._pass("after belt")
         return True
 
@@ -210,7 +221,7 @@ class Fittings:
         if not vehicle.deck or vehicle.deck.task != task:
             return False
         self._pass("before chute")
-        self.hall.delivered.append(task)
+        self.hall.delivered.append(barcode_of(task))
         self.busy_until = self.hall.now + HANDLING_S
         vehicle.handle(None)
         self._pass("after chute")

@@ -181,15 +181,15 @@ class Hall:
 
     # The client.
 
-    def send(self, station: NodeId, verb: str, *arguments: object) -> list[Answer]:
+    def send(self, station: NodeId, verb: str, *arguments: object, **more: object) -> list[Answer]:
         """The answer appears in the list when it comes."""
         answers: list[Answer] = []
         if station not in self.cut:
-            self.call(station, lambda node, now: getattr(node, verb)(*arguments, now, answers.append))
+            self.call(station, lambda node, now: getattr(node, verb)(*arguments, now, answers.append, **more))
         return answers
 
-    def ask(self, station: NodeId, verb: str, *arguments: object) -> Answer:
-        answers = self.send(station, verb, *arguments)
+    def ask(self, station: NodeId, verb: str, *arguments: object, **more: object) -> Answer:
+        answers = self.send(station, verb, *arguments, **more)
         self.run(2.5, until=lambda: answers)
         assert len(answers) <= 1
         return answers[0] if answers else Answer(Verdict.UNAVAILABLE, detail="no answer")

@@ -6,6 +6,7 @@ import pytest
 
 from skerry.hub.names import Kind
 from skerry.hub.orders import Order, State, Verdict
+from skerry.hub.task_id import barcode_of
 from skerry.induct import Query
 from tests.induct.fittings import DiskFate
 from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, UNIX_S, Hall
@@ -127,7 +128,7 @@ def test_pages_and_filters() -> None:
 
     def tasks(at: int = HOME, **query: object) -> tuple[str, str | None]:
         page = hall.get(at, "page", Query(**query))
-        return "".join(status.order.task for status in page.tasks), page.next
+        return "".join(status.order.barcode for status in page.tasks), page.next and barcode_of(page.next)
 
     assert [tasks(limit=2), tasks(limit=3, after="b")] == [("ab", "b"), ("cde", None)]
     assert [tasks(eject=OTHER_EJECT), tasks(robot=0), tasks(overdue=True)] == [
@@ -156,7 +157,7 @@ def test_the_outcome_stream_resumes_across_a_restart_with_none_missed(disk: Disk
     hall.run(60)
     follow()
     follow()
-    assert [outcome.status.order.task for outcome in seen] == ["d", "c", "a", "b"]
+    assert [outcome.status.order.barcode for outcome in seen] == ["d", "c", "a", "b"]
 
 
 def test_a_drained_station_hands_out_what_it_has_and_takes_no_more() -> None:

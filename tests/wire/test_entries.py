@@ -6,7 +6,7 @@ from msgspec import msgpack
 
 from skerry.channel import BODY_BYTES
 from skerry.hub.names import NOBODY, Kind
-from skerry.hub.orders import Order
+from skerry.hub.task_id import ID_CHARS
 from skerry.wire import plan_mirrors
 from skerry.wire.entries import (
     LIVES_MAX,
@@ -16,9 +16,11 @@ from skerry.wire.entries import (
     Mark,
     Notice,
     Priority,
+    Route,
     Row,
     Service,
     Sighting,
+    Terms,
     join_clearances,
 )
 from skerry.wire.messages import (
@@ -33,9 +35,11 @@ from skerry.wire.messages import (
 )
 
 small = st.integers(0, 2)
+times = st.sampled_from([0.0, 1.0, 2.0])
 rows = st.builds(
     Row,
-    st.just(Order("p", Kind.EJECT)),
+    st.just("p"),
+    st.just(Terms(Kind.EJECT)),
     st.integers(1, 2),
     st.just(b"salt"),
     st.just(False),
@@ -46,8 +50,12 @@ rows = st.builds(
     st.builds(Sighting, small, st.booleans(), st.booleans()),
     st.lists(st.tuples(st.integers(1, 7), small)).map(lambda pairs: join_clearances((), tuple(pairs))),
     st.booleans(),
-    st.builds(End, st.sampled_from(Ending), small),
+    st.builds(End, st.sampled_from(Ending), small, times),
     st.booleans(),
+    st.builds(Route, small, small),
+    small,
+    st.just(1.0),
+    times,
 )
 heads = st.builds(Head, small, small, small, small, small, st.sets(small).map(sorted).map(tuple))
 notices = st.builds(Notice, st.just(1), small, st.sampled_from(Service))
@@ -67,16 +75,17 @@ def test_a_row_is_the_same_after_the_wire(row: Row) -> None:
 
 
 def test_a_token_belongs_to_one_parcel_and_one_robot() -> None:
-    row, other = (Row(Order("p", Kind.EJECT), 1, salt) for salt in (b"one", b"two"))
+    row, other = (Row("p", Terms(Kind.EJECT), 1, salt) for salt in (b"one", b"two"))
     assert row.token(1) == row.token(1)
     assert len({row.token(1), row.token(2), other.token(1)}) == 3
 
 
 def test_the_largest_messages_fit() -> None:
-    big, count, task, node = 2**62, 2**31, "x" * 64, Kind.EJECT
+    big, count, task, node = 2**62, 2**31, "x" * ID_CHARS, Kind.EJECT
     cleared = ((big, count),) * LIVES_MAX
     row = Row(
-        Order(task, node, 1e9, 9),
+        task,
+        Terms(node, 1e9, 9),
         big,
         bytes(16),
         True,
@@ -87,7 +96,12 @@ def test_the_largest_messages_fit() -> None:
         Sighting(count),
         cleared,
         True,
-        End(Ending.DELIVERED, big),
+        End(Ending.DELIVERED, big, 1e9),
+        True,
+        Route(count, node),
+        big,
+        1e9,
+        1e9,
     )
     head = Head(count, big, count, count, count, (node, node))
     standing = Standing(head, Mark(count, big, big), (node, node))

@@ -33,7 +33,7 @@ _CHUTE_RETRY_S = 0.02
 class EjectRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     mirrors: Mirrors
     retention_s: float = 900.0
-    """How long filed receipts and voids are kept. Less than the ledgers', whose barcodes may then recur."""
+    """How long filed receipts and voids are kept."""
     clearance_patience_s: float = 420.0
     """How long a robot is held while no keeper answers: enough for an operator to retire a dead one."""
 

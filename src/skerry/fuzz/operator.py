@@ -46,7 +46,9 @@ class Operator:
         priority = self._dice.randint(0, 9)
         if self._reachable(arrival.induct):
             self._simulation.hosts[arrival.induct].call(
-                lambda station, now: station.prioritise(arrival.task, priority, now, _ignore)
+                lambda station, now: station.prioritise(
+                    arrival.barcode, priority, now, _ignore, arrival.attempt
+                )
             )
 
     def _retire_rashly(self) -> None:

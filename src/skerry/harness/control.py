@@ -80,10 +80,11 @@ def control_app(stage: Stage, fleet: Fleet) -> web.Application:
         cast = copy.copy(stage.cast)
         cast.scenario = replace(cast.scenario, seed=secrets.randbits(32), load=(), replay=(), burst=(spec,))
         drawn, prefix, at_s = Load(cast).arrivals, f"B{secrets.token_hex(3)}-", now()
-        arrivals = [replace(one, at_s=at_s, task=f"{prefix}{number}") for number, one in enumerate(drawn)]
+        arrivals = [replace(one, at_s=at_s, barcode=f"{prefix}{number}") for number, one in enumerate(drawn)]
         fleet.submit(arrivals)
         tasks = [
-            {"id": one.task, "induct": name_of(one.induct), "eject": name_of(one.eject)} for one in arrivals
+            {"id": one.barcode, "induct": name_of(one.induct), "eject": name_of(one.eject)}
+            for one in arrivals
         ]
         return web.json_response({"t": at_s, "tasks": tasks}, status=201)
 

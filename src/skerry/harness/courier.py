@@ -69,7 +69,7 @@ class Courier:
             answer = _answer(request, response.status, data)
         self._client.on_answer(request, answer, self._now(), retry_after)
 
-    def _form(self, request: Request) -> tuple[str, str, dict[str, str] | None]:
+    def _form(self, request: Request) -> tuple[str, str, dict[str, object] | None]:
         arrival, induct = request.arrival, name_of(request.induct)
         if arrival is None:
             return "POST", f"/v1/nodes/{induct}/retire", None
@@ -77,12 +77,14 @@ class Courier:
             cutoff = datetime.fromtimestamp(
                 self._stage.panel.start_unix[0] + arrival.at_s + arrival.cutoff_s, UTC
             )
-            body = {"id": arrival.task, "eject": name_of(arrival.eject), "cutoff": cutoff.isoformat()}
-            return "POST", "/v1/tasks", body
-        path = f"/v1/tasks/{quote(arrival.task, safe='')}"
+            body = {"id": arrival.barcode, "eject": name_of(arrival.eject), "cutoff": cutoff.isoformat()}
+            return "POST", "/v1/tasks", {**body, "attempt": arrival.attempt}
+        path, which = f"/v1/tasks/{quote(arrival.barcode, safe='')}", f"?attempt={arrival.attempt}"
         if request.verb == "cancel":
-            return "POST", f"{path}/cancel", None
-        return "GET", f"{path}?induct={induct}", None
+            return "POST", f"{path}/cancel{which}", None
+        if request.verb == "redirect":
+            return "POST", f"{path}/redirect{which}", {"eject": name_of(request.eject)}
+        return "GET", f"{path}{which}&induct={induct}", None
 
 
 def _answer(request: Request, status: int, data: bytes) -> Answer:

@@ -11,6 +11,8 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from skerry.harness.annals import Entry
 from skerry.harness.stage import Stage
 from skerry.history import MemoryWriter, events
@@ -91,19 +93,25 @@ class Shares:
             case Hit():
                 self.client.apply(entry)
             case events.Submit():
-                self._enter(Arrival(entry.t, entry.task, entry.induct, entry.eject, entry.cutoff_s or 0.0))
+                self._enter(Arrival.of(entry.task, entry.t, entry.induct, entry.eject, entry.cutoff_s or 0.0))
             case Admitted(label=label):
-                stranger = label.task not in self._standings
-                standing = self._enter(Arrival(entry.t, label.task, label.induct, label.eject, 0.0))
-                standing.saved = True
-                self._review(standing)
-                # An outside client's task is followed like any other.
-                if stranger:
-                    standing.answered = True
-                    if self._present and self._falls_to_me(standing):
-                        self._take(standing)
+                self._admitted(Arrival.of(label.task, entry.t, label.induct, label.eject))
             case events.Ack() | events.Refuse() | events.Outcome() if entry.task in self._standings:
                 self._advance(self._standings[entry.task], entry)
+
+    def _admitted(self, arrival: Arrival) -> None:
+        """A parcel that none of our clients submitted is an outside client's, and is followed like any other."""
+        ours = self._standings.get(replace(arrival, nonce="").task)
+        standing = ours or self._enter(arrival)
+        is_news, standing.saved = not standing.saved, True
+        self._review(standing)
+        if is_news and not ours:
+            standing.answered = True
+            task, t = arrival.task, arrival.at_s
+            if not self._present or self._falls_to_me(standing):
+                self._publish(events.Submit(task, arrival.induct, arrival.eject, outside=True, t=t))
+                self._publish(events.Ack(task, t=t))
+                self._take(standing)
 
     def _advance(self, standing: _Standing, event: events.Ack | events.Refuse | events.Outcome) -> None:
         if isinstance(event, events.Ack):

@@ -150,6 +150,7 @@ class Submit(Event):
     induct: NodeId
     eject: NodeId
     cutoff_s: float | None = None  # from now
+    outside: bool = False  # sent by a client that records nothing; `t` is when its parcel came onto the belt
 
 
 class Ack(Event):
@@ -168,6 +169,19 @@ class Cancel(Event):
     task: str
 
 
+class Redirect(Event):
+    """Recorded before the request is sent."""
+
+    task: str
+    eject: NodeId
+
+
+class Redirected(Event):
+    task: str
+    eject: NodeId
+    status: int  # the answer; 0 if none came
+
+
 class Outcome(Event):
     """As read from the API. Reading a task again later, whatever it then says, is what tests finality."""
 
@@ -175,6 +189,7 @@ class Outcome(Event):
     state: str  # a `State`, or "missing" for a 404
     reason: str | None = None
     unseen_s: float | None = None  # since its own station was last known to have it open
+    eject: NodeId | None = None
 
     @property
     def words(self) -> str:
@@ -185,10 +200,11 @@ class Outcome(Event):
 
 
 class Admit(Event):
-    """A parcel has come onto a belt."""
+    """A parcel has come onto a belt, or has been given a new label there."""
 
     task: str
     induct: NodeId
+    eject: NodeId | None = None
 
 
 class Divert(Event):

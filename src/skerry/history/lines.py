@@ -13,6 +13,7 @@ from skerry.history.events import Drop, Event, Groups, Lot, Note, Positions, Set
 from skerry.history.lots import LotBook
 from skerry.history.reader import History, ViewPiece
 from skerry.hub.names import NOBODY, name_of
+from skerry.hub.task_id import barcode_of
 
 _NODE_FIELDS = ("node", "robot", "induct", "eject", "at")
 _ROWS_AT_ONCE = 1 << 16
@@ -22,8 +23,8 @@ _encode = msgspec.json.Encoder(enc_hook=str).encode
 
 
 def lines(history: History, task: str | None = None) -> Iterator[bytes]:
-    """All of it, or only what is about one task."""
-    events = (e for e in history.events if task is None or getattr(e, "task", None) == task)
+    """All of it, or only what is about one task, or about all those that have one barcode."""
+    events = (e for e in history.events if task is None or _is_about(getattr(e, "task", ""), task))
     # At one instant, views come first: a station names a robot before it hands over, and a crash wipes last.
     timed = heapq.merge(_views(history, task), ((e.t, _encode(shown(e))) for e in events), key=itemgetter(0))
     for _, line in timed:
@@ -52,12 +53,18 @@ def shown(event: Event) -> dict[str, Any]:
         fields["mirrors_of"] = {_name(own): list(map(_name, its)) for own, its in event.mirrors_of.items()}
     if isinstance(event, Drop) and event.at is None:
         fields["at"] = "reject"
+    if "task" in fields and (barcode := barcode_of(fields["task"])) != fields["task"]:
+        fields["barcode"] = barcode
     return head | fields
+
+
+def _is_about(task: str, wanted: str) -> bool:
+    return wanted in (task, barcode_of(task))
 
 
 def _views(history: History, only: str | None) -> Iterator[tuple[float, bytes]]:
     book = LotBook(history)
-    wanted = np.array([only in (None, task) for task in book.tasks] + [False])
+    wanted = np.array([only is None or _is_about(task, only) for task in book.tasks] + [False])
     pieces = []
     lots = np.array([event.lot for event in history.of(Lot) if only in (None, event.task)], np.uint64)
     for piece in history.views(lots):

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from skerry.history.events import Clock, End, Event, Start
 from skerry.history.files import FOLDER, ViewRows, read_counts, read_events, read_views
 from skerry.history.packed import Lots, PackedViews, open_packed, unpacked_files
+from skerry.history.task_names import TaskNames
 from skerry.hub.errors import BadInput
 
 E = TypeVar("E", bound=Event)
@@ -65,8 +66,10 @@ class History:
         self.events.sort(key=attrgetter("t"))
         self._origin = next((event.t for event in self.events if isinstance(event, Start)), 0.0)
         self._by_type: defaultdict[type, list[Event]] = defaultdict(list)
+        names = TaskNames()
         for event in self.events:
             event.t -= self._origin
+            names.rename(event)
         if until is not None and not any(isinstance(e, End) and e.t <= until for e in self.events):
             self.events = [*(event for event in self.events if event.t <= until), End(False, t=until)]
         for event in self.events:

@@ -21,20 +21,26 @@ OUTCOMES = frozenset({State.DELIVERED, State.UNDELIVERABLE, State.CANCELLED})
 
 
 class Order(Struct, frozen=True):
-    task: str  # the barcode: at most 64 printable ASCII characters
+    barcode: str  # at most 64 printable ASCII characters
     eject: NodeId
     cutoff: float | None = None  # Unix time
     priority: int = 0  # 0 to 9; higher goes first
+    attempt: int = 1  # raised by the client each time that this barcode comes to this station anew
 
 
 class TaskStatus(Struct, frozen=True):
-    order: Order
+    order: Order  # with the eject station and the priority that it has now
     induct: NodeId
     state: State
     robot: NodeId | None = None
     overdue: bool = False
     last_seen: Cell | None = None  # where the carrier was last known to be
     reason: str | None = None
+    task: str = ""  # its unique id
+    # Unix times, each by the wall clock of the station that recorded the step.
+    saved_at: float | None = None
+    picked_up_at: float | None = None
+    ended_at: float | None = None
 
 
 class Verdict(IntEnum):
@@ -53,3 +59,4 @@ class Answer(Struct, frozen=True):
     verdict: Verdict
     status: TaskStatus | None = None
     detail: str = ""
+    earlier: tuple[TaskStatus, ...] = ()  # in answer to a read: lower attempts of the barcode, newest first

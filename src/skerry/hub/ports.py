@@ -69,7 +69,7 @@ class Line(Protocol):
 class Label(Struct, frozen=True):
     """What is printed on a parcel."""
 
-    task: str
+    task: str  # the task's unique id (see `task_id`), not just its barcode
     induct: NodeId
     eject: NodeId
 
@@ -113,7 +113,8 @@ class Belt(Protocol):
     """An induct station's belt. Calls take effect before they return."""
 
     def admit(self, label: Label) -> None:
-        """Lets a parcel onto the belt. Nothing happens if it is there already, or has been handed over."""
+        """Lets a parcel onto the belt. One that is there already gets this label in place of its own.
+        Nothing happens if it has been handed over."""
 
     def divert(self, task: str) -> None:
         """Takes a parcel off the belt for a person to deal with."""

@@ -15,7 +15,7 @@ PAGE_MAX = 500
 
 
 class Query(Struct, frozen=True, kw_only=True):
-    """Tasks in the order of their ids. A filter that is None lets everything pass."""
+    """Tasks in the order of their barcodes and attempts. A filter that is None lets everything pass."""
 
     induct: NodeId | None = None  # whose tasks; by default the station's own
     state: State | None = None

@@ -28,6 +28,7 @@ _SWITCH_S = 120.0
 @dataclass(slots=True)
 class _Parcel:
     arrived_at: float
+    eject: NodeId  # on its label
     fresh: bool = False
     rank_s: float | None = None  # while it is on offer
     level: int = 0
@@ -78,7 +79,9 @@ class Bay:
             self._belt.scan(), key=lambda label: rows[label.task].serial if label.task in rows else 0
         )
         for place, label in enumerate(labels):  # when they came is forgotten, but not in what order
-            self.parcels[label.task] = _Parcel(now - (len(labels) - place) * self._setting.handling_s)
+            self.parcels[label.task] = _Parcel(
+                now - (len(labels) - place) * self._setting.handling_s, label.eject
+            )
         return [label for label in labels if label.task not in rows]
 
     def shut(self, now: float) -> None:
@@ -99,7 +102,13 @@ class Bay:
             self._admit(row, now)
         if (parcel := self.parcels.get(task)) is None:
             return
-        if settled and row.open and row.order.eject not in self._withheld:
+        # A parcel that is being redirected stays off offer until its label can say what the ledger says.
+        routed = settled is not None and row.open and settled.route == row.route
+        if routed and parcel.eject != row.eject:
+            self._take_off_offer(task, now)
+            self._belt.admit(Label(task, self._setting.me, row.eject))
+            parcel.eject = row.eject
+        if routed and row.eject not in self._withheld and self._setting.floor.has(row.eject):
             if parcel.rank_s is None or parcel.level != row.level:
                 self._offer(row, parcel, now)
         elif not (settled and settled.open and row.end.ending is Ending.EJECT_DOWN):
@@ -177,10 +186,8 @@ class Bay:
     def _switch(self, now: float) -> None:
         changed, self._withheld, self._switch_by = self._withheld ^ self._to_withhold, self._to_withhold, inf
         for task in list(self.parcels) if changed else ():
-            if (row := self._ledger.rows.get(task)) and row.order.eject in changed:
-                self._recorder.count(
-                    "parcel_withheld" if row.order.eject in self._withheld else "parcel_released"
-                )
+            if (row := self._ledger.rows.get(task)) and row.eject in changed:
+                self._recorder.count("parcel_withheld" if row.eject in self._withheld else "parcel_released")
                 self.on_news(task, now)
 
     def _hand_over(self, award: _Award, now: float) -> float:
@@ -196,7 +203,8 @@ class Bay:
             waiter.failed_at = -inf
         self._desk.close(task, now)
         self._dock.send(robot, Grant(task, token))
-        self._ledger.write(replace(row, picked=True, carrier=robot, speed_m_s=award.speed_m_s))
+        row = replace(row, picked=True, carrier=robot, speed_m_s=award.speed_m_s)
+        self._ledger.write(replace(row, picked_up_at=self._setting.wall()))
         return self._free_at
 
     def _still_stands(self, award: _Award, now: float) -> bool:
@@ -223,10 +231,10 @@ class Bay:
 
     def _admit(self, row: Row, now: float) -> None:
         """The belt ignores a parcel that it has handed over, so the scan tells which kind this one is."""
-        self._belt.admit(Label(row.task, self._setting.me, row.order.eject))
+        self._belt.admit(Label(row.task, self._setting.me, row.eject))
         if any(label.task == row.task for label in self._belt.scan()):
             self._switch(now)
-            self.parcels[row.task] = _Parcel(now, fresh=row.serial >> EPOCH_SHIFT == self._epoch)
+            self.parcels[row.task] = _Parcel(now, row.eject, fresh=row.serial >> EPOCH_SHIFT == self._epoch)
         else:
             self._recorder.count("handover_inferred_from_scan")
             self._ledger.write(replace(row, picked=True))
@@ -237,11 +245,11 @@ class Bay:
         if parcel.rank_s is None or parcel.level != row.level:
             parcel.level = row.level
             parcel.rank_s = parcel.arrived_at - row.level * self._rules.priority_s - self._urgency_s(row)
-        self._desk.offer(row.task, row.order.eject, parcel.rank_s, now, fresh=parcel.fresh)
+        self._desk.offer(row.task, row.eject, parcel.rank_s, now, fresh=parcel.fresh)
         parcel.fresh = False
 
     def _urgency_s(self, row: Row) -> float:
-        if row.order.cutoff is None:
+        if row.terms.cutoff is None:
             return 0.0
-        near_s = self._rules.urgent_s - (row.order.cutoff - self._setting.wall())
+        near_s = self._rules.urgent_s - (row.terms.cutoff - self._setting.wall())
         return min(max(near_s, 0.0), self._rules.urgency_max_s)

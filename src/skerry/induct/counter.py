@@ -12,10 +12,11 @@ from msgspec.structs import replace
 from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.hub.orders import Answer, Order, TaskStatus, Verdict
 from skerry.hub.ports import Setting
+from skerry.hub.task_id import NEWEST, TaskId, is_barcode
 from skerry.induct.answers import PAGE_MAX, Health, Outcome, Outcomes, Page, Query, Reply
 from skerry.induct.condition import RETIRED, Condition
 from skerry.induct.fence import Fence
-from skerry.induct.intake import PRIORITIES, Intake, fault_in, is_barcode
+from skerry.induct.intake import PRIORITIES, Intake, fault_in
 from skerry.induct.notices import NoticeBoard
 from skerry.induct.office import Office
 from skerry.induct.reading import Reading, unknown
@@ -53,22 +54,24 @@ class Counter:
 
     def submit(self, order: Order, now: float, reply: Reply) -> None:
         """201 saved, 200 a repeat, 409 other contents, 422, 429 full, 503 unknown."""
-        if fault := fault_in(order, self._setting):
+        if fault := fault_in(order, self._setting.floor):
             reply(Answer(Verdict.INVALID, detail=fault))
         else:
             self._ask_intake(
                 now, reply, lambda intake, now: intake.submit(order, now, self._condition.obstacle())
             )
 
-    def cancel(self, task: str, now: float, reply: Reply) -> None:
+    def cancel(self, barcode: str, now: float, reply: Reply, attempt: int = NEWEST) -> None:
         """200 cancelled (also on a repeat), 409 too late, 404, 503."""
-        self._ask_about(task, now, reply, lambda intake, now: intake.cancel(task))
+        self._ask_about(barcode, attempt, now, reply, lambda intake, task, now: intake.cancel(task))
 
-    def prioritise(self, task: str, priority: int, now: float, reply: Reply) -> None:
+    def prioritise(
+        self, barcode: str, priority: int, now: float, reply: Reply, attempt: int = NEWEST
+    ) -> None:
         """200, 409 no longer on the belt, 404, 422, 503."""
         written = False
 
-        def attempt(intake: Intake, now: float) -> Answer | None:
+        def change(intake: Intake, task: str, now: float) -> Answer | None:
             nonlocal written
             if not written:  # only once, or two such requests would overwrite each other without end
                 intake.set_priority(task, priority)
@@ -76,21 +79,37 @@ class Counter:
             return intake.prioritise(task, priority)
 
         if priority in PRIORITIES:
-            self._ask_about(task, now, reply, attempt)
+            self._ask_about(barcode, attempt, now, reply, change)
         else:
             reply(Answer(Verdict.INVALID, detail="priority: expected 0 to 9"))
 
-    def read(self, induct: NodeId, task: str, now: float, reply: Reply) -> None:
+    def redirect(self, barcode: str, eject: NodeId, now: float, reply: Reply, attempt: int = NEWEST) -> None:
+        """200 the parcel goes to that eject station, 409 no longer on the belt, 404, 422, 503."""
+        written = False
+
+        def change(intake: Intake, task: str, now: float) -> Answer | None:
+            nonlocal written
+            if not written:
+                written = True
+                if refusal := intake.set_route(task, eject):
+                    return refusal
+            return intake.redirect(task, eject)
+
+        self._ask_about(barcode, attempt, now, reply, change)
+
+    def read(self, induct: NodeId, barcode: str, now: float, reply: Reply, attempt: int = NEWEST) -> None:
         """A task of this station or of one that it mirrors: 200, 404, 422 (no mirror of it) or 503."""
         if (office := self._offices.get(induct)) is None:
             reply(self._no_mirror_of(induct))
-        elif not is_barcode(task):
+        elif not is_barcode(barcode):
             reply(Answer(Verdict.NOT_FOUND, detail="no task can have this id"))
         elif office is self._own:
-            reading = Reading(office, task, now)
-            self._ask_about(task, now, reply, lambda intake, now: reading.attempt(now))
+            reading = Reading(office, TaskId(barcode, attempt, induct), now)
+            self._ask_about(barcode, attempt, now, reply, lambda intake, task, now: reading.attempt(now))
         else:
-            self._ask(now, reply, Reading(office, task, now).attempt, office=office)
+            self._ask(
+                now, reply, Reading(office, TaskId(barcode, attempt, induct), now).attempt, office=office
+            )
 
     def retire(self, induct: NodeId, now: float, reply: Reply) -> None:
         """Of a station that is gone, for good: 200 (also on a repeat), 409 it is alive, 422, 503."""
@@ -130,10 +149,10 @@ class Counter:
         ):
             return Page(Verdict.UNAVAILABLE, detail=self._condition.trouble(office))
         found: list[TaskStatus] = []
-        for task in sorted(task for task in office.ledger.settled if task > query.after):
-            if query.matches(status := office.status(task)):
+        for task in office.ledger.index.listed(query.after):
+            if task in office.ledger.settled and query.matches(status := office.status(task)):
                 if len(found) >= min(max(query.limit, 1), PAGE_MAX):
-                    return Page(Verdict.OK, tuple(found), found[-1].order.task)
+                    return Page(Verdict.OK, tuple(found), found[-1].task)
                 found.append(status)
         return Page(Verdict.OK, tuple(found))
 
@@ -196,14 +215,22 @@ class Counter:
         self._ask(now, reply, when_serving)
 
     def _ask_about(
-        self, task: str, now: float, reply: Reply, attempt: Callable[[Intake, float], Answer | None]
+        self,
+        barcode: str,
+        attempt: int,
+        now: float,
+        reply: Reply,
+        act: Callable[[Intake, str, float], Answer | None],
     ) -> None:
-        ledger = self._own.ledger
+        """The request stays with the task that it first found, though a newer attempt may come meanwhile."""
+        ledger, task = self._own.ledger, None
 
         def when_settled(intake: Intake, now: float) -> Answer | None:
-            if task not in ledger.rows:
+            nonlocal task
+            task = task or ledger.index.find(barcode, attempt)
+            if task is None or task not in ledger.rows:
                 return unknown(self._own)
-            return attempt(intake, now) if task in ledger.settled else None
+            return act(intake, task, now) if task in ledger.settled else None
 
         self._ask_intake(now, reply, when_settled)
 

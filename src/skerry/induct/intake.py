@@ -1,4 +1,4 @@
-"""Saving, cancelling and reordering tasks. Each is an attempt (see `waits`): None means "not yet".
+"""Saving, cancelling, reordering and redirecting tasks. Each is retried (see `waits`): None means "not yet".
 
 A 429 must be true twice over: the belt is full of tasks whose clients have been told so, and this task will
 never be picked up. So a task that has a row, even one that hasn't settled, is never refused, and while the
@@ -6,41 +6,50 @@ last places are held by saves in flight the request waits to see how they end. A
 is never told, so its task counts once it has had a few seconds to ask again.
 """
 
-import re
 from collections.abc import Callable
 from math import isfinite
+from typing import TypeVar
 
 from msgspec.structs import replace
 
-from skerry.hub.names import Kind
+from skerry.hub.floor import Floor
+from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.hub.orders import Answer, Order, TaskStatus, Verdict
 from skerry.hub.ports import Setting
+from skerry.hub.task_id import ATTEMPT_MAX, is_barcode
 from skerry.induct.bay import Bay
 from skerry.induct.ledger import Ledger
 from skerry.induct.rules import InductRules
 from skerry.induct.steward import Steward
-from skerry.wire.entries import Ending, Priority
+from skerry.wire.entries import Ending, Priority, Route, Terms
 
 PRIORITIES = range(10)
-_BARCODE = re.compile(r"[ -~]{1,64}")
 _UNTOLD_S = 35.0  # a client that hasn't come back for its answer by now isn't going to
 _RETURN_S = 5.0  # one that is still asking is back by now, so its task can count towards a full belt
 _STRAGGLER_S = 1.0
 _REFUSED_MAX = 4096
 
-
-def is_barcode(task: str) -> bool:
-    return _BARCODE.fullmatch(task) is not None
+_Key = TypeVar("_Key")
 
 
-def fault_in(order: Order, setting: Setting) -> str | None:
-    if not is_barcode(order.task):
+def fault_in(order: Order, floor: Floor) -> str | None:
+    """What is wrong with an order, if no station could ever have saved it."""
+    if not is_barcode(order.barcode):
         return "id: expected 1 to 64 printable ASCII characters"
-    if not 0 <= order.eject - Kind.EJECT < len(setting.floor.ejects):
-        return f"eject: expected eject-0 to eject-{len(setting.floor.ejects) - 1}"
+    if not 1 <= order.attempt <= ATTEMPT_MAX:
+        return f"attempt: expected 1 to {ATTEMPT_MAX}"
+    if kind_of(order.eject) is not Kind.EJECT or not floor.knows(order.eject):
+        return _fault_in_eject(order.eject, floor)
     if order.cutoff is not None and not isfinite(order.cutoff):
         return "cutoff: expected a time"
     return None if order.priority in PRIORITIES else "priority: expected 0 to 9"
+
+
+def _fault_in_eject(eject: NodeId, floor: Floor) -> str | None:
+    """Why no new parcel can be sent there. A task that was saved for it earlier can still be repeated."""
+    if kind_of(eject) is not Kind.EJECT or not floor.has(eject):
+        return f"eject: the site's plan has no eject station {name_of(eject)}"
+    return f"eject: {name_of(eject)} is closed" if eject in floor.closed else None
 
 
 class Intake:
@@ -53,6 +62,7 @@ class Intake:
         rules: InductRules,
         status: Callable[[str], TaskStatus],
     ) -> None:
+        self._floor = setting.floor
         self._recorder = setting.recorder
         self._ledger = ledger
         self._steward = steward
@@ -62,7 +72,7 @@ class Intake:
         # Rows that may need a place on the belt; those whose clients haven't been told, with since when.
         self._saving = {task for task, row in ledger.rows.items() if row.open and not row.picked}
         self._untold: dict[str, float] = {}
-        self._refused: dict[str, float] = {}
+        self._refused: dict[tuple[str, int], float] = {}
 
     @property
     def size(self) -> int:
@@ -70,28 +80,34 @@ class Intake:
 
     def submit(self, order: Order, now: float, obstacle: str | None) -> Answer | None:
         """`obstacle` is why no new task can be saved now, if there is such a reason."""
-        task, ledger = order.task, self._ledger
+        request, ledger = (order.barcode, order.attempt), self._ledger
         _expire(self._untold, now - _UNTOLD_S)
         _expire(self._refused, now - _STRAGGLER_S)
-        if task in ledger.rows:
+        if task := ledger.index.find(*request):
             if task not in ledger.settled and self._untold.pop(task, None) is not None:
                 self._untold[task] = now  # its client is still asking, and there is nothing to tell yet
-            return self._repeat(order)
+            return self._repeat(task, order)
+        if (newest := ledger.index.find(order.barcode)) and order.attempt < max(
+            ledger.index.attempts(order.barcode)
+        ):
+            return self._too_late(newest)
         if ledger.head.has_gap:  # it may be a repeat of a task that has been forgotten
             return Answer(Verdict.UNAVAILABLE, detail=obstacle or "")
+        if fault := _fault_in_eject(order.eject, self._floor):
+            return Answer(Verdict.INVALID, detail=fault)
         rows, belt = ledger.rows, self._bay.parcels
         self._saving = {t for t in self._saving if t in rows and rows[t].open and not rows[t].picked}
         if self._places_taken(now) >= self._rules.queue:
             if len(self._refused) < _REFUSED_MAX:
-                self._refused.setdefault(task, now)
+                self._refused.setdefault(request, now)
             return Answer(Verdict.FULL, detail=f"{self._rules.queue} tasks are waiting on the belt")
         if obstacle:
             return Answer(Verdict.UNAVAILABLE, detail=obstacle)
-        if task in self._refused:  # perhaps an earlier attempt, overtaken by the one that was refused
+        if request in self._refused:  # perhaps an earlier copy, overtaken by the one that was refused
             self._recorder.count("submit_just_refused")
             return Answer(Verdict.UNAVAILABLE, detail="this task was refused a moment ago")
         if len(self._saving | belt.keys()) < self._rules.queue:
-            self._steward.new_row(order)
+            task = self._steward.save(order)
             self._saving.add(task)
             self._untold[task] = now
         return None
@@ -120,6 +136,27 @@ class Intake:
         if (row := self._ledger.rows[task]).level != level and task in self._bay.parcels:
             self._ledger.write(replace(row, priority=Priority(row.priority.version + 1, level)))
 
+    def set_route(self, task: str, eject: NodeId) -> Answer | None:
+        """The parcel is off offer from when the row is written until it has settled and has a new label."""
+        row = self._ledger.rows[task]
+        if row.eject != eject and row.open and task in self._bay.parcels:
+            if fault := _fault_in_eject(eject, self._floor):
+                return Answer(Verdict.INVALID, detail=fault)
+            self._recorder.count("parcel_redirected")
+            self._ledger.write(replace(row, route=Route(row.route.version + 1, eject)))
+        return None
+
+    def redirect(self, task: str, eject: NodeId) -> Answer | None:
+        """A repeat gets 200 even after the pickup, since the parcel does go where the client wants it."""
+        row, settled = self._ledger.rows[task], self._ledger.settled[task]
+        if settled.route != row.route:
+            return None
+        if row.eject == eject and settled.end.ending in (Ending.OPEN, Ending.DELIVERED):
+            return Answer(Verdict.OK, self._status(task))
+        if row.picked or not settled.open:
+            return Answer(Verdict.CONFLICT, self._status(task), "the parcel has left the belt")
+        return None
+
     def _places_taken(self, now: float) -> int:
         """By tasks that are saved, and whose clients know that or have had time to ask."""
         rows, settled, untold = self._ledger.rows, self._ledger.settled, self._untold
@@ -128,15 +165,25 @@ class Intake:
             t in settled and rows[t].open and untold.get(t, told_by) <= told_by for t in self._bay.parcels
         )
 
-    def _repeat(self, order: Order) -> Answer | None:
-        if (row := self._ledger.settled.get(order.task)) is None:
+    def _repeat(self, task: str, order: Order) -> Answer | None:
+        if (row := self._ledger.settled.get(task)) is None:
             return None
-        if row.order != order and not (row.adopted and row.order.eject == order.eject):
-            return Answer(Verdict.CONFLICT, self._status(order.task), "this id was saved with other contents")
-        first = self._untold.pop(order.task, None) is not None
-        return Answer(Verdict.SAVED if first else Verdict.OK, self._status(order.task))
+        same = row.terms == Terms(order.eject, order.cutoff, order.priority)
+        if not same and not (row.adopted and row.terms.eject == order.eject):
+            detail = "this id was saved with other contents; a parcel that comes again needs a higher attempt"
+            return Answer(Verdict.CONFLICT, self._status(task), detail)
+        first = self._untold.pop(task, None) is not None
+        return Answer(Verdict.SAVED if first else Verdict.OK, self._status(task))
+
+    def _too_late(self, newest: str) -> Answer | None:
+        """An attempt below the newest one is a late repeat, whether or not it was ever saved."""
+        if newest not in self._ledger.settled:
+            return None
+        self._recorder.count("submit_overtaken")
+        status = self._status(newest)
+        return Answer(Verdict.CONFLICT, status, f"this id has been saved as attempt {status.order.attempt}")
 
 
-def _expire(times: dict[str, float], before: float) -> None:
+def _expire(times: dict[_Key, float], before: float) -> None:
     while times and times[oldest := next(iter(times))] < before:
         del times[oldest]

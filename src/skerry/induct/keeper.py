@@ -20,6 +20,7 @@ _PATIENCE_S = 1.0  # the other end asks again
 class Keeper:
     def __init__(self, setting: Setting, wire: Wire, ledger: Ledger, waits: Waits) -> None:
         self._me = setting.me
+        self._wall = setting.wall
         self._recorder = setting.recorder
         self._wire = wire
         self._ledger = ledger
@@ -73,7 +74,8 @@ class Keeper:
                 return
             if row.end.ending is not Ending.DELIVERED:
                 self._count(row, receipt)
-                ledger.write(replace(row, picked=True, carrier=receipt.robot, end=End(Ending.DELIVERED)))
+                end = End(Ending.DELIVERED, at=self._wall())
+                ledger.write(replace(row, picked=True, carrier=receipt.robot, end=end))
             self._once_settled(task, lambda settled: settled.end.ending is Ending.DELIVERED, now, filed)
 
         known = ledger.rows.get(task)
@@ -109,17 +111,18 @@ class Keeper:
 
         def found() -> None:
             row = self._ledger.rows.get(label.task)
-            then(row if row and row.order.eject == label.eject else None)
+            then(row if row and row.eject == label.eject else None)
 
         if not self._ledger.whole:
             return
-        if ask or label.task not in self._ledger.rows:
+        held = self._ledger.rows.get(label.task)
+        if ask or held is None or held.eject != label.eject:  # it may have missed a redirection
             self._ledger.probe(label.task, found)
         else:
             found()
 
     def _credible(self, row: Row, receipt: Receipt) -> bool:
-        """What was never cleared was never unloaded: such a receipt is for an earlier use of the barcode."""
+        """What was never cleared was never unloaded, so such a receipt is false."""
         if not receipt.hearsay:
             may_have_forgotten = not self._ledger.peers or self._ledger.head.doubt_epoch > 0
             return bool(row.cleared) or may_have_forgotten

@@ -20,6 +20,7 @@ from skerry.hub.ports import Setting
 from skerry.induct.catch_up import CatchUp, Self
 from skerry.induct.peer import Peer
 from skerry.induct.shelf import Shelf
+from skerry.induct.task_index import TaskIndex
 from skerry.wire.entries import Head, Mark, Row
 from skerry.wire.messages import (
     Copy,
@@ -59,6 +60,10 @@ class Ledger:
     @property
     def rows(self) -> Mapping[str, Row]:
         return self._shelf.rows
+
+    @property
+    def index(self) -> TaskIndex:
+        return self._shelf.index
 
     @property
     def head(self) -> Head:
@@ -165,7 +170,8 @@ class Ledger:
             peer.paid(key)
             self._settle(key)
         if not copy.is_reply:
-            rows = self._held([*(row.task for row in copy.rows), *copy.asks])
+            asked = filter(None, map(self.index.resolve, copy.asks))
+            rows = self._held([*(row.task for row in copy.rows), *asked])
             self._wire.send(sender, Copy(self.owner, self._standing(), True, rows, copy.probe))
         elif then := self._probes.pop(copy.probe, None):
             then()
@@ -220,7 +226,7 @@ class Ledger:
     def _join(self, row: Row) -> bool:
         held = self.rows.get(row.task)
         joined = held.join(row) if held else row
-        if joined == held or joined.serial < self.head.horizon:
+        if joined == held or joined.position < self.head.horizon:
             return False
         if held and held.serial != joined.serial:
             self.settled.pop(row.task, None)
@@ -234,7 +240,7 @@ class Ledger:
             return False
         self._shelf.put_head(joined)
         if joined.horizon > held.horizon:
-            for task in [task for task, row in self.rows.items() if row.serial < joined.horizon]:
+            for task in [task for task, row in self.rows.items() if row.position < joined.horizon]:
                 self._shelf.drop(task)
                 self.settled.pop(task, None)
                 self.news[task] = None

@@ -9,7 +9,7 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.hub.names import NodeId, name_of
-from skerry.hub.orders import Order, TaskStatus
+from skerry.hub.orders import TaskStatus
 from skerry.hub.ports import Label, Setting
 from skerry.hub.strategy import Desk
 from skerry.induct.bay import Bay
@@ -85,7 +85,7 @@ class Office:
     def _adopt(self, steward: Steward, label: Label) -> None:
         """A parcel is admitted only after its row has settled. With mirrors, this one proves a gap."""
         self._setting.recorder.count("parcel_adopted")
-        steward.new_row(Order(label.task, label.eject), adopted=True)
+        steward.adopt(label)
         if self.ledger.peers:
             self.ledger.write_head(replace(self.ledger.head, gap_epoch=steward.epoch))
 

@@ -96,7 +96,7 @@ class Pursuit:
         if task not in self._trails and (row.picked or self._ledger.owner != self._setting.me):
             self._trails[task] = self._first_trail(row, now)
         if self._is_void(task):
-            self._wire.send(row.order.eject, Void(self._label(row)))
+            self._wire.send(row.eject, Void(self._label(row)))
 
     def step(self, now: float, halted: bool) -> float:
         if not self._open and not self.lookout:
@@ -109,13 +109,13 @@ class Pursuit:
         rows = self.open_rows()
         for row in rows:
             trail = self._trails.get(row.task)
-            stranded = self.lookout.silent_s(row.order.eject) >= self._rules.withhold_s
+            stranded = self.lookout.silent_s(row.eject) >= self._rules.withhold_s
             if trail and row.picked and not row.sighting.overdue and (now >= trail.overdue_at or stranded):
                 self._recorder.count("overdue")
                 self._recorder.event("overdue", task=row.task, robot=_name(row.carrier))
                 self._sight(row, overdue=True, at_eject=row.sighting.at_eject)
-        wanted = {row.order.eject for row in rows}
-        keen = {row.order.eject for row in rows if self._is_late(row, now)}
+        wanted = {row.eject for row in rows}
+        keen = {row.eject for row in rows if self._is_late(row, now)}
         silent, wake = self.lookout.step(now, wanted, keen, self._ledger.peers)
         for eject in silent:
             self._on_silence(eject, rows)
@@ -126,13 +126,13 @@ class Pursuit:
         if self.lookout.heard(eject):
             self._withhold(eject, False)
             for row in self.open_rows():
-                if row.order.eject == eject and row.task in self._trails:
+                if row.eject == eject and row.task in self._trails:
                     self._trails[row.task].absent_since = inf
 
     def on_report(self, eject: NodeId, life: int, report: Report, now: float) -> None:
         for task in (*report.present, *report.absent):
             row, trail = self._ledger.rows.get(task), self._trails.get(task)
-            if not (row and trail and row.open and row.order.eject == eject) or row.void:
+            if not (row and trail and row.open and row.eject == eject) or row.void:
                 continue
             if task in report.present:
                 self._recorder.count("carrier_seen_waiting")
@@ -148,7 +148,7 @@ class Pursuit:
 
     def on_voided(self, eject: NodeId, life: int, voided: Voided, now: float) -> None:
         row = self._ledger.rows.get(voided.label.task)
-        if not (row and row.open and row.order.eject == eject and self._is_void(row.task)):
+        if not (row and row.open and row.eject == eject and self._is_void(row.task)):
             return
         unused = dict(voided.unused)
         unaccounted = any(other != life and unused.get(other, 0) < number for other, number in row.cleared)
@@ -172,7 +172,7 @@ class Pursuit:
             self._withhold(eject, True)
         if silent_s >= self._rules.give_up_s + _LOST_S and self.lookout.watched_s(eject) >= _WATCHED_S:
             for row in rows:
-                if row.order.eject != eject:
+                if row.eject != eject:
                     continue
                 if row.task in self._belt:
                     self._end(row, Ending.EJECT_DOWN, "eject_down")
@@ -180,7 +180,7 @@ class Pursuit:
                     self._end(row, Ending.UNCONFIRMED, "unconfirmed_eject_gone")
 
     def _ask(self, eject: NodeId, now: float) -> None:
-        late = [row for row in self.open_rows() if row.order.eject == eject and self._is_late(row, now)]
+        late = [row for row in self.open_rows() if row.eject == eject and self._is_late(row, now)]
         tasks = [row.task for row in late if not self._is_void(row.task)]
         for first in range(0, max(1, len(tasks)), TASKS_A_MESSAGE):
             self._wire.send(eject, Inquiry(self._ledger.owner, tuple(tasks[first : first + TASKS_A_MESSAGE])))
@@ -196,9 +196,11 @@ class Pursuit:
 
     def _drive_s(self, row: Row) -> float:
         floor = self._setting.floor
+        if not floor.knows(row.eject):
+            return 0.0
         speeds = (other.speed_m_s for other in self._ledger.rows.values() if other.speed_m_s)
         speed_m_s = row.speed_m_s or min(speeds, default=self._rules.slow_m_s)
-        return floor.induct_m(floor.cell_of(row.order.eject), self._ledger.owner) / speed_m_s
+        return floor.induct_m(floor.cell_of(row.eject), self._ledger.owner) / speed_m_s
 
     def _trail(self, drive_s: float, now: float) -> _Trail:
         rules = self._rules
@@ -222,7 +224,7 @@ class Pursuit:
         self._steward.end(row.task, ending)
 
     def _label(self, row: Row) -> Label:
-        return Label(row.task, self._ledger.owner, row.order.eject)
+        return Label(row.task, self._ledger.owner, row.eject)
 
 
 def _name(robot: NodeId) -> str | None:

@@ -11,6 +11,7 @@ from msgspec import DecodeError, Struct, msgpack
 
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Disk, DiskError, Setting
+from skerry.induct.task_index import TaskIndex
 from skerry.wire.entries import Head, Mark, Row
 
 _DELETIONS_MAX = 4096
@@ -34,6 +35,9 @@ class Shelf:
         self._unwritten: dict[str, None] = {}  # by task; the empty string is the cover
         self._next_mark: Mark | None = None
         self._read(stored)
+        self.index = TaskIndex()
+        for row in self.rows.values():
+            self.index.add(row)
 
     @property
     def clean(self) -> bool:
@@ -49,11 +53,14 @@ class Shelf:
         return self.marks.get(self._me, Mark())
 
     def put(self, row: Row) -> None:
+        if row.task not in self.rows:
+            self.index.add(row)
         self.rows[row.task] = row
         self._unwritten[row.task] = None
 
     def drop(self, task: str) -> None:
         del self.rows[task]
+        self.index.discard(task)
         self._unwritten[task] = None
 
     def put_head(self, head: Head) -> None:

@@ -3,25 +3,40 @@
 from skerry.hub.floor import Floor
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.orders import Order, State, TaskStatus
+from skerry.hub.task_id import TaskId, parse_task
 from skerry.induct.ledger import Ledger
-from skerry.wire.entries import Ending
+from skerry.wire.entries import Ending, Row
 
 _STATES = {Ending.DELIVERED: State.DELIVERED, Ending.CANCELLED: State.CANCELLED}
 
 
 def status_of(ledger: Ledger, task: str, floor: Floor, claimant: NodeId | None = None) -> TaskStatus:
-    """Of a task that has settled. Its outcome is the settled one; the rest is the latest that is known."""
-    row, ending = ledger.rows[task], ledger.settled[task].end.ending
-    order = Order(task, row.order.eject, row.order.cutoff, row.level)
-    carrier = None if row.carrier == NOBODY else row.carrier
-    at_eject = row.sighting.at_eject or bool(row.cleared)
-    seen = floor.cell_of(order.eject if at_eject else ledger.owner)
-    if ending in _STATES:
-        return TaskStatus(order, ledger.owner, _STATES[ending], carrier)
+    """Of a task that has settled. Its outcome and eject station are the settled ones; the rest is the latest."""
+    row, settled = ledger.rows[task], ledger.settled[task]
+    barcode, attempt, _, _ = parse_task(task) or TaskId(task, 1, ledger.owner)
+    state = _state(row, settled.end.ending, claimant)
+    robot = claimant if state is State.CLAIMED else row.carrier
+    seen_at = settled.eject if row.sighting.at_eject or row.cleared else ledger.owner
+    # A mirror whose plan is older than the task may not know where the eject station is.
+    seen = state in (State.PICKED_UP, State.UNDELIVERABLE) and floor.knows(seen_at)
+    return TaskStatus(
+        Order(barcode, settled.eject, row.terms.cutoff, row.level, attempt),
+        ledger.owner,
+        state,
+        robot=None if robot == NOBODY else robot,
+        overdue=state is State.PICKED_UP and row.sighting.overdue,
+        last_seen=floor.cell_of(seen_at) if seen else None,
+        reason=settled.end.ending.name.lower() if state is State.UNDELIVERABLE else None,
+        task=task,
+        saved_at=row.saved_at or None,
+        picked_up_at=row.picked_up_at or None,
+        ended_at=settled.end.at or None,
+    )
+
+
+def _state(row: Row, ending: Ending, claimant: NodeId | None) -> State:
     if ending is not Ending.OPEN:
-        return TaskStatus(order, ledger.owner, State.UNDELIVERABLE, carrier, False, seen, ending.name.lower())
+        return _STATES.get(ending, State.UNDELIVERABLE)
     if row.picked:
-        return TaskStatus(order, ledger.owner, State.PICKED_UP, carrier, row.sighting.overdue, seen)
-    if claimant is None or claimant == NOBODY:
-        return TaskStatus(order, ledger.owner, State.WAITING)
-    return TaskStatus(order, ledger.owner, State.CLAIMED, claimant)
+        return State.PICKED_UP
+    return State.WAITING if claimant in (None, NOBODY) else State.CLAIMED

@@ -5,27 +5,36 @@ counted within the epoch, so they rise across restarts whatever became of the di
 
 An outcome's cursor is written into its row. Outcomes are published in the order of their cursors, each once
 it has settled, so a client that has seen one cursor has been shown all below it, in any later life too.
+
+Rows are pruned oldest outcome first, by moving the ledger's horizon past them. A task that is still open
+would stop the horizon, so it is given a fresh number from the same counter, which moves it out of the way.
 """
 
 from bisect import bisect_right
 from collections import deque
 from math import inf
+from operator import attrgetter
 
 from msgspec.structs import replace
 
 from skerry.hub.orders import Order
-from skerry.hub.ports import Setting
+from skerry.hub.ports import Label, Setting
+from skerry.hub.task_id import NONCE_BYTES, TaskId
 from skerry.induct.ledger import Ledger
 from skerry.induct.rules import InductRules
-from skerry.wire.entries import EPOCH_SHIFT, End, Ending, Head, Row
+from skerry.wire.entries import EPOCH_SHIFT, End, Ending, Head, Row, Terms
 
 _SALT_BYTES = 16
 _PRUNE_EVERY_S = 10.0
+_PRUNE_AGAIN_S = 1.0  # by when a renewal has settled
+_POSITION = attrgetter("position")
+_KEPT_AT_LEAST_S = 60.0  # a full ledger refuses new tasks sooner than forget an outcome that is younger
 
 
 class Steward:
     def __init__(self, setting: Setting, ledger: Ledger, rules: InductRules) -> None:
         self._random = setting.random
+        self._wall = setting.wall
         self._recorder = setting.recorder
         self._ledger = ledger
         self._rules = rules
@@ -47,18 +56,30 @@ class Steward:
     def in_office(self) -> bool:
         return self._ledger.settled_head.epoch >= self.epoch
 
-    def new_row(self, order: Order, *, adopted: bool = False) -> None:
-        self._ledger.write(Row(order, self._number(), self._random.randbytes(_SALT_BYTES), adopted))
+    def save(self, order: Order) -> str:
+        """Writes the row of a new task, and returns its id."""
+        nonce = self._random.randbytes(NONCE_BYTES).hex()
+        task = str(TaskId(order.barcode, order.attempt, self._ledger.owner, nonce))
+        terms = Terms(order.eject, order.cutoff, order.priority)
+        self._ledger.write(Row(task, terms, self._number(), self._salt(), saved_at=self._wall()))
+        return task
+
+    def adopt(self, label: Label) -> None:
+        """Writes a row for a parcel that is on the belt and has none."""
+        self._ledger.write(Row(label.task, Terms(label.eject), self._number(), self._salt(), adopted=True))
 
     def end(self, task: str, ending: Ending) -> None:
         if (row := self._ledger.rows[task]).open:
-            self._stamp(row, ending)
+            self._stamp(row, End(ending, at=self._wall()))
 
     def on_news(self, task: str) -> None:
         if (row := self._ledger.rows.get(task)) is None:
             self._finished_at.pop(task, None)
         elif not row.open and not row.end.cursor:
-            self._stamp(row, row.end.ending)
+            self._stamp(row, row.end)
+        elif row.open and not row.picked and self._ledger.index.superseded(task):
+            self._recorder.count("row_superseded")
+            self.end(task, Ending.SUPERSEDED)
 
     def step(self, now: float) -> None:
         ledger = self._ledger
@@ -68,6 +89,7 @@ class Steward:
                 if task not in ledger.settled or ledger.settled[task].end.cursor != cursor:
                     break
                 self._published.append((cursor, task))
+                self._finished_at.pop(task, None)  # so that the table stays in the order of time
                 self._finished_at[task] = now
             self._queue.popleft()
         if now >= self._prune_at:
@@ -82,31 +104,46 @@ class Steward:
             if len(rows) >= limit:
                 break
             cursor, task = self._published[place]
-            if (row := self._ledger.settled.get(task)) and row.end.cursor == cursor:
+            row = self._ledger.settled.get(task)
+            if row and row.end.cursor == cursor and row.end.ending is not Ending.SUPERSEDED:
                 rows.append(row)
         return rows
 
     def _prune(self, now: float) -> None:
-        """Moves the horizon past the oldest rows. Unlike deleting them, no stale copy can undo that."""
-        rows = self._ledger.rows
-        excess = len(rows) - self._rules.rows_max * 9 // 10
-        kept_since = now - self._rules.retention_s
-        if excess <= 0 and next(iter(self._finished_at.values()), inf) > kept_since:
+        """Moves the horizon past the oldest outcomes. Unlike deleting them, no stale copy can undo that."""
+        ledger = self._ledger
+        excess = len(ledger.rows) - self._rules.rows_max * 9 // 10
+        expired_by = now - self._rules.retention_s
+        if excess <= 0 and next(iter(self._finished_at.values()), inf) > expired_by:
             return
-        horizon = 0
-        for place, row in enumerate(sorted(rows.values(), key=lambda row: row.serial)):
-            finished_at = inf if row.open else self._finished_at.get(row.task, inf)
-            if finished_at == inf or (finished_at > kept_since and place >= excess):
+        expendable_by = max(expired_by, now - _KEPT_AT_LEAST_S)
+        horizon, in_the_way, to_renew = 0, [], 0
+        # A row that has changed since it settled may still be at its settled position on other keepers.
+        for row in sorted((ledger.settled.get(t, row) for t, row in ledger.rows.items()), key=_POSITION):
+            current = ledger.rows[row.task]
+            if current.open or current.position != row.position or row.task not in self._finished_at:
+                in_the_way.append(current)
+                continue
+            if self._finished_at[row.task] > (expendable_by if excess > 0 else expired_by):
                 break
-            horizon = row.serial + 1
+            excess, to_renew = excess - 1, len(in_the_way)
+            horizon = horizon if in_the_way else row.position + 1
+        for row in in_the_way[:to_renew]:
+            if row.open and row == ledger.settled.get(row.task):
+                self._recorder.count("row_renewed")
+                ledger.write(replace(row, renewed=self._number()))
+                self._prune_at = now + _PRUNE_AGAIN_S
         if horizon:
             self._recorder.count("ledger_pruned")
-            self._ledger.write_head(Head(horizon=horizon))
-            self._published = [entry for entry in self._published if entry[1] in rows]
+            ledger.write_head(Head(horizon=horizon))
+            self._published = [entry for entry in self._published if entry[1] in ledger.rows]
 
-    def _stamp(self, row: Row, ending: Ending) -> None:
-        self._ledger.write(replace(row, end=End(ending, cursor := self._number())))
+    def _stamp(self, row: Row, end: End) -> None:
+        self._ledger.write(replace(row, end=end._replace(cursor=(cursor := self._number()))))
         self._queue.append((cursor, row.task))
+
+    def _salt(self) -> bytes:
+        return self._random.randbytes(_SALT_BYTES)
 
     def _number(self) -> int:
         self._numbered += 1

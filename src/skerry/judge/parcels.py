@@ -13,6 +13,8 @@ from skerry.history.events import (
     Handover,
     Lot,
     Outcome,
+    Redirect,
+    Redirected,
     Refuse,
     Submit,
 )
@@ -32,6 +34,8 @@ class Parcel:
     cancel: Cancel | None = None
     admit: Admit | None = None
     divert: Divert | None = None
+    label: NodeId | None = None  # the eject station on the parcel's last label
+    redirects: list[Redirect | Redirected] = field(default_factory=list)
     handovers: list[Handover] = field(default_factory=list)
     drops: list[Drop] = field(default_factory=list)
     reads: list[Outcome] = field(default_factory=list)
@@ -44,9 +48,31 @@ class Parcel:
     def delivery(self) -> Drop | None:
         """The drop at the eject station that the client asked for."""
         for drop in self.drops:
-            if drop.at is not None and (not self.submit or drop.at == self.submit.eject):
+            if drop.at is not None and (not self.submit or drop.at in self.destinations):
                 return drop
         return None
+
+    @property
+    def destinations(self) -> list[NodeId]:
+        """Where it may go: the last place that was acknowledged, and any whose request got no clear answer."""
+        if not self.submit:
+            return []
+        if self.submit.outside:  # only its label shows what its client has asked for since
+            return [self.label or self.submit.eject]
+        agreed, unclear = [self.submit.eject], []
+        overlapping = False  # the answers to requests that overlap may come in either order
+        asking = 0
+        for event in self.redirects:
+            if isinstance(event, Redirect):
+                overlapping, asking = asking > 0, asking + 1
+                unclear.append(event.eject)
+                continue
+            asking -= 1
+            if event.status not in (0, Verdict.UNAVAILABLE):
+                unclear.remove(event.eject)
+            if event.status == Verdict.OK:
+                agreed = [*agreed, event.eject] if overlapping else [event.eject]
+        return agreed + unclear
 
     @property
     def outcomes(self) -> list[Outcome]:
@@ -62,8 +88,14 @@ class Parcel:
                 self.submit, self.induct = event, event.induct
             case Lot() if self.induct is None:
                 self.induct = event.node
-            case Admit() if not self.admit:
-                self.admit, self.induct = event, self.induct or event.induct
+            case Admit():
+                self.admit, self.induct, self.label = (
+                    self.admit or event,
+                    self.induct or event.induct,
+                    event.eject,
+                )
+            case Redirect() | Redirected():
+                self.redirects.append(event)
             case Ack():
                 self.ack = self.ack or event
             case Refuse():

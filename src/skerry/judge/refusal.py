@@ -92,7 +92,14 @@ def _check_room(evidence: Evidence, finding: Finding, induct: NodeId, parcels: l
 
 
 def _may_hold(evidence: Evidence, parcel: Parcel) -> Span:
-    came = parcel.submit.t if parcel.submit else parcel.admit.t - PATIENCE_S if parcel.admit else math.inf
+    submit = parcel.submit
+    came = (
+        submit.t
+        if submit and not submit.outside
+        else parcel.admit.t - PATIENCE_S
+        if parcel.admit
+        else math.inf
+    )
     ends = [event.t for event in (parcel.handover, parcel.divert, *parcel.outcomes) if event]
     if parcel.refuse and parcel.induct is not None and not (parcel.ack or parcel.admit):
         troubled = evidence.outages.during(parcel.induct, came, parcel.refuse.t)
@@ -109,6 +116,8 @@ def _must_hold(evidence: Evidence, parcel: Parcel) -> Span:
     if not parcel.ack or given_up:
         return 0.0, 0.0
     ends = [event.t for event in (parcel.handover, parcel.divert) if event]
+    if parcel.submit and parcel.submit.outside and not parcel.handover and parcel.divert:
+        return 0.0, 0.0  # nothing shows when its client cancelled it
     if parcel.cancel and not parcel.handover:
         ends.append(parcel.cancel.t)
     return parcel.ack.t, min([*ends, evidence.end]) - _BOOKING_S - evidence.doubt_s

@@ -5,6 +5,8 @@ What the client read is held against what the world saw. An `undeliverable` also
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from skerry.history.events import Outcome, Submit
 from skerry.hub.names import name_of
 from skerry.hub.orders import OUTCOMES, State
@@ -45,8 +47,9 @@ def check(evidence: Evidence) -> Finding:
 
 def _breaches(evidence: Evidence, parcel: Parcel, submit: Submit) -> Iterator[Breach]:
     for drop in parcel.drops:
-        if drop.at is not None and drop.at != submit.eject:
-            yield "wrong eject", drop.t, f"dropped at {name_of(drop.at)}, not at {name_of(submit.eject)}"
+        if drop.at is not None and drop.at not in parcel.destinations:
+            wanted = name_of(parcel.destinations[0])
+            yield "wrong eject", drop.t, f"dropped at {name_of(drop.at)}, not at {wanted}"
     known: Outcome | None = None
     retained_s = min(RETAINED_S, evidence.start.retention_s)
     for read in parcel.reads:
@@ -74,14 +77,18 @@ def _untruths(evidence: Evidence, parcel: Parcel, submit: Submit, read: Outcome)
     delivery = parcel.delivery
     by = read.t + evidence.doubt_s
     if read.state == State.DELIVERED:
-        if not delivery or delivery.t > by:
+        if not delivery or delivery.t > by or read.eject not in (None, delivery.at):
             yield "untrue", _whereabouts(parcel)
     elif read.state == State.CANCELLED:
-        if not parcel.cancel or parcel.cancel.t > by:
+        if not submit.outside and (not parcel.cancel or parcel.cancel.t > by):
             yield "unasked cancel", "no client had asked for that"
         elif parcel.handovers:
             yield "untrue", _whereabouts(parcel)
     else:
+        if read.eject not in (None, *parcel.destinations) and not submit.outside:
+            yield "untrue", f"for {name_of(read.eject or 0)}, which no client had asked for"
+        # What excuses it is the state of the eject station that it was going to in the end.
+        submit = replace(submit, eject=(parcel.handover and parcel.label) or read.eject or submit.eject)
         eject = name_of(submit.eject)
         if not read.reason:
             yield "no reason", "no reason is given"

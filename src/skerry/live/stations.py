@@ -9,8 +9,10 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 from yarl import URL
 
+from skerry.hub.task_id import parse_task
 from skerry.live.stories import Standing
 
 _ASK_EVERY_S = 4.0
@@ -45,7 +47,12 @@ class Stations:
             return None
 
     async def read(self, induct: str, task: str) -> Standing | None:
-        return await self._get(self.endpoints, induct, f"/v1/tasks/{quote(task, safe='')}", Standing)
+        """`task` is what the history calls it: a bare barcode for the first task that had it."""
+        parts = parse_task(task)
+        barcode, attempt = (parts.barcode, parts.attempt) if parts else (task, 1)
+        path = f"/v1/tasks/{quote(barcode, safe='')}?induct={induct}&attempt={attempt}"
+        found = await self._get(self.endpoints, induct, path, Standing)
+        return found and replace(found, id=task)
 
     async def troubles(self) -> list[Standing]:
         """The overdue and the undeliverable. For a station that is silent, what it last said."""

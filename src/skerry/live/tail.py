@@ -11,6 +11,7 @@ from skerry.history.events import Clock, Event, Lot, Start
 from skerry.history.files import read_events, read_views
 from skerry.history.packed import open_packed
 from skerry.history.reader import event_files, true_times
+from skerry.history.task_names import TaskNames
 from skerry.hub.names import NodeId
 
 _LOOK_FOR_FILES_S = 5.0
@@ -25,6 +26,7 @@ class Tail:
         self._clocks: defaultdict[Path, list[Clock]] = defaultdict(list)
         self._origin: float | None = None
         self._early: list[Event] = []
+        self._names = TaskNames()
         self._lots: defaultdict[str, list[tuple[Path, Lot]]] = defaultdict(list)
 
     def news(self) -> list[Event]:
@@ -34,16 +36,22 @@ class Tail:
             paths = [path for path in event_files(self._run) if not path.name.startswith(_QUIET)]
             self._offsets = {path: self._offsets.get(path, 0) for path in paths}
         fresh = {path: self._read(path) for path in self._offsets}
-        events, self._early = self._early, []
+        events: list[Event] = []
+        lots = []
         for path, batch in fresh.items():
             times = true_times(np.array([event.t for event in batch]), self._clocks[path.parent])
             for event, t in zip(batch, times.tolist(), strict=True):
                 event.t = t
                 if isinstance(event, Lot):
-                    self._lots[event.task].append((path, event))
+                    lots.append((path, event))
                 elif isinstance(event, Start) and self._origin is None:
                     self._origin = t
             events += batch
+        for event in sorted(events, key=attrgetter("t")):
+            self._names.rename(event)
+        for path, lot in lots:
+            self._lots[lot.task].append((path, lot))
+        events, self._early = self._early + events, []
         if self._origin is None:
             self._early = events
             return []

@@ -38,8 +38,6 @@ class Witness:
     def on_vehicle(self, before: VehicleState | None, state: VehicleState, now: float) -> None:
         if state.rejected and not (before and before.rejected == state.rejected):
             self._unfiled_reject = state.rejected
-        elif state.deck and state.deck == self._unfiled_reject:  # the barcode has been used again
-            self._unfiled_reject = None
         gone = before.deck if before and before.deck != state.deck else None
         if gone and gone != self.ordered_reject and state.cell == self._floor.cell_of(gone.eject):
             self._pocket.keep_drop(gone)

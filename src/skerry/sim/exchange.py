@@ -44,11 +44,15 @@ class Exchange:
             station.retire(request.induct, now, self._reply)
         elif request.verb == "submit":
             cutoff = START_UNIX_S + arrival.at_s + arrival.cutoff_s
-            station.submit(Order(arrival.task, arrival.eject, cutoff), now, self._reply)
+            station.submit(
+                Order(arrival.barcode, arrival.eject, cutoff, attempt=arrival.attempt), now, self._reply
+            )
         elif request.verb == "read":
-            station.read(request.induct, arrival.task, now, self._reply)
+            station.read(request.induct, arrival.barcode, now, self._reply, arrival.attempt)
+        elif request.verb == "redirect":
+            station.redirect(arrival.barcode, request.eject, now, self._reply, arrival.attempt)
         else:
-            station.cancel(arrival.task, now, self._reply)
+            station.cancel(arrival.barcode, now, self._reply, arrival.attempt)
 
     def _reply(self, answer: Answer) -> None:
         if self._replied:

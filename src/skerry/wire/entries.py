@@ -11,7 +11,6 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from skerry.hub.names import NOBODY, NodeId
-from skerry.hub.orders import Order
 
 EPOCH_SHIFT = 32
 """Serials and cursors are an epoch above a count, so a station that lost its disk never reuses one."""
@@ -28,16 +27,31 @@ class Ending(IntEnum):
     EJECT_DOWN = 3
     INDUCT_RETIRED = 4
     CANCELLED = 5
-    DELIVERED = 6
+    SUPERSEDED = 6  # a second row for one request, which no client is ever shown
+    DELIVERED = 7
 
 
 class End(NamedTuple):
     ending: Ending = Ending.OPEN
     cursor: int = 0  # its place in the stream of outcomes; 0 until the steward has given it one
+    at: float = 0.0  # Unix time
+
+
+class Terms(NamedTuple):
+    """What the client first asked for. A repeat of its request has to match this."""
+
+    eject: NodeId
+    cutoff: float | None = None
+    priority: int = 0
+
+
+class Route(NamedTuple):
+    version: int = 0  # 0: the parcel has not been redirected
+    eject: NodeId = 0
 
 
 class Priority(NamedTuple):
-    version: int = 0  # 0: the order's own priority stands
+    version: int = 0  # 0: the priority of the terms stands
     level: int = 0
 
 
@@ -59,10 +73,11 @@ def join_clearances(some: Clearances, others: Clearances) -> Clearances:
 
 
 class Row(Struct, frozen=True, array_like=True):
-    order: Order
+    task: str  # the task's unique id, and the row's key
+    terms: Terms
     serial: int
     salt: bytes
-    adopted: bool = False  # found on the belt, so only the label's part of the order is known
+    adopted: bool = False  # found on the belt, so only the label's part of the terms is known
     priority: Priority = Priority()
     picked: bool = False
     carrier: NodeId = NOBODY
@@ -72,10 +87,19 @@ class Row(Struct, frozen=True, array_like=True):
     void: bool = False
     end: End = End()
     rejected: bool = False  # its carrier has put it into a reject lane
+    route: Route = Route()
+    renewed: int = 0  # a later number, given to a task that has been open for long
+    saved_at: float = 0.0  # Unix times; 0 if not known
+    picked_up_at: float = 0.0
 
     @property
-    def task(self) -> str:
-        return self.order.task
+    def eject(self) -> NodeId:
+        return self.route.eject if self.route.version else self.terms.eject
+
+    @property
+    def position(self) -> int:
+        """Rows are pruned in this order. Serials, renewals and cursors are drawn from one counter."""
+        return max(self.serial, self.renewed, self.end.cursor)
 
     @property
     def open(self) -> bool:
@@ -87,17 +111,18 @@ class Row(Struct, frozen=True, array_like=True):
 
     @property
     def level(self) -> int:
-        return self.priority.level if self.priority.version else self.order.priority
+        return self.priority.level if self.priority.version else self.terms.priority
 
     def token(self, robot: NodeId) -> str:
         """Always the same for one robot, of no use to another, and unguessable without the row."""
         return blake2b(robot.to_bytes(2, "big"), key=self.salt, digest_size=16).hexdigest()
 
     def join(self, other: "Row") -> "Row":
-        if self.serial != other.serial:  # the barcode has been used again
+        if self.serial != other.serial:  # the parcel was adopted from the belt after its row had been lost
             return self if self.serial > other.serial else other
         return Row(
-            self.order,
+            self.task,
+            self.terms,
             self.serial,
             self.salt,
             self.adopted,
@@ -110,12 +135,16 @@ class Row(Struct, frozen=True, array_like=True):
             self.void or other.void,
             max(self.end, other.end),
             self.rejected or other.rejected,
+            max(self.route, other.route),
+            max(self.renewed, other.renewed),
+            self.saved_at,
+            max(self.picked_up_at, other.picked_up_at),
         )
 
 
 class Head(Struct, frozen=True, array_like=True):
     epoch: int = 0  # the steward's
-    horizon: int = 0  # rows with a lower serial are finished and pruned
+    horizon: int = 0  # rows with a lower position are finished and pruned
     doubt_epoch: int = 0  # two disks were lost: rows up to this epoch may lack facts ...
     gap_epoch: int = 0  # ... and the station's own was one of them: whole rows may be missing
     accepted_epoch: int = 0  # an operator has accepted the gap

@@ -8,7 +8,7 @@ from skerry.hub.names import NodeId
 from skerry.hub.ports import Label, Line, Setting
 from skerry.wire.entries import Clearances, Head, Mark, Notice, Row
 
-ROWS_A_MESSAGE = 4
+ROWS_A_MESSAGE = 3
 TASKS_A_MESSAGE = 12
 NOTICES_A_MESSAGE = 64
 
@@ -34,7 +34,7 @@ class Copy(_Message, frozen=True, tag=1):
     is_reply: bool
     rows: tuple[Row, ...]
     probe: int = 0  # echoed
-    asks: tuple[str, ...] = ()  # further rows that the reply is to have, if they exist
+    asks: tuple[str, ...] = ()  # ids or names of further tasks whose rows the reply is to have
 
 
 class RollCall(_Message, frozen=True, tag=2):

@@ -25,7 +25,7 @@ class FactBook:
     def fact(self, fact: Fact) -> None:
         match fact:
             case Admitted(label=label):
-                self._write(events.Admit(label.task, label.induct))
+                self._write(events.Admit(label.task, label.induct, label.eject))
             case Diverted(label=label):
                 self._write(events.Divert(label.task, label.induct))
             case Handover():

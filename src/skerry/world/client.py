@@ -20,7 +20,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from skerry.history import Writer, events
-from skerry.hub.names import NodeId
+from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.orders import OUTCOMES, Answer, TaskStatus, Verdict
 from skerry.wire import Mirrors
 from skerry.world.facts import Hit
@@ -50,11 +50,12 @@ class ClientRules(Struct, frozen=True, kw_only=True):
 
 
 class Request(Struct, frozen=True):
-    verb: Literal["submit", "read", "cancel", "retire"]
+    verb: Literal["submit", "read", "cancel", "redirect", "retire"]
     to: NodeId  # the station to ask
     induct: NodeId  # the station whose task it is, or which is to be retired
     arrival: Arrival | None = None  # None for "retire"
     last: bool = False
+    eject: NodeId = NOBODY  # for "redirect"
 
 
 @dataclass(slots=True)
@@ -62,6 +63,7 @@ class _Task:
     open_s: float  # it had no outcome yet at this time
     saved: bool = False  # acknowledged, or seen in a ledger
     acked: bool = False
+    answered: bool = False
     told: tuple[str, str | None] | None = None  # the state and reason last recorded
     finished_s: float = math.inf
     hearsay: TaskStatus | None = None  # what a mirror said in this reading, short of an outcome
@@ -146,6 +148,16 @@ class Client:
             self._write(events.Cancel(arrival.task))
             self._plan(now, Request("cancel", arrival.induct, arrival.induct, arrival))
 
+    def redirect(self, arrival: Arrival, eject: NodeId, now: float) -> None:
+        """Asks once for a task that has been submitted to be sent to another eject station."""
+        if arrival.task in self._tasks and self._last_readings is None:
+            self._write(events.Redirect(arrival.task, eject))
+            self._plan(now, Request("redirect", arrival.induct, arrival.induct, arrival, eject=eject))
+
+    def answered(self, arrival: Arrival) -> bool:
+        """Whether it has stopped repeating a task's submission, so that the barcode may be used again."""
+        return arrival.task in self._tasks and self._tasks[arrival.task].answered
+
     def read_all(self, now: float) -> None:
         """Drops whatever else it meant to do, and starts the last reading."""
         self._agenda.clear()
@@ -171,6 +183,9 @@ class Client:
             self._submitted(request, request.arrival, answer, now, retry_after)
         elif request.verb == "read":
             self._read(request, request.arrival, answer, now)
+        elif request.verb == "redirect":
+            status = answer.verdict if answer else 0
+            self._write(events.Redirected(request.arrival.task, request.eject, int(status)))
         elif answer and answer.verdict is Verdict.OK and answer.status:
             self._learn(request.arrival.task, answer.status, now)
 
@@ -183,6 +198,7 @@ class Client:
         if unknown and now + _REPEAT_GAP_S <= arrival.at_s + REPEAT_FOR_S:
             self._plan(now + _REPEAT_GAP_S, request)
             return
+        task.answered = True
         if verdict in (Verdict.SAVED, Verdict.OK):
             task.saved = task.acked = True
             self._write(events.Ack(arrival.task))
@@ -231,13 +247,15 @@ class Client:
         elif task.finished_s > now:
             self._unsettled.add(name)
         if last or task.finished_s <= now:
-            self._tell(name, status.state.value, status.reason, now, last)
+            self._tell(name, status.state.value, status.reason, now, last, status.order.eject)
 
-    def _tell(self, name: str, state: str, reason: str | None, now: float, last: bool) -> None:
+    def _tell(
+        self, name: str, state: str, reason: str | None, now: float, last: bool, eject: NodeId | None = None
+    ) -> None:
         task = self._tasks[name]
         if last or task.told != (state, reason):
             task.told = state, reason
-            self._write(events.Outcome(name, state, reason, round(now - task.open_s, 3)))
+            self._write(events.Outcome(name, state, reason, round(now - task.open_s, 3), eject))
 
     def _retained(self, task: _Task, now: float) -> bool:
         # The client learns of an outcome later than the station does, hence the margin.

@@ -6,6 +6,7 @@ Stations are ranked once for all loads and bursts, and again at each reshuffle.
 
 from collections.abc import Iterator
 from random import Random
+from typing import Self
 
 import numpy as np
 from msgspec import Struct
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, NodeId, name_of
+from skerry.hub.task_id import TaskId, parse_task
 from skerry.world.cast import Cast
 from skerry.world.scenario import LoadSpec, Mix
 
@@ -21,10 +23,22 @@ Shares = NDArray[np.float64]
 
 class Arrival(Struct, frozen=True):
     at_s: float
-    task: str
+    barcode: str
     induct: NodeId
     eject: NodeId
     cutoff_s: float  # from the submission
+    attempt: int = 1
+    nonce: str = ""  # known only of a task that an outside client has submitted
+
+    @property
+    def task(self) -> str:
+        """What the history calls it."""
+        return str(TaskId(self.barcode, self.attempt, self.induct, self.nonce))
+
+    @classmethod
+    def of(cls, task: str, at_s: float, induct: NodeId, eject: NodeId, cutoff_s: float = 0.0) -> Self:
+        barcode, attempt, _, nonce = parse_task(task) or TaskId(task, 1, induct)
+        return cls(at_s, barcode, induct, eject, cutoff_s, attempt, nonce)
 
 
 class Load:

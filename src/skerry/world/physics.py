@@ -120,7 +120,7 @@ class Physics:
     # The belt and chute ports.
 
     def admit(self, label: Label, now: float) -> None:
-        there = label.task in self.parcels.belts[label.induct]
+        there = self.parcels.belts[label.induct].get(label.task) == label
         if not there and (label.induct, label.task) not in self.parcels.handed:
             self._decide(Admitted(now, label))
 

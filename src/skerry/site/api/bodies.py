@@ -10,6 +10,7 @@ from skerry.hub.errors import BadInput
 from skerry.hub.floor import Floor
 from skerry.hub.names import id_of, name_of
 from skerry.hub.orders import Order, State, TaskStatus
+from skerry.hub.task_id import ATTEMPT_MAX
 from skerry.induct import Protection
 
 _NUMBER = "-(0|[1-9][0-9]{0,4})$"
@@ -32,6 +33,10 @@ def _rfc_3339(value: object) -> object:
     return value
 
 
+def _time(unix_s: float | None) -> datetime | None:
+    return None if unix_s is None else datetime.fromtimestamp(unix_s, UTC)
+
+
 TaskId = Annotated[str, Field(min_length=1, max_length=64, pattern="^[ -~]+$", examples=["PARCEL-0001"])]
 Priority = Annotated[int, Field(ge=0, le=9, strict=True, description="Higher goes first.")]
 EjectName = Annotated[str, Field(pattern="^eject" + _NUMBER, examples=["eject-0"]), AfterValidator(_named)]
@@ -51,16 +56,25 @@ class NewTask(BaseModel):
         None, description="The shipping cutoff. Parcels near theirs go first."
     )
     priority: Priority = 0
+    attempt: Annotated[int, Field(ge=1, le=ATTEMPT_MAX, strict=True)] = Field(
+        1, description="Raise it each time that this barcode comes to this station anew."
+    )
 
     def order(self) -> Order:
         cutoff = None if self.cutoff is None else self.cutoff.timestamp()
-        return Order(self.id, id_of(self.eject), cutoff, self.priority)
+        return Order(self.id, id_of(self.eject), cutoff, self.priority, self.attempt)
 
 
 class NewPriority(BaseModel):
     model_config = ConfigDict(extra="forbid")
 
     priority: Priority
+
+
+class NewRoute(BaseModel):
+    model_config = ConfigDict(extra="forbid")
+
+    eject: EjectName
 
 
 class Place(BaseModel):
@@ -71,7 +85,9 @@ class Place(BaseModel):
 
 
 class Task(BaseModel):
-    id: str
+    id: str = Field(description="The parcel's barcode.")
+    attempt: int
+    uid: str = Field(description="No other task, at any station or time, has the same.")
     induct: str
     eject: str
     cutoff: datetime | None
@@ -81,6 +97,9 @@ class Task(BaseModel):
     overdue: bool = Field(description="The carrier has been silent for too long.")
     last_seen: Place | None = Field(description="Where the carrier was last known to be.")
     reason: str | None = Field(description="Why it is undeliverable. Only `unconfirmed` may be corrected.")
+    saved_at: datetime | None = Field(description="Null for a task that was recovered from the belt.")
+    picked_up_at: datetime | None = Field(description="Null also if a crash at that moment lost the time.")
+    ended_at: datetime | None = Field(description="When a station recorded the outcome.")
 
     @classmethod
     def of(cls, status: TaskStatus, floor: Floor) -> Self:
@@ -90,17 +109,26 @@ class Task(BaseModel):
             x, y = floor.xy(status.last_seen)
             last_seen = Place(x=x, y=y)
         return cls(
-            id=order.task,
+            id=order.barcode,
+            attempt=order.attempt,
+            uid=status.task,
             induct=name_of(status.induct),
             eject=name_of(order.eject),
-            cutoff=None if order.cutoff is None else datetime.fromtimestamp(order.cutoff, UTC),
+            cutoff=_time(order.cutoff),
             priority=order.priority,
             state=status.state,
             robot=None if status.robot is None else name_of(status.robot),
             overdue=status.overdue,
             last_seen=last_seen,
             reason=status.reason,
+            saved_at=_time(status.saved_at),
+            picked_up_at=_time(status.picked_up_at),
+            ended_at=_time(status.ended_at),
         )
+
+
+class TaskAndEarlier(Task):
+    earlier: list[Task] = Field([], description="Lower attempts of this barcode here, newest first.")
 
 
 class TaskPage(BaseModel):

@@ -1,9 +1,10 @@
-"""The routes that follow a parcel: submit, read, list, change its priority, cancel.
+"""The routes that follow a parcel: submit, read, list, change its priority, redirect, cancel.
 
 A barcode may hold a slash, so the rest of the path is the id.
 """
 
 import asyncio
+from collections.abc import Awaitable
 from functools import partial
 from typing import Annotated
 from urllib.parse import quote
@@ -14,14 +15,17 @@ from skerry import induct as logic
 from skerry.hub.names import NodeId, id_of
 from skerry.hub.orders import Answer, State, Verdict
 from skerry.hub.ports import Setting
+from skerry.hub.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
 from skerry.induct.answers import PAGE_MAX
 from skerry.site.api.bodies import (
     EjectName,
     InductName,
     NewPriority,
+    NewRoute,
     NewTask,
     RobotName,
     Task,
+    TaskAndEarlier,
     TaskId,
     TaskPage,
 )
@@ -29,6 +33,7 @@ from skerry.site.api.problems import documented, require
 from skerry.site.clerk import Clerk
 
 Whose = Annotated[InductName | None, Query(description="Ask about a station that this one mirrors.")]
+Attempt = Annotated[int, Query(ge=0, le=ATTEMPT_MAX, description="Which use of the barcode. 0: the newest.")]
 
 
 def node_or_none(name: str | None) -> NodeId | None:
@@ -54,7 +59,8 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: lo
         """Saves a task. It is safe to repeat the request, and after a 503 or no answer you must."""
         answer = await clerk.ask(partial(station.submit, task.order()))
         response.status_code = int(answer.verdict)
-        response.headers["Location"] = f"/v1/tasks/{quote(task.id, safe='')}"
+        which = f"?attempt={task.attempt}" if task.attempt > 1 else ""
+        response.headers["Location"] = f"/v1/tasks/{quote(task.id, safe='')}{which}"
         return task_in(answer)
 
     @router.get("/tasks")
@@ -64,10 +70,10 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: lo
         eject: EjectName | None = None,
         robot: RobotName | None = None,
         overdue: bool | None = None,
-        after: Annotated[str, Query(max_length=64, description="The previous page's `next`.")] = "",
+        after: Annotated[str, Query(max_length=ID_CHARS, description="The previous page's `next`.")] = "",
         limit: Annotated[int, Query(ge=1, le=PAGE_MAX)] = 100,
     ) -> TaskPage:
-        """One station's tasks, in the order of their ids."""
+        """One station's tasks, in the order of their barcodes and attempts."""
         query = logic.Query(
             induct=node_or_none(induct),
             state=state,
@@ -82,24 +88,33 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: lo
         return TaskPage(tasks=[Task.of(status, setting.floor) for status in page.tasks], next=page.next)
 
     @router.get("/tasks/{id:path}", responses=documented(404))
-    async def read_task(id: TaskId, induct: Whose = None) -> Task:
+    async def read_task(id: TaskId, induct: Whose = None, attempt: Attempt = NEWEST) -> TaskAndEarlier:
         """Looks among this station's tasks, then among those of the stations that it mirrors."""
-        answer = await clerk.ask(partial(station.read, id_of(induct) if induct else setting.me, id))
+
+        def read(whose: NodeId) -> Awaitable[Answer]:
+            return clerk.ask(partial(station.read, whose, id, attempt=attempt))
+
+        answer = await read(id_of(induct) if induct else setting.me)
         if induct is None and answer.verdict is Verdict.NOT_FOUND:
-            reads = [clerk.ask(partial(station.read, other, id)) for other in mirrored]
-            for read in asyncio.as_completed(reads):
-                if (copy := await read).verdict is Verdict.OK:
-                    return task_in(copy)
-                if copy.verdict is Verdict.UNAVAILABLE:
-                    answer = copy  # it may be there, so "no such task" would be a guess
-        return task_in(answer)
+            for reading in asyncio.as_completed([read(other) for other in mirrored]):
+                if (copy := await reading).verdict in (Verdict.OK, Verdict.UNAVAILABLE):
+                    answer = copy  # after a 503 it may be there, so "no such task" would be a guess
+                if answer.verdict is Verdict.OK:
+                    break
+        earlier = [Task.of(status, setting.floor) for status in answer.earlier]
+        return TaskAndEarlier(**dict(task_in(answer)), earlier=earlier)
 
     @router.patch("/tasks/{id:path}", responses=documented(404, 409))
-    async def prioritise_task(id: TaskId, change: NewPriority) -> Task:
+    async def prioritise_task(id: TaskId, change: NewPriority, attempt: Attempt = NEWEST) -> Task:
         """Changes the priority of a parcel that is still on the belt."""
-        return task_in(await clerk.ask(partial(station.prioritise, id, change.priority)))
+        return task_in(await clerk.ask(partial(station.prioritise, id, change.priority, attempt=attempt)))
 
     @router.post("/tasks/{id:path}/cancel", responses=documented(404, 409))
-    async def cancel_task(id: TaskId) -> Task:
+    async def cancel_task(id: TaskId, attempt: Attempt = NEWEST) -> Task:
         """200: no robot will ever get this parcel. 409: too late."""
-        return task_in(await clerk.ask(partial(station.cancel, id)))
+        return task_in(await clerk.ask(partial(station.cancel, id, attempt=attempt)))
+
+    @router.post("/tasks/{id:path}/redirect", responses=documented(404, 409))
+    async def redirect_task(id: TaskId, change: NewRoute, attempt: Attempt = NEWEST) -> Task:
+        """Sends a parcel that is still on the belt to another eject station. 409: too late."""
+        return task_in(await clerk.ask(partial(station.redirect, id, id_of(change.eject), attempt=attempt)))

@@ -89,7 +89,7 @@ class StandBelt:
         self._handovers = entries[-1].handover if entries else 0
 
     def admit(self, label: Label) -> None:
-        if label.task not in self._waiting and label.task not in self._gone:
+        if self._waiting.get(label.task) != label and label.task not in self._gone:
             self._memory.commit({label.task: msgpack.encode(_Entry(label))})
             self._waiting[label.task] = label
 

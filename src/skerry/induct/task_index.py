@@ -1,0 +1,60 @@
+"""Finds a ledger's tasks by what a client knows of them: a barcode, and perhaps an attempt."""
+
+from bisect import insort
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from skerry.hub.task_id import ATTEMPT_MAX, NEWEST, barcode_of, parse_task
+from skerry.wire.entries import Row
+
+
+class _Use(NamedTuple):
+    attempt: int
+    serial: int
+    task: str
+
+
+class TaskIndex:
+    def __init__(self) -> None:
+        self._uses: dict[str, list[_Use]] = {}  # by barcode, oldest first
+
+    def add(self, row: Row) -> None:
+        """Call it with every row that is new to the ledger. A repeat does no harm."""
+        if parts := parse_task(row.task):
+            uses = self._uses.setdefault(parts.barcode, [])
+            if all(use.task != row.task for use in uses):
+                insort(uses, _Use(parts.attempt, row.serial, row.task))
+
+    def discard(self, task: str) -> None:
+        barcode = barcode_of(task)
+        if uses := [use for use in self._uses.get(barcode, ()) if use.task != task]:
+            self._uses[barcode] = uses
+        else:
+            self._uses.pop(barcode, None)
+
+    def listed(self, after: str) -> Iterator[str]:
+        """Tasks in the order of their barcodes and attempts, from after a task's id or a whole barcode."""
+        parts = parse_task(after)
+        start = (parts.barcode, parts.attempt) if parts else (after, ATTEMPT_MAX)
+        for barcode in sorted(barcode for barcode in self._uses if barcode >= start[0]):
+            yield from (
+                task for attempt, task in self.attempts(barcode).items() if (barcode, attempt) > start
+            )
+
+    def attempts(self, barcode: str) -> dict[int, str]:
+        """The task of each attempt, lowest first. Of two rows for one attempt, the later one counts."""
+        return {use.attempt: use.task for use in self._uses.get(barcode, ())}
+
+    def find(self, barcode: str, attempt: int = NEWEST) -> str | None:
+        uses = reversed(self._uses.get(barcode, ()))
+        return next((use.task for use in uses if attempt in (NEWEST, use.attempt)), None)
+
+    def resolve(self, ask: str) -> str | None:
+        """The task that is meant by a client's name for it. A task's id stands for itself."""
+        parts = parse_task(ask)
+        return self.find(parts.barcode, parts.attempt) if parts and not parts.nonce else ask
+
+    def superseded(self, task: str) -> bool:
+        """Whether the same request has a later row, as it can after more disks were lost than is allowed."""
+        parts = parse_task(task)
+        return parts is not None and self.find(parts.barcode, parts.attempt) != task
