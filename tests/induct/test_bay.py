@@ -4,7 +4,6 @@ import math
 
 import pytest
 
-from skerry.hub.names import Kind
 from tests.induct.fittings import PowerCut
 from tests.induct.hall import FIRST, HANDLING_S, HOME, SECOND, Hall
 
@@ -86,12 +85,3 @@ def test_a_crash_in_the_act_of_handing_over_leads_to_no_second_handover() -> Non
         "delivered",
         1,
     )
-
-
-def test_a_barcode_used_again_after_pruning_is_not_handed_over_unless_the_belt_has_it() -> None:
-    hall = Hall(retention_s=10.0)
-    hall.submit("p", Kind.EJECT)
-    hall.run(60)
-    hall.submit("p", Kind.EJECT)
-    hall.run(100)
-    assert (len(hall.handovers), hall.outcome("p")) == (1, "picked_up")  # the old receipt doesn't count

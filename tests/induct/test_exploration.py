@@ -51,7 +51,7 @@ def trust_the_disk(patch: pytest.MonkeyPatch) -> None:
 def trust_the_ledger_and_not_the_belt(patch: pytest.MonkeyPatch) -> None:
     def admit(self: Bay, row: Row, now: float, real: Callable[..., None] = Bay._admit) -> None:
         real(self, row, now)
-        self.parcels.setdefault(row.task, _Parcel(now))
+        self.parcels.setdefault(row.task, _Parcel(now, row.eject))
 
     patch.setattr(Bay, "_admit", admit)
 

@@ -5,6 +5,7 @@ import math
 import pytest
 
 from skerry.hub.orders import Order, Verdict
+from skerry.hub.task_id import barcode_of
 from skerry.induct import Protection, Query
 from tests.induct.fittings import DiskFate, Point
 from tests.induct.hall import EJECT, FIRST, HOME, SECOND, Hall
@@ -261,7 +262,7 @@ def test_finished_tasks_are_pruned_everywhere_and_a_stale_mirror_cannot_revive_t
     hall.run(3)
     for keeper in hall.inducts:
         assert hall.ask(keeper, "read", HOME, "p").verdict is Verdict.NOT_FOUND
-        assert not [key for key in hall.fittings[keeper].table if key.endswith("/p")]
+        assert not [key for key in hall.fittings[keeper].table if barcode_of(key).endswith("/p")]
 
 
 def test_a_ledger_stays_within_its_bound() -> None:
@@ -287,7 +288,7 @@ def test_a_mirror_whose_disk_keeps_failing_stops_taking_copies_and_recovers(
     hall.fittings[SECOND].failing = ""
     hall.submit("last")
     hall.run(40)
-    assert [key for key in hall.fittings[SECOND].table if not key.endswith("/")] == [f"{HOME}/last"]
+    assert [barcode_of(key) for key in hall.fittings[SECOND].table if key[-1] != "/"] == [f"{HOME}/last"]
 
 
 def test_idle_stations_send_and_write_nothing() -> None:

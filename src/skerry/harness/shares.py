@@ -100,7 +100,7 @@ class Shares:
                 self._advance(self._standings[entry.task], entry)
 
     def _admitted(self, arrival: Arrival) -> None:
-        """A parcel that none of our clients submitted is an outside client's, and is followed like any other."""
+        """A parcel that we did not submit is an outside client's. It is followed like any other."""
         ours = self._standings.get(replace(arrival, nonce="").task)
         standing = ours or self._enter(arrival)
         is_news, standing.saved = not standing.saved, True

@@ -11,7 +11,7 @@ _STATES = {Ending.DELIVERED: State.DELIVERED, Ending.CANCELLED: State.CANCELLED}
 
 
 def status_of(ledger: Ledger, task: str, floor: Floor, claimant: NodeId | None = None) -> TaskStatus:
-    """Of a task that has settled. Its outcome and eject station are the settled ones; the rest is the latest."""
+    """Of a task that has settled. Its outcome and eject station are the settled ones."""
     row, settled = ledger.rows[task], ledger.settled[task]
     barcode, attempt, _, _ = parse_task(task) or TaskId(task, 1, ledger.owner)
     state = _state(row, settled.end.ending, claimant)

@@ -54,7 +54,7 @@ class Parcel:
 
     @property
     def destinations(self) -> list[NodeId]:
-        """Where it may go: the last place that was acknowledged, and any whose request got no clear answer."""
+        """Where it may go: the last place that was acknowledged, and any that got no clear answer."""
         if not self.submit:
             return []
         if self.submit.outside:  # only its label shows what its client has asked for since
@@ -89,11 +89,8 @@ class Parcel:
             case Lot() if self.induct is None:
                 self.induct = event.node
             case Admit():
-                self.admit, self.induct, self.label = (
-                    self.admit or event,
-                    self.induct or event.induct,
-                    event.eject,
-                )
+                self.admit, self.induct = self.admit or event, self.induct or event.induct
+                self.label = event.eject
             case Redirect() | Redirected():
                 self.redirects.append(event)
             case Ack():

@@ -86,8 +86,6 @@ class Place(BaseModel):
 
 class Task(BaseModel):
     id: str = Field(description="The parcel's barcode.")
-    attempt: int
-    uid: str = Field(description="No other task, at any station or time, has the same.")
     induct: str
     eject: str
     cutoff: datetime | None
@@ -97,6 +95,8 @@ class Task(BaseModel):
     overdue: bool = Field(description="The carrier has been silent for too long.")
     last_seen: Place | None = Field(description="Where the carrier was last known to be.")
     reason: str | None = Field(description="Why it is undeliverable. Only `unconfirmed` may be corrected.")
+    attempt: int
+    uid: str = Field(description="No other task, at any station or time, has the same.")
     saved_at: datetime | None = Field(description="Null for a task that was recovered from the belt.")
     picked_up_at: datetime | None = Field(description="Null also if a crash at that moment lost the time.")
     ended_at: datetime | None = Field(description="When a station recorded the outcome.")
