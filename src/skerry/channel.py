@@ -9,6 +9,12 @@ tickets, so nothing recorded earlier is of use.
 Every start of a node is a new *life*, a random number, and a ticket is bound to the life that first used
 it. So once a message from a new life has been accepted, no straggler from an earlier one ever is. The
 ledger's recovery from a lost disk rests on that.
+
+An earlier life that is still running is a second copy of the node. A station never goes back to a life that
+it has seen superseded: it tells that copy to stop, and the copy raises `MustStop`. A robot only reports a
+second copy of a station, since it may have met the two in the wrong order, and no robot may stop a station.
+
+On a site the key is also derived from the plan, so only nodes that hold the same one understand each other.
 """
 
 import struct
@@ -20,12 +26,15 @@ from typing import Generic, NamedTuple, TypeVar
 from msgspec import DecodeError
 from msgspec.msgpack import Decoder, Encoder
 
-from skerry.hub.names import NodeId
+from skerry.hub.errors import MustStop
+from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.hub.ports import WIRE_MTU, Line, Setting
 
 M = TypeVar("M")
 
-_HEADER = struct.Struct("<HH?QQQ")  # sender, addressee, is a challenge, life, ticket, counter
+_HEADER = struct.Struct("<HHBQQQ")  # sender, addressee, kind, life, ticket, counter
+_MESSAGE, _CHALLENGE, _SUPERSEDED = range(3)  # the life in the last two kinds is the addressee's
+_SUPERSEDED_KEPT = 4
 _TAG_BYTES = 16
 _WINDOW = 64  # how far a packet may be overtaken
 _REPEAT_S = 1.0
@@ -54,6 +63,7 @@ class _Peer:
     ours: int = _NO_TICKET  # what we accept
     offer: int = _NO_TICKET  # replaces `ours` when it is first shown
     life: int = 0
+    superseded: tuple[int, ...] = ()  # its earlier lives
     highest: int = 0
     seen: int = 0  # bit k: counter `highest - k` has been accepted
 
@@ -68,7 +78,9 @@ class Channel(Generic[M]):
         self._line = line
         self._name = name
         self._decoder = decoder
-        self._key = blake2b(setting.site_key, digest_size=32, person=name.encode()).digest()
+        self._membership = membership = setting.membership
+        secret = setting.site_key + (membership.binding if membership else b"")
+        self._key = blake2b(secret, digest_size=32, person=name.encode()).digest()
         self._room = peers
         self._peers: dict[NodeId, _Peer] = {}
         self._sent: dict[int, _Sent] = {}
@@ -93,21 +105,29 @@ class Channel(Generic[M]):
         if len(packet) > WIRE_MTU:
             return self._drop("oversized")
         if len(packet) < _HEADER.size + _TAG_BYTES:
-            return self._drop("truncated")
+            return self._unauthentic(packet, "truncated")
         signed = packet[:-_TAG_BYTES]
         if not compare_digest(self._tag(signed), packet[-_TAG_BYTES:]):
-            return self._drop("forged")
-        sender, addressee, is_challenge, life, ticket, counter = _HEADER.unpack_from(signed)
+            return self._unauthentic(packet, "forged")
+        sender, addressee, kind, life, ticket, counter = _HEADER.unpack_from(signed)
         if addressee != self._me:
             return self._drop("misaddressed")
-        if is_challenge:
+        if self._membership and not self._membership.has(sender):
+            return self._drop("not_in_plan")
+        if kind == _CHALLENGE:
             return self._meet_challenge(sender, life, ticket, counter)
+        if kind == _SUPERSEDED:
+            return self._stop_if_superseded(sender, life)
         peer = self._peer(sender)
+        if life in peer.superseded and kind_of(self._me) is not Kind.ROBOT:
+            # If that life has ended, as is usual, then nobody heeds this.
+            self._emit(sender, _HEADER.pack(self._me, sender, _SUPERSEDED, life, _NO_TICKET, counter))
+            return self._drop("stale")
         if ticket == peer.offer != _NO_TICKET:
-            peer.ours, peer.offer, peer.life, peer.highest, peer.seen = ticket, _NO_TICKET, life, 0, 0
+            self._accept_life(sender, peer, life)
         if ticket == _NO_TICKET or (ticket, life) != (peer.ours, peer.life):
             peer.offer = peer.offer or self._fresh()
-            self._emit(sender, _HEADER.pack(self._me, sender, True, life, peer.offer, counter))
+            self._emit(sender, _HEADER.pack(self._me, sender, _CHALLENGE, life, peer.offer, counter))
             return self._drop("unticketed" if ticket == _NO_TICKET else "stale")
         if not _first_time(peer, counter):
             return self._drop("replayed")
@@ -115,6 +135,27 @@ class Channel(Generic[M]):
             return Received(sender, life, self._decoder.decode(signed[_HEADER.size :]))
         except (DecodeError, UnicodeDecodeError):
             return self._drop("malformed")
+
+    def _unauthentic(self, packet: bytes, why: str) -> Received[M] | None:
+        return None if self._membership and self._membership.on_unauthentic(packet) else self._drop(why)
+
+    def _accept_life(self, sender: NodeId, peer: _Peer, life: int) -> None:
+        if life in peer.superseded:  # it has answered a challenge that is newer than its successor
+            self._recorder.count("second_copy_heard")
+            difference = f"two copies of {name_of(sender)} are running"
+            self._recorder.event("second_copy", difference=difference, remedy="switch the old one off")
+        if peer.life not in (0, life):
+            earlier = (other for other in peer.superseded if other != life)
+            peer.superseded = (*earlier, peer.life)[-_SUPERSEDED_KEPT:]
+        peer.ours, peer.offer, peer.life, peer.highest, peer.seen = peer.offer, _NO_TICKET, life, 0, 0
+
+    def _stop_if_superseded(self, sender: NodeId, life: int) -> Received[M] | None:
+        if life != self.life or kind_of(sender) is Kind.ROBOT:
+            return self._drop("stale")
+        raise MustStop(
+            f"a second copy of {name_of(self._me)} is running, and {name_of(sender)} has gone over to it. "
+            "Leave this one off; or, if it is the right one, stop the other and start this one again"
+        )
 
     def _meet_challenge(self, sender: NodeId, life: int, offer: int, counter: int) -> Received[M] | None:
         sent = self._sent.get(counter)
@@ -134,7 +175,7 @@ class Channel(Generic[M]):
         ticket = self._peer(to).theirs
         self._sent[self._counter] = _Sent(to, ticket, body, at)
         self._sent.pop(self._counter - min(self._room, _WINDOW), None)
-        self._emit(to, _HEADER.pack(self._me, to, False, self.life, ticket, self._counter) + body)
+        self._emit(to, _HEADER.pack(self._me, to, _MESSAGE, self.life, ticket, self._counter) + body)
 
     def _emit(self, to: NodeId, signed: bytes) -> None:
         self._line.send(to, signed + self._tag(signed))

@@ -15,6 +15,8 @@ from typing import Any, TypeVar
 import httpx
 import tomli_w
 
+from skerry.site.folder import SiteFolder
+
 ROOT = Path(__file__).parents[2]
 MAP = ROOT / "scenarios" / "bench.map"
 SKERRY = [sys.executable, "-m", "skerry"]
@@ -76,6 +78,9 @@ class Bench:
         document = tomllib.loads(path.read_text())
         yield document
         path.write_text(tomli_w.dumps(document))
+        if name == "site" and not self.running:  # what `skerry plan apply` does for a site that is stopped
+            folder = SiteFolder(self.folder)
+            folder.save(folder.sign(folder.next_plan([folder.plan()]), None))
 
     def start(self, *names: str) -> None:
         for name in names:

@@ -24,6 +24,7 @@ _COMMANDS = {
     "induct": "node",
     "eject": "node",
     "init": "node",
+    "plan": "plan",
     "submit": "client",
     "status": "client",
     "cancel": "client",

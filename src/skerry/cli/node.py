@@ -54,7 +54,7 @@ def eject(config: Path) -> None:
 @click.option("--robots", default=3, help="How many robots the site has.")
 @click.option("--inducts", default=0, type=click.IntRange(0), help="Keep this many of the map's; 0: all.")
 @click.option("--ejects", default=0, type=click.IntRange(0), help="Keep this many of the map's; 0: all.")
-@click.option("--host", default="127.0.0.1", help="The address of every node, until you edit site.toml.")
+@click.option("--host", default="127.0.0.1", help="The address of every node, until you change the plan.")
 @click.option("--port", default=7400, type=click.IntRange(1, 65535), help="The first of the ports to use.")
 def init(map_path: Path, out: Path, robots: int, inducts: int, ejects: int, host: str, port: int) -> None:
     """Write a site's config files and keys from a map."""

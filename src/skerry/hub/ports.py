@@ -66,6 +66,25 @@ class Line(Protocol):
     def send(self, to: NodeId, message: bytes) -> None: ...
 
 
+class Datagram(bytes):
+    """A dock or wire message from a driver that can answer wherever it came from, whoever sent it."""
+
+    reply: Callable[[bytes], None]
+
+
+class Membership(Protocol):
+    """What a channel needs of the site's plan."""
+
+    @property
+    def binding(self) -> bytes:
+        """Goes into the channels' keys, so that only nodes on the same plan understand each other."""
+
+    def has(self, node: NodeId) -> bool: ...
+
+    def on_unauthentic(self, packet: bytes) -> bool:
+        """Takes each packet that fails its tag. True if it was part of the exchange of plans."""
+
+
 class Label(Struct, frozen=True):
     """What is printed on a parcel."""
 
@@ -194,6 +213,7 @@ class Setting:
     recorder: Recorder
     memo: Memo = _afresh
     equipment: Equipment = _IDEAL
+    membership: Membership | None = None  # None in an emulated run, whose nodes are fixed by its scenario
 
     @property
     def travel(self) -> TravelTimes:

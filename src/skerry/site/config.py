@@ -1,4 +1,4 @@
-"""A site's files: one `site.toml` that every node has a copy of, and a small file for each node.
+"""A site's files: the operator's `site.toml`, the signed plan made from it, and a small file for each node.
 
 Paths are relative to the file that names them. An unknown key, a wrong value or a file that is missing is an
 error that names the file and the key.
@@ -6,7 +6,8 @@ error that names the file and the key.
 
 import re
 import tomllib
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
@@ -15,6 +16,7 @@ from msgspec import Meta, Struct, field
 
 from skerry.hub.equipment import Equipment
 from skerry.hub.errors import BadInput
+from skerry.plan import RadioSettings, SignedPlan
 from skerry.site.udp import Address
 
 _T = TypeVar("_T")
@@ -33,27 +35,21 @@ class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 class FloorTable(_Table, frozen=True, kw_only=True):
     map: Path
     cell_m: Positive = 1.0
-    inducts: Annotated[int, Meta(ge=0)] = 0  # as in a scenario: keep this many of the map's; 0 keeps all
-    ejects: Annotated[int, Meta(ge=0)] = 0
+    closed: tuple[tuple[int, int, int, int], ...] = ()  # aisles, each as x and y of two opposite corners
 
 
-class RadioTable(_Table, frozen=True, kw_only=True):
-    channel: HostPort  # a multicast or broadcast address; the next port is used too
-    mtu: Annotated[int, Meta(ge=256, le=1472)] = 1200
-    kbit_s: Positive = 6000.0
-
-
-class Addresses(_Table, frozen=True, kw_only=True):
+class NodeTable(_Table, frozen=True, kw_only=True):
     dock: HostPort
     wire: HostPort | None = None  # stations
     http: HostPort | None = None  # induct stations
+    at: tuple[int, int] | None = None  # stations: x and y of its letter on the map
+    closed: bool | None = None  # eject stations
 
 
 class SiteFile(_Table, frozen=True, kw_only=True):
-    key_file: Path
     floor: FloorTable
-    radio: RadioTable
-    nodes: Mapping[str, Mapping[str, Any]]  # each is converted to Addresses, so that an error can name it
+    radio: RadioSettings
+    nodes: Mapping[str, Mapping[str, Any]]  # each is converted to a NodeTable, so that an error can name it
     handling_s: Positive = 3.0
     equipment: Equipment = Equipment()
     strategy: str | None = None
@@ -92,7 +88,9 @@ class Tls(_Table, frozen=True, kw_only=True):
 
 class EjectFile(_Table, frozen=True, kw_only=True):
     name: str
-    site: Path
+    site_id: str
+    plan: Path  # the node runs on this or on its disk's, whichever is newer
+    key_file: Path
     disk: Path
     log_level: Literal["debug", "info", "warning", "error"] = "info"
 
@@ -108,6 +106,24 @@ class RobotFile(EjectFile, frozen=True, kw_only=True):
     radio_interface: str
     deck_memory: Path
     vehicle: Bench | Vda5050
+
+
+@contextmanager
+def blaming(path: Path, key: str = "") -> Iterator[None]:
+    """Names the file and the key in an error that doesn't know them."""
+    try:
+        yield
+    except BadInput as error:
+        raise type(error)(f"{path}: {key + ': ' if key else ''}{error}") from None
+
+
+def read_plan(path: Path, site: str | None = None) -> SignedPlan:
+    try:
+        data = path.read_bytes()
+    except OSError as error:
+        raise BadInput(f"{path}: can't read it: {error.strerror}") from None
+    with blaming(path):
+        return SignedPlan.read(data, site)
 
 
 def read_file(path: Path, shape: type[_T]) -> _T:

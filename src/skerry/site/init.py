@@ -1,24 +1,27 @@
-"""Writes a new site's files from a map: its keys, `site.toml`, and one file for each node.
+"""Writes a new site's folder from a map, and adds nodes to an existing one's `site.toml`.
 
-As written they run on one machine, with bench vehicles. A real site then edits the addresses in `site.toml`
-and each robot's `[vehicle]`, and gives each machine only the files that its node names.
+As written, a site runs on one machine with bench vehicles. A real site then edits the addresses in
+`site.toml` and each robot's `[vehicle]`, runs `skerry plan apply`, and gives each machine only the files
+that its node's own file names.
 """
 
+import itertools
 import json
 import secrets
-import shutil
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
-import tomli_w
 
 from skerry.hub.errors import BadInput
-from skerry.hub.floor import read_floor
-from skerry.hub.names import CAPACITY, Kind, name_of
-from skerry.site.config import address_of
+from skerry.hub.floor import Floor, read_floor
+from skerry.hub.names import CAPACITY, Kind, NodeId, id_of, kind_of, name_of
+from skerry.site.config import SiteFile, address_of, blaming, read_file
+from skerry.site.draft import LETTERS, LINKS, cell_at
+from skerry.site.folder import SiteFolder, write_file, write_toml
 
 _GROUP = "239.255.83.75"  # administratively scoped (RFC 2365)
+_MAP_HEADER_LINES = 4
 
 
 def write_site(
@@ -30,68 +33,91 @@ def write_site(
         raise BadInput(f"--robots {robots}: expected 1 to {CAPACITY[Kind.ROBOT]}")
     if out.exists() and (not out.is_dir() or any(out.iterdir())):
         raise BadInput(f"{out}: expected a new or empty folder, so that no site's keys are overwritten")
-
-    def addresses(*links: str) -> dict[str, str]:
-        chosen = {link: f"{host}:{next(ports)}" for link in links}
-        for address in chosen.values():
-            address_of(address)
-        return chosen
-
     channel = f"{_GROUP}:{next(ports)}"
-    nodes: dict[str, dict[str, str]] = {}
-    own: dict[str, dict[str, object]] = {}
-    for name in _names(Kind.INDUCT, len(floor.inducts)):
-        nodes[name] = addresses("http", "dock", "wire")
-        own[name] = {
-            "belt_memory": f"state/{name}.belt",
-            "radio_interface": host,
-            "token_file": "api.token",
-        }
-    for name in _names(Kind.EJECT, len(floor.ejects)):
-        nodes[name] = addresses("dock", "wire")
-        own[name] = {}
+    next(ports)  # the radio uses two
+    places = {station: floor.xy(floor.cell_of(station)) for station in (*floor.induct_ids, *floor.eject_ids)}
     free = np.flatnonzero(floor.reachable)
-    for number, name in enumerate(_names(Kind.ROBOT, robots)):
-        nodes[name] = addresses("dock")
-        start = floor.xy(int(free[(2 * number + 1) * free.size // (2 * robots)]))
-        own[name] = {
-            "deck_memory": f"state/{name}.deck",
-            "radio_interface": host,
-            "vehicle": {"kind": "bench", "start": start, "speed_m_s": 1.5},
-        }
-    site = {
-        "key_file": "site.key",
-        "handling_s": 3.0,
-        "floor": {"map": "floor.map", "cell_m": 1.0, "inducts": inducts, "ejects": ejects},
-        "radio": {"channel": channel, "mtu": 1200, "kbit_s": 6000},
-        "induct": {"queue": 16},
-        "nodes": nodes,
-    }
-    token = secrets.token_urlsafe(32)
-    urls = {name: f"http://{links['http']}" for name, links in nodes.items() if "http" in links}
+    places |= {n: floor.xy(int(free[(2 * n + 1) * free.size // (2 * robots)])) for n in range(robots)}
+    tables = [_node_table(node, at, host, ports) for node, at in places.items()]
     try:
         out.mkdir(parents=True, exist_ok=True)
-        shutil.copyfile(map_path, out / "floor.map")
-        _write_secret(out / "site.key", secrets.token_hex(32))
-        _write_secret(out / "api.token", token)
-        _write_secret(out / "endpoints.json", json.dumps({"inducts": urls, "token": token}, indent=2))
-        _write_toml(out / "site.toml", site)
-        for name, keys in own.items():
-            common = {"name": name, "site": "site.toml", "disk": f"state/{name}.db"}
-            _write_toml(out / f"{name}.toml", common | keys)
     except OSError as error:
         raise BadInput(f"{out}: can't write the site: {error}") from None
-    return list(nodes)
+
+    folder, token = SiteFolder(out), secrets.token_urlsafe(32)
+    for path, secret in (
+        (folder.key_file, secrets.token_hex(32)),
+        (out / "site.key", secrets.token_hex(32)),
+        (out / "api.token", token),
+        (folder.endpoints_file, json.dumps({"inducts": {}, "token": token})),
+    ):
+        write_file(path, f"{secret}\n".encode(), secret=True)
+    write_file(out / "floor.map", _drawn(floor).encode())
+    head = {
+        "handling_s": 3.0,
+        "floor": {"map": "floor.map", "cell_m": 1.0, "closed": []},
+        "radio": {"channel": channel, "mtu": 1200, "kbit_s": 6000},
+        "induct": {"queue": 16},
+    }
+    write_toml(folder.draft_file, head)
+    _append(folder.draft_file, "".join(tables))
+    signed = folder.sign(folder.next_plan([]), None)
+    folder.save(signed)
+    for node, at in places.items():
+        folder.write_node_file(node, signed.site, host, at)
+    return list(map(name_of, places))
 
 
-def _names(kind: Kind, count: int) -> Iterator[str]:
-    return map(name_of, range(kind, kind + count))
+def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | None) -> Path:
+    """Gives a new node the next name, and writes its own file. Nothing runs it until the plan is applied."""
+    signed, site = folder.plan(), read_file(folder.draft_file, SiteFile)
+    floor = read_floor(site.floor.map)
+    with blaming(folder.draft_file, "nodes"):
+        used = {*signed.plan.nodes, *map(id_of, site.nodes)}
+        written = [
+            table[link] for table in site.nodes.values() for link in LINKS[Kind.INDUCT] if link in table
+        ]
+        addresses = [address_of(str(text)) for text in written]
+    node = 1 + max((other for other in used if kind_of(other) is kind), default=kind - 1)
+    if node - kind >= CAPACITY[kind]:
+        raise BadInput(f"the site has used all {CAPACITY[kind]} names for {kind.name.lower()}s")
+    lines = site.floor.map.read_text(encoding="ascii").splitlines()
+    with blaming(site.floor.map, "--at"):
+        cell, (x, y) = cell_at(floor, *at), at
+        row = lines[_MAP_HEADER_LINES + y]
+        vacant = row[x] in (".", LETTERS.get(kind)) and all(
+            t.get("at") != [x, y] for t in site.nodes.values()
+        )
+        if not floor.reachable[cell] or (kind in LETTERS and not vacant):
+            raise BadInput(f"[{x}, {y}]: expected a vacant floor cell from which the stations can be reached")
+    host = host or next((address[0] for address in addresses), "127.0.0.1")
+    ports = itertools.count(1 + max((address[1] for address in addresses), default=7401))
+    _append(folder.draft_file, _node_table(node, at, host, ports))
+    if kind in LETTERS:
+        lines[_MAP_HEADER_LINES + y] = row[:x] + LETTERS[kind] + row[x + 1 :]
+        write_file(site.floor.map, "\n".join([*lines, ""]).encode())
+    return folder.write_node_file(node, signed.site, host, at)
 
 
-def _write_toml(path: Path, document: Mapping[str, object]) -> None:
-    path.write_text(tomli_w.dumps(document), encoding="utf-8")
+def _node_table(node: NodeId, at: tuple[int, int], host: str, ports: Iterator[int]) -> str:
+    """As text, so that adding it to `site.toml` keeps the operator's comments."""
+    lines = ["", f"[nodes.{name_of(node)}]"]
+    if kind_of(node) in LETTERS:
+        lines.append(f"at = {list(at)}")
+    for link in LINKS[kind_of(node)]:
+        address_of(address := f"{host}:{next(ports)}")
+        lines.append(f'{link} = "{address}"')
+    return "\n".join([*lines, ""])
 
 
-def _write_secret(path: Path, text: str) -> None:
-    path.touch(mode=0o600)
-    path.write_text(text + "\n", encoding="ascii")
+def _append(path: Path, text: str) -> None:
+    write_file(path, path.read_bytes() + text.encode())
+
+
+def _drawn(floor: Floor) -> str:
+    """The map with only the stations that were kept."""
+    grid = np.where(floor.free, ".", "@")
+    for letter, cells in (("E", floor.inducts), ("S", floor.ejects), ("C", floor.chargers)):
+        grid.flat[list(cells)] = letter
+    header = f"type octile\nheight {floor.height}\nwidth {floor.width}\nmap\n"
+    return header + "".join("".join(row) + "\n" for row in grid)

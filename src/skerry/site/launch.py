@@ -1,18 +1,42 @@
-"""Starts one node from its config file, on the drivers in `hardware`."""
+"""Starts one node from its config file, on the drivers in `hardware`.
+
+Each version of the plan is one incarnation of the node. When it has fetched a newer plan, the incarnation
+ends, its sockets are closed, and the next is built from the disk in the same process.
+"""
 
 import logging
+import math
 import socket
 import ssl
+from collections.abc import Callable
+from contextlib import ExitStack, closing
 from pathlib import Path
 from time import monotonic
 from typing import NoReturn
 
+import numpy as np
+
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Cell, Floor
-from skerry.hub.names import Kind
-from skerry.site.config import Bench, EjectFile, InductFile, RobotFile, Tls, read_file, read_token
+from skerry.hub.names import Kind, id_of, kind_of
+from skerry.plan import LabelledDisk, PlanChanged, SignedPlan, choose_plan, describe
+from skerry.site.config import (
+    Bench,
+    EjectFile,
+    InductFile,
+    RobotFile,
+    Tls,
+    address_of,
+    blaming,
+    read_file,
+    read_key,
+    read_plan,
+    read_token,
+)
 from skerry.site.disk import SqliteDisk
+from skerry.site.draft import cell_at
 from skerry.site.eject import run_eject
+from skerry.site.folder import SiteFolder
 from skerry.site.hardware.bell import Bell
 from skerry.site.hardware.bench import BenchChassis
 from skerry.site.hardware.carrier import Carrier, CarrierDock, read_deck
@@ -20,91 +44,161 @@ from skerry.site.hardware.chassis import Chassis
 from skerry.site.hardware.radio import UdpRadio
 from skerry.site.hardware.stand import Stand, StandBelt
 from skerry.site.logs import log_as
-from skerry.site.plan import Plan, blaming
+from skerry.site.resolved import ResolvedConfig
 from skerry.site.robot import run_robot
 from skerry.site.udp import Address, UdpLine, bind_udp
 
 log = logging.getLogger(__name__)
 
 
+class _Process:
+    """What outlives a change of plan: the node's own file, and its disks."""
+
+    def __init__(self, path: Path, node: EjectFile, kind: Kind) -> None:
+        log_as(node.name, node.log_level)
+        self._node = node
+        with blaming(path, "name"):
+            self._me = id_of(node.name)
+            if kind_of(self._me) is not kind:
+                raise BadInput(f"expected one of the {kind.name.lower()}s, not {node.name}")
+        self._given = read_plan(node.plan, node.site_id)
+        self._key = read_key(node.key_file)
+        self.disk = self.open_disk(node.disk, "state")
+        _warn_of_unapplied_edits(SiteFolder(node.plan), self._given)
+
+    def open_disk(self, path: Path, holds: str) -> LabelledDisk:
+        disk = SqliteDisk(path)
+        with blaming(path):
+            return LabelledDisk(disk, self._node.site_id, self._me, holds)
+
+    def run(self, incarnation: Callable[[ResolvedConfig, ExitStack], None]) -> NoReturn:
+        while True:
+            with blaming(self._node.plan):
+                signed = choose_plan(self._me, self.disk, self._given)
+            try:
+                with ExitStack() as opened:
+                    incarnation(ResolvedConfig(signed, self._node.plan, self._me, self._key), opened)
+            except PlanChanged as change:
+                log.info("plan_changed", extra={"plan_version": change.plan.version})
+                self._given = change.plan
+
+
 def launch_robot(path: Path) -> NoReturn:
     node = read_file(path, RobotFile)
-    plan = _plan(path, node, Kind.ROBOT)
-    setting, floor, bell = plan.setting, plan.setting.floor, Bell()
-    disk, memory = SqliteDisk(node.disk), SqliteDisk(node.deck_memory)
-    chassis: Chassis
-    with blaming(path, "vehicle"):
-        if isinstance(node.vehicle, Bench):
-            start, last = _start_cell(floor, *node.vehicle.start), read_deck(memory).cell
-            cell = start if last is None else last
-            chassis = BenchChassis(floor, cell, node.vehicle.speed_m_s, setting.handling_s)
-        else:
-            from skerry.site.hardware.mqtt import MqttChassis  # only such a robot pays for the MQTT client
+    process = _Process(path, node, Kind.ROBOT)
+    disk, memory, bell = process.disk, process.open_disk(node.deck_memory, "deck"), Bell()
 
-            chassis = MqttChassis(floor, node.vehicle, bell.ring)
-    carrier = Carrier(setting, chassis, memory, bell, monotonic)
-    dock = CarrierDock(bind_udp(plan.docks[setting.me]), setting, plan.docks, carrier)
-    radio = _radio(plan, node.radio_interface)
-    log.info("started")
-    run_robot(setting, plan.strategy, plan.robot_rules, radio=radio, dock=dock, vehicle=carrier, disk=disk)
+    def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
+        setting, floor = config.setting, config.setting.floor
+        chassis: Chassis
+        with blaming(path, "vehicle"):
+            if isinstance(node.vehicle, Bench):
+                cell = _bench_cell(floor, node.vehicle, read_deck(memory).cell)
+                chassis = BenchChassis(floor, cell, node.vehicle.speed_m_s, setting.handling_s)
+            else:
+                from skerry.site.hardware.mqtt import MqttChassis  # only such a robot pays for the client
+
+                chassis = opened.enter_context(closing(MqttChassis(floor, node.vehicle, bell.ring)))
+        carrier = Carrier(setting, chassis, memory, bell, monotonic)
+        sock = opened.enter_context(bind_udp(config.docks[setting.me]))
+        dock, radio = CarrierDock(sock, setting, config.docks, carrier), _radio(config, node, opened)
+        log.info("started", extra={"plan_version": config.version})
+        run_robot(
+            setting, config.strategy, config.robot_rules, radio=radio, dock=dock, vehicle=carrier, disk=disk
+        )
+
+    process.run(incarnation)
 
 
 def launch_induct(path: Path) -> NoReturn:
     from skerry.site.induct import Api, run_induct  # only an induct station pays for the web framework
 
     node = read_file(path, InductFile)
-    plan = _plan(path, node, Kind.INDUCT)
-    setting, me = plan.setting, plan.setting.me
+    process = _Process(path, node, Kind.INDUCT)
     with blaming(path, "tls"):
         tls = () if node.tls is None else _checked(node.tls)
-    token, disk = read_token(node.token_file), SqliteDisk(node.disk)
-    api = Api(_listen(plan.https[me]), token, *tls)
-    dock = UdpLine(bind_udp(plan.docks[me]), plan.docks)
-    wire = UdpLine(bind_udp(plan.wires[me]), plan.wires)
-    belt = StandBelt(Stand(setting, plan.docks), SqliteDisk(node.belt_memory))
-    radio = _radio(plan, node.radio_interface)
-    log.info("started", extra={"url": "{}://{}:{}".format("https" if tls else "http", *plan.https[me])})
-    if (mirrors := len(plan.induct_rules.mirrors[me])) < 2:
-        lacks = "no task is taken while the mirror is down" if mirrors else "a lost disk loses the ledger"
-        log.warning("protection_lacking", extra={"why": f"with fewer than three induct stations, {lacks}"})
-    run_induct(
-        setting,
-        plan.strategy,
-        plan.induct_rules,
-        api,
-        radio=radio,
-        belt=belt,
-        dock=dock,
-        wire=wire,
-        disk=disk,
-    )
+    token, memory = read_token(node.token_file), process.open_disk(node.belt_memory, "belt")
+
+    def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
+        setting, me = config.setting, config.setting.me
+        api = Api(opened.enter_context(_listen(config.https[me])), token, *tls)
+        dock, wire = _lines(config, opened)
+        belt = StandBelt(opened.enter_context(closing(Stand(setting, config.docks))), memory)
+        radio = _radio(config, node, opened)
+        url = "{}://{}:{}".format("https" if tls else "http", *config.https[me])
+        log.info("started", extra={"url": url, "plan_version": config.version})
+        if (mirrors := len(config.induct_rules.mirrors[me])) < 2:
+            lacks = "no task is taken while the mirror is down" if mirrors else "a lost disk loses the ledger"
+            log.warning(
+                "protection_lacking", extra={"why": f"with fewer than three induct stations, {lacks}"}
+            )
+        run_induct(
+            setting,
+            config.strategy,
+            config.induct_rules,
+            api,
+            radio=radio,
+            belt=belt,
+            dock=dock,
+            wire=wire,
+            disk=process.disk,
+        )
+
+    process.run(incarnation)
 
 
 def launch_eject(path: Path) -> NoReturn:
-    node = read_file(path, EjectFile)
-    plan = _plan(path, node, Kind.EJECT)
-    setting, disk = plan.setting, SqliteDisk(node.disk)
-    dock = UdpLine(bind_udp(plan.docks[setting.me]), plan.docks)
-    wire = UdpLine(bind_udp(plan.wires[setting.me]), plan.wires)
-    chute = Stand(setting, plan.docks)
-    log.info("started")
-    run_eject(setting, plan.eject_rules, chute=chute, dock=dock, wire=wire, disk=disk)
+    process = _Process(path, read_file(path, EjectFile), Kind.EJECT)
+
+    def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
+        dock, wire = _lines(config, opened)
+        chute = opened.enter_context(closing(Stand(config.setting, config.docks)))
+        log.info("started", extra={"plan_version": config.version})
+        run_eject(config.setting, config.eject_rules, chute=chute, dock=dock, wire=wire, disk=process.disk)
+
+    process.run(incarnation)
 
 
-def _plan(path: Path, node: EjectFile, kind: Kind) -> Plan:
-    log_as(node.name, node.log_level)
-    return Plan(path, node, kind)
+def _warn_of_unapplied_edits(folder: SiteFolder, given: SignedPlan) -> None:
+    """On a machine that has the operator's files too, somebody may expect a restart to apply them."""
+    try:
+        changes = describe(given.plan, folder.next_plan([given])) if folder.draft_file.exists() else []
+    except BadInput as error:
+        changes = [str(error)]
+    if changes:
+        difference = f"{folder.draft_file} or its map differs from plan version {given.version}: {changes[0]}"
+        log.warning(
+            "edits_not_applied", extra={"difference": difference, "remedy": "run `skerry plan apply`"}
+        )
 
 
-def _radio(plan: Plan, interface: str) -> UdpRadio:
-    return UdpRadio(plan.channel, interface, plan.site.radio.mtu, plan.site.radio.kbit_s)
+def _lines(config: ResolvedConfig, opened: ExitStack) -> tuple[UdpLine, UdpLine]:
+    """A station's dock link and wire."""
+    dock, wire = (
+        UdpLine(opened.enter_context(bind_udp(addresses[config.setting.me])), addresses)
+        for addresses in (config.docks, config.wires)
+    )
+    return dock, wire
 
 
-def _start_cell(floor: Floor, x: int, y: int) -> Cell:
-    cell = y * floor.width + x
-    if not (0 <= x < floor.width and 0 <= y < floor.height) or not floor.reachable[cell]:
-        raise BadInput(f"start = [{x}, {y}]: expected a floor cell from which the stations can be reached")
-    return cell
+def _radio(config: ResolvedConfig, node: InductFile | RobotFile, opened: ExitStack) -> UdpRadio:
+    radio = UdpRadio(
+        address_of(config.radio.channel), node.radio_interface, config.radio.mtu, config.radio.kbit_s
+    )
+    return opened.enter_context(closing(radio))
+
+
+def _bench_cell(floor: Floor, vehicle: Bench, last: Cell | None) -> Cell:
+    """Where a bench vehicle stands. One that is in an aisle that has been closed is pushed out of it."""
+    if last is None:
+        start = cell_at(floor, *vehicle.start)
+        if not floor.reachable[start]:
+            raise BadInput(
+                f"start = {list(vehicle.start)}: expected a floor cell from which the stations can be reached"
+            )
+        return start
+    cells: list[Cell] = np.flatnonzero(floor.reachable).tolist()
+    return last if floor.reachable[last] else min(cells, key=lambda c: math.dist(floor.xy(c), floor.xy(last)))
 
 
 def _listen(address: Address) -> socket.socket:

@@ -84,7 +84,7 @@ class LogRecorder:
 
     def event(self, ev: str, **fields: object) -> None:
         # Nested, because `logging` refuses a field whose name is one of its own.
-        log.info(ev, extra={"fields": fields})
+        log.log(logging.WARNING if "remedy" in fields else logging.INFO, ev, extra={"fields": fields})
 
     def count(self, counter: str, by: int = 1) -> None:
         self._counts[counter] += by

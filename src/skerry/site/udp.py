@@ -7,9 +7,11 @@ what matters. Nothing here trusts a sender's address: messages are authenticated
 import socket
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import partial
 
 from skerry.hub.errors import BadInput
 from skerry.hub.names import NodeId
+from skerry.hub.ports import Datagram
 
 Address = tuple[str, int]
 
@@ -38,14 +40,18 @@ class UdpInbox:
         return self._sock.fileno()
 
     def drain(self) -> list[bytes]:
-        datagrams = []
-        receive = self._sock.recv
+        datagrams: list[bytes] = []
         try:
             for _ in range(DRAIN_LIMIT):
-                datagrams.append(receive(DATAGRAM_BYTES))
+                datagrams.append(self._answerable(*self._sock.recvfrom(DATAGRAM_BYTES)))
         except OSError:
             pass
         return datagrams
+
+    def _answerable(self, data: bytes, source: Address) -> Datagram:
+        datagram = Datagram(data)
+        datagram.reply = partial(self._send, address=source)
+        return datagram
 
     def _send(self, datagram: bytes, address: Address) -> None:
         with suppress(OSError):

@@ -64,7 +64,12 @@ async def serve(app: ASGIApp, api: Api, plugged: Callable[[], bool]) -> None:
         ssl_keyfile=api.private_key,
     )
     await _warm_up(app, api.token)
-    await Server(config).serve([api.listener])
+    server = Server(config)
+    try:
+        await server.serve([api.listener])
+    finally:  # the process may live on with a new plan, and no client is to wait on a dead connection
+        for connection in list(server.server_state.connections):
+            connection.transport.abort()
 
 
 class _Connection(HttpToolsProtocol):

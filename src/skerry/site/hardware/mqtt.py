@@ -56,6 +56,12 @@ class MqttChassis:
         client.connect_async(*address_of(config.broker), keepalive=_KEEP_ALIVE_S)
         client.loop_start()
 
+    def close(self) -> None:
+        """Stops the vehicle, since the broker sends no last will after an orderly disconnection."""
+        self._publish("instantActions", instant("cancelOrder"))
+        self._client.disconnect()
+        self._client.loop_stop()
+
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         while self._heard:
             if (message := self._heard.popleft()) is None:

@@ -41,6 +41,10 @@ class UdpRadio:
         with suppress(OSError):
             self._out.sendto(frame, self._urgent_channel if urgent else self._background_channel)
 
+    def close(self) -> None:
+        for sock in (self._urgent, self._background, self._out):
+            sock.close()
+
     def fileno(self) -> int:
         return self._urgent.fileno()
 

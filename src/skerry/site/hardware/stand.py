@@ -37,6 +37,9 @@ class Stand:
         self._sock.settimeout(_REPEAT_S)
         self._free_at = 0.0
 
+    def close(self) -> None:
+        self._sock.close()
+
     def take(self, task: str, robot: NodeId) -> bool:
         hold = self.hold(task, robot, loading=False)
         if hold is not None:

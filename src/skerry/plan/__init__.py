@@ -1,0 +1,28 @@
+"""The site plan: which nodes a site has, where they stand, their addresses, the floor and the settings.
+
+A plan is a signed record with a version (`record`). Each version follows from the earlier ones by rules that
+keep every name's meaning (`change`). Each node keeps its plan on its disk, under a label that says whose disk
+it is (`store`). Two nodes talk over a dock link or the wire only while they hold the same plan; the one that
+is behind first fetches the other's (`exchange`), and then starts again from its disk, as after a crash.
+"""
+
+from skerry.plan.change import Draft, describe, successor
+from skerry.plan.exchange import PlanChanged, PlanExchange
+from skerry.plan.record import Member, RadioSettings, Settings, SignedPlan, SitePlan, Status
+from skerry.plan.store import LabelledDisk, choose_plan
+
+__all__ = [
+    "Draft",
+    "LabelledDisk",
+    "Member",
+    "PlanChanged",
+    "PlanExchange",
+    "RadioSettings",
+    "Settings",
+    "SignedPlan",
+    "SitePlan",
+    "Status",
+    "choose_plan",
+    "describe",
+    "successor",
+]

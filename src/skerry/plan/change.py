@@ -1,0 +1,136 @@
+"""How one version of a plan follows from others.
+
+The invariant is that a name means one node for ever. So a later plan holds every name of an earlier one, a
+removed node stays removed, and a station stays on its cell. The operator's command checks that before it
+signs, and each node checks it again against its own plan, which may be one that the command never saw.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec import to_builtins
+
+from skerry.hub.errors import BadInput
+from skerry.hub.names import Kind, NodeId, kind_of, name_of, number_of
+from skerry.plan.record import Layout, Member, Settings, SitePlan, Status
+
+
+class Draft(NamedTuple):
+    """What an operator wants the site to be. It holds only the nodes that are to exist."""
+
+    layout: Layout
+    nodes: Mapping[NodeId, Member]
+    settings: Settings
+
+
+def successor(draft: Draft, earlier: Sequence[SitePlan]) -> SitePlan:
+    """The plan that follows all of `earlier`. There are several if parts of the site hold different ones."""
+    known: dict[NodeId, Member] = {}
+    for plan in sorted(earlier, key=lambda plan: plan.version):
+        known |= plan.nodes
+    nodes = {
+        node: draft.nodes.get(node) or Member(cell=known[node].cell, status=Status.REMOVED)
+        for node in sorted({*known, *draft.nodes})
+    }
+    version = 1 + max((plan.version for plan in earlier), default=0)
+    new = SitePlan(version=version, layout=draft.layout, nodes=nodes, settings=draft.settings)
+    for old in earlier:
+        check_succession(old, new)
+    _check_stations(new)
+    return new
+
+
+def check_succession(old: SitePlan, new: SitePlan) -> None:
+    """Raises unless every name and cell of the old plan means the same in the new one."""
+    was, now = ((plan.layout.width, plan.layout.height, plan.layout.cell_m) for plan in (old, new))
+    if was != now:
+        raise BadInput(
+            "floor: the map was {} by {} cells of {} m, and is now {} by {} of {} m. ".format(*was, *now)
+            + "Nodes name places by their cells, so keep the size and mark unused floor as shelving"
+        )
+    for node, before in old.nodes.items():
+        name, after = name_of(node), new.nodes.get(node)
+        if after is None:
+            raise BadInput(f"nodes.{name}: version {old.version} has it, and version {new.version} never did")
+        if after.removed:
+            continue
+        if before.removed:
+            raise BadInput(
+                f"nodes.{name}: it was removed, and a name is never used again. "
+                f"Call the new node {_next_name(new, kind_of(node))}"
+            )
+        if before.cell != after.cell:
+            raise BadInput(
+                f"nodes.{name}.at: it stands at {old.layout.place(before.cell)}, not at "
+                f"{new.layout.place(after.cell)}, and saved tasks rely on that. To move a station, "
+                f"add {_next_name(new, kind_of(node))} in the new place and remove {name}"
+            )
+
+
+def describe(old: SitePlan, new: SitePlan) -> list[str]:
+    """Each difference as a line for the operator. Empty if only the version differs."""
+    return [*_node_changes(old, new), *_floor_changes(old.layout, new.layout), *_setting_changes(old, new)]
+
+
+def _check_stations(plan: SitePlan) -> None:
+    for kind in (Kind.INDUCT, Kind.EJECT):
+        if not plan.existing(kind):
+            raise BadInput(f"nodes: expected at least one {kind.name.lower()} station")
+        for number, node in enumerate(node for node in plan.nodes if kind_of(node) is kind):
+            if number_of(node) != number:
+                expected = name_of(kind + number)
+                raise BadInput(f"nodes.{name_of(node)}: stations are numbered in turn, so call it {expected}")
+    floor = plan.floor()
+    places = {floor.cell_of(station): name_of(station) for station in (*floor.induct_ids, *floor.eject_ids)}
+    for cell, what in (places | dict.fromkeys(floor.chargers, "the charger")).items():
+        if not (floor.free.flat[cell] and floor.reachable[cell]):
+            raise BadInput(
+                f"floor: {what} at {plan.layout.place(cell)} can't be reached from "
+                f"{name_of(floor.induct_ids[0])}. Leave a way open, or remove it"
+            )
+
+
+def _next_name(plan: SitePlan, kind: Kind) -> str:
+    return name_of(1 + max(node for node in plan.nodes if kind_of(node) is kind))
+
+
+def _node_changes(old: SitePlan, new: SitePlan) -> Iterator[str]:
+    for node, after in new.nodes.items():
+        name, before = name_of(node), old.nodes.get(node)
+        if after.removed:
+            if before is None or not before.removed:
+                yield f"remove {name}, for good"
+        elif before is None:
+            yield f"add {name}" + ("" if after.cell is None else f" at {new.layout.place(after.cell)}")
+        else:
+            if before.status is not after.status:
+                yield f"{'close' if after.status is Status.CLOSED else 'reopen'} {name}"
+            for link in ("dock", "wire", "http"):
+                if (was := getattr(before, link)) != (now := getattr(after, link)):
+                    yield f"move {name}'s {link} address from {was} to {now}"
+
+
+def _floor_changes(old: Layout, new: Layout) -> Iterator[str]:
+    was, now = old.free_cells(), new.free_cells()
+    for verb, cells in (("close", was & ~now), ("open", now & ~was)):
+        ys, xs = cells.nonzero()
+        if xs.size:
+            yield f"{verb} {xs.size} cells within x={xs.min()} to {xs.max()}, y={ys.min()} to {ys.max()}"
+    for verb, some, others in (("add a", new, old), ("remove the", old, new)):
+        for cell in sorted({*some.chargers} - {*others.chargers}):
+            yield f"{verb} charger at {new.place(cell)}"
+
+
+def _setting_changes(old: SitePlan, new: SitePlan) -> Iterator[str]:
+    was, now = (dict(_flattened(to_builtins(plan.settings), "")) for plan in (old, new))
+    for key in sorted({*was, *now}):
+        if was.get(key) != now.get(key):
+            yield f"set {key} from {was.get(key, 'its default')} to {now.get(key, 'its default')}"
+
+
+def _flattened(value: object, key: str) -> Iterator[tuple[str, object]]:
+    if isinstance(value, dict):
+        for inner, item in value.items():
+            yield from _flattened(item, f"{key}.{inner}".lstrip("."))
+    elif value is not None:
+        yield key, value

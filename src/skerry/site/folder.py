@@ -1,0 +1,95 @@
+"""The operator's folder for a site: what is edited, the signing key, and the files that nodes are given.
+
+site.toml, floor.map    edited by the operator; `skerry plan apply` makes a plan of them
+plan.key                signs plans; no node needs it, so it stays here
+site.plan               the newest signed plan, which a node needs for its first start
+NAME.toml               one node's own settings
+site.key, api.token     the secrets that nodes' files name
+endpoints.json          where clients find the induct stations
+"""
+
+import json
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import tomli_w
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from skerry.hub.errors import BadInput
+from skerry.hub.names import Kind, NodeId, kind_of, name_of
+from skerry.plan import SignedPlan, SitePlan, successor
+from skerry.plan.record import site_of
+from skerry.site.config import read_key, read_plan
+from skerry.site.draft import read_draft
+
+
+class SiteFolder:
+    def __init__(self, path: Path) -> None:
+        self.path = path.parent if path.is_file() else path  # SKERRY_SITE may name its endpoints.json
+        self.draft_file = self.path / "site.toml"
+        self.plan_file = self.path / "site.plan"
+        self.key_file = self.path / "plan.key"
+        self.endpoints_file = self.path / "endpoints.json"
+
+    def plan(self) -> SignedPlan:
+        return read_plan(self.plan_file)
+
+    def next_plan(self, earlier: Sequence[SignedPlan]) -> SitePlan:
+        """What `site.toml` and the map ask for, as the successor of these plans."""
+        draft = read_draft(self.draft_file)
+        try:
+            return successor(draft, [signed.plan for signed in earlier])
+        except BadInput as error:
+            raise BadInput(f"{self.draft_file}: {error}") from None
+
+    def sign(self, plan: SitePlan, site: str | None) -> SignedPlan:
+        key = Ed25519PrivateKey.from_private_bytes(read_key(self.key_file))
+        if site not in (None, theirs := site_of(key.public_key().public_bytes_raw())):
+            raise BadInput(
+                f"{self.key_file}: signs for site {theirs}, not for {site}: restore it from a backup"
+            )
+        return SignedPlan.sign(plan, key)
+
+    def save(self, signed: SignedPlan) -> None:
+        """Also brings the addresses in `endpoints.json` up to date, and keeps whatever else that has."""
+        try:
+            endpoints = json.loads(self.endpoints_file.read_bytes())
+            scheme = next(iter(endpoints["inducts"].values()), "http").partition(":")[0]
+        except (OSError, ValueError, LookupError, TypeError, AttributeError) as error:
+            raise BadInput(
+                f"{self.endpoints_file}: expected the file that `skerry init` wrote: {error}"
+            ) from None
+        inducts = signed.plan.existing(Kind.INDUCT)
+        endpoints["inducts"] = {
+            name_of(node): f"{scheme}://{member.http}" for node, member in inducts.items()
+        }
+        write_file(self.plan_file, signed.data)
+        write_file(self.endpoints_file, json.dumps(endpoints, indent=2).encode(), secret=True)
+
+    def write_node_file(self, node: NodeId, site: str, host: str, start: tuple[int, int]) -> Path:
+        """`start` is where a robot's bench vehicle first stands."""
+        name = name_of(node)
+        keys: dict[str, object] = {"name": name, "site_id": site, "plan": self.plan_file.name}
+        keys |= {"key_file": "site.key", "disk": f"state/{name}.db"}
+        if kind_of(node) is Kind.INDUCT:
+            keys |= {"belt_memory": f"state/{name}.belt", "radio_interface": host, "token_file": "api.token"}
+        elif kind_of(node) is Kind.ROBOT:
+            keys |= {"deck_memory": f"state/{name}.deck", "radio_interface": host}
+            keys |= {"vehicle": {"kind": "bench", "start": start, "speed_m_s": 1.5}}
+        write_toml(path := self.path / f"{name}.toml", keys)
+        return path
+
+
+def write_toml(path: Path, document: Mapping[str, object]) -> None:
+    write_file(path, tomli_w.dumps(document).encode())
+
+
+def write_file(path: Path, data: bytes, *, secret: bool = False) -> None:
+    """All or nothing, so that a node which starts meanwhile never reads half a file."""
+    partial = path.with_name(f".{path.name}.partial")
+    try:
+        partial.touch(mode=0o600 if secret else 0o666)
+        partial.write_bytes(data)
+        partial.replace(path)
+    except OSError as error:
+        raise BadInput(f"{path}: can't write it: {error.strerror}") from None
