@@ -139,4 +139,5 @@ class _Life:
             wall=lambda: start + error.rate * true() + jump_s[place],
             recorder=recorder,
             equipment=cast.equipment,
+            robots=cast.robots,
         )

@@ -7,7 +7,7 @@ an arbitrary start. It runs on through a pause, starts anew after a crash, and m
 All links carry datagrams that may be lost, repeated, reordered or forged.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from random import Random
@@ -17,7 +17,7 @@ from msgspec import Struct
 
 from skerry.hub.equipment import Equipment
 from skerry.hub.floor import Cell, Floor
-from skerry.hub.names import NodeId
+from skerry.hub.names import CAPACITY, Kind, NodeId
 from skerry.hub.travel import TravelTimes
 
 T = TypeVar("T")
@@ -213,6 +213,7 @@ class Setting:
     recorder: Recorder
     memo: Memo = _afresh
     equipment: Equipment = _IDEAL
+    robots: Collection[NodeId] = range(CAPACITY[Kind.ROBOT])  # those that the site has
     membership: Membership | None = None  # None in an emulated run, whose nodes are fixed by its scenario
 
     @property

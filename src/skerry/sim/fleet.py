@@ -85,6 +85,7 @@ class Fleet:
             witness,
             self._memo,
             cast.equipment,
+            robots=cast.robots,
         )
         self._network.hosts[node].boot(partial(self._build, setting), dice.uniform(0, _LATEST_CLOCK_START_S))
 

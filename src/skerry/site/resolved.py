@@ -52,6 +52,7 @@ class ResolvedConfig:
             time.time,
             recorder,
             equipment=settings.equipment,
+            robots=plan.existing(Kind.ROBOT).keys(),
             membership=PlanExchange(me, signed, recorder),
         )
 
