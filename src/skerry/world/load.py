@@ -46,6 +46,7 @@ class Load:
         self._cast = cast
         self.scenario = cast.scenario
         self._flows: dict[tuple[Mix, int], Shares] = {}
+        self._inflows: dict[tuple[Mix, int], Shares] = {}  # each flow's sum for each induct station
         self.arrivals = [
             Arrival(at_s, f"P{number:06}", induct, eject, cutoff_s)
             for number, (at_s, induct, eject, cutoff_s) in enumerate(sorted(self._draw(), key=lambda a: a[0]))
@@ -81,7 +82,7 @@ class Load:
 
     def _task(self, mix: Mix, shuffle: int, dice: Random) -> tuple[NodeId, NodeId, float]:
         flow = self._flow(mix, shuffle)
-        induct = _pick(flow.sum(axis=1), dice)
+        induct = _pick(self._inflows[mix, shuffle], dice)
         return Kind.INDUCT + induct, Kind.EJECT + _pick(flow[induct], dice), dice.uniform(*mix.cutoff_s)
 
     def _flow(self, mix: Mix, shuffle: int) -> Shares:
@@ -102,6 +103,7 @@ class Load:
             # Time runs one way, so the flows of earlier shuffles are seldom asked for again.
             self._flows.pop((mix, shuffle - 1), None)
             self._flows[mix, shuffle] = ejects * (inducts / ejects.sum(axis=1))[:, None]
+            self._inflows[mix, shuffle] = self._flows[mix, shuffle].sum(axis=1)
         return self._flows[mix, shuffle]
 
     def _shares(self, kind: Kind, zipf: float, shuffle: int) -> Shares:
