@@ -73,4 +73,4 @@ def test_a_receipt_outlasts_a_restart_and_is_pruned_once_it_is_filed() -> None:
     assert hall.outcome("p0") == "delivered"
     hall.run(901)
     assert (len(hall.nodes[EJECT]._book), list(hall.fittings[EJECT].table)) == (0, ["lives"])
-    assert hall.nodes[EJECT].step(0.0, ()) == math.inf
+    assert hall.nodes[EJECT].step(0.0, ()) == hall.nodes[EJECT]._telemetry._send_at  # its only timer

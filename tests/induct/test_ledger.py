@@ -298,10 +298,12 @@ def test_idle_stations_send_and_write_nothing() -> None:
     commits, heard = sum(fittings.commits for fittings in hall.fittings.values()), []
 
     def listen(point: Point) -> float:
-        heard.append(point.what)
+        heard.append(point)
         return math.inf if point.what == "wire" else 0.0
 
     hall.fate = listen
     hall.run(600)
-    assert set(heard) == {"dock"}
+    assert {point.what for point in heard} == {"dock", "wire"}
+    # All that is on the wire is the eject stations' status for the console, once in 10 s.
+    assert Counter(point.node for point in heard if point.what == "wire") == {EJECT: 60, OTHER_EJECT: 60}
     assert sum(fittings.commits for fittings in hall.fittings.values()) == commits

@@ -35,6 +35,7 @@ class Ready(_Message, frozen=True, tag=1):
     speed_m_s: float
     note: bytes
     halted: bool
+    status: bytes = b""  # the robot's status report, for display only
 
 
 class Welcome(_Message, frozen=True, tag=2):
@@ -62,6 +63,7 @@ class Arrived(_Message, frozen=True, tag=6):
     token: str  # empty if the robot has lost its disk; the ledger then goes by its name
     outlasted: int = 0  # a life of this station that began while the parcel was certainly still aboard
     visit: int = 0  # echoed from the last `Hold`, to show that these are no old words
+    status: bytes = b""  # as in `Ready`
 
 
 class Hold(_Message, frozen=True, tag=7):

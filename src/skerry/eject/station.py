@@ -15,6 +15,7 @@ from msgspec import Struct
 from skerry import dock as said
 from skerry.dock import PRESENT_S, open_dock
 from skerry.eject.book import Book
+from skerry.eject.telemetry import StatusSender
 from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.hub.ports import Chute, Disk, Label, Line, Setting
 from skerry.wire import Mirrors, keepers_of
@@ -63,6 +64,7 @@ class Eject:
         self._wire = open_wire(setting, wire)
         self._book = Book(disk, setting.recorder, rules.retention_s, self._wire.life)
         self._rules = rules
+        self._telemetry = StatusSender(setting, self._wire)
         self._visits: dict[NodeId, _Visit] = {}  # in the order of arrival
         self._visited = 0
         self._free_at = -inf
@@ -72,7 +74,7 @@ class Eject:
         wake = self._serve(now)
         for label, robot, tries in self._book.due(now):
             self._tell_keepers(label, self._receipt(label, robot), everyone=tries > 0)
-        return min(wake, self._book.tidy(now))
+        return min(wake, self._book.tidy(now), self._telemetry.step(len(self._visits), now))
 
     def on_dock(self, message: bytes, now: float) -> None:
         self._wire.now = now
@@ -80,7 +82,8 @@ class Eject:
         if received is None or kind_of(robot := received.sender) is not Kind.ROBOT:
             return
         match received.message:
-            case said.Arrived(label, token, outlasted, number):
+            case said.Arrived(label, token, outlasted, number) as arrived:
+                self._telemetry.on_report(robot, arrived.status, now)
                 if visit := self._arrived(robot, label, token, now):
                     visit.echoed |= number == visit.number
                     visit.aboard |= outlasted == self._dock.life

@@ -83,7 +83,7 @@ class Desk(Party, Protocol):
     def claimant(self, task: str) -> NodeId | None: ...
 
     def take_reports(self) -> list[bytes]:
-        """The robots' status reports that have arrived since the last call. The station calls it about once
+        """The robots' status reports that have arrived since the last call. The station calls it about twice
         a second. A strategy keeps a bounded number meanwhile."""
         return []
 
@@ -99,3 +99,5 @@ class Strategy:
     name: str
     bidder: Callable[[Setting, Radio], Bidder]
     desk: Callable[[Setting, Radio], Desk]
+    relays_reports: bool = False
+    """Whether `Bidder.report` reaches stations. If not, robots are seen only at docks."""

@@ -23,6 +23,7 @@ from skerry.induct.office import Office
 from skerry.induct.rules import InductRules
 from skerry.induct.shelf import Shelf
 from skerry.induct.standstill import Standstill
+from skerry.induct.telemetry import Telemetry
 from skerry.induct.waits import Waits
 from skerry.wire import keepers_of
 from skerry.wire import messages as wired
@@ -38,6 +39,7 @@ class Induct(Counter):
         self, setting: Setting, desk: Desk, belt: Belt, dock: Line, wire: Line, disk: Disk, rules: InductRules
     ) -> None:
         self._desk = desk
+        self.telemetry = Telemetry(setting, desk)
         self._dock = open_dock(setting, dock, _ROBOTS_REMEMBERED)
         channel, stored, waits = open_wire(setting, wire), disk.load(), Waits()
         ledgers = {
@@ -64,6 +66,7 @@ class Induct(Counter):
         if now >= self._due:
             self._turn(now)
         wake = self._desk.step(now, frames)
+        self.telemetry.step(now)
         if self._bay.undecided:  # what the desk has just heard may have made up its mind
             self._turn(now)
             if not self._bay.undecided:
@@ -76,7 +79,8 @@ class Induct(Counter):
             return
         self._stir(now)
         match received.message:
-            case said.Ready(speed_m_s, note, halted):
+            case said.Ready(speed_m_s, note, halted) as ready:
+                self.telemetry.on_dock_report(robot, ready.status, now)
                 self._standstill.on_robot(halted, now)
                 if note:
                     self._desk.on_note(note, now)
@@ -99,6 +103,9 @@ class Induct(Counter):
     def on_wire(self, message: bytes, now: float) -> None:
         self._dock.now = now
         received = self._wire.receive(message, now)
+        if received is not None and isinstance(received.message, wired.EjectStatus):
+            self.telemetry.on_eject_status(received.sender, received.message, now)
+            return  # before anything takes it as a sign of life: no decision depends on telemetry
         if received is None or (self._condition.retired and not isinstance(received.message, wired.Filed)):
             return
         self._stir(now)

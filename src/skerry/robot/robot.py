@@ -17,8 +17,10 @@ from skerry.hub.floor import Cell
 from skerry.hub.names import Kind, NodeId, kind_of
 from skerry.hub.ports import Disk, Label, Line, Setting, Vehicle, VehicleState
 from skerry.hub.strategy import Bidder, Outlook
+from skerry.hub.telemetry import REPORT_EVERY_S
 from skerry.robot.pocket import Pocket
 from skerry.robot.stay import Stay
+from skerry.robot.telemetry import Reporter
 from skerry.robot.witness import Witness
 
 _STATIONS_REMEMBERED = 16
@@ -62,15 +64,21 @@ class Robot:
         self._stay: Stay | None = None
         self._handled_at = -inf  # when the current loading or unloading will be over
         self._say_halted_at = -inf
+        self._reporter = Reporter(setting, self._dock.life)
+        self._report_at = -inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
-        wake = self._bidder.step(now, frames)
+        if now >= self._report_at:
+            self._report_at = now + REPORT_EVERY_S
+            if status := self._status(now):
+                self._bidder.report(status, now)
+        wake = min(self._bidder.step(now, frames), self._report_at)
         if now < self._due and self._bidder.goal == self._goal and self._bidder.charger == self._charger:
             return wake if wake < self._due else self._due
         self._goal, self._charger = self._bidder.goal, self._bidder.charger
         self._due, self._dock.now = inf, now
         if self._state is not None and self._act(self._state, now):
-            wake = self._bidder.step(now, ())
+            wake = min(self._bidder.step(now, ()), self._report_at)
             if self._bidder.goal != self._goal or self._bidder.charger != self._charger:
                 return now
         return min(wake, self._due)
@@ -199,7 +207,9 @@ class Robot:
             stay.answered()
         # A drained robot goes on asking, with no speed, so that it hears when it is put back.
         speed_m_s = 0.0 if self._pocket.drained else state.speed_m_s
-        self._dock.send(stay.station, said.Ready(speed_m_s, self._bidder.note(now), state.halted))
+        self._dock.send(
+            stay.station, said.Ready(speed_m_s, self._bidder.note(now), state.halted, self._status(now))
+        )
         stay.spoke(now)
 
     def _wait_to_unload(self, stay: Stay, label: Label, now: float) -> None:
@@ -218,7 +228,12 @@ class Robot:
             self._tell_outlook(now)
 
     def _arrival(self, stay: Stay, label: Label, outlasted: int) -> said.Arrived:
-        return said.Arrived(label, self._pocket.token(label.task), outlasted, stay.visit)
+        return said.Arrived(
+            label, self._pocket.token(label.task), outlasted, stay.visit, self._status(self._dock.now)
+        )
+
+    def _status(self, now: float) -> bytes:
+        return b"" if self._state is None else self._reporter.packed(self._state, self.drained, now)
 
     def _ask_token(self, label: Label, now: float) -> None:
         """The grant is normally here within moments of the parcel. It is asked for again half way."""

@@ -11,6 +11,7 @@ from skerry.wire.entries import Clearances, Head, Mark, Notice, Row
 ROWS_A_MESSAGE = 3
 TASKS_A_MESSAGE = 12
 NOTICES_A_MESSAGE = 64
+SIGHTINGS_A_MESSAGE = 40
 
 
 class _Message(Struct, frozen=True, array_like=True):
@@ -144,6 +145,13 @@ class Halted(_Message, frozen=True, tag=16):
     """A robot is under an emergency stop. An eject station tells one induct station, which tells all."""
 
 
+class EjectStatus(_Message, frozen=True, tag=40):
+    """From an eject station to an induct station, for display only. It is neither answered nor repeated."""
+
+    queue: int  # robots that wait to unload
+    sightings: tuple[tuple[bytes, float], ...]  # the status reports of robots that docked, each with its age
+
+
 KeeperMessage = Copy | RollCall | Roll | Fetch | Fetched
 Message = (
     KeeperMessage
@@ -159,6 +167,7 @@ Message = (
     | Ping
     | Notices
     | Halted
+    | EjectStatus
 )
 Wire = Channel[Message]
 

@@ -1,0 +1,37 @@
+"""Tells the induct stations that this eject station is alive, and which robots it has seen at its dock."""
+
+from itertools import cycle
+
+from skerry.hub.names import NodeId
+from skerry.hub.ports import Setting
+from skerry.hub.telemetry import unpack_report
+from skerry.wire.messages import SIGHTINGS_A_MESSAGE, EjectStatus, Wire
+from skerry.wire.telemetry import EJECT_STATUS_EVERY_S, collectors_of
+
+_PHASES = 97
+
+
+class StatusSender:
+    def __init__(self, setting: Setting, wire: Wire) -> None:
+        self._wire = wire
+        self._collectors = cycle(collectors_of(setting.me, setting.floor))
+        self._seen: dict[NodeId, tuple[bytes, float]] = {}
+        # Stations that start together do not all report at the same instant.
+        self._first_wait_s = EJECT_STATUS_EVERY_S * (1 + setting.me % _PHASES) / _PHASES
+        self._send_at: float | None = None
+
+    def on_report(self, robot: NodeId, packed: bytes, now: float) -> None:
+        report = unpack_report(packed)
+        has_room = robot in self._seen or len(self._seen) < SIGHTINGS_A_MESSAGE
+        if report is not None and report.robot == robot and has_room:
+            self._seen[robot] = packed, now
+
+    def step(self, queue: int, now: float) -> float:
+        if self._send_at is None:
+            self._send_at = now + self._first_wait_s
+        if now >= self._send_at:
+            self._send_at = now + EJECT_STATUS_EVERY_S
+            sightings = tuple((packed, now - at) for packed, at in self._seen.values())
+            self._wire.send(next(self._collectors), EjectStatus(queue, sightings))
+            self._seen.clear()
+        return self._send_at

@@ -1,0 +1,39 @@
+"""Makes the robot's status reports (`hub.telemetry`)."""
+
+from skerry.hub.ports import Docking, Setting, VehicleState
+from skerry.hub.telemetry import TICK_S, TICKS, Activity, RobotReport
+
+
+class Reporter:
+    def __init__(self, setting: Setting, incarnation: int) -> None:
+        self._me = setting.me
+        self._has_battery = setting.equipment.battery is not None
+        # The incarnation is random. Starting the clock from it keeps two incarnations' stamps far apart.
+        self._first_tick, self._incarnation = divmod(incarnation, 256)
+
+    def packed(self, state: VehicleState, drained: bool, now: float) -> bytes:
+        return RobotReport(
+            robot=self._me,
+            stamp=(self._first_tick + int(now / TICK_S)) % TICKS,
+            incarnation=self._incarnation,
+            charge=state.charge if self._has_battery else None,
+            cell=state.cell,
+            loaded=state.deck is not None,
+            activity=_activity(state, drained),
+        ).pack()
+
+
+def _activity(state: VehicleState, drained: bool) -> Activity:
+    if state.charge <= 0:
+        return Activity.FLAT
+    if state.halted:
+        return Activity.ESTOPPED
+    if state.handling:
+        return Activity.HANDLING
+    if state.docking is Docking.ON_CHARGER:
+        return Activity.CHARGING
+    if state.docking in (Docking.WAITING_FOR_BERTH, Docking.WAITING_FOR_CHARGER):
+        return Activity.QUEUING
+    if state.goal is not None:
+        return Activity.DRIVING
+    return Activity.DRAINED if drained else Activity.IDLE
