@@ -39,6 +39,7 @@ class Desk:
 
     def __init__(self) -> None:
         self._ranks: dict[str, float] = {}
+        self.reports: list[bytes] = []
         self.named: dict[str, NodeId] = {}
         self.offers: list[str] = []  # barcodes
 
@@ -63,7 +64,8 @@ class Desk:
         return self.named.get(task)
 
     def take_reports(self) -> list[bytes]:
-        return []
+        reports, self.reports = self.reports, []
+        return reports
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         task = min(self._ranks, key=self._ranks.__getitem__)

@@ -132,7 +132,14 @@ class Hall:
         fittings, dock, wire = self.fittings[node], Line(self, node, "dock"), Line(self, node, "wire")
         dice = Random(next(self._order))
         setting = Setting(
-            node, self.floor, HANDLING_S, KEY, dice, lambda: UNIX_S + self.now + self.wall_error_s, fittings
+            node,
+            self.floor,
+            HANDLING_S,
+            KEY,
+            dice,
+            lambda: UNIX_S + self.now + self.wall_error_s,
+            fittings,
+            robots=self.vehicles.keys(),
         )
         self._origins[node] = dice.randrange(1000) - self.now
         if kind_of(node) is Kind.INDUCT:

@@ -1,6 +1,7 @@
 """Promise 1, as far as disks go: what was acknowledged is never lost, and nothing is guessed."""
 
 import math
+from collections import Counter
 
 import pytest
 
@@ -8,7 +9,7 @@ from skerry.hub.orders import Order, Verdict
 from skerry.hub.task_id import barcode_of
 from skerry.induct import Protection, Query
 from tests.induct.fittings import DiskFate, Point
-from tests.induct.hall import EJECT, FIRST, HOME, SECOND, Hall
+from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, Hall
 
 
 @pytest.mark.parametrize(("inducts", "protection"), list(enumerate(reversed(Protection), 1)))

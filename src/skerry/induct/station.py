@@ -146,6 +146,9 @@ class Induct(Counter):
             case wired.Ping(is_reply=False):
                 self._wire.send(sender, wired.Ping(is_reply=True))
 
+    def drained_robots(self) -> list[NodeId]:
+        return sorted(r for r in self._setting.robots if self._board.about(r).service is Service.DRAINED)
+
     def tables(self) -> Mapping[str, int]:
         """The number of entries in each table, for the metrics."""
         offices, own = self._offices.values(), self._own

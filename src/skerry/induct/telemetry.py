@@ -25,6 +25,7 @@ class EjectSighting(NamedTuple):
 class Telemetry:
     def __init__(self, setting: Setting, desk: Desk) -> None:
         self._floor = floor = setting.floor
+        self._known_robots = setting.robots
         self._desk = desk
         self._robots: dict[NodeId, Sighting] = {}
         self._ejects: dict[NodeId, EjectSighting | None] = {
@@ -32,9 +33,6 @@ class Telemetry:
         }
         self._started_at = inf
         self._collect_at = -inf
-
-    def __len__(self) -> int:
-        return len(self._robots) + len(self._ejects)
 
     @property
     def robots(self) -> Mapping[NodeId, Sighting]:
@@ -69,6 +67,6 @@ class Telemetry:
 
     def _learn(self, packed: bytes, made_by: float) -> None:
         report = unpack_report(packed)
-        if report is not None and report.cell < self._floor.free.size:
+        if report and report.robot in self._known_robots and report.cell < self._floor.free.size:
             sighting, known = Sighting(report, made_by), self._robots.get(report.robot)
             self._robots[report.robot] = sighting if known is None else latest(known, sighting)

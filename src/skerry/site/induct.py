@@ -43,7 +43,7 @@ def run_induct(
     async def main() -> None:
         station = Induct(setting, strategy.desk(setting, radio), belt, dock, cable, disk, rules)
         clerk = Clerk(station, radio, [Feed(dock, station.on_dock), Feed(cable, station.on_wire)], clock)
-        app = build_app(clerk, setting, rules, metrics, api.token)
+        app = build_app(clerk, setting, strategy, rules, metrics, api.token)
         await asyncio.gather(clerk.failure, serve(app, api, plugged))
 
     asyncio.run(main())

@@ -5,7 +5,9 @@ from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
 
 from skerry.hub.ports import Setting
+from skerry.hub.strategy import Strategy
 from skerry.induct import InductRules
+from skerry.site.api.fleet import add_fleet_routes
 from skerry.site.api.gate import OPEN_PATHS, Gate
 from skerry.site.api.metrics import Metrics
 from skerry.site.api.outcomes import EVENT_CONTENT, add_outcome_routes
@@ -15,7 +17,9 @@ from skerry.site.api.tasks import add_task_routes
 from skerry.site.clerk import Clerk
 
 
-def build_app(clerk: Clerk, setting: Setting, rules: InductRules, metrics: Metrics, token: str) -> FastAPI:
+def build_app(
+    clerk: Clerk, setting: Setting, strategy: Strategy, rules: InductRules, metrics: Metrics, token: str
+) -> FastAPI:
     app = FastAPI(
         title="Skerry induct station",
         version="1",
@@ -30,6 +34,7 @@ def build_app(clerk: Clerk, setting: Setting, rules: InductRules, metrics: Metri
     add_task_routes(v1, clerk, setting, rules)
     add_outcome_routes(v1, clerk, setting.floor)
     add_station_routes(v1, clerk, setting, rules)
+    add_fleet_routes(v1, clerk, setting, strategy)
     app.include_router(v1)
     add_probe_routes(app.router, clerk, metrics)
     app.add_middleware(Gate, token=token, metrics=metrics)
