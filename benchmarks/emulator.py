@@ -1,30 +1,42 @@
-"""What the link emulator costs and how late it is, with no nodes: `python benchmarks/emulator.py`.
+"""What the radio path costs and adds, with nodes that do nothing else: `python benchmarks/emulator.py`.
 
-A real mast and real shards carry random frames over Hallbrook's opening mesh to real sockets. The steady
-stretch is a busy peak; the burst is ten times that for one second.
+Each of Hallbrook's 640 radios is a process with the real loop and the real driver, on the opening mesh. Nodes
+send background frames at random, and relay each flood once, as soon as they hear it. Every load is run twice:
+as processes, and on `sim`'s network. So the table also shows whether the two agree on loss and delay.
 """
 
+import argparse
+import math
+import mmap
 import os
-import random
+import pickle
 import signal
+import struct
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import product
 from pathlib import Path
+from random import Random
+from types import SimpleNamespace
+from typing import NamedTuple
 
-import psutil
+import numpy as np
+from msgspec.structs import replace
 
-from skerry.harness.children import fork_helper
-from skerry.harness.drivers import Antenna
+from skerry.harness.children import fork, fork_helper
+from skerry.harness.emulated_radio import EmulatedRadio
 from skerry.harness.machines import Machines
-from skerry.harness.mast import TALLY_S, Mast
-from skerry.harness.shard import Shard
-from skerry.harness.stage import LOOPBACK, Stage
-from skerry.harness.survey import Survey
-from skerry.harness.trunk import roomy
-from skerry.history import MemoryWriter, events, read_history
-from skerry.site.udp import bind_udp
+from skerry.harness.radio_emulator import emulator_processes
+from skerry.harness.radio_tally import TALLY_S
+from skerry.harness.stage import Stage
+from skerry.history import events, read_history
+from skerry.sim.hazards import Hazards
+from skerry.sim.network import Network
+from skerry.sim.timeline import Timeline
+from skerry.site.loop import run_loop
 from skerry.strategies import DEFAULT, STRATEGIES
 from skerry.world.cast import Cast
 from skerry.world.links import TICK_S, Links
@@ -32,73 +44,160 @@ from skerry.world.physics import Physics
 from skerry.world.scenario import read_scenario
 
 PEAK = Path(__file__).parents[1] / "scenarios" / "peak.toml"
-LOADS = (("steady", 7_000, 100, TALLY_S), ("burst", 70_000, 100, 1.0), ("full burst", 70_000, 1200, 1.0))
+START_S, SECONDS = 1.0, 8.0
 
 
-def listen(antennas: list[Antenna]) -> None:
-    while True:
-        for antenna in antennas:
-            antenna.drain()
-        time.sleep(0.01)
+class Load(NamedTuple):
+    """Rates are for each node, a second."""
+
+    name: str
+    background: float
+    floods: float  # and so urgent frames
+    urgent: float  # that nobody relays
+    size: int
 
 
-def post_links(stage: Stage) -> None:
-    survey = Survey(stage, Links(stage.cast), Physics(stage.cast, print), MemoryWriter(float))
-    while True:
-        survey.tick(0.0, 0)
-        time.sleep(-time.monotonic() % TICK_S)
+LOADS = (
+    Load("peak", 3, 3, 0, 100),
+    Load("scattered", 3, 0, 3, 100),
+    Load("burst", 3, 3, 40, 300),
+    Load("storm", 3, 3, 100, 1200),
+)
+
+HEAD = struct.Struct("<?dHd")  # urgent; the flood's start, or 0; its hops so far; sent at
+STEPS, HEARD, URGENT, AGE_S, HOPS, FLOOD_S = range(6)
 
 
-def serve(stage: Stage, *shard: object) -> None:
-    Shard(stage, *shard).serve()
+class Chatter:
+    def __init__(self, place: int, radios: int, load: Load, radio, clock: Callable[[], float], sums) -> None:
+        self._radio, self._clock, self._sums = radio, clock, sums
+        self._padding = bytes(load.size - HEAD.size)
+        self._dice = Random(place)
+        self._rates = (load.background, load.urgent, load.floods / radios)
+        self._due = [self._after(START_S, rate) for rate in self._rates]
+        self._floods = {0.0}
+
+    def _after(self, now: float, rate: float) -> float:
+        due = now + self._dice.expovariate(rate) if rate else math.inf
+        return due if due < START_S + SECONDS else math.inf
+
+    def _send(self, urgent: bool, flood: float = 0.0, hops: int = 0) -> None:
+        self._floods.add(flood)
+        self._radio.send(HEAD.pack(urgent, flood, hops, self._clock()) + self._padding, urgent)
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        sums, due = self._sums, self._due
+        sums[STEPS] += 1
+        sums[HEARD] += len(frames)
+        for frame in frames:
+            urgent, flood, hops, sent_s = HEAD.unpack_from(frame)
+            if urgent:
+                sums[URGENT] += 1
+                sums[AGE_S] += now - sent_s
+                if flood not in self._floods:
+                    sums[HOPS] += hops + 1
+                    sums[FLOOD_S] += now - flood
+                    self._send(True, flood, hops + 1)
+        while (first := min(due)) <= now:
+            kind = due.index(first)
+            self._send(kind > 0, first if kind == 2 else 0.0)
+            due[kind] = self._after(first, self._rates[kind])
+        return min(first, now + 1)
 
 
-def measure(cast: Cast, folder: Path, shards: int, frames_s: int, size: int, for_s: float) -> str:
+def shared_sums(radios: int) -> tuple[list[memoryview], np.ndarray]:
+    memory = memoryview(mmap.mmap(-1, radios * 64)).cast("d")
+    return [memory[8 * place : 8 * place + 8] for place in range(radios)], np.asarray(memory).reshape(-1, 8)
+
+
+def describe(sums: np.ndarray, lost: int) -> str:
+    total = sums.sum(axis=0)
+    hop = f"{1000 * total[FLOOD_S] / total[HOPS]:7.2f}" if total[HOPS] else " " * 7
+    return (
+        f"{total[HEARD] / SECONDS:9,.0f} {lost / (lost + total[HEARD]):7.1%} "
+        f"{1000 * total[AGE_S] / total[URGENT]:7.2f} {hop} {total[STEPS] / SECONDS / len(sums):8.1f}"
+    )
+
+
+def simulated(cast: Cast, load: Load) -> str:
+    timeline, (rows, sums) = Timeline(), shared_sums(len(cast.radios))
+    network = Network(Physics(cast, print), timeline, Hazards(), print)
+    network.air.tune(Links(cast).at(0.0))
+    for place, node in enumerate(cast.radios):
+        radio = SimpleNamespace(send=partial(network.broadcast, node))
+        network.hosts[node].boot(
+            partial(Chatter, place, len(rows), load, radio, timeline.clock, rows[place]), 0
+        )
+    while timeline.now < START_S + SECONDS + 1.5:
+        network.run(timeline.advance(1 << 20))
+    return describe(sums, network.traffic().lost_to_airtime)
+
+
+def start_emulator(stage: Stage, shards: int, senders: int) -> list[int]:
+    notice = pickle.dumps(Links(stage.cast).at(0.0))
+
+    def post_links() -> None:
+        while True:
+            stage.panel.links.post(notice)
+            time.sleep(-time.monotonic() % TICK_S)
+
+    processes = [("links", post_links, ()), *emulator_processes(stage, shards, senders)]
+    return [fork_helper(name, stage.out, body, [s.fileno() for s in keep]) for name, body, keep in processes]
+
+
+def real(cast: Cast, load: Load, shards: int, senders: int, folder: Path) -> str:
     stage = Stage(cast, STRATEGIES[DEFAULT], Machines.alone(), folder, endless=False)
-    antennas = [Antenna(stage, node) for node in cast.radios]
-    socks = [roomy(bind_udp(LOOPBACK)) for _ in range(shards)]
-    addresses = [sock.getsockname() for sock in socks]
-    pids = [fork_helper("mast", folder, lambda: Mast(stage, addresses).serve(), [stage.mast_socket.fileno()])]
-    for number, sock in enumerate(socks):
-        body = partial(serve, stage, sock, range(number, len(antennas), shards))
-        pids.append(fork_helper("shard", folder, body, [sock.fileno()]))
-    ear = fork_helper("ear", folder, partial(listen, antennas), [antenna.fileno() for antenna in antennas])
-    keeper = fork_helper("keeper", folder, partial(post_links, stage))
-    stage.panel.origin[0], stage.panel.serving[0] = time.monotonic(), True
-    time.sleep(1.0)
+    rows, sums = shared_sums(len(cast.radios))
+    stage.panel.origin[0] = time.monotonic() + 3.0
 
-    def cpu_s() -> float:
-        return sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids)
+    def live(place: int) -> None:
+        radio, clock = EmulatedRadio(stage, cast.radios[place]), stage.panel.true_clock()
+        run_loop(Chatter(place, len(rows), load, radio, clock, rows[place]), radio, [], clock)
 
-    began, before_s, sent, frame = time.monotonic(), cpu_s(), 0, bytes(size)
-    while (passed_s := time.monotonic() - began) < for_s:
-        while sent < passed_s * frames_s:
-            random.choice(antennas).send(frame)
-            sent += 1
-        time.sleep(0.000_2)
-    time.sleep(2 * TALLY_S + 1.5 - for_s if for_s >= TALLY_S else TALLY_S + 1.5 - for_s)
-    cores = (cpu_s() - before_s) / for_s
-    for pid in (*pids, ear, keeper):
+    def cpu_s_at(at_s: float) -> list[float]:
+        time.sleep(max(0.0, stage.panel.origin[0] + at_s - time.monotonic()))
+        spent_ns = [int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) for pid in (*emulator, *nodes)]
+        return [sum(spent_ns[: len(emulator)]) / 1e9, sum(spent_ns[len(emulator) :]) / 1e9]
+
+    emulator = start_emulator(stage, shards, senders)
+    nodes = [fork("node", folder, partial(live, place)) for place in range(len(rows))]
+    stage.panel.serving[0] = True
+    before_s = cpu_s_at(START_S)
+    emulator_s, nodes_s = np.subtract(cpu_s_at(START_S + SECONDS), before_s)
+    cpu_s_at(START_S + SECONDS + TALLY_S + 0.5)
+    for pid in (*emulator, *nodes):
         os.kill(pid, signal.SIGKILL)
         os.waitpid(pid, 0)
 
     history, lags = read_history(folder), Counter[float]()
     for lag in history.of(events.Lag):
         lags.update(dict(zip(lag.ms, lag.counts, strict=True)))
-    ordered = sorted(lags.elements())
-    capped = sum(traffic.lost_to_airtime for traffic in history.of(events.Traffic))
-    p50, p99 = ordered[len(ordered) // 2], ordered[len(ordered) * 99 // 100]
-    return f"{len(ordered) / for_s:12,.0f} {capped / for_s:9,.0f} {cores:6.2f} {p50:8.2f} {p99:8.2f}"
+    p99 = np.quantile(list(lags), 0.99, weights=list(lags.values()), method="inverted_cdf")
+    lost = sum(traffic.lost_to_airtime for traffic in history.of(events.Traffic))
+    step_us = 1e6 * nodes_s / sums[:, STEPS].sum()
+    cores = f"{emulator_s / SECONDS:8.2f} {nodes_s / SECONDS:6.2f}"
+    return f"{describe(sums, lost)} {cores} {step_us:7.0f} {p99:8.2f}"
 
 
 def main() -> None:
-    scenario = read_scenario(PEAK)
-    cast = Cast(scenario, scenario.read_floor())
-    print("load        shards deliveries/s  capped/s  cores   lag ms p50, p99")
-    for name, *load in LOADS:
-        for shards in (1, 2, 4, 8):
-            with tempfile.TemporaryDirectory() as folder:
-                print(f"{name:12} {shards:5} {measure(cast, Path(folder), shards, *load)}", flush=True)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--loads", nargs="+", default=[load.name for load in LOADS])
+    parser.add_argument("--macs", nargs="+", default=["cap", "csma"])
+    parser.add_argument("--shards", nargs="+", type=int, default=[1], help="1 runs inside the ingress")
+    parser.add_argument("--senders", nargs="+", type=int, default=[3], help="for each shard")
+    options, peak = parser.parse_args(), read_scenario(PEAK)
+    print(f"{'':23}  heard/s    lost  age ms  hop ms  steps/s emulator  nodes  µs/step  lag p99")
+    for mac in options.macs:
+        scenario = replace(peak, radio=replace(peak.radio, mac=mac), clocks=type(peak.clocks)())
+        cast = Cast(scenario, scenario.read_floor())
+        for load in (load for load in LOADS if load.name in options.loads):
+            print(f"{mac:4} {load.name:9} sim      {simulated(cast, load)}", flush=True)
+            for shards, senders in product(options.shards if mac == "cap" else [1], options.senders):
+                with tempfile.TemporaryDirectory() as folder:
+                    print(
+                        f"{'':14} {shards} x {senders}    {real(cast, load, shards, senders, Path(folder))}",
+                        flush=True,
+                    )
 
 
 if __name__ == "__main__":

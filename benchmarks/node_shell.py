@@ -12,11 +12,11 @@ import statistics
 import tempfile
 import time
 from pathlib import Path
-from unittest.mock import patch
 
 import aiohttp
 import psutil
 
+from skerry.hub.ports import RADIO_GAP_S
 from skerry.site import loop
 from skerry.site.clerk import Clerk
 from skerry.site.udp import UdpInbox, bind_udp
@@ -31,6 +31,8 @@ class Idle:
 
 
 class UrgentOnly(UdpInbox):
+    rest_s = RADIO_GAP_S
+
     def drain_background(self):
         return ()
 
@@ -40,8 +42,8 @@ def poll(radio):
 
 
 def poll_without_gap(radio):
-    with patch.object(loop, "RADIO_GAP_S", 0.0):
-        poll(radio)
+    radio.rest_s = 0.0
+    poll(radio)
 
 
 def clerk(radio):

@@ -1,5 +1,6 @@
-"""An antenna, the mast and a shard, over real sockets, on a clock that the test turns by hand."""
+"""Radios, the ingress and a shard, over real sockets, on a clock that the test turns by hand."""
 
+import math
 import pickle
 import time
 from pathlib import Path
@@ -7,46 +8,63 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from skerry.harness.drivers import Antenna
-from skerry.harness.mast import Mast
-from skerry.harness.shard import Shard
+from skerry.harness.emulated_radio import EmulatedRadio
+from skerry.harness.radio_ingress import RadioIngress
+from skerry.harness.radio_shard import RadioShard
 from skerry.harness.stage import LOOPBACK
 from skerry.harness.trunk import roomy
 from skerry.site.udp import bind_udp
-from skerry.world.links import Mesh
+from skerry.world.links import Mesh, Unlinked
 from tests.harness.corner import stage_in
 
 
 class Bench:
     """Robot 0 has a link to robot 1, and none to robot 2."""
 
-    def __init__(self, folder: Path, patch: pytest.MonkeyPatch, radio: str = "", loss: float = 0.0) -> None:
+    def __init__(
+        self, folder: Path, patch: pytest.MonkeyPatch, radio: str = "", loss: float = 0.0, apart: bool = False
+    ) -> None:
+        """`apart`: the shard gets its frames over a socket, as if it were a process of its own."""
         self.now = 0.0
         patch.setattr(time, "monotonic", lambda: self.now)
         stage = stage_in(folder, f"[radio]\n{radio}")
-        stage.panel.origin[0] = 0.0
+        stage.panel.origin[0], stage.panel.serving[0] = 0.0, True
         sock = roomy(bind_udp(LOOPBACK))
-        self.mast = Mast(stage, [sock.getsockname()])
-        self.shard = Shard(stage, sock, range(len(stage.cast.radios)))
-        self.radios = [Antenna(stage, robot) for robot in range(3)]
+        self.shard = RadioShard(stage, sock, range(len(stage.cast.radios)))
+        self.ingress = RadioIngress(stage, [sock.getsockname()] if apart else self.shard)
+        self.radios = [EmulatedRadio(stage, robot) for robot in range(3)]
         everyone = np.ones(len(stage.cast.radios), bool)
-        self.mesh = Mesh(np.array([0]), np.array([1]), np.array([loss]), everyone, everyone)
+        nothing = Unlinked(np.zeros(0, int), np.zeros(0, int), np.zeros(0))
+        self.mesh = Mesh(
+            np.array([0]), np.array([1]), np.array([loss]), everyone, everyone, np.ones(1), nothing
+        )
         self.shard.tune(pickle.dumps(self.mesh))
 
     def advance(self, to: float) -> list[bytes]:
         self.now = to
-        self.mast.turn()
+        self.ingress.turn()
         self.shard.receive()
         self.shard.deliver()
         return self.radios[1].drain()
 
+    def delays_ms(self, size: int = 20) -> list[float]:
+        """Of frames that are far enough apart to find their receiver awake, at every phase of the wheel."""
+        delays_ms = []
+        for number in range(1000):
+            self.advance(sent_s := number * 0.020_1 + 1e-7)
+            self.radios[0].send(bytes(size))
+            slot = math.ceil(1000 * sent_s)
+            delays_ms += [at - 1000 * sent_s for at in range(slot, slot + 8) if self.advance(at / 1000)]
+        assert len(delays_ms) == 1000
+        return delays_ms
 
-def test_delays_fill_the_scenarios_range_evenly(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    bench, delays_ms = Bench(tmp_path, monkeypatch), []
-    for step in range(4000):
-        now = step * 0.000_1 + 1e-7
-        delays_ms += [1000 * (now - float(frame)) for frame in bench.advance(now)]
-        bench.radios[0].send(repr(now).encode())
+
+@pytest.mark.parametrize("apart", [False, True])
+def test_delays_fill_the_scenarios_range_evenly(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, apart: bool
+) -> None:
+    bench = Bench(tmp_path, monkeypatch, apart=apart)
+    delays_ms = bench.delays_ms()
     assert 2.0 - 1e-6 <= min(delays_ms) < 2.15
     assert 3.85 < max(delays_ms) <= 4.0 + 1e-6
     assert np.mean(delays_ms) == pytest.approx(3.0, abs=0.1)
@@ -75,7 +93,7 @@ def test_the_airtime_cap_loses_frames_and_counts_them(
 
 def test_lag_counts_from_the_senders_stamp(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     bench = Bench(tmp_path, monkeypatch)
-    bench.radios[0].send(b"left waiting in the mast's socket")
+    bench.radios[0].send(b"left waiting in the ingress's socket")
     bench.now = 0.5
     bench.shard.tune(pickle.dumps(bench.mesh))
     assert bench.advance(0.5)
@@ -105,6 +123,70 @@ def test_a_background_frame_goes_to_the_socket_that_nobody_waits_on(
 ) -> None:
     bench = Bench(tmp_path, monkeypatch)
     bench.radios[0].send(b"no hurry", urgent=False)
-    assert bench.advance(0.001) == bench.radios[1].drain_background() == []
+    assert not bench.advance(0.001) and not bench.radios[1].drain_background()
     assert bench.advance(0.1) == []
     assert bench.radios[1].drain_background() == [b"no hurry"]
+
+
+def test_background_frames_come_at_most_40_ms_late_or_sooner_with_an_urgent_one(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bench = Bench(tmp_path, monkeypatch, "jitter_ms = 0")
+    sender, hearer = bench.radios[:2]
+    sends = {0: False, 30: False, 100: False, 110: True, 112: False}
+    heard = []
+    for ms in range(200):
+        for how, frames in (("urgent", bench.advance(ms / 1000)), ("background", hearer.drain_background())):
+            heard += [(ms, how, [frame[0] for frame in frames])] * bool(frames)
+        if ms in sends:
+            bench.now -= 1e-6
+            sender.send(bytes([ms]), sends[ms])
+    assert heard == [(42, "background", [0, 30]), (112, "urgent", [100, 110]), (154, "background", [112])]
+
+
+def test_a_radio_is_woken_at_once_and_then_no_more_often_than_the_gap(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bench, heard = Bench(tmp_path, monkeypatch, "jitter_ms = 0"), []
+    for ms in range(60):
+        if frames := bench.advance(ms / 1000):
+            heard.append((ms, [frame[0] for frame in frames]))
+        if ms in (0, 3, 6, 12, 40):
+            bench.now -= 1e-6
+            bench.radios[0].send(bytes([ms]))
+    assert heard == [(2, [0]), (12, [3, 6]), (22, [12]), (42, [40])]
+
+
+def test_a_slow_node_reads_everything_that_has_piled_up(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bench = Bench(tmp_path, monkeypatch, "kbit_s = 54000")
+    for step in range(3):
+        for number in range(60):
+            bench.radios[0].send(bytes([number]) * 1200)
+        bench.now = 0.02 * (step + 1)
+        bench.ingress.turn()
+    assert sorted(frame[0] for frame in bench.radios[1].drain()) == sorted([*range(60)] * 3)
+
+
+def test_on_shared_air_a_frame_is_as_late_as_on_virtual_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    delays_ms = Bench(tmp_path, monkeypatch, 'mac = "csma"').delays_ms(1200)
+    assert min(delays_ms) >= 0.034 + 1.712 + 2.0 - 1e-3
+    assert np.mean(delays_ms) == pytest.approx(0.034 + 7.5 * 0.009 + 1.712 + 3.0, abs=0.1)
+
+
+def test_on_shared_air_collisions_and_full_queues_are_counted(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bench = Bench(tmp_path, monkeypatch, 'mac = "csma"\nkbit_s = 54000')
+    for step in range(20):
+        for radio in bench.radios[:2] * 70:
+            radio.send(b"x")
+        bench.advance(0.05 * (step + 1))
+    traffic, _ = bench.shard.tally(1.0)
+    assert traffic.dropped_unsent == 20 * 2 * 6
+    assert traffic.frames_heard + traffic.lost_to_airtime == 20 * 2 * 64
+    # Two saturated senders pick the same slot once in 16 rounds, and then both frames are lost.
+    assert traffic.lost_to_airtime / (20 * 2 * 64) == pytest.approx(2 / 17, abs=0.05)

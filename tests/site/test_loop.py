@@ -17,6 +17,7 @@ class Enough(Exception):
 
 
 class Link(UdpInbox):
+    rest_s = RADIO_GAP_S
     background = ()
 
     def drain_background(self):

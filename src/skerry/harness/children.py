@@ -90,11 +90,11 @@ def _leave_parent(keep: Iterable[int]) -> None:
         first = fd + 1
 
 
-def await_data(fd: int, at_most_s: float) -> None:
+def await_data(fd: int, at_most_s: float) -> bool:
     """Not `select`, which fails on a descriptor above 1,023; a machine with many stations has those."""
     poll = select.poll()
     poll.register(fd, select.POLLIN)
-    poll.poll(1000 * at_most_s)
+    return bool(poll.poll(1000 * at_most_s))
 
 
 class Channel(Generic[T]):

@@ -120,7 +120,7 @@ class Company(Gossip):
 
     def paused_since(self) -> float | None:
         """Call it first in each turn. A pause excuses the nodes, so it takes two witnesses: a keeper may
-        merely have been busy or waiting for the disk, but the mast does neither."""
+        merely have been busy or waiting for the disk, but the emulator does neither."""
         panel, last, now = self._panel, self._turned_at, time.monotonic()
         self._turned_at = now
         if now - last > PAUSE_S and (now - panel.turned_at[0] > PAUSE_S / 2 or panel.woke_at[0] > last):

@@ -6,7 +6,6 @@ own.
 """
 
 import importlib
-import math
 import os
 import select
 import signal
@@ -17,15 +16,10 @@ from functools import partial
 
 from skerry.harness.children import fork_helper, obituary
 from skerry.harness.lives import live
-from skerry.harness.mast import Mast
 from skerry.harness.nursery import Nursery
-from skerry.harness.stage import LOOPBACK, Stage, bind_tcp
-from skerry.harness.trunk import roomy
-from skerry.site.udp import bind_udp
+from skerry.harness.stage import Stage, bind_tcp
 from skerry.world.load import Load
 
-_RADIOS_A_SHARD = 160  # at a fleet of `_USUAL_RADIOS`; in a larger one each radio hears more
-_USUAL_RADIOS = 640
 _PARTING_S = 20.0
 _LIVE = "live"
 
@@ -44,7 +38,9 @@ class Crew:
         if stage.central:
             from skerry.harness.dispatch import dispatch
 
-            self._start("dispatcher", "dispatcher", partial(dispatch, stage), [stage.mast_socket.fileno()])
+            self._start(
+                "dispatcher", "dispatcher", partial(dispatch, stage), [stage.emulator_socket.fileno()]
+            )
         else:
             self._start_emulator()
         from skerry.harness.keeper import Keeper
@@ -125,18 +121,7 @@ class Crew:
             self._start(_LIVE, _LIVE, watch, [listener.fileno()])
 
     def _start_emulator(self) -> None:
-        from skerry.harness.shard import Shard
+        from skerry.harness.radio_emulator import emulator_processes
 
-        stage, cast = self._stage, self._stage.cast
-        radios = [place for place, node in enumerate(cast.radios) if stage.home[node] == stage.machines.place]
-        wanted = math.ceil(len(radios) / _RADIOS_A_SHARD * math.sqrt(len(cast.radios) / _USUAL_RADIOS))
-        socks = [
-            roomy(bind_udp(LOOPBACK)) for _ in range(max(1, min(wanted, len(os.sched_getaffinity(0)) // 2)))
-        ]
-        for number, sock in enumerate(socks):
-            shard = partial(Shard, stage, sock, radios[number :: len(socks)])
-            self._start(
-                f"shard-{number}", "emulator", partial(lambda make: make().serve(), shard), [sock.fileno()]
-            )
-        shards = [sock.getsockname() for sock in socks]
-        self._start("mast", "emulator", lambda: Mast(stage, shards).serve(), [stage.mast_socket.fileno()])
+        for name, body, keep in emulator_processes(self._stage):
+            self._start(name, "emulator", body, [sock.fileno() for sock in keep])

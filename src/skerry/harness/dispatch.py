@@ -1,13 +1,11 @@
-"""Under `--strategy central`, this process stands where the mast would: radios reach it, and nothing else."""
+"""Under `--strategy central`, this process replaces the link emulator: radios reach it and nothing else."""
 
 import time
 from contextlib import suppress
 
-import msgspec
-
 from skerry.harness.children import await_data
-from skerry.harness.mast import SENT
-from skerry.harness.stage import LOOPBACK, Stage
+from skerry.harness.emulated_radio import SENT, Datagram, Downlink, send_all, socket_number
+from skerry.harness.stage import Stage
 from skerry.hub.names import NodeId
 from skerry.world.central import Dispatcher
 
@@ -17,19 +15,21 @@ _DRAIN_LIMIT = 4096
 
 class _Downlink:
     def __init__(self, stage: Stage) -> None:
-        self._stage = stage
+        self._place = stage.cast.place
+        self._downlink = Downlink(stage)
+        self._sock = stage.emulator_socket
 
     def send(self, to: NodeId, message: bytes) -> None:
-        port = self._stage.panel.radio_port[self._stage.cast.place[to]]
-        with suppress(OSError):
-            self._stage.mast_socket.sendto(msgspec.msgpack.encode([message]), (LOOPBACK[0], port))
+        datagrams: list[Datagram] = []
+        self._downlink.pack(socket_number(self._place[to], urgent=True), [message], datagrams)
+        send_all(self._sock, datagrams)
 
 
 def dispatch(stage: Stage) -> None:
     dispatcher = Dispatcher(stage.cast.floor, stage.cast.scenario.fleet.handling_s, _Downlink(stage))
     while not stage.panel.serving[0]:
         time.sleep(0.01)
-    sock, now = stage.mast_socket, stage.panel.true_clock()
+    sock, now = stage.emulator_socket, stage.panel.true_clock()
     while True:
         frames = []
         with suppress(BlockingIOError):

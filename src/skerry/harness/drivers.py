@@ -9,60 +9,20 @@ import msgspec
 
 from skerry.harness import calls
 from skerry.harness.children import Orphaned
-from skerry.harness.mast import SENT
-from skerry.harness.stage import LOOPBACK, Stage
-from skerry.harness.trunk import roomy
+from skerry.harness.stage import Stage
 from skerry.history import NodeRecorder, Writer
 from skerry.hub.floor import Cell
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Label, VehicleState
-from skerry.site.udp import DRAIN_LIMIT, UdpInbox, bind_udp
+from skerry.site.udp import DRAIN_LIMIT
 
 T = TypeVar("T")
 
-_DATAGRAM_BYTES = 1 << 16
 _NEWS_BYTES = 2048
 _SCAN_BYTES = 1 << 20
 
 _encode = msgspec.msgpack.Encoder().encode
-_decode_frames = msgspec.msgpack.Decoder(list[bytes]).decode
 _decode_news = msgspec.msgpack.Decoder(VehicleState | bytes).decode
-
-
-class Antenna(UdpInbox):
-    """The radio. Frames go to the mast one by one, and come from a shard several to a datagram."""
-
-    def __init__(self, stage: Stage, node: NodeId) -> None:
-        super().__init__(bind_udp(LOOPBACK))
-        self.mtu = stage.cast.scenario.radio.mtu
-        self.kbit_s = stage.cast.scenario.radio.kbit_s
-        self._place = stage.cast.place[node]
-        self._mast = stage.mast_address
-        self._clock = stage.panel.true_clock()
-        stage.panel.radio_port[self._place] = self._sock.getsockname()[1]
-        self._background = roomy(bind_udp(LOOPBACK))
-        stage.panel.background_port[self._place] = self._background.getsockname()[1]
-
-    def send(self, frame: bytes, urgent: bool = True) -> None:
-        if len(frame) > self.mtu:
-            raise ValueError(f"a frame of {len(frame)} bytes, on a radio whose MTU is {self.mtu}")
-        self._send(SENT.pack(self._place, len(frame), urgent, self._clock()) + frame, self._mast)
-
-    def drain(self) -> list[bytes]:
-        return _frames_in(self._sock)
-
-    def drain_background(self) -> list[bytes]:
-        return _frames_in(self._background)
-
-
-def _frames_in(sock: socket.socket) -> list[bytes]:
-    frames: list[bytes] = []
-    try:
-        for _ in range(DRAIN_LIMIT):
-            frames += _decode_frames(sock.recv(_DATAGRAM_BYTES))
-    except (OSError, msgspec.DecodeError):
-        pass
-    return frames
 
 
 class Tether:

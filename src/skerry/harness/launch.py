@@ -32,6 +32,11 @@ def launch(
     stage = Stage(cast, strategy, machines, out, endless=endless)
     if stage.central and machines.count > 1:
         raise BadInput("--strategy central: a dispatcher that knows everything runs on one machine only")
+    if scenario.radio.mac == "csma" and machines.count > 1:
+        raise BadInput(
+            'radio.mac = "csma": senders give way to each other within microseconds, so shared air runs on '
+            'one machine only. Use one machine, `skerry sim`, or mac = "cap"'
+        )
     _tidy(stage)
     crew = Crew(stage)
     try:

@@ -11,7 +11,6 @@ from typing import NoReturn
 
 from skerry.harness.disks import FatedDisk
 from skerry.harness.drivers import (
-    Antenna,
     Conveyor,
     EmulatedDock,
     EmulatedVehicle,
@@ -19,6 +18,7 @@ from skerry.harness.drivers import (
     RobotRecorder,
     Tether,
 )
+from skerry.harness.emulated_radio import EmulatedRadio
 from skerry.harness.nursery import Birth
 from skerry.harness.stage import Stage, bind_tcp
 from skerry.harness.stocktaking import take_stock_regularly
@@ -61,7 +61,7 @@ class _Life:
         self._clock = lambda: (monotonic() - zero) * rate
 
     def as_robot(self) -> NoReturn:
-        radio = Antenna(self._stage, self._node)
+        radio = EmulatedRadio(self._stage, self._node)
         tether = self._await_leave()
         run_robot(
             self._setting(RobotRecorder(self._writer, self._node, self._stage.panel.claiming), Random()),
@@ -80,7 +80,7 @@ class _Life:
         stage, node = self._stage, self._node
         listener = bind_tcp((stage.machines.listen, stage.http[node][1]))
         listener.listen(_BACKLOG)
-        radio, belt = Antenna(stage, node), Tether(stage, node, listens=False)
+        radio, belt = EmulatedRadio(stage, node), Tether(stage, node, listens=False)
         dock = EmulatedDock(self._await_leave(), alone=True)
         unplugged, place = stage.panel.unplugged, self._place
         run_induct(

@@ -41,10 +41,11 @@ class Panel:
         self.pid = _dials("i", nodes)
         self.spent_cpu_s = _dials("d", nodes)  # by its earlier lives
         # By each node's drivers.
-        self.radio_port = _dials("H", nodes)
-        self.background_port = _dials("H", nodes)
+        self.radio_port = _dials("H", 2 * nodes)  # by `socket_number`
         self.claiming = _dials("?", nodes)
-        # By the mast, if there are other machines.
+        # By the link emulator.
+        self.radio_serial = _dials("Q", 2 * nodes)  # of the latest datagram to each `radio_port`
+        # By the link emulator, if there are other machines.
         self.turned_at = _dials("d", 1)  # on the monotonic clock
         self.woke_at = _dials("d", 1)  # its first turn after a gap of about `PAUSE_S` or more
         self.heard_at = _dials("d", machines)  # on the monotonic clock; only while it serves, and hears us

@@ -49,8 +49,8 @@ class Stage:
 
         _allow_many_files()
         self.keeper_address = f"\0skerry-{secrets.token_hex(8)}"
-        self.mast_socket = roomy(bind_udp(LOOPBACK))
-        self.mast_address: Address = self.mast_socket.getsockname()
+        self.emulator_socket = roomy(bind_udp(LOOPBACK))
+        self.emulator_address: Address = self.emulator_socket.getsockname()
         self.wire: dict[NodeId, Address] = {}
         self.http: dict[NodeId, Address] = {}
         self.wire_fds: dict[NodeId, int] = {}

@@ -130,9 +130,7 @@ class Network:
         """Since the last call."""
         traffic, self._traffic = self._traffic, events.Traffic(0.0)
         traffic.over_s, self._traffic_since_s = self._timeline.now - self._traffic_since_s, self._timeline.now
-        traffic.lost_to_airtime, self.air.lost_to_airtime = self.air.lost_to_airtime, 0
-        if isinstance(self.air, SharedAir):
-            traffic.dropped_unsent, self.air.dropped_unsent = self.air.dropped_unsent, 0
+        traffic.lost_to_airtime, traffic.dropped_unsent = self.air.take_losses()
         return traffic
 
 

@@ -13,7 +13,6 @@ import math
 from collections.abc import Callable, Sequence
 
 from skerry.hub.orders import Answer, Verdict
-from skerry.hub.ports import RADIO_GAP_S
 from skerry.induct import Induct
 from skerry.induct.answers import Reply
 from skerry.site.drivers import Clock, RadioInbox
@@ -67,9 +66,10 @@ class Clerk:
 
     def _hear(self, resting: bool) -> None:
         if frames := self._radio.drain():
-            if not resting:
-                self._loop.remove_reader(self._radio.fileno())
-            self._loop.call_later(RADIO_GAP_S, self._guarded, self._hear, True)
+            if rest_s := self._radio.rest_s:
+                if not resting:
+                    self._loop.remove_reader(self._radio.fileno())
+                self._loop.call_later(rest_s, self._guarded, self._hear, True)
             self._step(frames)
         elif resting:
             self._loop.add_reader(self._radio.fileno(), self._guarded, self._hear, False)

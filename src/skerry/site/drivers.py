@@ -26,6 +26,10 @@ class Inbox(Protocol[_T_co]):
 class RadioInbox(Inbox[bytes], Protocol):
     """Its descriptor and `drain` are for urgent frames alone."""
 
+    @property
+    def rest_s(self) -> float:
+        """How long to leave it alone after urgent frames: `RADIO_GAP_S`, or 0 if it keeps that gap itself."""
+
     def drain_background(self) -> Sequence[bytes]:
         """Like `drain`, for the frames that wake nobody."""
 

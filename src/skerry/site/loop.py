@@ -1,7 +1,7 @@
 """The loop of a robot or an eject station: wait, hand over what came, step.
 
 An urgent frame wakes a quiet node at once. After a step that had some, the radio is left out of the wait for
-`RADIO_GAP_S`, so in a storm a node steps 100 times a second, not once for each frame. Background frames are
+its `rest_s`, so in a storm a node steps 100 times a second, not once for each frame. Background frames are
 never waited for: they are collected just before each step. Hundreds of these loops may share a machine, which
 is why this is a bare `poll` and not asyncio.
 """
@@ -10,7 +10,7 @@ import select
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, NoReturn
 
-from skerry.hub.ports import RADIO_GAP_S, Node
+from skerry.hub.ports import Node
 from skerry.site.drivers import Clock, Inbox, RadioInbox
 
 LONGEST_WAIT_S = 60.0
@@ -43,6 +43,7 @@ def run_loop(node: Node, radio: RadioInbox | None, feeds: Sequence[Feed], clock:
         listening.register(radio_fd, select.POLLIN)
     hear = tuple if radio is None else radio.drain
     overhear = tuple if radio is None else radio.drain_background
+    rest_s = 0.0 if radio is None else radio.rest_s
     step = node.step
 
     rest_until = 0.0
@@ -67,8 +68,8 @@ def run_loop(node: Node, radio: RadioInbox | None, feeds: Sequence[Feed], clock:
             # Where there were frames a moment ago there are likely more, so don't spend a poll on asking.
             rests = False
             frames = hear()
-        if frames:
-            rests, rest_until = True, now + RADIO_GAP_S
+        if frames and rest_s:
+            rests, rest_until = True, now + rest_s
         if frames or fed or now >= wake:
             if background := overhear():
                 frames = [*background, *frames]

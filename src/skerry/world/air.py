@@ -52,6 +52,11 @@ class Air:
             starts, receivers, loss = kept.searchsorted(starts), receivers[kept], loss[kept]
         self._starts, self._receivers, self._loss = starts.tolist(), receivers.tolist(), loss.tolist()
 
+    def take_losses(self) -> tuple[int, int]:
+        """Since the last call: frames lost to airtime, and frames dropped unsent (never, under the cap)."""
+        lost, self.lost_to_airtime = self.lost_to_airtime, 0
+        return lost, 0
+
     def carry(self, sender: int, size: int, now: float) -> list[tuple[int, float]]:
         """The radios that get a frame of that many bytes, each with its delay in seconds."""
         if size > self._mtu:

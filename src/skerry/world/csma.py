@@ -97,6 +97,12 @@ class SharedAir(Generic[T]):
         radios = map(self._radios.__getitem__, receivers.tolist())
         self._reached = list(zip(radios, metres.tolist(), loss.tolist(), strict=True))
 
+    def take_losses(self) -> tuple[int, int]:
+        """`lost_to_airtime` and `dropped_unsent` since the last call."""
+        losses = self.lost_to_airtime, self.dropped_unsent
+        self.lost_to_airtime = self.dropped_unsent = 0
+        return losses
+
     def offer(self, sender: int, size: int, at_us: int, frame: T) -> None:
         """A frame that is offered for a time that `advance` has passed counts as offered now."""
         if size > self._spec.mtu:

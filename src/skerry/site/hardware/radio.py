@@ -10,10 +10,13 @@ from contextlib import ExitStack, suppress
 from ipaddress import IPv4Address
 
 from skerry.hub.errors import BadInput
+from skerry.hub.ports import RADIO_GAP_S
 from skerry.site.udp import DATAGRAM_BYTES, DRAIN_LIMIT, RECEIVE_BUFFER_BYTES, Address
 
 
 class UdpRadio:
+    rest_s = RADIO_GAP_S
+
     def __init__(self, channel: Address, interface: str, mtu: int, kbit_s: float) -> None:
         """`interface` is this machine's own address on the mesh."""
         self.mtu = mtu
