@@ -59,6 +59,7 @@ class Survey:
         if now >= self._driven_s:
             self._driven_s = now - now % _DRIVEN_S + _DRIVEN_S
             self._chronicle.driven(self._physics, now)
+            self._chronicle.batteries(self._physics, now)
 
     def finish(self) -> None:
         """Waits until the groups of every tick are recorded."""

@@ -36,6 +36,10 @@ class Start(Event):
     # The induct stations' patience. A history that doesn't state it is held to what is shipped.
     give_up_s: float = 270.0
     grace_s: float = 120.0
+    berths: int = 1
+    swap_s: float = 0.0
+    accel_m_s2: float = 0.0
+    turn_s: float = 0.0
 
 
 class Setup(Event):
@@ -272,6 +276,36 @@ class Positions(Event):
             np.frombuffer(self.cells, "<u4"),
             np.frombuffer(self.loaded, "?"),
         )
+
+
+class Battery(Event):
+    """The fleet's charges, from 0 to 1, every 5 s. A robot counts as charging while it holds a charger."""
+
+    mean: float
+    least: float
+    charging: int
+    flat: int
+
+
+class Charges(Event):
+    """The same for each robot, in the order of their numbers, for the live floor and its replay."""
+
+    percent: bytes
+    charging: bytes
+
+    @classmethod
+    def of(cls, charges: ArrayLike, charging: ArrayLike) -> Self:
+        """Only a flat battery shows as 0."""
+        return cls(_packed(np.ceil(np.multiply(charges, 100)), "u1"), _packed(charging, "?"))
+
+    def arrays(self) -> tuple[NDArray[np.uint8], NDArray[np.bool_]]:
+        return np.frombuffer(self.percent, "u1"), np.frombuffer(self.charging, "?")
+
+
+class Flat(Event):
+    """A robot's battery is empty. Its vehicle never moves again, but its process and its radio run on."""
+
+    node: NodeId
 
 
 class Driven(Event):

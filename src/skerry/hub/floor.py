@@ -18,11 +18,12 @@ from numpy.typing import NDArray
 
 from skerry.hub.errors import BadInput
 from skerry.hub.names import CAPACITY, Kind, NodeId, kind_of, number_of
+from skerry.hub.fields import UNREACHABLE as UNREACHABLE
+from skerry.hub.fields import Field as Field
+from skerry.hub.fields import count_legs, count_steps
 
 Cell = int
-Field = NDArray[np.uint16]
 
-UNREACHABLE = 0xFFFF
 _FIELD_CACHE_BYTES = 1 << 30
 _HEADER_LINES = 4
 
@@ -68,7 +69,6 @@ class Floor:
     def keep_fields(self, most: int) -> None:
         """The test world wants every goal's field at hand. A lone node needs only its last few."""
         self.field = lru_cache(maxsize=most)(self._flood)
-        self.legs = lru_cache(maxsize=most)(self._count_legs)
 
     @cached_property
     def to_chargers(self) -> Field:
@@ -77,11 +77,11 @@ class Floor:
 
     @cached_property
     def legs_to_inducts(self) -> Field:
-        return np.stack([self.legs(cell) for cell in self.inducts], axis=1)
+        return np.stack([self._count_legs(cell) for cell in self.inducts], axis=1)
 
     @cached_property
     def legs_to_chargers(self) -> Field:
-        return np.stack([self.legs(cell) for cell in self.chargers], axis=1)
+        return np.stack([self._count_legs(cell) for cell in self.chargers], axis=1)
 
     def has(self, station: NodeId) -> bool:
         """Whether this station exists: it has been added, and has not been removed."""
@@ -105,44 +105,21 @@ class Floor:
         """The driving distance between a cell and an induct station."""
         return self.cell_m * int(self.to_inducts[cell, induct - Kind.INDUCT])
 
+    def beside(self, cell: Cell) -> Cell:
+        """A free cell next to this one, if possible one that has no station or charger."""
+        x, y = self.xy(cell)
+        cells = [
+            y * self.width + x
+            for x, y in ((x, y - 1), (x - 1, y), (x + 1, y), (x, y + 1))
+            if 0 <= x < self.width and 0 <= y < self.height and self.free[y, x]
+        ]
+        return min(cells, key=lambda other: other in self._station_at or other in self.chargers)
+
     def _flood(self, goal: Cell) -> Field:
-        """Breadth first from the goal, a whole frontier at a time, on a grid with a rim of shelving."""
-        stride = self.width + 2
-        unseen = np.pad(self.free, 1).ravel()
-        steps = np.full(unseen.size, UNREACHABLE, np.uint16)
-        x, y = self.xy(goal)
-        frontier = np.array([(y + 1) * stride + x + 1])
-        unseen[frontier] = False
-        distance = 0
-        while frontier.size:
-            steps[frontier] = distance
-            distance += 1
-            reached = []
-            for move in (-stride, -1, 1, stride):
-                cells = frontier + move
-                cells = cells[unseen[cells]]
-                unseen[cells] = False
-                reached.append(cells)
-            frontier = np.concatenate(reached)
-        return steps.reshape(-1, stride)[1:-1, 1:-1].ravel()
+        return count_steps(self.free, *self.xy(goal)).ravel()
 
     def _count_legs(self, goal: Cell) -> Field:
-        """A cell needs one leg more than the best cell that a straight run towards the goal reaches from it.
-
-        That is a running minimum along each row and column, which starts anew wherever a step doesn't lead
-        towards the goal. Lowering each run below all earlier ones lets one `accumulate` do a whole direction.
-        """
-        steps = self.field(goal).reshape(self.free.shape).astype(np.int32)
-        legs = np.where(steps == 0, 0, UNREACHABLE).astype(np.int32)
-        directions = []
-        for turns in range(4):
-            new_run = np.diff(np.rot90(steps, turns), axis=0, prepend=UNREACHABLE) != 1
-            directions.append((np.rot90(legs, turns), new_run.cumsum(axis=0, dtype=np.int32) << 16))
-        before = None
-        while before != (before := int(legs.sum())):
-            for view, lowered_by in directions:
-                np.minimum(view, np.minimum.accumulate(view - lowered_by, axis=0) + lowered_by + 1, out=view)
-        return legs.astype(np.uint16).ravel()
+        return count_legs(self.field(goal).reshape(self.free.shape)).ravel()
 
 
 def read_floor(

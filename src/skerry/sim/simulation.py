@@ -91,6 +91,7 @@ class Simulation:
 
     def start(self) -> None:
         self._chronicle.start(self._strategy.name, "sim", self.fleet.induct_rules)
+        self._chronicle.batteries(self.physics, 0.0)
         self._tick()
         for node in self.cast.nodes:
             self.fleet.boot(node)
@@ -157,6 +158,7 @@ class Simulation:
 
     def _record_amounts(self) -> None:
         self._chronicle.driven(self.physics, self.timeline.now)
+        self._chronicle.batteries(self.physics, self.timeline.now)
         self.writer.write(self._network.traffic())
 
 

@@ -1,4 +1,4 @@
-"""Who is in a run: the nodes, where each robot starts, how fast it drives, and how wrong each clock is."""
+"""Who is in a run: the nodes, where each robot starts, its speed and charge, and how wrong each clock is."""
 
 import numpy as np
 from msgspec import Struct
@@ -41,6 +41,8 @@ class Cast:
         self.start_cells = self._draw_cells()
         dice = scenario.dice("speeds")
         self.speeds_m_s = [dice.uniform(*scenario.fleet.speed_m_s) for _ in self.robots]
+        dice, first = scenario.dice("charges"), scenario.battery.start if scenario.battery else (1.0, 1.0)
+        self.first_charges = [dice.uniform(*first) for _ in self.robots]
         dice, clocks = scenario.dice("clocks"), scenario.clocks
         self.clocks = {
             node: Clock(dice.uniform(-1, 1) * clocks.skew_s, 1 + dice.uniform(-1, 1) * clocks.drift_ppm / 1e6)

@@ -1,16 +1,17 @@
 """What the world writes into the history. Each fact is recorded by its author only."""
 
 import math
+from statistics import fmean
 
 import msgspec
 import numpy as np
 
 from skerry.history import Writer, events
 from skerry.hub.names import Kind, kind_of
-from skerry.hub.ports import LEASE_S
+from skerry.hub.ports import LEASE_S, Docking
 from skerry.induct import InductRules
 from skerry.world.cast import Cast
-from skerry.world.facts import Admitted, Diverted, Drop, Fact, Handover, Hit
+from skerry.world.facts import Admitted, Diverted, Drop, Fact, Flat, Handover, Hit
 from skerry.world.links import Mesh
 from skerry.world.physics import Physics
 
@@ -32,6 +33,8 @@ class FactBook:
                 self._write(events.Handover(fact.label.task, fact.robot, fact.token))
             case Drop():
                 self._write(events.Drop(fact.label.task, fact.robot, None if fact.rejected else fact.at))
+            case Flat():
+                self._write(events.Flat(fact.robot))
             case Hit():
                 self._hit(fact)
 
@@ -73,6 +76,10 @@ class Chronicle(FactBook):
                 rules.retention_s,
                 rules.give_up_s,
                 rules.grace_s,
+                berths=scenario.stations.berths,
+                swap_s=scenario.stations.swap_s,
+                accel_m_s2=fleet.accel_m_s2,
+                turn_s=fleet.turn_s,
             )
         )
         self._write(
@@ -102,6 +109,12 @@ class Chronicle(FactBook):
         robots = self._cast.robots
         loaded = [physics.parcels.deck(robot) is not None for robot in robots]
         self._write(events.Positions.of(robots, physics.motion.positions(now)[1], loaded))
+
+    def batteries(self, physics: Physics, now: float) -> None:
+        if charges := physics.charges(now):
+            charging = [physics.docking(robot) is Docking.ON_CHARGER for robot in self._cast.robots]
+            self._write(events.Battery(fmean(charges), min(charges), sum(charging), charges.count(0.0)))
+            self._write(events.Charges.of(charges, charging))
 
     def driven(self, physics: Physics, now: float) -> None:
         since_s, empty_m, loaded_m = self._driven

@@ -26,7 +26,15 @@ class Trip(_Fact, frozen=True):
     origin: Cell
     moves: bytes = b""  # a step each: 0 north, 1 west, 2 east, 3 south
     done: float = 0.0
-    steps_s: float = 0.0  # 0: it stands still
+    steps_s: float = 0.0  # its top speed; 0: it stands still
+    heading: int = 0  # a move; it matters only to a vehicle with a body, as does
+    rolling_steps_s: float = 0.0  # its speed at `t`
+
+
+class Flat(_Fact, frozen=True):
+    """A robot's battery is empty, and its vehicle stops for good."""
+
+    robot: NodeId
 
 
 class Admitted(_Fact, frozen=True):
@@ -68,4 +76,4 @@ class Hit(_Fact, frozen=True):
     until_s: float = math.inf  # so that another machine can end it, should its author be lost
 
 
-Fact = Trip | Admitted | Diverted | Handover | Drop | Hit
+Fact = Trip | Flat | Admitted | Diverted | Handover | Drop | Hit

@@ -5,9 +5,13 @@ Each machine has a `Physics` that knows the whole floor but decides only for its
 and from the fault schedule come in through `apply`. Only a robot's own machine moves it: it learns of a
 handover, a crash or a freeze like any other, and answers with a new trip.
 
-Any number of robots may stand on a station's cell, as a line of them would stand beside it. One of them is in
-the dock: the one being served or, if there is none, the one that came first. If that one crashes or pauses,
-it blocks the dock until it runs again or is pushed clear.
+Any number of robots may stand on a station's cell, as a line of them would stand beside it. With no swap time,
+those in the dock are the ones being served and, while berths remain, those that came first. With a swap time,
+`Places` gives out the berths. A robot that crashes, pauses or runs flat in the dock blocks its berth until it
+runs again or is pushed clear. Swap times and batteries need all robots on one machine.
+
+Nothing ticks. Each robot has one timer, which is set for its next report or change, and `_attend` then brings
+its berth, its charger and its battery up to date.
 
 Physics hides no bug: it never asks whether a parcel ought to change hands, only whether it can.
 """
@@ -18,16 +22,19 @@ from collections.abc import Callable, Container, Sequence
 
 from skerry.hub.floor import Cell
 from skerry.hub.names import Kind, NodeId
-from skerry.hub.ports import Label, VehicleState
+from skerry.hub.ports import Docking, Label, VehicleState
+from skerry.world.batteries import Batteries
 from skerry.world.cast import Cast
-from skerry.world.facts import Admitted, Diverted, Drop, Fact, Handover, Hit, Trip
+from skerry.world.facts import Admitted, Diverted, Drop, Fact, Flat, Handover, Hit, Trip
 from skerry.world.health import Health
 from skerry.world.motion import Motion
 from skerry.world.parcels import Parcels
-from skerry.world.routes import reverse, route, strides
+from skerry.world.places import Places
 
 PUSH_CLEAR_S = 10.0
 REPORT_S = 0.5
+STANDING_REPORT_S = 2.0
+_LEAST_WAIT_S = 1e-6
 
 
 class Physics:
@@ -45,11 +52,21 @@ class Physics:
         self._tell = tell
         self._mine = {robot for robot in cast.robots if mine is None or robot in mine}
         self._cells = {station: self._floor.cell_of(station) for station in (*cast.inducts, *cast.ejects)}
-        self._stations = {cell: station for station, cell in self._cells.items()}
-        self._handled_s = dict.fromkeys(cast.nodes, -math.inf)  # until when a robot or a dock is busy
-        self._served: dict[NodeId, NodeId] = {}  # by station: the last robot that it loaded or unloaded
+        self._handled_s = dict.fromkeys(cast.robots, -math.inf)  # until when a robot is loaded or unloaded
+        self._served: dict[NodeId, dict[NodeId, float]] = {station: {} for station in self._cells}  # likewise
+        equipment = cast.equipment
+        self._berths = {**dict.fromkeys(cast.inducts, equipment.berths), **dict.fromkeys(cast.ejects, 1)}
+        self._swaps = equipment.swap_s > 0
+        self._places: dict[Cell, Places] = {}
+        if self._swaps:
+            self._places = {self._cells[at]: Places(n, equipment.swap_s) for at, n in self._berths.items()}
+        self._batteries = Batteries(equipment.battery, cast.first_charges) if equipment.battery else None
+        self._chargers = frozenset(self._floor.chargers if self._batteries else ())
+        self._places.update({cell: Places(1, 0.0) for cell in self._chargers})
+        self._placed: dict[NodeId, Cell] = {}  # by robot: where it holds a place or waits for one
+        self.flat: set[NodeId] = set()
         self._rejected: dict[NodeId, Label] = {}  # by robot, until it is next loaded
-        self._blockers: dict[NodeId, NodeId] = {}  # by station: a robot that went down in its dock
+        self._blockers: dict[NodeId, NodeId] = {}  # by robot: the station in whose dock it stopped
         self._push_s: dict[NodeId, float] = {}  # by robot: when it is to be pushed clear
         self._goals: dict[NodeId, Cell] = {}
         self._metered = dict.fromkeys(self._mine, 0.0)
@@ -61,14 +78,14 @@ class Physics:
     def drive(self, robot: NodeId, goal: Cell, now: float) -> None:
         if not 0 <= goal < self._floor.free.size or not self._floor.free.flat[goal]:
             raise ValueError(f"robot-{robot} was sent to cell {goal}, which is not on the floor")
-        if robot in self.health.down or goal == self._goal(robot, now):
+        if not self._can_drive(robot) or goal == self._goal(robot, now):
             return
         if self._goal(robot, now) is not None or goal != self.motion.stands_on(robot, now):
             self._goals[robot] = goal
             self._plan(robot, now)
 
     def reject(self, robot: NodeId, task: str, now: float) -> None:
-        station = self._stations.get(self.motion.cell(robot, now))
+        station = self._floor.station_at(self.motion.cell(robot, now))
         label = self.parcels.deck(robot)
         if (
             station
@@ -80,10 +97,11 @@ class Physics:
             self._decide(Drop(now, label, robot, station, rejected=True))
 
     def state(self, robot: NodeId, now: float) -> VehicleState:
-        goal = self._goal(robot, now)
-        steps = len(self.motion.trips[robot].moves) - self.motion.done(robot, now)
+        trip, done = self.motion.trips[robot], self.motion.done(robot, now)
+        steps = len(trip.moves) - done
+        goal = self._goals.get(robot) if steps else None
         return VehicleState(
-            self.motion.cell(robot, now),
+            self.motion.ways[robot][math.floor(done + 0.5)],
             goal,
             0.0 if goal is None else steps * self._floor.cell_m,
             self.cast.speeds_m_s[robot],
@@ -91,6 +109,9 @@ class Physics:
             self.handling(robot, now),
             self.health.frozen,
             self._rejected.get(robot),
+            self._batteries.charge(robot, now) if self._batteries else 1.0,
+            self.docking(robot),
+            None if goal is None or not trip.steps_s else self.motion.ends_s[robot] - max(now, trip.t),
         )
 
     @property
@@ -106,8 +127,11 @@ class Physics:
             if due_s != self._due_s[robot]:
                 continue
             self._due_s[robot] = math.inf
-            if robot in self.health.down:
+            if self._places:
+                self._attend(robot, now)
+            if robot in self._push_s:
                 self._push_clear(robot, now)
+            if robot in self.health.down:
                 continue
             self._meter(robot, now)
             reports.append((robot, self.state(robot, now)))
@@ -115,6 +139,8 @@ class Physics:
                 self._wake(robot, self._handled_s[robot])
             elif now < self.motion.ends_s[robot]:
                 self._wake(robot, min(now + REPORT_S, self.motion.ends_s[robot]))
+            elif self._batteries:
+                self._wake(robot, now + STANDING_REPORT_S)
         return reports
 
     # The belt and chute ports.
@@ -150,16 +176,27 @@ class Physics:
 
     def docked(self, robot: NodeId, station: NodeId, now: float) -> bool:
         """Whether the two have a dock link."""
+        if self._swaps:
+            return station in self._cells and robot in self._places[self._cells[station]].holders
         return robot in self.cast.robots and self.motion.cell(robot, now) == self._cells.get(station)
 
-    def handling(self, node: NodeId, now: float) -> bool:
-        return now < self._handled_s[node]
+    def docking(self, robot: NodeId) -> Docking:
+        if (cell := self._placed.get(robot)) is None:
+            return Docking.NONE
+        if robot in self._places[cell].holders:
+            return Docking.ON_CHARGER if cell in self._chargers else Docking.IN_BERTH
+        return Docking.WAITING_FOR_CHARGER if cell in self._chargers else Docking.WAITING_FOR_BERTH
+
+    def charges(self, now: float) -> list[float]:
+        """Every robot's; none if they have no batteries."""
+        return [self._batteries.charge(robot, now) for robot in self.cast.robots] if self._batteries else []
+
+    def handling(self, robot: NodeId, now: float) -> bool:
+        return now < self._handled_s[robot]
 
     def carriers(self) -> list[NodeId]:
-        """The running robots that have a parcel on their deck."""
-        return [
-            robot for robot in self.cast.robots if self.parcels.deck(robot) and self.health.running(robot)
-        ]
+        """The robots that can drive and have a parcel on their deck."""
+        return [robot for robot in self.cast.robots if self.parcels.deck(robot) and self._can_drive(robot)]
 
     def snapshot(self) -> list[Fact]:
         """Facts that bring a new `Physics`, on a machine that has lost its own, up to date."""
@@ -173,6 +210,9 @@ class Physics:
                 self._wake(fact.robot, 0.0)
         elif isinstance(fact, Hit):
             self._suffer(fact)
+        elif isinstance(fact, Flat):
+            self.flat.add(fact.robot)
+            self._stop(fact.robot, fact.t)
         elif self.parcels.apply(fact) and isinstance(fact, Handover | Drop):
             self._handle(fact)
 
@@ -185,8 +225,8 @@ class Physics:
         self._handled_s[robot] = max(self._handled_s[robot], until_s)
         if isinstance(fact, Handover) or not fact.rejected:
             station = fact.label.induct if isinstance(fact, Handover) else fact.at
-            self._handled_s[station] = max(self._handled_s[station], until_s)
-            self._served[station] = robot
+            served = {other: end_s for other, end_s in self._served[station].items() if end_s > fact.t}
+            self._served[station] = {**served, robot: self._handled_s[robot]}
             self._rejected.pop(robot, None)
         else:
             self._rejected[robot] = fact.label
@@ -202,69 +242,107 @@ class Physics:
             return
         for robot in hit.nodes:
             if robot in self.cast.robots and (robot in was_down) != (robot in self.health.down):
-                (self._go_down if hit.on else self._come_up)(robot, hit.t)
+                (self._stop if hit.on else self._come_up)(robot, hit.t)
+            if self._batteries and robot in self._mine:  # a crash may begin or end within a pause
+                self._wake(robot, 0.0)
         if self.health.frozen != was_frozen:
             for robot in sorted(self._mine):
                 self._wake(robot, 0.0)
                 if self._goal(robot, hit.t) is not None:
                     self._plan(robot, hit.t)
 
-    def _go_down(self, robot: NodeId, now: float) -> None:
+    def _attend(self, robot: NodeId, now: float) -> None:
+        """Brings the robot's place and battery up to date, and sets its timer for their next change."""
+        if self._batteries and robot not in self.flat and not self._batteries.charge(robot, now):
+            self._decide(Flat(now, robot))
+        if (cell := self._placed.get(robot)) is not None and not self._keeps_place(robot, cell, now):
+            self._places[self._placed.pop(robot)].leave(robot, now)
+            self._call_next(self._places[cell])
+        end = self.motion.ways[robot][-1]
+        arrived = end in self._places and self._goal(robot, now) is None and now >= self.motion.ends_s[robot]
+        if arrived and robot not in self._placed and self._can_drive(robot):
+            self._placed[robot] = end
+            self._places[end].arrive(robot, now)
+        on_charger_since_s = math.inf
+        if (cell := self._placed.get(robot)) is not None:
+            places = self._places[cell]
+            if robot in places.waiting and not self.health.frozen:
+                places.admit(robot, now)
+                self._call_next(places)
+            if cell in self._chargers:
+                on_charger_since_s = places.holders.get(robot, math.inf)
+            if now < self.motion.trips[robot].t:
+                self._wake(robot, self.motion.trips[robot].t)
+        if self._batteries:
+            crashed = robot in self.health.down and robot in self.health.suffering("crash")
+            working_until_s = max(self._handled_s[robot], self.motion.ends_s[robot])
+            self._batteries.update(robot, now, working_until_s, on_charger_since_s, crashed=crashed)
+            self._wake(robot, max(self._batteries.empty_s(robot), now + _LEAST_WAIT_S))
+
+    def _keeps_place(self, robot: NodeId, cell: Cell, now: float) -> bool:
+        if self.motion.stands_on(robot, now) != cell:
+            return False
+        if robot in self._places[cell].holders:
+            return True
+        return robot not in self.flat if cell in self._chargers else self._can_drive(robot)
+
+    def _call_next(self, places: Places) -> None:
+        if places.waiting:
+            self._wake(next(iter(places.waiting)), places.next_s)
+
+    def _stop(self, robot: NodeId, now: float) -> None:
+        """It has crashed, paused or run flat."""
         cell = self.motion.cell(robot, now)
-        if station := self._stations.get(cell):
-            self._push_s[robot] = now + PUSH_CLEAR_S
-            if self._in_dock(station, now) == robot:
-                self._blockers[station] = robot
+        station = self._floor.station_at(cell)
+        if station and (not self._swaps or self.docked(robot, station, now)):
+            self._push_s.setdefault(robot, now + PUSH_CLEAR_S)
+            if not self._swaps and robot in self._in_dock(station, now):
+                self._blockers[robot] = station
         if robot in self._mine:
             self._meter(robot, now)
             self._goals.pop(robot, None)
-            self._decide(Trip(now, robot, cell))
+            self._decide(self.motion.stop_on(robot, cell, now))
 
     def _come_up(self, robot: NodeId, now: float) -> None:
-        self._push_s.pop(robot, None)
-        self._blockers = {station: other for station, other in self._blockers.items() if other != robot}
+        if robot not in self.flat:
+            self._push_s.pop(robot, None)
+            self._blockers.pop(robot, None)
         if robot in self._mine:
             self._wake(robot, 0.0)
 
     def _push_clear(self, robot: NodeId, now: float) -> None:
-        if now < self._push_s.get(robot, math.inf):
-            self._wake(robot, self._push_s.get(robot, math.inf))
+        if now < self._push_s[robot]:
+            self._wake(robot, self._push_s[robot])
             return
         del self._push_s[robot]
-        floor, cell = self._floor, self.motion.cell(robot, now)
-        beside = [
-            other
-            for other in (cell + stride for stride in strides(floor))
-            if 0 <= other < floor.free.size
-            and floor.free.flat[other]
-            and math.dist(floor.xy(other), floor.xy(cell)) == 1
+        self._blockers.pop(robot, None)
+        self._decide(self.motion.stop_on(robot, self._floor.beside(self.motion.cell(robot, now)), now))
+
+    def _in_dock(self, station: NodeId, now: float) -> list[NodeId]:
+        """With no swap time."""
+        busy, cell = self._busy(station, now), self._cells[station]
+        line = [r for r in self.cast.robots if r not in busy and self.motion.stands_on(r, now) == cell]
+        return [*busy, *sorted(line, key=self.motion.ends_s.__getitem__)][
+            : max(self._berths[station], len(busy))
         ]
-        self._decide(Trip(now, robot, min(beside, key=self._stations.__contains__)))
 
-    def _in_dock(self, station: NodeId, now: float) -> NodeId | None:
-        if self._blocked(station, now):
-            return self._blockers[station]
-        if self.handling(station, now):
-            return self._served[station]
-        cell = self._cells[station]
-        line = (robot for robot in self.cast.robots if self.motion.stands_on(robot, now) == cell)
-        return min(line, key=self.motion.ends_s.__getitem__, default=None)
-
-    def _blocked(self, station: NodeId, now: float) -> bool:
-        blocker = self._blockers.get(station)
-        return blocker is not None and now < self._push_s.get(blocker, -math.inf)
+    def _busy(self, station: NodeId, now: float) -> set[NodeId]:
+        """The robots that make one of its berths useless to others."""
+        served = {robot for robot, until_s in self._served[station].items() if now < until_s}
+        return served | {r for r, at in self._blockers.items() if at == station and now < self._push_s[r]}
 
     def _can_serve(self, station: NodeId, robot: NodeId, now: float) -> bool:
-        return (
-            not self.handling(station, now)
-            and not self._blocked(station, now)
-            and self._at(station, robot, now)
-        )
+        if self._swaps:
+            return self.docked(robot, station, now) and self._at(station, robot, now)
+        return len(self._busy(station, now)) < self._berths[station] and self._at(station, robot, now)
+
+    def _can_drive(self, robot: NodeId) -> bool:
+        return robot not in self.health.down and robot not in self.flat
 
     def _at(self, station: NodeId, robot: NodeId, now: float) -> bool:
         return (
             robot in self.cast.robots
-            and self.health.running(robot)
+            and self._can_drive(robot)
             and not self.handling(robot, now)
             and self.motion.stands_on(robot, now) == self._cells[station]
         )
@@ -274,23 +352,10 @@ class Physics:
         return None if arrived else self._goals.get(robot)
 
     def _plan(self, robot: NodeId, now: float) -> None:
-        """Sets out for the goal from where it is, as soon as it may. Between two cells it can turn round."""
+        """Sets out for the goal from where it is, as soon as it may."""
         self._meter(robot, now)
-        floor, goal, way = self._floor, self._goals[robot], self.motion.ways[robot]
-        whole, done = divmod(self.motion.done(robot, now), 1)
-        behind = int(whole)
-        origin, moves = way[behind], route(floor, way[behind], goal)
-        if done:
-            step, onward = (
-                self.motion.trips[robot].moves[behind : behind + 1],
-                route(floor, way[behind + 1], goal),
-            )
-            if len(onward) < len(moves):
-                moves = step + onward
-            else:
-                origin, moves, done = way[behind + 1], reverse(step) + moves, 1 - done
-        steps_s = 0.0 if self.health.frozen else self.cast.speeds_m_s[robot] / floor.cell_m
-        self._decide(Trip(max(now, self._handled_s[robot]), robot, origin, moves, done, steps_s))
+        goal, free_s = self._goals[robot], self._handled_s[robot]
+        self._decide(self.motion.set_out(robot, goal, now, free_s, frozen=self.health.frozen))
 
     def _meter(self, robot: NodeId, now: float) -> None:
         done = self.motion.done(robot, now)
