@@ -16,6 +16,7 @@ from skerry import dock as said
 from skerry.dock import PRESENT_S, open_dock
 from skerry.eject.book import Book
 from skerry.eject.telemetry import StatusSender
+from skerry.eject.line import WaitingLine
 from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.hub.ports import Chute, Disk, Label, Line, Setting
 from skerry.wire import Mirrors, keepers_of
@@ -67,6 +68,7 @@ class Eject:
         self._telemetry = StatusSender(setting, self._wire)
         self._visits: dict[NodeId, _Visit] = {}  # in the order of arrival
         self._visited = 0
+        self._line = WaitingLine(setting)
         self._free_at = -inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
@@ -84,6 +86,7 @@ class Eject:
         match received.message:
             case said.Arrived(label, token, outlasted, number) as arrived:
                 self._telemetry.on_report(robot, arrived.status, now)
+                self._line.heard(now)
                 if visit := self._arrived(robot, label, token, now):
                     visit.echoed |= number == visit.number
                     visit.aboard |= outlasted == self._dock.life
@@ -113,7 +116,7 @@ class Eject:
                 self._book.file(label, now)
                 self._dock.send(robot, said.Filed(label.task))
             case wired.Inquiry(owner, tasks):
-                self._report(sender, owner, tasks)
+                self._report(sender, owner, tasks, now)
             case wired.Void(label) if sender in keepers_of(self._rules.mirrors, label.induct):
                 self._void(sender, label, now)
             case wired.Ping(is_reply=False):
@@ -165,7 +168,8 @@ class Eject:
 
     def _ask(self, robot: NodeId, visit: _Visit, now: float) -> float:
         if now >= visit.ask_at:
-            if visit.asks * _LAST_RETRY_S > self._rules.clearance_patience_s:
+            held_s = max(visit.asks * _LAST_RETRY_S, self._line.held_s(robot, visit.label, now))
+            if held_s > self._rules.clearance_patience_s:
                 self._turn_away(robot, visit.label, "clearance_never_came", now)
                 return inf
             self._book.sign()
@@ -208,7 +212,7 @@ class Eject:
             self._recorder.count("clearance_unused")
             self._book.leave_unused(visit.label, visit.number, now, aboard=visit.aboard)
 
-    def _report(self, steward: NodeId, owner: NodeId, tasks: Sequence[str]) -> None:
+    def _report(self, steward: NodeId, owner: NodeId, tasks: Sequence[str], now: float) -> None:
         waiting = {visit.label for visit in self._visits.values()}
         present, absent = [], []
         for task in tasks:
@@ -217,7 +221,7 @@ class Eject:
                 self._wire.send(steward, self._receipt(label, robot))
             elif label in waiting:
                 present.append(task)
-            else:
+            elif not self._line.may_hide_a_robot(now):
                 absent.append(task)
         self._wire.send(steward, wired.Report(owner, tuple(present), tuple(absent)))
 

@@ -15,6 +15,7 @@ from skerry.hub.floor import Floor, parse_floor
 from skerry.sim import Rules
 from skerry.world.client import ClientRules
 from skerry.world.scenario import (
+    BatterySpec,
     BurstSpec,
     ClocksSpec,
     DiskFate,
@@ -110,12 +111,46 @@ def draw_case(seed: int) -> Case:
         fault=_faults(dice, duration_s, robots, len(floor.inducts)),
     )
     rash = len(floor.inducts) > 1 and not _ends_an_induct(scenario) and dice.random() < 0.1
+    scenario, floor = _equipped(scenario, floor, Random(f"equipment/{seed}"))
     return Case(scenario, floor, HASTY, rash)
 
 
 def outage_s(dice: Random) -> float:
     """From a blink, through the lease, to longer than anybody's patience."""
     return dice.uniform(*dice.choice(((0.01, 0.5), (0.5, 5), (0.5, 5), (5, 15), (12, 25), (25, 70))))
+
+
+def _equipped(scenario: Scenario, floor: Floor, dice: Random) -> tuple[Scenario, Floor]:
+    """Half the cases get bodies, berths or batteries, from dice of their own so that nothing else changes."""
+    if dice.random() < 0.5:
+        return scenario, floor
+    scenario = replace(
+        scenario,
+        fleet=replace(scenario.fleet, accel_m_s2=dice.choice((0, 0.5, 2)), turn_s=dice.choice((0, 0.5, 1))),
+        stations=replace(scenario.stations, berths=dice.randint(1, 3), swap_s=dice.choice((0, 0.1, 1.4, 3))),
+    )
+    cells = [
+        cell for cell, reachable in enumerate(floor.reachable) if reachable and not floor.station_at(cell)
+    ]
+    if dice.random() < 0.5 or not cells:
+        return scenario, floor
+    # Some robots start too low to reach a charger, and some can't outlast a wait at a dead eject station.
+    battery = BatterySpec(
+        run_s=dice.choice((100, 300, 5400)),
+        idle_share=dice.choice((0, 0.2, 1)),
+        charge_s=dice.choice((5, 30)),
+        plug_s=dice.choice((0, 3)),
+        start=dice.choice(((0, 0.3), (0.2, 1))),
+    )
+    # Any robot may be the last that has not run flat, so none may be left without its radio for ever.
+    faults = tuple(
+        replace(f, for_s=60) if f.for_s is None and f.kind in ("mute", "deaf", "split") else f
+        for f in scenario.fault
+    )
+    chargers = sorted(dice.sample(cells, min(dice.randint(1, 3), len(cells))))
+    return replace(scenario, battery=battery, fault=faults), Floor(
+        floor.free, floor.inducts, floor.ejects, chargers=chargers
+    )
 
 
 def _ends_an_induct(scenario: Scenario) -> bool:

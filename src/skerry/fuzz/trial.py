@@ -92,6 +92,8 @@ def _seen_from_outside(history: History) -> Iterator[str]:
                 yield f"fault: {event.kind}"
             case events.Refuse():
                 yield f"refused: {event.status}"
+            case events.Flat():
+                yield "world: flat battery"
             case events.Drop(at=None):
                 yield "world: reject lane"
             case events.Retire() | events.Cancel() | events.Drain(on=True):

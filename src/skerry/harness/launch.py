@@ -37,6 +37,11 @@ def launch(
             'radio.mac = "csma": senders give way to each other within microseconds, so shared air runs on '
             'one machine only. Use one machine, `skerry sim`, or mac = "cap"'
         )
+    if machines.count > 1 and (scenario.battery or scenario.stations.swap_s):
+        raise BadInput(
+            "[battery] and stations.swap_s run on one machine only:"
+            " the line for a berth or a charger is not shared between machines"
+        )
     _tidy(stage)
     crew = Crew(stage)
     try:

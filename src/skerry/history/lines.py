@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from skerry.history.events import Drop, Event, Groups, Lot, Note, Positions, Setup
+from skerry.history.events import Charges, Drop, Event, Groups, Lot, Note, Positions, Setup
 from skerry.history.lots import LotBook
 from skerry.history.reader import History, ViewPiece
 from skerry.hub.names import NOBODY, name_of
@@ -39,6 +39,9 @@ def shown(event: Event) -> dict[str, Any]:
         case Positions():
             robots, cells, loaded = event.arrays()
             return head | {"robots": robots.tolist(), "cells": cells.tolist(), "loaded": loaded.tolist()}
+        case Charges():
+            percent, charging = event.arrays()
+            return head | {"percent": percent.tolist(), "charging": charging.tolist()}
         case Note():
             # Under a key of its own, so that no node can pass a note off as the world's word.
             return head | {"node": _name(event.node), "what": event.what, "fields": event.fields}

@@ -8,6 +8,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+PUSH_CLEAR_S = 10.0
+"""A vehicle that has broken down in a berth is pushed clear after this long."""
+
 _Amount = Annotated[float, Meta(ge=0, le=1e7)]
 _Positive = Annotated[float, Meta(gt=0, le=1e7)]
 

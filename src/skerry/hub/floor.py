@@ -17,10 +17,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.hub.errors import BadInput
-from skerry.hub.names import CAPACITY, Kind, NodeId, kind_of, number_of
 from skerry.hub.fields import UNREACHABLE as UNREACHABLE
 from skerry.hub.fields import Field as Field
 from skerry.hub.fields import count_legs, count_steps
+from skerry.hub.names import CAPACITY, Kind, NodeId, kind_of, number_of
 
 Cell = int
 

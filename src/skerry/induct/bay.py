@@ -65,10 +65,15 @@ class Bay:
         self._to_withhold: set[NodeId] = set()  # what that is to become, at the next good moment
         self._switch_by = inf
         self._award: _Award | None = None
-        self._free_at = -inf
+        self._berths_free_at = [-inf] * setting.equipment.berths  # the soonest first
         self.parcels: dict[str, _Parcel] = {}
         self.robots: dict[NodeId, _Waiter] = {}  # longest first
         self.undecided = False  # the dock is free, with robots and parcels, but the desk has named no pair
+
+    @property
+    def _free_at(self) -> float:
+        """When a berth is next free. Loadings overlap, but start one at a time, each with its own award."""
+        return self._berths_free_at[0]
 
     def open(self, epoch: int, now: float) -> list[Label]:
         """Scans the belt, and returns the parcels that the ledger knows nothing of."""
@@ -197,7 +202,7 @@ class Bay:
             self._recorder.count("belt_refused")
             return now + _RETRY_S
         self._award = None
-        self._free_at = now + self._setting.handling_s
+        self._berths_free_at = [*self._berths_free_at[1:], now + self._setting.handling_s]
         del self.parcels[task], self.robots[robot]
         for waiter in self.robots.values():  # so it was the dock that had been blocked
             waiter.failed_at = -inf
@@ -205,7 +210,7 @@ class Bay:
         self._dock.send(robot, Grant(task, token))
         row = replace(row, picked=True, carrier=robot, speed_m_s=award.speed_m_s)
         self._ledger.write(replace(row, picked_up_at=self._setting.wall()))
-        return self._free_at
+        return max(self._free_at, now)
 
     def _still_stands(self, award: _Award, now: float) -> bool:
         """The belt doesn't say whether it is the robot that is gone or the dock that is blocked. So every

@@ -200,7 +200,7 @@ class Pursuit:
             return 0.0
         speeds = (other.speed_m_s for other in self._ledger.rows.values() if other.speed_m_s)
         speed_m_s = row.speed_m_s or min(speeds, default=self._rules.slow_m_s)
-        return floor.induct_m(floor.cell_of(row.eject), self._ledger.owner) / speed_m_s
+        return self._setting.travel.induct_s(floor.cell_of(row.eject), self._ledger.owner, speed_m_s)
 
     def _trail(self, drive_s: float, now: float) -> _Trail:
         rules = self._rules

@@ -37,14 +37,18 @@ class Fare(Struct):
 def fares(evidence: Evidence) -> list[Fare]:
     """Of every task that was submitted, those of the warm-up too."""
     submitted = [(parcel, parcel.submit) for parcel in evidence.parcels.values() if parcel.submit]
-    bounds = dock_bounds([submit for _, submit in submitted], evidence.start.handling_s, evidence.start.queue)
+    start, submits = evidence.start, [submit for _, submit in submitted]
+    bounds = dock_bounds(submits, start.handling_s, start.queue, start.berths, start.swap_s)
     return parallel_map(
         lambda pair: _fare(evidence, *pair, bounds[pair[0].task]), submitted, evidence.workers
     )
 
 
-def dock_bounds(submits: list[Submit], handling_s: float, queue: int) -> dict[str, float]:
-    """Each dock serves its arrivals in turn with a robot always ready. A full queue still refuses."""
+def dock_bounds(
+    submits: list[Submit], handling_s: float, queue: int, berths: int = 1, swap_s: float = 0.0
+) -> dict[str, float]:
+    """Each station serves its arrivals in turn, in the berth that is free first, with a robot always ready to
+    swap in. A full queue still refuses."""
     starts: defaultdict[NodeId, list[float]] = defaultdict(list)
     bounds = {}
     for submit in sorted(submits, key=lambda submit: submit.t):
@@ -52,7 +56,8 @@ def dock_bounds(submits: list[Submit], handling_s: float, queue: int) -> dict[st
         if len(earlier) >= queue and earlier[-queue] > submit.t:
             bounds[submit.task] = math.inf
         else:
-            earlier.append(max(submit.t, earlier[-1] + handling_s) if earlier else submit.t)
+            free_at = earlier[-berths] + handling_s + swap_s if len(earlier) >= berths else -math.inf
+            earlier.append(max(submit.t, free_at))
             bounds[submit.task] = earlier[-1] - submit.t
     return bounds
 

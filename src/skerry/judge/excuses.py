@@ -12,7 +12,9 @@ How long a station has to wait is what the run's `Start` says that it was config
 import math
 
 from skerry.history.events import Handover, Outcome, Positions, Retire, Submit
+from skerry.hub.equipment import Equipment
 from skerry.hub.names import NodeId
+from skerry.hub.travel import TravelTimes
 from skerry.judge.evidence import Evidence
 from skerry.judge.keepers import Keepers
 from skerry.judge.outages import STOPS, Outage
@@ -49,7 +51,7 @@ class Excuses:
         roster = self._evidence.roster
         robots = roster.nodes[: roster.robots].tolist()
         return bool(robots) and all(
-            any(outage.kind in (*STOPS, "drain") for outage in self._outages.during(robot, by, by))
+            any(outage.kind in (*STOPS, "drain", "flat") for outage in self._outages.during(robot, by, by))
             for robot in robots
         )
 
@@ -105,8 +107,12 @@ class Excuses:
         evidence, floor = self._evidence, self._evidence.floor
         if not floor or not evidence.speeds_m_s:
             return math.inf
-        metres = floor.induct_m(floor.cell_of(self._submit.eject), self._submit.induct)
-        return metres / min(evidence.speeds_m_s) + evidence.start.handling_s
+        start, eject = evidence.start, floor.cell_of(self._submit.eject)
+        travel = TravelTimes(floor, Equipment(accel_m_s2=start.accel_m_s2, turn_s=start.turn_s))
+        # A faster robot needs longer to speed up, so either may be the later one. Either may have to turn
+        # back.
+        drive_s = max(travel.induct_s(eject, self._submit.induct, speed) for speed in evidence.speeds_m_s)
+        return drive_s + start.turn_s + start.handling_s
 
     def _beyond_the_bound(self) -> bool:
         """A retired station has taken its disk with it, so with one of its mirrors that makes two."""
@@ -135,7 +141,7 @@ class Excuses:
     def _unheard(self, carrier: NodeId, crash: Outage) -> bool:
         """A carrier that lives is evidence: it vouches for the drop, or it still has the parcel."""
         stops = self._outages.during(carrier, crash.start - _MOMENT_S, min(crash.end + _MOMENT_S, self._by))
-        return any(stop.kind in STOPS for stop in stops)
+        return any(stop.kind in (*STOPS, "flat") for stop in stops)
 
     def _retired(self, by: float) -> dict[NodeId, Retire]:
         return {node: event for node, event in self._evidence.retired.items() if event.t <= by}

@@ -15,6 +15,7 @@ from skerry.history.events import Driven, Drop
 from skerry.hub.names import NodeId, name_of
 from skerry.hub.orders import State
 from skerry.judge.allocation import Fare
+from skerry.judge.batteries import BatteryFigures, battery_figures
 from skerry.judge.cost import share
 from skerry.judge.evidence import Evidence
 from skerry.judge.merges import Churn, Merge, churn, merges
@@ -95,6 +96,7 @@ class Figures(Struct, frozen=True):
     churn: Churn
     merges: list[Merge]
     merge_time_s: float | None  # the longest
+    batteries: BatteryFigures | None = None
 
 
 def measured(evidence: Evidence) -> tuple[float, float]:
@@ -107,7 +109,10 @@ def figures(evidence: Evidence, fares: Sequence[Fare]) -> Figures:
     service = Service.of([fare for fare in fares if fare.t >= evidence.start.warmup_s])
     ended = merges(evidence)
     longest = max((merge.merge_s for merge in ended), default=None)
-    return Figures(service, _flow(evidence), churn(evidence, *measured(evidence)), ended, longest)
+    span = measured(evidence)
+    return Figures(
+        service, _flow(evidence), churn(evidence, *span), ended, longest, battery_figures(evidence, *span)
+    )
 
 
 def by_station(fares: Iterable[Fare]) -> dict[NodeId, Spread]:

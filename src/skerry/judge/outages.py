@@ -1,4 +1,4 @@
-"""When each node was out of action: crashed, paused, off the wire or drained."""
+"""When each node was out of action: crashed, paused, off the wire, flat or drained."""
 
 import math
 from collections import defaultdict
@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from skerry.history import History
-from skerry.history.events import Apart, Down, Drain, Fault, Life, Mend, Up
+from skerry.history.events import Apart, Down, Drain, Fault, Flat, Life, Mend, Up
 from skerry.hub.names import NodeId
 from skerry.judge.spans import Span
 
@@ -17,7 +17,7 @@ _HARMLESS_TO_A_STATION = ("mute", "deaf", "split", "clock_jump", "freeze")
 @dataclass(slots=True)
 class Outage:
     node: NodeId
-    kind: str  # one of STOPS, "drain", or another fault's kind, such as "wire_cut"
+    kind: str  # one of STOPS, "drain", "flat", or another fault's kind, such as "wire_cut"
     start: float
     end: float = math.inf
     disk: str = "kept"
@@ -50,6 +50,8 @@ class Outages:
             match event:
                 case Down():
                     self._of[event.node].append(Outage(event.node, event.kind, event.t, disk=event.disk))
+                case Flat():
+                    self._of[event.node].append(Outage(event.node, "flat", event.t))
                 case Life():
                     for outage in self._open(event.node, "crash"):
                         outage.reborn = min(outage.reborn, event.t)

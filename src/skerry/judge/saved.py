@@ -13,6 +13,7 @@ from skerry.hub.orders import OUTCOMES, State
 from skerry.judge.evidence import Evidence
 from skerry.judge.excuses import Excuses
 from skerry.judge.findings import Finding
+from skerry.judge.outages import STOPS
 from skerry.judge.parcels import Parcel
 
 RETAINED_S = 1800.0
@@ -26,7 +27,8 @@ Breach = tuple[str, float, str]  # the clause, the time and the story
 
 def check(evidence: Evidence) -> Finding:
     finding = Finding(1, "Saved", {"saved tasks": 0, "outcomes read": 0})
-    on_their_way = 0
+    on_their_way = unfetchable = 0
+    fleet_is_flat = _fleet_is_flat(evidence)
     for parcel in evidence.parcels.values():
         if not parcel.submit:
             continue
@@ -36,13 +38,24 @@ def check(evidence: Evidence) -> Finding:
         finding.judged["outcomes read"] += len(outcomes)
         if parcel.ack and not outcomes and not evidence.drained:
             on_their_way += 1
+        elif parcel.ack and not outcomes and not parcel.handovers and fleet_is_flat:
+            unfetchable += 1
         elif parcel.ack:
             finding.judged["saved tasks"] += 1
             if not outcomes:
                 finding.add("no outcome", evidence.end, parcel.task, f"saved, but {_whereabouts(parcel)}")
     if on_their_way:
         finding.not_judged = f"{on_their_way:,} tasks still on their way when the run was cut short"
+    elif unfetchable:
+        finding.not_judged = f"{unfetchable:,} parcels that wait on a belt, since no robot can drive any more"
     return finding
+
+
+def _fleet_is_flat(evidence: Evidence) -> bool:
+    """Whether the run ended with robots flat, and all others down. A parcel on a belt can then only wait."""
+    robots, end = range(evidence.setup.robots if evidence.setup else 0), evidence.end
+    stops = [{outage.kind for outage in evidence.outages.during(robot, end, end)} for robot in robots]
+    return any("flat" in kinds for kinds in stops) and all(kinds & {"flat", *STOPS} for kinds in stops)
 
 
 def _breaches(evidence: Evidence, parcel: Parcel, submit: Submit) -> Iterator[Breach]:

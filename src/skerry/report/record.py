@@ -76,6 +76,7 @@ class Record(Struct, frozen=True):
             **fields(figures.service),
             **fields(figures.flow),
             **fields(figures.churn),
+            **(fields(figures.batteries) if figures.batteries else {}),
             "merge_time_s": figures.merge_time_s,
             "merges": figures.merges,
             "promises": [{"status": finding.status, **fields(finding)} for finding in findings],

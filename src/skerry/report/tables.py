@@ -70,7 +70,9 @@ def status(finding: Finding) -> str:
 
 
 def tables(record: Record) -> list[Table]:
-    found = (make(record) for make in (_times, _flow, _auction, _merges, _contests, _cost, _kinds))
+    found = (
+        make(record) for make in (_times, _flow, _batteries, _auction, _merges, _contests, _cost, _kinds)
+    )
     return [table for table in found if table.rows]
 
 
@@ -119,6 +121,25 @@ def _flow(record: Record) -> Table:
         ("Driven empty; loaded", f"{flow.driven_empty_m:,.0f} m; {flow.driven_loaded_m:,.0f} m"),
     ]
     return Table("Parcels", rows)
+
+
+def _batteries(record: Record) -> Table:
+    if (found := record.figures.batteries) is None:
+        return Table("Batteries", [])
+    before, after = found.mean_charge_at_warmup, found.mean_charge_at_duration
+    rows: list[Row] = [
+        (
+            "Robots that ran flat",
+            f"{found.flat_robots:,} (least charge {percent(found.least_charge)})",
+        ),
+        ("On chargers, on average", f"{percent(found.share_on_chargers)} of the fleet"),
+        (f"Mean charge at {record.start.warmup_s:g} s", f"{before:.1%}"),
+        (
+            f"Mean charge at {record.start.duration_s:g} s",
+            f"{after:.1%} ({100 * (after - before):+.1f} points)",
+        ),
+    ]
+    return Table("Batteries", rows)
 
 
 def _auction(record: Record) -> Table:

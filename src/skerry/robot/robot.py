@@ -15,16 +15,16 @@ from skerry import dock as said
 from skerry.dock import REPEAT_S, open_dock
 from skerry.hub.floor import Cell
 from skerry.hub.names import Kind, NodeId, kind_of
-from skerry.hub.ports import Disk, Label, Line, Setting, Vehicle, VehicleState
+from skerry.hub.ports import Disk, Docking, Label, Line, Setting, Vehicle, VehicleState
 from skerry.hub.strategy import Bidder, Outlook
 from skerry.hub.telemetry import REPORT_EVERY_S
 from skerry.robot.pocket import Pocket
-from skerry.robot.stay import Stay
 from skerry.robot.telemetry import Reporter
+from skerry.robot.stay import SILENT_S, Stay
 from skerry.robot.witness import Witness
+from skerry.robot.yielding import Yielding
 
 _STATIONS_REMEMBERED = 16
-_SILENT_S = 3.0
 _REORDER_S = 0.5
 _OUTWAITING = 1.5
 
@@ -47,6 +47,8 @@ class Robot:
         self._floor = setting.floor
         self._travel = setting.travel
         self._handling_s = setting.handling_s
+        self._swaps = setting.equipment.swap_s > 0
+        self._yielding = Yielding(setting.floor)
         self._recorder = setting.recorder
         self._bidder = bidder
         self._vehicle = vehicle
@@ -104,7 +106,7 @@ class Robot:
             case said.Grant(task, token):
                 self._pocket.keep_token(task, token)
             case said.Hold(task, visit) if stay and stay.task == task:
-                was_silent = stay.silent_s >= _SILENT_S
+                was_silent = stay.silent_s >= SILENT_S
                 stay.held_by(received.life, now)
                 if visit != stay.visit and self._state and self._state.deck:
                     stay.visit = visit
@@ -138,14 +140,9 @@ class Robot:
             self._tell_outlook(now)  # it has been unavailable; the timer brings the bidder's next step
             self._due = now
         station = self._destination(state)
-        if station is not None:
-            self._drive(state, self._floor.cell_of(station), now)
-        elif self._charger is not None:
-            self._drive(state, self._charger, now)
-        elif self._order is not None:
-            self._order = None
-            self._vehicle.drive(state.cell)
-        here = self._station_at(state.cell) if state.goal is None else None
+        stays = state.charge > 0 and self._steer(state, station, now)
+        linked = state.goal is None and state.docking is not Docking.WAITING_FOR_BERTH
+        here = self._station_at(state.cell) if linked else None
         if state.halted:
             self._say_halted(state, now)
         if self._witness.has_word:
@@ -153,14 +150,16 @@ class Robot:
             self._due = min(self._due, self._witness.speak(hearer, now))
         if state.deck and state.handling and self._pocket.token(state.deck.task) == "":
             self._ask_token(state.deck, now)
-        wanted = here is not None and not state.handling and station in (here, None)
-        wanted = wanted and (station is not None or self._charger is None)
+        wanted = stays and not state.handling
         if here is None or not wanted or (state.deck is None and kind_of(here) is not Kind.INDUCT):
             self._leave(state)
             return False
         task = state.deck.task if state.deck else None
         if not self._stay or (self._stay.station, self._stay.task) != (here, task):
             self._stay = Stay(here, task, now)
+        elif self._stay.interrupted:  # it must find the station silent once more before it gives up
+            patience_s = self._patience_s(self._stay)
+            self._stay.resume(now, min(patience_s / 4, patience_s - SILENT_S - self._stay.silent_s))
         stay, spoke = self._stay, now >= self._stay.due
         if spoke and state.deck:
             self._wait_to_unload(stay, state.deck, now)
@@ -180,6 +179,20 @@ class Robot:
             return Kind.INDUCT + int(self._floor.to_inducts[state.cell].argmin())
         return self._goal
 
+    def _steer(self, state: VehicleState, station: NodeId | None, now: float) -> bool:
+        """Gives the vehicle its order. True if the robot means to stay on the cell where it is."""
+        target = self._charger if station is None else self._floor.cell_of(station)
+        parking = self._pocket.drained and station is not None and kind_of(station) is Kind.INDUCT
+        if (aside := self._yielding.steer(state, target, now, parking=parking)) is not None:
+            target = aside
+        self._due = min(self._due, self._yielding.due)
+        if target is not None:
+            self._drive(state, target, now)
+        elif self._order is not None:
+            self._order = None
+            self._vehicle.drive(state.cell)
+        return aside is None and target in (state.cell, None)
+
     def _drive(self, state: VehicleState, cell: Cell, now: float) -> None:
         """Orders until the vehicle's reports agree, since a pause clears its goal."""
         ordered, at = self._order or (cell, -inf)
@@ -198,10 +211,13 @@ class Robot:
     def _leave(self, state: VehicleState) -> None:
         if self._stay and self._stay.task is None and state.deck is None:
             self._dock.send(self._stay.station, said.Leaving())
-        self._stay = None
+        if self._swaps and self._stay and state.deck and self._stay.task == state.deck.task:
+            self._stay.interrupted = True
+        else:
+            self._stay = None
 
     def _wait_to_load(self, stay: Stay, state: VehicleState, now: float) -> None:
-        if stay.silent_s >= _SILENT_S and not self._pocket.drained:
+        if stay.silent_s >= SILENT_S and not self._pocket.drained:
             self._recorder.count("robot_silent_dock")
             self._bidder.on_silent_dock(stay.station, now)
             stay.answered()
@@ -212,11 +228,13 @@ class Robot:
         )
         stay.spoke(now)
 
-    def _wait_to_unload(self, stay: Stay, label: Label, now: float) -> None:
+    def _patience_s(self, stay: Stay) -> float:
         # A station that answered may have been cleared to unload it, and the parcel on the deck is the best
         # proof that it didn't. So the robot tries to outwait the ledger.
-        patience_s = self._rules.eject_patience_s * (_OUTWAITING if stay.was_answered else 1)
-        if stay.turned_away or stay.silent_s >= patience_s:
+        return self._rules.eject_patience_s * (_OUTWAITING if stay.was_answered else 1)
+
+    def _wait_to_unload(self, stay: Stay, label: Label, now: float) -> None:
+        if stay.turned_away or stay.silent_s >= self._patience_s(stay):
             if self._witness.ordered_reject != label:
                 self._recorder.count("robot_turned_away" if stay.turned_away else "robot_gave_up_waiting")
             self._witness.ordered_reject = label
@@ -224,7 +242,7 @@ class Robot:
         else:
             self._dock.send(stay.station, self._arrival(stay, label, stay.outlasted))
         stay.spoke(now)
-        if _SILENT_S <= stay.silent_s <= _SILENT_S + REPEAT_S:
+        if SILENT_S <= stay.silent_s <= SILENT_S + REPEAT_S:
             self._tell_outlook(now)
 
     def _arrival(self, stay: Stay, label: Label, outlasted: int) -> said.Arrived:
@@ -269,7 +287,7 @@ class Robot:
             else:  # the vehicle has no route yet
                 to_go_s = self._travel.induct_s(free_cell, state.deck.induct, state.speed_m_s)
             free_in_s = max(0.0, self._handled_at - now) + to_go_s + self._handling_s
-        stuck = state.deck is not None and self._stay is not None and self._stay.silent_s >= _SILENT_S
+        stuck = state.deck is not None and self._stay is not None and self._stay.silent_s >= SILENT_S
         stuck = stuck or (self._witness.staying_for is not None and not state.handling)
         available = not (stuck or self._pocket.drained) and state.charge > 0
         outlook = Outlook(

@@ -3,6 +3,9 @@
 from skerry.dock import REPEAT_S
 from skerry.hub.names import NodeId
 
+SILENT_S = 3.0
+"""A station that has not answered for this long is taken to be down."""
+
 _FIRST_REPEAT_S = 0.1
 _SURE_AFTER = 2  # words of its own, by when the vehicle has reported any unloading that came before
 _SURE_GAP_S = 0.4
@@ -14,6 +17,7 @@ class Stay:
         self.task = task  # what it has come to unload; None if it has come to load
         self.due = now
         self.turned_away = False
+        self.interrupted = False  # it has left the berth, and will come back to it
         self._life = self._words = 0  # the station's, and what the robot has said since it first heard it
         self.visit = 0  # the station's number for this stay
         self.was_answered = False
@@ -37,6 +41,14 @@ class Stay:
         self.due = now + gap_s
         self.silent_s += gap_s
         self._gap_s = min(2 * self._gap_s, REPEAT_S)
+
+    def resume(self, now: float, most_s: float) -> None:
+        """It has a berth again, after it gave way to others. If the station was silent before, the time in
+        between counts as silence too, up to `most_s`. Otherwise each robot in the line of a dead station
+        would have to use up all its patience alone in the berth."""
+        if self.silent_s >= SILENT_S:
+            self.silent_s += max(min(now - self.due, most_s), 0.0)
+        self.interrupted, self.due = False, now
 
     def answered(self) -> None:
         if self._gap_s < REPEAT_S:

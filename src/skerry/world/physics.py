@@ -5,10 +5,10 @@ Each machine has a `Physics` that knows the whole floor but decides only for its
 and from the fault schedule come in through `apply`. Only a robot's own machine moves it: it learns of a
 handover, a crash or a freeze like any other, and answers with a new trip.
 
-Any number of robots may stand on a station's cell, as a line of them would stand beside it. With no swap time,
-those in the dock are the ones being served and, while berths remain, those that came first. With a swap time,
-`Places` gives out the berths. A robot that crashes, pauses or runs flat in the dock blocks its berth until it
-runs again or is pushed clear. Swap times and batteries need all robots on one machine.
+Any number of robots may stand on a station's cell, as a line of them would stand beside it. With no swap
+time, those in the dock are the ones being served and, while berths remain, those that came first. With a swap
+time, `Places` gives out the berths. A robot that crashes, pauses or runs flat in the dock blocks its berth
+until it runs again or is pushed clear. Swap times and batteries need all robots on one machine.
 
 Nothing ticks. Each robot has one timer, which is set for its next report or change, and `_attend` then brings
 its berth, its charger and its battery up to date.
@@ -20,6 +20,7 @@ import heapq
 import math
 from collections.abc import Callable, Container, Sequence
 
+from skerry.hub.equipment import PUSH_CLEAR_S
 from skerry.hub.floor import Cell
 from skerry.hub.names import Kind, NodeId
 from skerry.hub.ports import Docking, Label, VehicleState
@@ -31,7 +32,6 @@ from skerry.world.motion import Motion
 from skerry.world.parcels import Parcels
 from skerry.world.places import Places
 
-PUSH_CLEAR_S = 10.0
 REPORT_S = 0.5
 STANDING_REPORT_S = 2.0
 _LEAST_WAIT_S = 1e-6

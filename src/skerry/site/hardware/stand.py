@@ -14,7 +14,7 @@ from contextlib import suppress
 
 from msgspec import Struct, msgpack
 
-from skerry.hub.names import NodeId, name_of
+from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.hub.ports import Disk, DiskError, Label, Setting
 from skerry.site.hardware.interlock import Ask, Begun, Go, Held, seal, unseal
 from skerry.site.udp import DATAGRAM_BYTES, Address
@@ -35,7 +35,8 @@ class Stand:
         self._sock = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self._sock.bind((docks[setting.me][0], 0))
         self._sock.settimeout(_REPEAT_S)
-        self._free_at = 0.0
+        berths = setting.equipment.berths if kind_of(setting.me) is Kind.INDUCT else 1
+        self._berths_free_at = [0.0] * berths  # the soonest first
 
     def close(self) -> None:
         self._sock.close()
@@ -47,13 +48,13 @@ class Stand:
         return hold is not None
 
     def hold(self, task: str, robot: NodeId, *, loading: bool) -> bytes | None:
-        if time.monotonic() < self._free_at or robot not in self._docks:
+        if time.monotonic() < self._berths_free_at[0] or robot not in self._docks:
             return None
         answer = self._call(robot, Ask(secrets.token_bytes(8), self._setting.me, robot, task, loading))
         return answer.hold if isinstance(answer, Held) else None
 
     def go(self, task: str, robot: NodeId, hold: bytes, deck: Label | None) -> None:
-        self._free_at = time.monotonic() + self._setting.handling_s
+        self._berths_free_at = [*self._berths_free_at[1:], time.monotonic() + self._setting.handling_s]
         if self._call(robot, Go(secrets.token_bytes(8), hold, deck)) is None:
             log.error("transfer_unconfirmed", extra={"task": task, "robot": name_of(robot)})
 

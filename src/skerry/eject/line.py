@@ -1,0 +1,45 @@
+"""What an eject station can tell of the robots that wait for its berth.
+
+Where there is a swap time, only the robot in the berth has the dock link, so the station can't see the line.
+It does know that there is no line once nobody has used the berth for a while, since the first in line would
+have.
+"""
+
+from math import inf
+
+from skerry.hub.equipment import PUSH_CLEAR_S
+from skerry.hub.names import NodeId
+from skerry.hub.ports import Label, Setting
+
+_GREETING_S = 2.0  # for a robot that has got the berth to be heard
+_ROBOTS_REMEMBERED = 4096
+
+
+class WaitingLine:
+    def __init__(self, setting: Setting) -> None:
+        swap_s = setting.equipment.swap_s
+        self._hidden = swap_s > 0
+        # The longest silence with robots in line: one is unloaded, and crashes; the next crashes as it
+        # arrives.
+        self._longest_gap_s = setting.handling_s + 2 * (PUSH_CLEAR_S + swap_s) + _GREETING_S
+        self._heard_at = inf
+        self._first_asked: dict[NodeId, tuple[Label, float]] = {}
+
+    def heard(self, now: float) -> None:
+        """A robot has spoken from the berth."""
+        self._heard_at = now
+
+    def may_hide_a_robot(self, now: float) -> bool:
+        if self._heard_at == inf:  # the station has just started
+            self._heard_at = now
+        return self._hidden and now < self._heard_at + self._longest_gap_s
+
+    def held_s(self, robot: NodeId, label: Label, now: float) -> float:
+        """For how long the robot has been coming back to the berth for a clearance to unload this parcel."""
+        if not self._hidden:
+            return 0.0
+        known, since = self._first_asked.pop(robot, (None, now))
+        self._first_asked[robot] = label, (since := since if known == label else now)
+        if len(self._first_asked) > _ROBOTS_REMEMBERED:
+            del self._first_asked[next(iter(self._first_asked))]
+        return now - since
