@@ -15,8 +15,8 @@ from msgspec import Struct
 from skerry import dock as said
 from skerry.dock import PRESENT_S, open_dock
 from skerry.eject.book import Book
-from skerry.eject.telemetry import StatusSender
 from skerry.eject.line import WaitingLine
+from skerry.eject.telemetry import StatusSender
 from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.hub.ports import Chute, Disk, Label, Line, Setting
 from skerry.wire import Mirrors, keepers_of

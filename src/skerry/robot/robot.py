@@ -19,8 +19,8 @@ from skerry.hub.ports import Disk, Docking, Label, Line, Setting, Vehicle, Vehic
 from skerry.hub.strategy import Bidder, Outlook
 from skerry.hub.telemetry import REPORT_EVERY_S
 from skerry.robot.pocket import Pocket
-from skerry.robot.telemetry import Reporter
 from skerry.robot.stay import SILENT_S, Stay
+from skerry.robot.telemetry import Reporter
 from skerry.robot.witness import Witness
 from skerry.robot.yielding import Yielding
 
