@@ -48,7 +48,9 @@ def poll_without_gap(radio):
 
 def clerk(radio):
     async def main():
-        await Clerk(Idle(), radio, [], time.monotonic).failure
+        clerk = Clerk(time.monotonic)
+        clerk.start(Idle(), radio, [])
+        await clerk.failure
 
     asyncio.run(main())
 

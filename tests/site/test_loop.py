@@ -36,7 +36,9 @@ def on_poll(node, radio, feeds):
 
 def on_asyncio(node, radio, feeds):
     async def main():
-        await Clerk(node, radio, feeds, time.monotonic).failure
+        clerk = Clerk(time.monotonic)
+        clerk.start(node, radio, feeds)
+        await clerk.failure
 
     asyncio.run(main())
 

@@ -44,6 +44,15 @@ def test_an_unplugged_station_gives_no_answer_until_it_is_plugged_in():
     talk(story, lambda: bool(cable))
 
 
+def test_a_station_that_is_unplugged_during_a_request_does_not_answer_it():
+    looks = iter([True])
+
+    async def story(say):
+        assert await say(REQUEST) == b""
+
+    talk(story, lambda: next(looks, False))
+
+
 def test_a_client_that_never_finishes_its_request_is_dropped(monkeypatch):
     monkeypatch.setattr(server, "_REQUEST_S", 0.05)
 

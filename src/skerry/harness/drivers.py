@@ -28,7 +28,9 @@ _decode_news = msgspec.msgpack.Decoder(VehicleState | bytes).decode
 class Tether:
     """A connection to the keeper, which loses and reorders nothing."""
 
-    def __init__(self, stage: Stage, node: NodeId, *, listens: bool) -> None:
+    def __init__(self, stage: Stage, node: NodeId, *, listens: bool, ready: bool = True) -> None:
+        """Unless it is `ready`, the keeper knows nothing of it until `say_hello`."""
+        self._hello = calls.Hello(node, listens)
         self._sock = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         try:
             self._sock.connect(stage.keeper_address)
@@ -36,7 +38,11 @@ class Tether:
             raise Orphaned from None
         self.reports: list[VehicleState] = []
         self.messages: list[bytes] = []
-        self.tell(calls.Hello(node, listens))
+        if ready:
+            self.say_hello()
+
+    def say_hello(self) -> None:
+        self.tell(self._hello)
 
     def fileno(self) -> int:
         return self._sock.fileno()

@@ -6,6 +6,7 @@ ready first, and begin together at the run's second 0.
 
 import socket
 import time
+from functools import cached_property
 from random import Random, SystemRandom
 from typing import NoReturn
 
@@ -55,6 +56,7 @@ class _Life:
             stage.folder / "disks" / name, self._writer.clock, birth.disk, birth.crashed_at
         )
         stage.panel.claiming[self._place] = False
+        self._tether = Tether(stage, birth.node, listens=True, ready=False)
 
         rate, monotonic = stage.cast.clocks[birth.node].rate, time.monotonic
         zero = monotonic() - Random().uniform(0, _UPTIME_S)
@@ -62,7 +64,8 @@ class _Life:
 
     def as_robot(self) -> NoReturn:
         radio = EmulatedRadio(self._stage, self._node)
-        tether = self._await_leave()
+        tether = self._tether
+        self._await_leave()
         run_robot(
             self._setting(RobotRecorder(self._writer, self._node, self._stage.panel.claiming), Random()),
             self._stage.strategy,
@@ -81,7 +84,7 @@ class _Life:
         listener = bind_tcp((stage.machines.listen, stage.http[node][1]))
         listener.listen(_BACKLOG)
         radio, belt = EmulatedRadio(stage, node), Tether(stage, node, listens=False)
-        dock = EmulatedDock(self._await_leave(), alone=True)
+        dock = EmulatedDock(self._tether, alone=True)
         unplugged, place = stage.panel.unplugged, self._place
         run_induct(
             self._setting(InductRecorder(self._writer, node, belt.tell), SystemRandom()),
@@ -91,52 +94,53 @@ class _Life:
             radio=radio,
             belt=Conveyor(belt),
             dock=dock,
-            wire=self._wire(),
+            wire=self._wire,
             disk=self._disk,
             clock=self._clock,
             plugged=lambda: not unplugged[place],
+            before_start=self._await_leave,
         )
 
     def as_eject(self) -> NoReturn:
         chute = Conveyor(Tether(self._stage, self._node, listens=False))
-        dock = EmulatedDock(self._await_leave(), alone=True)
+        dock = EmulatedDock(self._tether, alone=True)
+        self._await_leave()
         recorder = NodeRecorder(self._writer, self._node)
         run_eject(
             self._setting(recorder, SystemRandom()),
             self._stage.cast.eject_rules(self._stage.mirrors),
             chute=chute,
             dock=dock,
-            wire=self._wire(),
+            wire=self._wire,
             disk=self._disk,
             clock=self._clock,
         )
 
-    def _await_leave(self) -> Tether:
-        tether = Tether(self._stage, self._node, listens=True)
-        tether.wait()
+    def _await_leave(self) -> None:
+        self._tether.say_hello()
+        self._tether.wait()
         self._writer.write(events.Life(self._node))
         turn = self._place / len(self._stage.cast.nodes)
         take_stock_regularly(self._node, self._writer, self._disk.home, turn)
-        return tether
-
-    def _wire(self) -> UdpLine:
-        wire = UdpLine(socket.socket(fileno=self._stage.wire_fds[self._node]), self._stage.wire)
-        # The socket outlives a crash, to keep its port. What came for the dead is lost.
-        while wire.drain():
+        # A station's socket outlives a crash, to keep its port. What came for the dead is lost.
+        while self._node in self._stage.wire_fds and self._wire.drain():
             pass
-        return wire
+
+    @cached_property
+    def _wire(self) -> UdpLine:
+        return UdpLine(socket.socket(fileno=self._stage.wire_fds[self._node]), self._stage.wire)
 
     def _setting(self, recorder: Recorder, random: Random) -> Setting:
         cast, jump_s, place = self._stage.cast, self._stage.panel.jump_s, self._place
         true, error = self._writer.clock, cast.clocks[self._node]
-        start = self._stage.panel.start_unix[0] + error.skew_s
+        start_unix = self._stage.panel.start_unix  # known only once the run begins
         return Setting(
             me=self._node,
             floor=cast.floor,
             handling_s=cast.scenario.fleet.handling_s,
             site_key=self._stage.machines.key("site"),
             random=random,
-            wall=lambda: start + error.rate * true() + jump_s[place],
+            wall=lambda: start_unix[0] + error.skew_s + error.rate * true() + jump_s[place],
             recorder=recorder,
             equipment=cast.equipment,
             robots=cast.robots,

@@ -22,15 +22,19 @@ _GONE = Answer(Verdict.UNAVAILABLE, detail="the station is stopping")
 
 
 class Clerk:
-    def __init__(self, station: Induct, radio: RadioInbox, feeds: Sequence[Feed], clock: Clock) -> None:
-        self.station = station
+    station: Induct  # from `start` on, so a route must not read it before its first request
+
+    def __init__(self, clock: Clock) -> None:
         self.clock = clock
         self._loop = asyncio.get_running_loop()
         self.failure: asyncio.Future[None] = self._loop.create_future()
-        self._radio = radio
         self._step_queued = False
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at = math.inf
+
+    def start(self, station: Induct, radio: RadioInbox, feeds: Sequence[Feed]) -> None:
+        self.station = station
+        self._radio = radio
         for fd, sharing in by_descriptor(feeds).items():
             self._loop.add_reader(fd, self._guarded, self._feed, sharing)
         self._loop.add_reader(radio.fileno(), self._guarded, self._hear, False)

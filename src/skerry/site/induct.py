@@ -34,16 +34,23 @@ def run_induct(
     disk: Disk,
     clock: Clock = time.monotonic,
     plugged: Callable[[], bool] = lambda: True,
+    before_start: Callable[[], None] = lambda: None,
 ) -> NoReturn:
-    """While `plugged()` is false the station is off the wired network, for stations and clients alike."""
+    """While `plugged()` is false the station is off the wired network, for stations and clients alike.
+
+    Building the API takes a tenth of a second, in which the station would hear nothing. So it comes first,
+    and then `before_start`, which may block. Only after that is any of the hardware touched.
+    """
     metrics = Metrics(setting, rules)
     setting = replace(setting, recorder=metrics)
     cable = _Cable(wire, plugged)
 
     async def main() -> None:
-        station = Induct(setting, strategy.desk(setting, radio), belt, dock, cable, disk, rules)
-        clerk = Clerk(station, radio, [Feed(dock, station.on_dock), Feed(cable, station.on_wire)], clock)
+        clerk = Clerk(clock)
         app = build_app(clerk, setting, strategy, rules, metrics, api.token)
+        before_start()
+        station = Induct(setting, strategy.desk(setting, radio), belt, dock, cable, disk, rules)
+        clerk.start(station, radio, [Feed(dock, station.on_dock), Feed(cable, station.on_wire)])
         await asyncio.gather(clerk.failure, serve(app, api, plugged))
 
     asyncio.run(main())

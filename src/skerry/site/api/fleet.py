@@ -68,7 +68,7 @@ def robots_silent_after_s(strategy: Strategy) -> float:
 
 
 def add_fleet_routes(router: APIRouter, clerk: Clerk, setting: Setting, strategy: Strategy) -> None:
-    floor, telemetry = setting.floor, clerk.station.telemetry
+    floor = setting.floor
 
     def place_of(cell: Cell) -> Place:
         x, y = floor.xy(cell)
@@ -107,11 +107,11 @@ def add_fleet_routes(router: APIRouter, clerk: Clerk, setting: Setting, strategy
                 stamp=report.stamp,
                 incarnation=report.incarnation,
             )
-            for _, (report, made_by) in sorted(telemetry.robots.items())
+            for _, (report, made_by) in sorted(clerk.station.telemetry.robots.items())
             if made_by >= since
         ]
         return RobotList(
-            listening_s=round(telemetry.listening_s(now), 2),
+            listening_s=round(clerk.station.telemetry.listening_s(now), 2),
             silent_after_s=robots_silent_after_s(strategy),
             robots=robots,
             drained=[name_of(robot) for robot in clerk.station.drained_robots()],
@@ -127,7 +127,7 @@ def add_fleet_routes(router: APIRouter, clerk: Clerk, setting: Setting, strategy
                 age_s=None if sighting is None else round(now - sighting.heard_at, 2),
                 queue=None if sighting is None else sighting.queue,
             )
-            for eject, sighting in telemetry.ejects.items()
+            for eject, sighting in clerk.station.telemetry.ejects.items()
         ]
-        listening_s = round(telemetry.listening_s(now), 2)
+        listening_s = round(clerk.station.telemetry.listening_s(now), 2)
         return EjectList(listening_s=listening_s, silent_after_s=SILENT_AFTER_S, ejects=ejects)

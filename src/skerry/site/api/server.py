@@ -10,7 +10,7 @@ from http import HTTPStatus
 from pathlib import Path
 
 import uvicorn
-from starlette.types import ASGIApp, Message
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from skerry.site.api.problems import problem
@@ -44,14 +44,28 @@ async def serve(app: ASGIApp, api: Api, plugged: Callable[[], bool]) -> None:
         def capture_signals(self) -> Iterator[None]:
             yield
 
-        async def on_tick(self, counter: int) -> bool:
+        async def main_loop(self) -> None:
+            """Uvicorn's own wakes ten times a second, for what it needs to do once a second."""
+            while not await self.on_tick(0):
+                await asyncio.sleep(1.0)
+                if not plugged():
+                    drop_connections()
+
+    def drop_connections() -> None:
+        for connection in list(server.server_state.connections):
+            connection.transport.abort()
+
+    async def app_on_cable(scope: Scope, receive: Receive, send: Send) -> None:
+        async def send_if_plugged(message: Message) -> None:
             if not plugged():
-                for connection in list(self.server_state.connections):
-                    connection.transport.abort()
-            return await super().on_tick(counter)
+                drop_connections()
+                await asyncio.sleep(0)  # Uvicorn then knows that the client has gone, and writes nothing
+            await send(message)
+
+        await app(scope, receive, send_if_plugged)
 
     config = uvicorn.Config(
-        app,
+        app_on_cable,
         http=Connection,
         ws="none",
         lifespan="off",
@@ -68,8 +82,7 @@ async def serve(app: ASGIApp, api: Api, plugged: Callable[[], bool]) -> None:
     try:
         await server.serve([api.listener])
     finally:  # the process may live on with a new plan, and no client is to wait on a dead connection
-        for connection in list(server.server_state.connections):
-            connection.transport.abort()
+        drop_connections()
 
 
 class _Connection(HttpToolsProtocol):

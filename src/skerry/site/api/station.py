@@ -17,7 +17,6 @@ from skerry.site.clerk import Clerk
 
 
 def add_station_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: InductRules) -> None:
-    station = clerk.station
 
     def done(answer: Answer, what: str) -> Done:
         require(answer.verdict, answer.detail)
@@ -26,22 +25,22 @@ def add_station_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules:
     async def set_drained(name: str, on: bool) -> Answer:
         node = id_of(name)
         if kind_of(node) is Kind.ROBOT:
-            return await clerk.ask(partial(station.drain_robot, node, on))
+            return await clerk.ask(partial(clerk.station.drain_robot, node, on))
         if node != setting.me:
             return Answer(Verdict.INVALID, detail=f"this is {name_of(setting.me)}: ask {name} itself")
-        return await clerk.ask(partial(station.drain, on))
+        return await clerk.ask(partial(clerk.station.drain, on))
 
     @router.get("/station")
     async def read_station() -> Station:
         """How this station is doing."""
-        health = asdict(station.health(clerk.clock()))
+        health = asdict(clerk.station.health(clerk.clock()))
         mirrors = [name_of(mirror) for mirror in rules.mirrors[setting.me]]
         return Station(name=name_of(setting.me), queue=rules.queue, mirrors=mirrors, **health)
 
     @router.post("/station/accept-loss")
     async def accept_loss() -> Done:
         """After too many disks were lost: take tasks again, though some may be missing."""
-        return done(await clerk.ask(station.accept_loss), "the loss is accepted")
+        return done(await clerk.ask(clerk.station.accept_loss), "the loss is accepted")
 
     @router.put("/nodes/{name}/drain")
     async def drain_node(name: DrainableName) -> Done:
@@ -56,7 +55,7 @@ def add_station_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules:
     @router.post("/nodes/{name}/retire", responses=documented(409))
     async def retire_station(name: InductName) -> Done:
         """Of another station, that will never return. Its tasks get their outcomes. 409: it's alive."""
-        return done(await clerk.ask(partial(station.retire, id_of(name))), f"{name} is retired")
+        return done(await clerk.ask(partial(clerk.station.retire, id_of(name))), f"{name} is retired")
 
 
 def add_probe_routes(router: APIRouter, clerk: Clerk, metrics: Metrics) -> None:

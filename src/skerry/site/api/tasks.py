@@ -41,7 +41,6 @@ def node_or_none(name: str | None) -> NodeId | None:
 
 
 def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: logic.InductRules) -> None:
-    station = clerk.station
     mirrored = [induct for induct, mirrors in rules.mirrors.items() if setting.me in mirrors]
 
     def task_in(answer: Answer) -> Task:
@@ -57,7 +56,7 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: lo
     )
     async def submit_task(task: NewTask, response: Response) -> Task:
         """Saves a task. It is safe to repeat the request, and after a 503 or no answer you must."""
-        answer = await clerk.ask(partial(station.submit, task.order()))
+        answer = await clerk.ask(partial(clerk.station.submit, task.order()))
         response.status_code = int(answer.verdict)
         which = f"?attempt={task.attempt}" if task.attempt > 1 else ""
         response.headers["Location"] = f"/v1/tasks/{quote(task.id, safe='')}{which}"
@@ -83,7 +82,7 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: lo
             after=after,
             limit=limit,
         )
-        page = station.page(query, clerk.clock())
+        page = clerk.station.page(query, clerk.clock())
         require(page.verdict, page.detail)
         return TaskPage(tasks=[Task.of(status, setting.floor) for status in page.tasks], next=page.next)
 
@@ -92,7 +91,7 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: lo
         """Looks among this station's tasks, then among those of the stations that it mirrors."""
 
         def read(whose: NodeId) -> Awaitable[Answer]:
-            return clerk.ask(partial(station.read, whose, id, attempt=attempt))
+            return clerk.ask(partial(clerk.station.read, whose, id, attempt=attempt))
 
         answer = await read(id_of(induct) if induct else setting.me)
         if induct is None and answer.verdict is Verdict.NOT_FOUND:
@@ -107,14 +106,18 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: lo
     @router.patch("/tasks/{id:path}", responses=documented(404, 409))
     async def prioritise_task(id: TaskId, change: NewPriority, attempt: Attempt = NEWEST) -> Task:
         """Changes the priority of a parcel that is still on the belt."""
-        return task_in(await clerk.ask(partial(station.prioritise, id, change.priority, attempt=attempt)))
+        return task_in(
+            await clerk.ask(partial(clerk.station.prioritise, id, change.priority, attempt=attempt))
+        )
 
     @router.post("/tasks/{id:path}/cancel", responses=documented(404, 409))
     async def cancel_task(id: TaskId, attempt: Attempt = NEWEST) -> Task:
         """200: no robot will ever get this parcel. 409: too late."""
-        return task_in(await clerk.ask(partial(station.cancel, id, attempt=attempt)))
+        return task_in(await clerk.ask(partial(clerk.station.cancel, id, attempt=attempt)))
 
     @router.post("/tasks/{id:path}/redirect", responses=documented(404, 409))
     async def redirect_task(id: TaskId, change: NewRoute, attempt: Attempt = NEWEST) -> Task:
         """Sends a parcel that is still on the belt to another eject station. 409: too late."""
-        return task_in(await clerk.ask(partial(station.redirect, id, id_of(change.eject), attempt=attempt)))
+        return task_in(
+            await clerk.ask(partial(clerk.station.redirect, id, id_of(change.eject), attempt=attempt))
+        )
