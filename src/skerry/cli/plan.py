@@ -81,7 +81,7 @@ def apply(folder: SiteFolder, ca: Path | None, patience: float, yes: bool, force
     running = [n for n in stations if n in rollout.stamps and rollout.stamps[n].digest == signed.digest]
     click.echo(
         f"Version {signed.version} is in {folder.plan_file}, and {len(running)} of {len(stations)} stations "
-        "run it. A node that lacks it fetches it from the first one that it meets at a dock or on the wire."
+        "run it. A node that lacks it fetches it from the first one that it meets by radio, dock or wire."
     )
     if behind:
         click.echo(f"skerry: still without it: {', '.join(map(name_of, behind))}. See their logs", err=True)

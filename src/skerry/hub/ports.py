@@ -73,7 +73,7 @@ class Datagram(bytes):
 
 
 class Membership(Protocol):
-    """What a channel needs of the site's plan."""
+    """What a node needs of the site's plan."""
 
     @property
     def binding(self) -> bytes:
@@ -83,6 +83,12 @@ class Membership(Protocol):
 
     def on_unauthentic(self, packet: bytes) -> bool:
         """Takes each packet that fails its tag. True if it was part of the exchange of plans."""
+
+    def step(self, now: float, frames: Sequence[bytes], cell: Cell | None) -> Sequence[bytes]:
+        """Does the radio's part of that exchange, and returns the frames that are the strategy's.
+
+        `cell` is where the node is, or None while it had better not be restarted for a new plan.
+        """
 
 
 class Label(Struct, frozen=True):

@@ -63,6 +63,8 @@ class Induct(Counter):
         self._part_with_retired()
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
+        if membership := self._setting.membership:
+            frames = membership.step(now, frames, self._setting.floor.cell_of(self._setting.me))
         if now >= self._due:
             self._turn(now)
         wake = self._desk.step(now, frames)

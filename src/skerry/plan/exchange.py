@@ -1,66 +1,52 @@
-"""The handshake that compares two nodes' plans, and brings the one that is behind up to date.
+"""How a node learns that a peer holds another plan, and how the one that is behind catches up.
 
-A channel's key is derived from the plan, so a packet from a node on any other plan fails its tag, and comes
-here. Nodes that agree never use this module.
+On a dock link and on the wire, a channel's key is derived from the plan. So a packet from a node on any other
+plan fails its tag, and comes here:
 
     behind (version 3)                        ahead (version 5)
     any packet                  ------>
                                 <------       Stamp(5)
-    Fetch(offset 0)             ------>
-                                <------       Piece, and so on to the end
+    Fetch(0)                    ------>
+                                <------       Piece(0), and so on to the end
 
-If the node that is ahead speaks first, it gets `Stamp(3)` and answers with its own. There are no timers: each
-datagram answers another, and after a loss the node's next packet resumes the transfer where it stopped.
+If the node that is ahead speaks first, it gets `Stamp(3)` and answers with its own. This needs no timer: each
+datagram answers another, and after a loss the node's next packet resumes the transfer. Answers go to where a
+datagram came from, since an old plan may not have the other's address.
 
-These datagrams are not authenticated, because the two ends may share no key yet. They need not be: a plan
-is believed only for its signature. They go to where a datagram came from, since an old plan may not have
-the other's address.
+That would never reach a robot that stands idle away from the docks. So each radio also broadcasts its stamp
+every few seconds, and more often just after a start or while it is behind. A node that hears an older stamp
+broadcasts its whole plan, unless a neighbour has just done so. This is Trickle (RFC 6206), simplified.
 """
 
-from msgspec import DecodeError, Struct, msgpack
+from collections.abc import Sequence
+from dataclasses import dataclass
+from math import inf, log
+from random import Random
 
-from skerry import __version__
 from skerry.hub.errors import BadInput
+from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import NOBODY, NodeId, name_of
-from skerry.hub.ports import Datagram, Recorder
+from skerry.hub.ports import Datagram, Radio, Recorder
 from skerry.plan.change import check_succession
 from skerry.plan.record import SignedPlan, digest_of
+from skerry.plan.transfer import (
+    MARK,
+    PROTOCOL,
+    Downloads,
+    Fetch,
+    Piece,
+    Stamp,
+    decode,
+    encode,
+    piece_of,
+    stamp_of,
+)
 
-PROTOCOL = 1
-"""Of the dock link and the wire. Releases that share it can run side by side."""
-
-_MARK = b"\xff\xffplan"  # a channel's packet begins with its sender, which is never NOBODY
-_PIECE_BYTES = 1024
-_PLAN_BYTES_MAX = 1 << 21
-_DOWNLOADS_MAX = 4
+_STAMP_GAP_MAX_S = 5.0
+_ROUND_S = 1.0  # a node that is behind asks this often, and a neighbourhood answers at most this often
+_PIECES_A_STEP = 16
+_CROWD = 64  # the most neighbours for which the delay before an answer is reckoned
 _REMEMBERED_MAX = 4096
-
-
-class Stamp(Struct, frozen=True, array_like=True, tag=1):
-    site: str
-    node: NodeId  # NOBODY for an operator's command
-    version: int
-    digest: bytes
-    protocol: int
-    release: str
-    is_reply: bool
-
-
-class Fetch(Struct, frozen=True, array_like=True, tag=2):
-    digest: bytes
-    offset: int
-
-
-class Piece(Struct, frozen=True, array_like=True, tag=3):
-    digest: bytes
-    offset: int
-    data: bytes
-    last: bool
-
-
-Message = Stamp | Fetch | Piece
-
-_DECODER: msgpack.Decoder[Message] = msgpack.Decoder(Message)
 
 
 class PlanChanged(Exception):
@@ -70,87 +56,132 @@ class PlanChanged(Exception):
         self.plan = plan
 
 
-class Downloads:
-    """Plans that are being fetched, by their digests."""
-
-    def __init__(self) -> None:
-        self._partial: dict[bytes, bytearray] = {}
-
-    def resume(self, digest: bytes) -> Fetch:
-        if digest not in self._partial and len(self._partial) >= _DOWNLOADS_MAX:
-            del self._partial[min(self._partial, key=lambda other: len(self._partial[other]))]
-        return Fetch(digest, len(self._partial.setdefault(digest, bytearray())))
-
-    def add(self, piece: Piece) -> Fetch | bytes | None:
-        """The next request, or the whole plan, or None for a piece that is of no use."""
-        data = self._partial.get(piece.digest)
-        if data is None or piece.offset != len(data) or not piece.data:
-            return None
-        data += piece.data
-        if not piece.last and len(data) < _PLAN_BYTES_MAX:
-            return Fetch(piece.digest, len(data))
-        del self._partial[piece.digest]
-        return bytes(data) if digest_of(bytes(data)) == piece.digest else None
+@dataclass(frozen=True, slots=True)
+class _Fetched:
+    signed: SignedPlan
+    floor: Floor
 
 
 class PlanExchange:
     """A node's `Membership` port."""
 
-    def __init__(self, me: NodeId, signed: SignedPlan, recorder: Recorder) -> None:
+    def __init__(self, me: NodeId, signed: SignedPlan, recorder: Recorder, random: Random) -> None:
         self.binding = bytes([PROTOCOL]) + signed.digest
         self.has = signed.plan.has
         self._me = me
         self._signed = signed
         self._recorder = recorder
+        self._random = random
         self._downloads = Downloads()
         self._refused: set[bytes] = set()
         self._reported: set[str] = set()
+        self._radio: Radio | None = None
+        self._stamped_at = self._stamp_at = self._quiet_until = -inf
+        self._stamp_gap_s = _ROUND_S
+        self._broadcast_at = inf
+        self._next_piece = 0
+        self._fetched: _Fetched | None = None  # by radio, and not yet adopted
+
+    def use_radio(self, radio: Radio) -> None:
+        self._radio = radio
 
     def on_unauthentic(self, packet: bytes) -> bool:
         if not isinstance(packet, Datagram):
             return False
-        match decode(packet):
-            case Stamp() as stamp:
-                self._compare(stamp, packet)
-            case Fetch() as fetch:
-                if piece := piece_of(self._signed, fetch):
-                    packet.reply(encode(piece))
-            case Piece() as piece:
-                outcome = self._downloads.add(piece)
-                if isinstance(outcome, Fetch):
-                    packet.reply(encode(outcome))
-                elif outcome:
-                    self._adopt(outcome)
-            case None:
-                if not packet.startswith(_MARK):
-                    packet.reply(encode(stamp_of(self._signed, self._me, is_reply=False)))
-                return False
-        return True
+        answer: Stamp | Fetch | Piece | None = None
+        match message := decode(packet):
+            case Stamp():
+                if not message.is_reply:
+                    packet.reply(encode(stamp_of(self._signed, self._me, is_reply=True)))
+                answer = self._compare(message)
+            case Fetch():
+                answer = piece_of(self._signed, message)
+            case Piece():
+                outcome = self._add(message)
+                if isinstance(outcome, SignedPlan):
+                    self._recorder.count("plan_fetched")
+                    raise PlanChanged(outcome)
+                answer = outcome
+            case None if not packet.startswith(MARK):
+                answer = stamp_of(self._signed, self._me, is_reply=False)
+        if answer:
+            packet.reply(encode(answer))
+        return message is not None
 
-    def _compare(self, theirs: Stamp, packet: Datagram) -> None:
+    def step(self, now: float, frames: Sequence[bytes], cell: Cell | None) -> Sequence[bytes]:
+        if self._radio is None:
+            return frames
+        others = []
+        for frame in frames:
+            if frame.startswith(MARK):
+                self._hear(frame, now)
+            else:
+                others.append(frame)
+        # A robot in an aisle that the new plan closes has to find its way out by the old one.
+        if self._fetched and cell is not None and self._fetched.floor.reachable[cell]:
+            self._recorder.count("plan_heard")
+            raise PlanChanged(self._fetched.signed)
+        if now >= self._stamp_at and not self._fetched:
+            self._stamped_at, self._stamp_at = now, now + self._stamp_gap_s * self._random.uniform(0.5, 1.5)
+            self._stamp_gap_s = min(1.5 * self._stamp_gap_s, _STAMP_GAP_MAX_S)
+            self._radio.send(encode(stamp_of(self._signed, self._me, is_reply=False)), urgent=False)
+        if now >= self._broadcast_at:
+            self._broadcast(self._radio, now)
+        return others
+
+    def _hear(self, frame: bytes, now: float) -> None:
         mine = self._signed
-        if not theirs.is_reply:
-            packet.reply(encode(stamp_of(mine, self._me, is_reply=True)))
-        if theirs.site == mine.site and theirs.version > mine.version and theirs.digest not in self._refused:
-            packet.reply(encode(self._downloads.resume(theirs.digest)))
-        if not 0 <= theirs.node < NOBODY:
-            return
-        peer = name_of(theirs.node)
-        if theirs.site != mine.site:
+        match message := decode(frame):
+            case Stamp() if message.digest != mine.digest:
+                if self._compare(message):
+                    self._stamp_at = min(self._stamp_at, self._stamped_at + _ROUND_S)
+                    self._stamp_gap_s = _ROUND_S
+                elif (
+                    message.site == mine.site and message.version < mine.version and now >= self._quiet_until
+                ):
+                    # Late answers are exponentially likelier, so that even in a crowd few come first.
+                    delay_s = _ROUND_S * log(self._random.uniform(1, _CROWD), _CROWD)
+                    self._broadcast_at = min(self._broadcast_at, now + delay_s)
+            case Piece() if message.digest == mine.digest:
+                if self._next_piece == 0:
+                    self._broadcast_at, self._quiet_until = inf, now + _ROUND_S
+            case Piece() if isinstance(signed := self._add(message), SignedPlan):
+                self._fetched = _Fetched(signed, signed.plan.floor())
+
+    def _broadcast(self, radio: Radio, now: float) -> None:
+        if self._next_piece == 0:
+            radio.send(
+                encode(stamp_of(self._signed, self._me, is_reply=True))
+            )  # opens the hearers' downloads
+        for _ in range(_PIECES_A_STEP):
+            if (piece := piece_of(self._signed, Fetch(self._signed.digest, self._next_piece))) is None:
+                self._next_piece, self._broadcast_at, self._quiet_until = 0, inf, now + _ROUND_S
+                return
+            radio.send(encode(piece))
+            self._next_piece += 1
+
+    def _compare(self, theirs: Stamp) -> Fetch | None:
+        """Reports a difference that needs an operator. Gives a request if theirs is a plan to fetch."""
+        mine = self._signed
+        peer = name_of(theirs.node) if 0 <= theirs.node < NOBODY else None
+        if peer and theirs.site != mine.site:
             difference = f"{peer} belongs to site {theirs.site[:32]}, and this is site {mine.site}"
             self._report(
                 "peer_of_other_site", difference, "stop it, or give the two sites separate addresses"
             )
-        elif theirs.protocol != PROTOCOL:
+        elif peer and theirs.protocol != PROTOCOL:
             difference = f"{peer} speaks protocol {theirs.protocol}, and this node speaks {PROTOCOL}"
             self._report("peer_of_other_protocol", difference, "run the same release of Skerry on both")
-        elif theirs.version == mine.version and theirs.digest != mine.digest:
+        elif peer and theirs.version == mine.version and theirs.digest != mine.digest:
             difference = f"{peer} holds another plan that is also version {mine.version}"
             self._report("peer_on_rival_plan", difference, "run `skerry plan apply`, to replace both")
-        elif theirs.version < mine.version:
-            self._recorder.count("peer_on_older_plan")
+        if theirs.site != mine.site or theirs.version <= mine.version or theirs.digest in self._refused:
+            return None
+        return self._downloads.resume(theirs.digest)
 
-    def _adopt(self, data: bytes) -> None:
+    def _add(self, piece: Piece) -> SignedPlan | Fetch | None:
+        if not isinstance(data := self._downloads.add(piece), bytes):
+            return data
         try:
             signed = SignedPlan.read(data, self._signed.site)
             if signed.version <= self._signed.version:
@@ -161,34 +192,11 @@ class PlanExchange:
                 self._refused.add(digest_of(data))
             remedy = "run `skerry plan apply` while this node can be reached"
             self._report("plan_refused", f"a peer's plan: {error}", remedy)
-        else:
-            self._recorder.count("plan_fetched")
-            raise PlanChanged(signed)
+            return None
+        return signed
 
     def _report(self, ev: str, difference: str, remedy: str) -> None:
         self._recorder.count(ev)
         if difference not in self._reported and len(self._reported) < _REMEMBERED_MAX:
             self._reported.add(difference)
             self._recorder.event(ev, difference=difference, remedy=remedy)
-
-
-def stamp_of(signed: SignedPlan, node: NodeId, *, is_reply: bool) -> Stamp:
-    return Stamp(signed.site, node, signed.version, signed.digest, PROTOCOL, __version__, is_reply)
-
-
-def piece_of(signed: SignedPlan, fetch: Fetch) -> Piece | None:
-    if fetch.digest != signed.digest or not 0 <= fetch.offset < len(signed.data):
-        return None
-    end = fetch.offset + _PIECE_BYTES
-    return Piece(signed.digest, fetch.offset, signed.data[fetch.offset : end], end >= len(signed.data))
-
-
-def encode(message: Message) -> bytes:
-    return _MARK + msgpack.encode(message)
-
-
-def decode(datagram: bytes) -> Message | None:
-    try:
-        return _DECODER.decode(datagram[len(_MARK) :]) if datagram.startswith(_MARK) else None
-    except (DecodeError, UnicodeDecodeError):
-        return None

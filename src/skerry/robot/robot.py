@@ -45,6 +45,7 @@ class Robot:
         rules: RobotRules | None = None,
     ) -> None:
         self._floor = setting.floor
+        self._membership = setting.membership
         self._travel = setting.travel
         self._handling_s = setting.handling_s
         self._swaps = setting.equipment.swap_s > 0
@@ -70,6 +71,9 @@ class Robot:
         self._report_at = -inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
+        if self._membership:
+            state = self._state
+            frames = self._membership.step(now, frames, None if not state or state.handling else state.cell)
         if now >= self._report_at:
             self._report_at = now + REPORT_EVERY_S
             if status := self._status(now):
@@ -170,7 +174,7 @@ class Robot:
 
     def _destination(self, state: VehicleState) -> NodeId | None:
         if state.deck:
-            return state.deck.eject
+            return self._drop_off(state.deck)
         if self._witness.staying_for:
             return self._witness.staying_for.eject
         if self._charger is not None:
@@ -192,6 +196,11 @@ class Robot:
             self._order = None
             self._vehicle.drive(state.cell)
         return aside is None and target in (state.cell, None)
+
+    def _drop_off(self, label: Label) -> NodeId:
+        """Where a parcel is to go. If this robot's plan lacks its eject station, another will either give
+        the robot a newer plan, or send the parcel to its reject lane."""
+        return label.eject if self._floor.has(label.eject) else self._floor.eject_ids[0]
 
     def _drive(self, state: VehicleState, cell: Cell, now: float) -> None:
         """Orders until the vehicle's reports agree, since a pause clears its goal."""
@@ -258,7 +267,7 @@ class Robot:
         ask_at = self._handled_at - self._handling_s / 2
         if now < ask_at:
             self._due = min(self._due, ask_at)
-        elif self._state and self._state.cell == self._floor.cell_of(label.induct):
+        elif self._state and self._floor.station_at(self._state.cell) == label.induct:
             self._dock.send(label.induct, said.AskToken(label.task))
 
     def _say_halted(self, state: VehicleState, now: float) -> None:
@@ -281,8 +290,8 @@ class Robot:
             return
         free_cell, free_in_s = state.cell, 0.0
         if state.deck:
-            free_cell = self._floor.cell_of(state.deck.eject)
-            if state.goal == free_cell or state.cell == free_cell:
+            free_cell = self._floor.cell_of(self._drop_off(state.deck))
+            if state.goal == free_cell or state.cell == free_cell or not self._floor.has(state.deck.induct):
                 to_go_s = state.to_go_m / state.speed_m_s if state.to_go_s is None else state.to_go_s
             else:  # the vehicle has no route yet
                 to_go_s = self._travel.induct_s(free_cell, state.deck.induct, state.speed_m_s)

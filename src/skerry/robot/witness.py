@@ -39,7 +39,7 @@ class Witness:
         if state.rejected and not (before and before.rejected == state.rejected):
             self._unfiled_reject = state.rejected
         gone = before.deck if before and before.deck != state.deck else None
-        if gone and gone != self.ordered_reject and state.cell == self._floor.cell_of(gone.eject):
+        if gone and gone != self.ordered_reject and self._floor.station_at(state.cell) == gone.eject:
             self._pocket.keep_drop(gone)
             self.staying_for, self._stay_until = gone, now + self._patience_s
             self._spoke_at = now  # the eject station's own word normally comes before the first reminder

@@ -185,6 +185,7 @@ def _radio(config: ResolvedConfig, node: InductFile | RobotFile, opened: ExitSta
     radio = UdpRadio(
         address_of(config.radio.channel), node.radio_interface, config.radio.mtu, config.radio.kbit_s
     )
+    config.exchange.use_radio(radio)
     return opened.enter_context(closing(radio))
 
 

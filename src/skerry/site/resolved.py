@@ -43,6 +43,7 @@ class ResolvedConfig:
         floor, recorder = plan.floor(), LogRecorder()
         floor.keep_fields(_FIELDS_KEPT)
         TravelTimes(floor, settings.equipment).prepare()
+        self.exchange = PlanExchange(me, signed, recorder, SystemRandom())
         self.setting = Setting(
             me,
             floor,
@@ -53,7 +54,7 @@ class ResolvedConfig:
             recorder,
             equipment=settings.equipment,
             robots=plan.existing(Kind.ROBOT).keys(),
-            membership=PlanExchange(me, signed, recorder),
+            membership=self.exchange,
         )
 
 

@@ -12,7 +12,7 @@ from contextlib import suppress
 from skerry.hub.errors import BadInput
 from skerry.hub.names import NOBODY, Kind, NodeId
 from skerry.plan import SignedPlan
-from skerry.plan.exchange import Downloads, Fetch, Piece, Stamp, decode, encode, piece_of, stamp_of
+from skerry.plan.transfer import Downloads, Fetch, Piece, Stamp, decode, encode, piece_of, stamp_of
 from skerry.site.resolved import resolve
 from skerry.site.udp import DATAGRAM_BYTES, RECEIVE_BUFFER_BYTES, Address
 

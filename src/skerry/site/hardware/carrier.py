@@ -26,7 +26,6 @@ from skerry.site.udp import DATAGRAM_BYTES, DRAIN_LIMIT, Address, UdpInbox
 
 _REPORT_S = 0.5
 _KEY = "deck"
-_UNANSWERED_MAX = 5
 
 
 class Deck(Struct, frozen=True):
@@ -155,11 +154,7 @@ class Carrier:
 
 
 class CarrierDock(UdpInbox):
-    """The robot's end of the dock link. It also carries the interlock's signals to the carrier.
-
-    Where the link is an IP network, a station may have a newer address than the robot's plan says. So what
-    goes unanswered is also sent to another station, which replies only if its plan is a different one.
-    """
+    """The robot's end of the dock link. It also carries the interlock's signals to the carrier."""
 
     def __init__(
         self, sock: socket.socket, setting: Setting, docks: Mapping[NodeId, Address], carrier: Carrier
@@ -167,7 +162,6 @@ class CarrierDock(UdpInbox):
         super().__init__(sock)
         self._site_key = setting.site_key
         self._carrier = carrier
-        self._unanswered = 0
         self._stations = {
             setting.floor.cell_of(node): (node, address)
             for node, address in docks.items()
@@ -177,9 +171,6 @@ class CarrierDock(UdpInbox):
     def send(self, to: NodeId, message: bytes) -> None:
         if (station := self._station()) and station[0] == to:
             self._send(message, station[1])
-            self._unanswered += 1
-            if self._unanswered > _UNANSWERED_MAX:
-                self._send(message, secrets.choice(list(self._stations.values()))[1])
 
     def drain(self) -> list[bytes]:
         messages: list[bytes] = []
@@ -191,7 +182,6 @@ class CarrierDock(UdpInbox):
                     if isinstance(signal, Ask | Go) and (answer := self._carrier.on_signal(signal)):
                         self._send(seal(answer, self._site_key), sender)
                 elif self._station():
-                    self._unanswered = 0
                     messages.append(self._answerable(datagram, sender))
         return messages
 

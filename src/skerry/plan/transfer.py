@@ -1,0 +1,100 @@
+"""The datagrams by which a plan travels, and the assembly of one from its pieces.
+
+They are not authenticated, because the two ends may share no key yet. They need not be: a plan is believed
+only for its signature.
+"""
+
+from msgspec import DecodeError, Struct, msgpack
+
+from skerry import __version__
+from skerry.hub.names import NodeId
+from skerry.plan.record import SignedPlan, digest_of
+
+PROTOCOL = 1
+"""Of the dock link and the wire. Releases that share it can run side by side."""
+
+MARK = b"\xff\xffplan"
+
+_PIECE_BYTES_MAX = 1024
+_PIECE_OVERHEAD_BYTES = 48
+_PIECES_MAX = 4096
+_DOWNLOADS_MAX = 4
+
+
+class Stamp(Struct, frozen=True, array_like=True, tag=1):
+    """Says which plan its sender holds."""
+
+    site: str
+    node: NodeId  # NOBODY for an operator's command
+    version: int
+    digest: bytes
+    protocol: int
+    release: str
+    is_reply: bool
+
+
+class Fetch(Struct, frozen=True, array_like=True, tag=2):
+    digest: bytes
+    index: int
+
+
+class Piece(Struct, frozen=True, array_like=True, tag=3):
+    digest: bytes
+    index: int
+    count: int
+    data: bytes
+
+
+Message = Stamp | Fetch | Piece
+
+_DECODER: msgpack.Decoder[Message] = msgpack.Decoder(Message)
+
+
+class Downloads:
+    """Plans that are being fetched, by their digests. Pieces may come in any order, and over any link."""
+
+    def __init__(self) -> None:
+        self._pieces: dict[bytes, dict[int, bytes]] = {}
+
+    def resume(self, digest: bytes) -> Fetch:
+        """Begins a download if need be, and asks for the first piece that it lacks."""
+        if digest not in self._pieces and len(self._pieces) >= _DOWNLOADS_MAX:
+            del self._pieces[min(self._pieces, key=lambda other: len(self._pieces[other]))]
+        pieces = self._pieces.setdefault(digest, {})
+        return Fetch(digest, next(index for index in range(len(pieces) + 1) if index not in pieces))
+
+    def add(self, piece: Piece) -> Fetch | bytes | None:
+        """The next request, or the whole plan, or None for a piece that is of no use."""
+        pieces = self._pieces.get(piece.digest)
+        if pieces is None or piece.index in pieces or not 0 <= piece.index < piece.count <= _PIECES_MAX:
+            return None
+        pieces[piece.index] = piece.data
+        if (fetch := self.resume(piece.digest)).index < piece.count:
+            return fetch
+        del self._pieces[piece.digest]
+        data = b"".join(pieces[index] for index in range(piece.count))
+        return data if digest_of(data) == piece.digest else None
+
+
+def stamp_of(signed: SignedPlan, node: NodeId, *, is_reply: bool) -> Stamp:
+    return Stamp(signed.site, node, signed.version, signed.digest, PROTOCOL, __version__, is_reply)
+
+
+def piece_of(signed: SignedPlan, fetch: Fetch) -> Piece | None:
+    """Every holder of a plan cuts it alike, into pieces that fit its radio."""
+    size = min(_PIECE_BYTES_MAX, signed.plan.settings.radio.mtu - _PIECE_OVERHEAD_BYTES)
+    count = -(-len(signed.data) // size)
+    if fetch.digest != signed.digest or not 0 <= fetch.index < count:
+        return None
+    return Piece(signed.digest, fetch.index, count, signed.data[fetch.index * size :][:size])
+
+
+def encode(message: Message) -> bytes:
+    return MARK + msgpack.encode(message)
+
+
+def decode(datagram: bytes) -> Message | None:
+    try:
+        return _DECODER.decode(datagram[len(MARK) :]) if datagram.startswith(MARK) else None
+    except (DecodeError, UnicodeDecodeError):
+        return None
