@@ -21,6 +21,7 @@ from skerry.history.reader import History, Source
 from skerry.hub.names import NodeId
 
 _WINDOW_BYTES = VIEW_ROW.size * 1024
+_ROW_BYTES, _pack_row = VIEW_ROW.size, VIEW_ROW.pack_into
 _COUNTERS = 512
 _SLOT_WORDS = COUNT.itemsize // 8
 _NAME_BYTES = COUNT["name"].itemsize
@@ -111,7 +112,7 @@ class FileWriter(Writer):
                 break
             except FileExistsError:
                 continue
-        self._window: mmap.mmap | None = None
+        self._window: mmap.mmap | bytearray = bytearray()
         self._window_at = 0  # where in the file the window starts
         self._at = self._window_end = 0  # both within the window
         self._counts: memoryview | None = None
@@ -121,11 +122,10 @@ class FileWriter(Writer):
         self._events.write(pack_event(event))
 
     def view(self, node: NodeId, lot: int, claimant: NodeId) -> None:
-        window = self._window
-        if window is None or self._at == self._window_end:
-            window = self._slide()
-        VIEW_ROW.pack_into(window, self._at, self.clock(), lot, node, claimant, True)
-        self._at += VIEW_ROW.size
+        if self._at == self._window_end:
+            self._slide()
+        _pack_row(self._window, self._at, self.clock(), lot, node, claimant, True)
+        self._at += _ROW_BYTES
 
     def count(self, counter: str, by: int = 1) -> None:
         if self._counts is None:
@@ -141,15 +141,14 @@ class FileWriter(Writer):
 
     def close(self) -> None:
         self._events.close()
-        self._window = self._counts = None
+        self._window, self._counts = bytearray(), None
 
-    def _slide(self) -> mmap.mmap:
+    def _slide(self) -> None:
         written = self._window_at + self._at
         self._at = written % mmap.ALLOCATIONGRANULARITY
         self._window_at = written - self._at
         self._window_end = self._at + _WINDOW_BYTES
         self._window = self._map(".views", self._window_at, self._window_end)
-        return self._window
 
     def _map(self, suffix: str, offset: int, length: int) -> mmap.mmap:
         with self._path.with_suffix(suffix).open("a+b") as file:
