@@ -59,7 +59,7 @@ class Floor:
         # A column is a station's number. A removed station is UNREACHABLE from everywhere.
         self.to_inducts: Field = np.full((free.size, len(self.inducts)), UNREACHABLE, np.uint16)
         for induct in self.induct_ids:
-            self.to_inducts[:, number_of(induct)] = self.field(self.cell_of(induct))
+            self.to_inducts[:, number_of(induct)] = self._flood(self.cell_of(induct))
         self.reachable: NDArray[np.bool_] = self.to_inducts[:, number_of(self.induct_ids[0])] != UNREACHABLE
         """For each cell, whether a robot can drive from it to the stations."""
 
