@@ -50,11 +50,11 @@ def own_address() -> tuple[str, int]:
 
 
 class Bench:
-    def __init__(self, folder: Path, inducts: int, ejects: int, robots: int) -> None:
+    def __init__(self, folder: Path, inducts: int, ejects: int, robots: int, floor: Path = MAP) -> None:
         self.folder = folder
         self.host, port = own_address()
         made = skerry(
-            *("init", MAP, "--out", folder, "--host", self.host, "--port", port),
+            *("init", floor, "--out", folder, "--host", self.host, "--port", port),
             *("--inducts", inducts, "--ejects", ejects, "--robots", robots),
         )
         assert made.returncode == 0, made.stderr
@@ -127,8 +127,10 @@ class Bench:
 
 
 @contextmanager
-def bench(folder: Path, *, inducts: int, ejects: int = 1, robots: int = 1) -> Iterator[Bench]:
-    site = Bench(folder / "site", inducts, ejects, robots)
+def bench(
+    folder: Path, *, inducts: int, ejects: int = 1, robots: int = 1, floor: Path = MAP
+) -> Iterator[Bench]:
+    site = Bench(folder / "site", inducts, ejects, robots, floor)
     try:
         yield site
         site.check_alive()

@@ -29,6 +29,31 @@ def start_broker(site, port):
     eventually(listens)
 
 
+def start_agv(site, version, **options):
+    """Gives the port of its broker."""
+    port = own_address()[1]
+    with site.editing("site") as config:
+        config["handling_s"] = 2.0
+    with site.editing("robot-0") as robot:
+        robot["vehicle"] = {
+            "kind": "vda5050",
+            "broker": f"{site.host}:{port}",
+            "manufacturer": "virtual",
+            "serial_number": "agv-1",
+            "map_id": "hall",
+            "version": version,
+            "origin_m": INDUCT_XY,
+            "speed_m_s": 2.0,
+            "empty_percent": 1,
+            "action_parameters": {"duration": 1},
+        }
+    start_broker(site, port)
+    site.spawn(
+        "agv", ["node", str(AGV), f"mqtt://{site.host}:{port}", version, "12", "19", json.dumps(options)]
+    )
+    return port
+
+
 def deeds(site, *kinds):
     lines = [json.loads(line) for line in site.log("agv").splitlines() if line.endswith("}")]
     return [(line["ev"], (line.get("x"), line.get("y"))) for line in lines if line["ev"] in kinds]
@@ -39,23 +64,7 @@ def deeds(site, *kinds):
 )
 def test_a_parcel_is_carried_by_a_third_partys_agv(tmp_path, version, upset):
     with bench(tmp_path, inducts=1, ejects=2) as site:
-        port = own_address()[1]
-        with site.editing("site") as config:
-            config["handling_s"] = 2.0
-        with site.editing("robot-0") as robot:
-            robot["vehicle"] = {
-                "kind": "vda5050",
-                "broker": f"{site.host}:{port}",
-                "manufacturer": "virtual",
-                "serial_number": "agv-1",
-                "map_id": "hall",
-                "version": version,
-                "origin_m": INDUCT_XY,
-                "speed_m_s": 2.0,
-                "action_parameters": {"duration": 1},
-            }
-        start_broker(site, port)
-        site.spawn("agv", ["node", str(AGV), f"mqtt://{site.host}:{port}", version, "12", "19"])
+        port = start_agv(site, version)
         site.start(*site.names)
         assert site.submit("P", "eject-1").status_code == 201
         eventually(lambda: [ev for ev, _ in deeds(site, "picked", "drives")][-2:] == ["picked", "drives"])

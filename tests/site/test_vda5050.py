@@ -4,7 +4,8 @@ import json
 
 import pytest
 
-from skerry.hub.floor import read_floor
+from skerry.hub.floor import parse_floor, read_floor
+from skerry.hub.ports import Docking
 from skerry.site.config import Vda5050
 from skerry.site.hardware.chassis import Lift, Pose
 from skerry.site.hardware.vda5050 import Pilot
@@ -27,10 +28,10 @@ IDLE = {
 
 
 class Talk:
-    def __init__(self):
-        config = Vda5050(broker="b:1", manufacturer="m", serial_number="s", map_id="hall")
+    def __init__(self, floor=FLOOR, **more):
+        config = Vda5050(broker="b:1", manufacturer="m", serial_number="s", map_id="hall", **more)
         self.sent = []
-        self.pilot = Pilot(FLOOR, config, lambda topic, body: self.sent.append(body))
+        self.pilot = Pilot(floor, config, lambda topic, body: self.sent.append(body))
 
     def turn(self, now, aim, **state):
         self.pilot.on_message("state", json.dumps(IDLE | state).encode(), now)
@@ -100,3 +101,62 @@ def test_so_is_one_that_falls_silent_or_loses_its_connection():
     talk.turn(7, None)
     talk.pilot.on_message("connection", b'{"connectionState": "CONNECTIONBROKEN"}', 7)
     assert talk.pilot.pursue(None, 7).halted
+
+
+ON_A_CHARGER = parse_floor("type octile\nheight 1\nwidth 4\nmap\nC.ES")
+
+
+def battery(percent, charging=False):
+    return {"batteryState": {"batteryCharge": percent, "charging": charging}}
+
+
+def action_in(body):
+    return body and body["actions"][0]["actionType"]
+
+
+@pytest.mark.parametrize(("percent", "charge"), [(100, 1.0), (55, 0.5), (10, 0.0), (3, 0.0), (1e9, 1.0)])
+def test_charge_is_the_share_that_is_left_of_what_it_can_drive_on(percent, charge):
+    talk = Talk(empty_percent=10)
+    assert talk.turn(0, None, **battery(percent)) is None
+    assert (talk.pose.charge, talk.pose.docking) == (charge, Docking.NONE)
+    assert talk.pilot.pursue(None, 60).charge == charge
+
+
+def test_on_a_charger_it_charges_until_it_is_full():
+    talk = Talk(ON_A_CHARGER)
+    start = talk.turn(0, 0, **battery(3))
+    assert (action_in(start), talk.pose.docking) == ("startCharging", Docking.ON_CHARGER)
+    running = [{"actionId": start["actions"][0]["actionId"], "actionStatus": "RUNNING"}]
+    assert talk.turn(9, None, actionStates=running, **battery(3)) is None
+    assert talk.turn(40, None, **battery(9, charging=True)) is None
+    assert talk.turn(900, None, **battery(99.5)) is None
+    assert talk.pose == Pose(0, True, False, 0.995, Docking.ON_CHARGER)
+
+
+def test_it_gets_no_order_until_it_has_stopped_charging_even_from_a_restarted_pilot():
+    talk = Talk(ON_A_CHARGER)
+    starting = [{"actionId": "startCharging-1", "actionStatus": "RUNNING"}]
+    assert talk.turn(0, 2, actionStates=starting, **battery(50)) is None
+    assert action_in(talk.turn(1, 2, **battery(50, charging=True))) == "stopCharging"
+    assert talk.turn(2, 2, **battery(50, charging=True)) is None
+    assert action_in(talk.turn(5, 2, **battery(50, charging=True))) == "stopCharging"
+    assert talk.turn(6, 2, **battery(50))["orderId"].startswith("to-2-")
+    assert (talk.sent, talk.pose.docking) == ([], Docking.NONE)
+
+
+def test_a_charger_that_gives_nothing_is_tried_again_and_then_counts_as_taken():
+    talk = Talk(ON_A_CHARGER)
+    assert [action_in(talk.turn(now, None, **battery(20))) for now in (0, 1, 29)] == [
+        "startCharging",
+        None,
+        "startCharging",
+    ]
+    assert talk.pose.docking is Docking.ON_CHARGER
+    talk.turn(30, None, **battery(20))
+    assert talk.pose.docking is Docking.WAITING_FOR_CHARGER
+
+
+def test_a_vehicle_that_stopped_for_want_of_charge_on_a_charger_charges_unless_a_person_has_it():
+    flat = {"errors": [{"errorType": "batteryLowError", "errorLevel": "FATAL"}], **battery(0.5)}
+    assert action_in(Talk(ON_A_CHARGER).turn(0, None, **flat)) == "startCharging"
+    assert Talk(ON_A_CHARGER).turn(0, None, operatingMode="MANUAL", **flat) is None

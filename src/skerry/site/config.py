@@ -76,6 +76,7 @@ class Vda5050(_Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind"
     station_type: str = "floor"
     load_type: str = "EPAL"
     action_parameters: Mapping[str, str | float | bool] = field(default_factory=dict)  # for pick and drop
+    empty_percent: Annotated[float, Meta(ge=0, le=90)] = 0.0  # the batteryCharge at which it stops driving
     username: str | None = None
     password_file: Path | None = None
     ca_file: Path | None = None  # TLS to the broker

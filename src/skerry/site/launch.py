@@ -99,6 +99,9 @@ def launch_robot(path: Path) -> NoReturn:
                 from skerry.site.hardware.mqtt import MqttChassis  # only such a robot pays for the client
 
                 chassis = opened.enter_context(closing(MqttChassis(floor, node.vehicle, bell.ring)))
+                if setting.equipment.battery is None:
+                    why = "site.toml has no [equipment.battery], so this robot never goes to a charger"
+                    log.warning("battery_unmanaged", extra={"why": why})
         carrier = Carrier(setting, chassis, memory, bell, monotonic)
         sock = opened.enter_context(bind_udp(config.docks[setting.me]))
         dock, radio = CarrierDock(sock, setting, config.docks, carrier), _radio(config, node, opened)

@@ -60,6 +60,7 @@ class Carrier:
         self._hold: _Hold | None = None
         self._reported: tuple[object, ...] = ()
         self._reported_at = 0.0
+        self._reported_charge = 1.0
 
     def fileno(self) -> int:
         return self._bell.fileno()
@@ -89,10 +90,11 @@ class Carrier:
             self._bell.ring()
         elif pose.done and goal is not None:
             self._goal = None
-        news = (self._goal, self._deck.label, self._deck.lift, pose.halted)
-        if news == self._reported and (pose.cell == self._deck.cell or now < self._reported_at + _REPORT_S):
+        news = (self._goal, self._deck.label, self._deck.lift, pose.halted, pose.docking)
+        moved_on = pose.cell != self._deck.cell or pose.charge != self._reported_charge
+        if news == self._reported and not (moved_on and now >= self._reported_at + _REPORT_S):
             return ()
-        self._reported, self._reported_at = news, now
+        self._reported, self._reported_at, self._reported_charge = news, now, pose.charge
         self._write(replace(self._deck, cell=pose.cell))
         steps = 0 if self._goal is None else int(self._floor.field(self._goal)[pose.cell])
         state = VehicleState(
@@ -104,6 +106,8 @@ class Carrier:
             handling=self._deck.lift is not None,
             halted=pose.halted,
             rejected=self._deck.rejected,
+            charge=pose.charge,
+            docking=pose.docking,
         )
         return (state,)
 

@@ -9,6 +9,7 @@ from typing import Literal, Protocol
 from msgspec import Struct
 
 from skerry.hub.floor import Cell, Floor
+from skerry.hub.ports import Docking
 
 
 class Lift(Struct, frozen=True):
@@ -21,13 +22,15 @@ class Lift(Struct, frozen=True):
 
 
 Aim = Lift | Cell | None
-"""What is wanted: a lift, to be at a cell, or to stand still."""
+"""What is wanted: a lift, to be at a cell, or to stand still. To stand on a charger is to charge."""
 
 
 class Pose(Struct, frozen=True):
     cell: Cell
     done: bool  # the aim is reached, and it stands still
     halted: bool = False
+    charge: float = 1.0  # the share of its usable charge that is left
+    docking: Docking = Docking.NONE
 
 
 class Chassis(Protocol):

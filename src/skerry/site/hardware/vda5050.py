@@ -7,6 +7,8 @@ the aim and sends whatever would close the gap, again every second until the sta
     is silent, or has news to give       stateRequest
     works on an order for another aim    cancelOrder
     is idle, and the aim isn't reached   an order: the route's corners, with a pick or drop at the last
+    stands on a charger, and isn't full  startCharging
+    is charging, and has to leave        stopCharging, and no order until it has stopped
 
 An order's id begins with its aim, so a restarted pilot knows its own orders, and a repeated order keeps its
 id, so the vehicle carries it out once. That is why QoS 0 will do, and why a broker may restart at any time.
@@ -14,6 +16,7 @@ id, so the vehicle carries it out once. That is why QoS 0 will do, and why a bro
 
 import itertools
 import logging
+import math
 import secrets
 from collections.abc import Callable, Mapping
 from typing import Literal
@@ -21,6 +24,7 @@ from typing import Literal
 from msgspec import DecodeError, Struct, json
 
 from skerry.hub.floor import Cell, Floor
+from skerry.hub.ports import Docking
 from skerry.site.config import Vda5050
 from skerry.site.hardware.chassis import Aim, Lift, Pose, route
 
@@ -34,7 +38,10 @@ _BUSY_POLL_S = 0.4
 _IDLE_POLL_S = 2.0
 _SILENT_S = 5.0
 _IN_FLIGHT_S = 3.0  # an order that the state doesn't show by now was lost or refused
-_INSTANT = ("stateRequest", "cancelOrder")
+_FULL = 0.99  # vehicles stop charging by themselves near the top, and are not told to start again
+_PLUG_PATIENCE_S = 30.0  # a charger that gives nothing for this long counts as taken
+_PLUGGING = ("startCharging", "stopCharging")
+_INSTANT = ("stateRequest", "cancelOrder", *_PLUGGING)
 
 
 class _Position(Struct, rename="camel"):
@@ -46,6 +53,15 @@ class _Position(Struct, rename="camel"):
 class _Action(Struct, rename="camel"):
     action_id: str
     action_status: str
+
+    @property
+    def open(self) -> bool:
+        return self.action_status not in ("FINISHED", "FAILED")
+
+
+class _Battery(Struct, rename="camel"):
+    battery_charge: float  # in percent
+    charging: bool
 
 
 class _Safety(Struct, rename="camel"):
@@ -71,23 +87,35 @@ class _State(Struct, rename="camel"):
     paused: bool = False
     agv_position: _Position | None = None
     loads: list[object] | None = None  # None: the vehicle can't tell
+    battery_state: _Battery | None = None
+
+    @property
+    def charging(self) -> bool:
+        return self.battery_state is not None and self.battery_state.charging
+
+    @property
+    def plugging(self) -> bool:
+        return any(action.open and action.action_id.startswith(_PLUGGING) for action in self.action_states)
 
     @property
     def busy(self) -> bool:
         lifting = any(
-            action.action_status not in ("FINISHED", "FAILED") and not action.action_id.startswith(_INSTANT)
-            for action in self.action_states
+            action.open and not action.action_id.startswith(_INSTANT) for action in self.action_states
         )
         return bool(self.node_states or self.edge_states or self.driving or lifting)
 
     @property
     def halted(self) -> bool:
+        return self.held or any(error.error_level == "FATAL" for error in self.errors)
+
+    @property
+    def held(self) -> bool:
+        """By a person or by its safety system."""
         return (
             self.paused
             or self.safety_state.e_stop != "NONE"
             or self.safety_state.field_violation
             or self.operating_mode not in ("AUTOMATIC", "SEMIAUTOMATIC")
-            or any(error.error_level == "FATAL" for error in self.errors)
         )
 
 
@@ -97,7 +125,8 @@ class _Connection(Struct, rename="camel"):
 
 def instant(action: str) -> Body:
     action_id = f"{action}-{secrets.token_hex(6)}"
-    return {"actions": [{"actionType": action, "actionId": action_id, "blockingType": "NONE"}]}
+    blocking = "HARD" if action in _PLUGGING else "NONE"
+    return {"actions": [{"actionType": action, "actionId": action_id, "blockingType": blocking}]}
 
 
 class Pilot:
@@ -110,7 +139,11 @@ class Pilot:
         self._cell: Cell | None = None
         self._order_id = ""
         self._errors: set[_Error] = set()
-        self._heard_at = self._asked_at = self._ordered_at = self._cancelled_at = -float("inf")
+        self._heard_at = self._asked_at = self._ordered_at = self._cancelled_at = self._plugged_at = -math.inf
+        self._charge = 1.0
+        self._unserved_since: float | None = (
+            None  # it has stood on a charger, wanting charge and getting none
+        )
 
     def on_message(self, topic: str, payload: bytes, now: float) -> None:
         try:
@@ -132,30 +165,56 @@ class Pilot:
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         state = self._state if now < self._heard_at + _SILENT_S else None
-        poll_s = _IDLE_POLL_S if state and not state.busy else _BUSY_POLL_S
+        poll_s = _IDLE_POLL_S if state and not (state.busy or state.plugging) else _BUSY_POLL_S
         if now >= max(self._heard_at, self._asked_at) + poll_s:
             self._asked_at = now
             self._publish("instantActions", instant("stateRequest"))
         if not (state and state.agv_position and (cell := self._cell_at(state.agv_position)) is not None):
-            return None if self._cell is None else Pose(self._cell, done=False, halted=True)
+            return None if self._cell is None else Pose(self._cell, False, True, self._charge)
         self._cell = cell
+        if state.battery_state:
+            empty = self._config.empty_percent
+            self._charge = min(max((state.battery_state.battery_charge - empty) / (100 - empty), 0.0), 1.0)
+        done = self._steer(aim, cell, state, state.agv_position, now)
+        return Pose(cell, done, state.halted, self._charge, self._plug(aim, cell, state, now))
 
+    def _plug(self, aim: Aim, cell: Cell, state: _State, now: float) -> Docking:
+        """Starts and stops charging."""
+        stays = not isinstance(aim, Lift) and aim in (None, cell)
+        on_charger = stays and not state.busy and cell in self._floor.chargers
+        unserved = on_charger and not state.charging and self._charge < _FULL
+        if not unserved:
+            self._unserved_since = None
+        elif self._unserved_since is None:
+            self._unserved_since = now
+        wrong = unserved or (state.charging and not stays)
+        if wrong and not (state.held or state.plugging) and now >= self._plugged_at + _IN_FLIGHT_S:
+            self._plugged_at = now
+            self._publish("instantActions", instant("startCharging" if unserved else "stopCharging"))
+        if self._unserved_since is not None and now >= self._unserved_since + _PLUG_PATIENCE_S:
+            return Docking.WAITING_FOR_CHARGER
+        return Docking.ON_CHARGER if on_charger else Docking.NONE
+
+    def _steer(self, aim: Aim, cell: Cell, state: _State, position: _Position, now: float) -> bool:
+        """Sends and cancels orders. True if the aim is reached and the vehicle stands still."""
         name = _name(aim)
         if state.busy:
             if not state.order_id.startswith(name) and now >= self._cancelled_at + _REPEAT_S:
                 self._cancelled_at = now
                 self._publish("instantActions", instant("cancelOrder"))
-            return Pose(cell, False, state.halted)
+            return False
         in_flight = self._order_id != state.order_id and now < self._ordered_at + _IN_FLIGHT_S
         if aim is None or _reached(aim, cell, state):
-            return Pose(cell, not in_flight, state.halted)
+            return not in_flight
         same_aim = self._order_id.startswith(name)
-        if not state.halted and not (same_aim and now < self._ordered_at + _REPEAT_S):
+        if not (state.halted or state.charging or state.plugging) and not (
+            same_aim and now < self._ordered_at + _REPEAT_S
+        ):
             if not same_aim or self._order_id == state.order_id:
                 self._order_id = name + secrets.token_hex(4)
             self._ordered_at = now
-            self._publish("order", self._order(aim, cell, state.agv_position))
-        return Pose(cell, False, state.halted)
+            self._publish("order", self._order(aim, cell, position))
+        return False
 
     def _order(self, aim: Lift | Cell, cell: Cell, position: _Position) -> Body:
         cells = route(self._floor, cell, aim.cell if isinstance(aim, Lift) else aim)
