@@ -25,3 +25,69 @@ tests:
         exp_alerts:
           - exp_labels: {instance: full, method: POST, code: "429", severity: page}
             exp_annotations: {summary: "full is full and turns parcels away."}
+  - name: a robot is silent only if no station hears it
+    interval: 1m
+    input_series:
+      - {series: 'skerry_robot_silence_limit_seconds{instance="a"}', values: 50x15}
+      - {series: 'skerry_robots{instance="a"}', values: 3x15}
+      - {series: 'skerry_robot_silence_seconds{instance="a",robot="robot-1"}', values: 0+60x15}
+      - {series: 'skerry_robot_silence_seconds{instance="b",robot="robot-1"}', values: 3x15}
+      - {series: 'skerry_robot_silence_seconds{instance="a",robot="robot-2"}', values: 0+60x15}
+      - {series: 'skerry_robot_charge{instance="b",robot="robot-1"}', values: 0.02x15}
+      - {series: 'skerry_eject_silence_seconds{instance="a",eject="eject-1"}', values: 0+60x15}
+      - {series: 'skerry_eject_silence_seconds{instance="a",eject="eject-2"}', values: 0+60x15}
+      - {series: 'skerry_eject_silence_seconds{instance="b",eject="eject-2"}', values: 30x15}
+    alert_rule_test:
+      - alertname: RobotSilent
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {robot: robot-2, severity: ticket}
+            exp_annotations: {summary: "robot-2 is silent. The console shows where it was last seen."}
+      - alertname: RobotNeverHeard
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: "Some robot has not been heard since the stations started. `skerry status` names it."
+      - alertname: EjectSilent
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {eject: eject-1, severity: page}
+            exp_annotations: {summary: "eject-1 is silent. Redirect its parcels, or they will be undeliverable."}
+      - alertname: BatteryLow
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {robot: robot-1, severity: ticket}
+            exp_annotations: {summary: "robot-1 is nearly flat, and is not charging."}
+  - name: no deliveries page only while there is work
+    interval: 1m
+    input_series:
+      - {series: 'skerry_outcomes_total{instance="a",state="delivered"}', values: 7x40}
+      - {series: 'skerry_tasks_waiting{instance="a"}', values: 0x20 2x20}
+      - {series: 'skerry_tasks_carried{instance="a"}', values: 0x40}
+    alert_rule_test:
+      - {alertname: DeliveriesStopped, eval_time: 25m, exp_alerts: []}
+      - alertname: DeliveriesStopped
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "There is work, but nothing has been delivered for ten minutes."}
+  - name: long waits and a missed cutoff
+    interval: 1m
+    input_series:
+      - {series: 'skerry_belt_wait_seconds_bucket{instance="a",le="20.0"}', values: 0+90x20}
+      - {series: 'skerry_belt_wait_seconds_bucket{instance="a",le="30.0"}', values: 0+100x20}
+      - {series: 'skerry_belt_wait_seconds_bucket{instance="a",le="+Inf"}', values: 0+100x20}
+      - {series: 'skerry_missed_cutoffs_total{instance="a"}', values: 0x9 1x10}
+    alert_rule_test:
+      - alertname: BeltWaitHigh
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The hub's p99 belt wait is over 20 s. Are there too few robots in service?"}
+      - {alertname: CutoffMissed, eval_time: 5m, exp_alerts: []}
+      - alertname: CutoffMissed
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations: {summary: "A parcel from a has missed its shipping cutoff."}

@@ -38,6 +38,55 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A carrier from {{ $labels.instance }} is silent. GET /v1/tasks?overdue=true says where."
+      - alert: ParcelWaitsLong
+        expr: skerry_longest_wait_seconds > 90
+        labels: {severity: ticket}
+        annotations:
+          summary: "A parcel has lain on the belt of {{ $labels.instance }} for over 90 s."
+      - alert: BeltWaitHigh
+        expr: histogram_quantile(0.99, sum by (le) (rate(skerry_belt_wait_seconds_bucket[15m]))) > 20
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The hub's p99 belt wait is over 20 s. Are there too few robots in service?"
+      - alert: DeliveriesStopped
+        expr: >
+          sum(increase(skerry_outcomes_total{state="delivered"}[10m])) == 0
+          and sum(min_over_time((skerry_tasks_waiting + skerry_tasks_carried)[10m:1m])) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "There is work, but nothing has been delivered for ten minutes."
+      - alert: CutoffMissed
+        expr: increase(skerry_missed_cutoffs_total[10m]) > 0 or skerry_tasks_past_cutoff > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A parcel from {{ $labels.instance }} has missed its shipping cutoff."
+      # A station hears only the nodes near it, so a node's silence is the least that any station reports.
+      - alert: RobotSilent
+        expr: min by (robot) (skerry_robot_silence_seconds) > scalar(max(skerry_robot_silence_limit_seconds))
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.robot }} is silent. The console shows where it was last seen."
+      - alert: RobotNeverHeard
+        expr: (count(count by (robot) (skerry_robot_silence_seconds)) or vector(0)) < min(skerry_robots)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some robot has not been heard since the stations started. `skerry status` names it."
+      - alert: EjectSilent
+        expr: min by (eject) (skerry_eject_silence_seconds) > 50
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.eject }} is silent. Redirect its parcels, or they will be undeliverable."
+      - alert: BatteryLow
+        expr: min by (robot) (skerry_robot_charge) < 0.05
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.robot }} is nearly flat, and is not charging."
       - alert: WrongTokens
         expr: sum by (instance) (increase(skerry_http_answers_total{code="401"}[10m])) > 20
         labels: {severity: ticket}

@@ -13,9 +13,10 @@ from urllib.parse import quote
 
 import click
 
+from skerry.cli.hub_status import hub_in_words, read_hub
+from skerry.client import Client, Reply
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, id_of, kind_of
-from skerry.site.client import Client, Reply
 
 _BAD_INPUT = (401, 413, 422)
 
@@ -51,7 +52,7 @@ def _client_command(command: Callable[..., Reply]) -> click.Command:
 
 def _in_words(body: Any) -> str:
     if "stations" in body:
-        return "\n".join(map(_station_in_words, body["stations"]))
+        return hub_in_words(body)
     if "state" not in body:
         return str(body["detail"])
     place = body["last_seen"]
@@ -63,13 +64,6 @@ def _in_words(body: Any) -> str:
         place and f"last seen at x={place['x']}, y={place['y']}",
     ]
     return f"{body['id']} ({body['induct']} to {body['eject']}): {', '.join(filter(None, notes))}"
-
-
-def _station_in_words(station: Any) -> str:
-    if "phase" not in station:
-        return f"{station['name']}: {station['detail']}"
-    line = "{name}: {phase}, {waiting} of {queue} waiting, {carried} carried, {overdue} overdue"
-    return "; ".join(filter(None, [line.format_map(station), station["detail"]]))
 
 
 def _path(task: str) -> str:
@@ -100,15 +94,10 @@ def submit(client: Client, task: str, induct: str, eject: str, cutoff: str | Non
 @click.argument("task", required=False)
 @_whose
 def status(client: Client, task: str | None, induct: str | None) -> Reply:
-    """Show a task, or with none, the stations."""
+    """Show a task, or with none, the stations, the fleet and what is wrong."""
     if task is not None:
         return _find(client, task, induct)
-    replies = {
-        name: client.ask(name, "GET", "/v1/station") for name in ([induct] if induct else client.inducts)
-    }
-    if not any(reply.ok for reply in replies.values()):
-        return next(iter(replies.values()))
-    return Reply(200, {"stations": [{"name": name, **reply.body} for name, reply in replies.items()]})
+    return read_hub(client, induct)
 
 
 @_client_command

@@ -9,11 +9,11 @@ from typing import NamedTuple
 
 import click
 
+from skerry.client import Client
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, name_of
 from skerry.plan import SignedPlan, SitePlan, describe
 from skerry.plan.change import check_succession
-from skerry.site.client import Client
 from skerry.site.config import blaming
 from skerry.site.draft import read_draft
 from skerry.site.folder import SiteFolder

@@ -6,7 +6,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from skerry.hub.names import NodeId
-from skerry.hub.orders import Answer, State, TaskStatus, Verdict
+from skerry.hub.orders import OUTCOMES, Answer, State, TaskStatus, Verdict
 
 Reply = Callable[[Answer], None]
 """Called exactly once, at once or within `InductRules.answer_s`, unless the station crashes."""
@@ -22,6 +22,7 @@ class Query(Struct, frozen=True, kw_only=True):
     eject: NodeId | None = None
     robot: NodeId | None = None
     overdue: bool | None = None
+    open: bool | None = None  # True: it has no outcome yet
     after: str = ""  # the previous page's `next`
     limit: int = 100
 
@@ -31,6 +32,7 @@ class Query(Struct, frozen=True, kw_only=True):
             and self.eject in (None, status.order.eject)
             and self.robot in (None, status.robot)
             and self.overdue in (None, status.overdue)
+            and self.open in (None, status.state not in OUTCOMES)
         )
 
 

@@ -7,9 +7,9 @@ parcels, or keep stations from taking work.
 from collections.abc import Collection, Iterator
 from urllib.parse import urlencode
 
+from skerry.client import Client
 from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.plan import SitePlan, Status
-from skerry.site.client import Client
 
 _WAITING = ("waiting", "claimed")
 _CARRIED = ("picked_up",)

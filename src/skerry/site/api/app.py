@@ -10,6 +10,7 @@ from skerry.induct import InductRules
 from skerry.site.api.fleet import add_fleet_routes
 from skerry.site.api.gate import OPEN_PATHS, Gate
 from skerry.site.api.metrics import Metrics
+from skerry.site.api.operations_metrics import OperationsMetrics
 from skerry.site.api.outcomes import EVENT_CONTENT, add_outcome_routes
 from skerry.site.api.problems import Problem, documented, on_bad_input, on_refusal
 from skerry.site.api.station import add_probe_routes, add_station_routes
@@ -36,7 +37,7 @@ def build_app(
     add_station_routes(v1, clerk, setting, rules)
     add_fleet_routes(v1, clerk, setting, strategy)
     app.include_router(v1)
-    add_probe_routes(app.router, clerk, metrics)
+    add_probe_routes(app.router, clerk, metrics, OperationsMetrics(clerk, setting, strategy))
     app.add_middleware(Gate, token=token, metrics=metrics)
 
     # Generated now, because later it would stall the station's logic for as long as it takes.

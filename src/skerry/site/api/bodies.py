@@ -138,6 +138,7 @@ class TaskPage(BaseModel):
 
 class Station(BaseModel):
     name: str
+    time: datetime = Field(description="By its own clock, which also gives its tasks their times.")
     ready: bool = Field(description="It can save a task now, if it has room.")
     phase: str
     detail: str = Field(description="Why it isn't ready, and what protection it lacks.")

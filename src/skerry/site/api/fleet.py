@@ -4,6 +4,8 @@ Ages are in seconds, so that no reader needs this station's clock. One station h
 `skerry.client` puts the parts together.
 """
 
+from functools import cache
+from hashlib import sha256
 from math import inf
 from typing import Annotated
 
@@ -31,6 +33,7 @@ class FloorPlan(BaseModel):
     chargers: list[Place]
     robots: list[str]
     strategy: str
+    version: str = Field(default="", description="It changes whenever any of the rest does.")
 
 
 class RobotSighting(BaseModel):
@@ -47,6 +50,7 @@ class RobotSighting(BaseModel):
 class RobotList(BaseModel):
     listening_s: Listening
     silent_after_s: float = Field(description="A robot that no station has heard for so long is silent.")
+    floor_version: str = Field(description="The `version` of `/v1/floor`.")
     robots: list[RobotSighting]
     drained: list[str] = Field(description="All robots that an operator has drained, heard here or not.")
 
@@ -74,11 +78,10 @@ def add_fleet_routes(router: APIRouter, clerk: Clerk, setting: Setting, strategy
         x, y = floor.xy(cell)
         return Place(x=x, y=y)
 
-    @router.get("/floor")
-    async def read_floor() -> FloorPlan:
-        """The map and the nodes, as this station's plan has them."""
+    @cache
+    def floor_plan() -> FloorPlan:
         letters = np.where(floor.free, ord("."), ord("@")).astype(np.uint8)
-        return FloorPlan(
+        plan = FloorPlan(
             rows=[row.tobytes().decode() for row in letters],
             cell_m=floor.cell_m,
             inducts={name_of(node): place_of(floor.cell_of(node)) for node in floor.induct_ids},
@@ -88,6 +91,13 @@ def add_fleet_routes(router: APIRouter, clerk: Clerk, setting: Setting, strategy
             robots=[name_of(robot) for robot in sorted(setting.robots)],
             strategy=strategy.name,
         )
+        plan.version = sha256(plan.model_dump_json().encode()).hexdigest()[:16]
+        return plan
+
+    @router.get("/floor")
+    async def read_floor() -> FloorPlan:
+        """The map and the nodes, as this station's plan has them."""
+        return floor_plan()
 
     @router.get("/robots")
     async def list_robots(
@@ -113,6 +123,7 @@ def add_fleet_routes(router: APIRouter, clerk: Clerk, setting: Setting, strategy
         return RobotList(
             listening_s=round(clerk.station.telemetry.listening_s(now), 2),
             silent_after_s=robots_silent_after_s(strategy),
+            floor_version=floor_plan().version,
             robots=robots,
             drained=[name_of(robot) for robot in clerk.station.drained_robots()],
         )

@@ -1,5 +1,6 @@
 """The operator's routes: health, metrics, draining, and retiring a station that is gone."""
 
+from datetime import UTC, datetime
 from functools import partial
 
 from fastapi import APIRouter, Response
@@ -12,6 +13,7 @@ from skerry.hub.ports import Setting
 from skerry.induct import InductRules
 from skerry.site.api.bodies import Done, DrainableName, InductName, Station
 from skerry.site.api.metrics import MEDIA_TYPE, Metrics
+from skerry.site.api.operations_metrics import OperationsMetrics
 from skerry.site.api.problems import documented, require
 from skerry.site.clerk import Clerk
 
@@ -35,7 +37,8 @@ def add_station_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules:
         """How this station is doing."""
         health = asdict(clerk.station.health(clerk.clock()))
         mirrors = [name_of(mirror) for mirror in rules.mirrors[setting.me]]
-        return Station(name=name_of(setting.me), queue=rules.queue, mirrors=mirrors, **health)
+        time = datetime.fromtimestamp(setting.wall(), UTC)
+        return Station(name=name_of(setting.me), time=time, queue=rules.queue, mirrors=mirrors, **health)
 
     @router.post("/station/accept-loss")
     async def accept_loss() -> Done:
@@ -58,7 +61,9 @@ def add_station_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules:
         return done(await clerk.ask(partial(clerk.station.retire, id_of(name))), f"{name} is retired")
 
 
-def add_probe_routes(router: APIRouter, clerk: Clerk, metrics: Metrics) -> None:
+def add_probe_routes(
+    router: APIRouter, clerk: Clerk, metrics: Metrics, operations: OperationsMetrics
+) -> None:
     """These need no token, and so name no parcel."""
 
     @router.get("/healthz")
@@ -77,4 +82,4 @@ def add_probe_routes(router: APIRouter, clerk: Clerk, metrics: Metrics) -> None:
     async def read_metrics() -> Response:
         """In Prometheus's text format."""
         page = metrics.page(clerk.station.health(clerk.clock()), clerk.station.tables())
-        return Response(page, media_type=MEDIA_TYPE)
+        return Response(page + operations.page(), media_type=MEDIA_TYPE)

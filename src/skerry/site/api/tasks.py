@@ -69,6 +69,7 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: lo
         eject: EjectName | None = None,
         robot: RobotName | None = None,
         overdue: bool | None = None,
+        open: Annotated[bool | None, Query(description="True: those that have no outcome yet.")] = None,
         after: Annotated[str, Query(max_length=ID_CHARS, description="The previous page's `next`.")] = "",
         limit: Annotated[int, Query(ge=1, le=PAGE_MAX)] = 100,
     ) -> TaskPage:
@@ -79,6 +80,7 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: lo
             eject=node_or_none(eject),
             robot=node_or_none(robot),
             overdue=overdue,
+            open=open,
             after=after,
             limit=limit,
         )

@@ -1,0 +1,71 @@
+"""What `skerry status` says of a whole hub: each induct station, the fleet in one line, and what is wrong."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import groupby
+from typing import Any
+
+import msgspec
+
+from skerry.client import Client, HubStatus, Refused, Reply, Station
+from skerry.hub.errors import BadInput
+
+_LISTED = 10  # problems of one kind
+
+
+def read_hub(client: Client, induct: str | None) -> Reply:
+    if induct is not None and induct not in client.inducts:
+        raise BadInput(f"{induct}: the site has no such induct station")
+    try:
+        status = client.status()
+    except Refused as refusal:
+        return Reply(refusal.status, {"status": refusal.status, "detail": refusal.detail})
+    if induct is not None:
+        stations = [station for station in status.stations if station.name == induct]
+        status = HubStatus(stations, [], [], [one for one in status.problems if one.node == induct])
+    if all(station.down for station in status.stations):
+        return Reply(0, {"status": 0, "detail": status.stations[0].detail})
+    return Reply(200, msgspec.to_builtins(status))
+
+
+def hub_in_words(body: Any) -> str:
+    return "\n".join(_lines(msgspec.convert(body, HubStatus)))
+
+
+def _lines(status: HubStatus) -> Iterator[str]:
+    yield from map(_station_in_words, status.stations)
+    if status.robots:
+        doing = Counter(
+            "drained" if robot.drained else "silent" if robot.silent else robot.activity or "not heard yet"
+            for robot in status.robots
+        )
+        charges = [robot.charge for robot in status.robots if robot.charge is not None and not robot.silent]
+        mean = f"; mean charge {sum(charges) / len(charges):.0%}" if charges else ""
+        yield f"robots: {_counted(doing)}{mean}"
+    if status.ejects:
+        states = Counter(
+            "closed" if eject.closed else "silent" if eject.silent else "not heard yet"
+            if eject.age_s is None else "in service"
+            for eject in status.ejects
+        )  # fmt: skip
+        yield f"eject stations: {_counted(states)}"
+    yield "\nWhat is wrong:" if status.problems else "\nNothing is wrong."
+    for kind, group in groupby(status.problems, lambda problem: problem.kind):
+        problems = list(group)
+        yield from (f"  {problem.node} {problem.text}" for problem in problems[:_LISTED])
+        if len(problems) > _LISTED:
+            yield f"  and {len(problems) - _LISTED} more of this kind ({kind}); --json lists them all"
+
+
+def _station_in_words(station: Station) -> str:
+    if station.down:
+        return f"{station.name}: {station.detail}"
+    line = (
+        f"{station.name}: {station.phase}, {station.waiting} of {station.queue} waiting, "
+        f"{station.carried} carried, {station.overdue} overdue"
+    )
+    return "; ".join(filter(None, [line, station.detail]))
+
+
+def _counted(states: Counter[str]) -> str:
+    return ", ".join(f"{count} {state}" for state, count in states.most_common())

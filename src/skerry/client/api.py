@@ -1,0 +1,129 @@
+"""The typed calls. Each repeats its request while the result is unknown, for up to `patience_s`.
+
+A call returns its record, or raises `Refused` (the station said no; `Full` is one kind) or `Unknown`.
+"""
+
+from collections.abc import Iterator, Sequence
+from datetime import datetime
+from http import HTTPStatus
+from typing import NamedTuple
+from urllib.parse import quote, urlencode
+
+from msgspec import Struct
+
+from skerry.client.outcomes import Outcome, hub_outcomes
+from skerry.client.records import FloorPlan, Task
+from skerry.client.survey import HubStatus, Survey
+from skerry.client.transport import Reply, Transport
+from skerry.hub.errors import BadInput
+from skerry.hub.names import Kind, id_of, kind_of
+from skerry.hub.task_id import NEWEST
+
+_PAGE = 500
+
+
+class Found(NamedTuple):
+    tasks: list[Task]  # by station, and there the newest attempt first
+    unanswered: list[str]  # stations whose ledgers could not be read, and which may have the barcode too
+
+
+class _Earlier(Struct):
+    earlier: list[Task] = []
+
+
+class _Page(Struct):
+    tasks: list[Task]
+    next: str | None
+
+
+class Client(Transport):
+    def submit(
+        self,
+        barcode: str,
+        induct: str,
+        eject: str,
+        *,
+        cutoff: datetime | None = None,
+        priority: int = 0,
+        attempt: int = 1,
+    ) -> Task:
+        """Saves a task. After `Unknown`, call it again with the same arguments."""
+        body = {"id": barcode, "eject": eject, "priority": priority, "attempt": attempt}
+        when = {"cutoff": cutoff.astimezone().isoformat()} if cutoff else {}
+        return self.insist(induct, "POST", "/v1/tasks", body | when).as_type(Task)
+
+    def task(self, barcode: str, induct: str, attempt: int = NEWEST) -> Task:
+        """One task as it is now. While its station is down, a replica answers."""
+        return self.patiently(lambda: self.ask_ledger(induct, task_path(barcode, attempt))).as_type(Task)
+
+    def find(self, barcode: str, inducts: Sequence[str] | None = None) -> Found:
+        """Every task with this barcode, at every station or at those named."""
+
+        def read(induct: str) -> Reply:
+            return self.patiently(lambda: self.ask_ledger(induct, task_path(barcode)))
+
+        found = Found([], [])
+        for induct, reply in self.each(read, inducts).items():
+            if reply.unknown:
+                found.unanswered.append(induct)
+            elif reply.status != HTTPStatus.NOT_FOUND:
+                found.tasks.extend([reply.as_type(Task), *reply.as_type(_Earlier).earlier])
+        return found
+
+    def tasks(self, induct: str, among: Sequence[str] | None = None, **filters: str | bool) -> Iterator[Task]:
+        """One station's tasks. Filters are `state`, `open`, `eject`, `robot` and `overdue`.
+
+        `among` limits the stations that are asked for them.
+        """
+        after: str | None = ""
+        while after is not None:
+            page = self._page(induct, urlencode({**filters, "limit": _PAGE, "after": after}), among)
+            yield from page.tasks
+            after = page.next
+
+    def cancel(self, barcode: str, induct: str, attempt: int = NEWEST) -> Task:
+        """If it returns, no robot will ever get the parcel. `Refused` with 409: it has left the belt."""
+        return self.insist(induct, "POST", task_path(barcode, attempt, "/cancel")).as_type(Task)
+
+    def redirect(self, barcode: str, induct: str, eject: str, attempt: int = NEWEST) -> Task:
+        """Sends a parcel that is still on the belt to another eject station."""
+        path = task_path(barcode, attempt, "/redirect")
+        return self.insist(induct, "POST", path, {"eject": eject}).as_type(Task)
+
+    def prioritise(self, barcode: str, induct: str, priority: int, attempt: int = NEWEST) -> Task:
+        return self.insist(induct, "PATCH", task_path(barcode, attempt), {"priority": priority}).as_type(Task)
+
+    def drain(self, node: str, on: bool = True) -> None:
+        """Takes a robot or an induct station out of service, or puts it back."""
+        kind = kind_of(id_of(node))
+        if kind is Kind.EJECT:
+            raise BadInput(f"{node}: expected a robot or an induct station")
+        stations = self.inducts if kind is Kind.ROBOT else [node]
+        self.insist_at_any(stations, "PUT" if on else "DELETE", f"/v1/nodes/{node}/drain").as_type(object)
+
+    def floor(self) -> FloorPlan:
+        return self.insist_at_any(self.inducts, "GET", "/v1/floor").as_type(FloorPlan)
+
+    def status(self) -> HubStatus:
+        """The stations, the robots as last seen, the eject stations, and what is wrong with any of them."""
+        survey = Survey(self)
+        survey.ask_all()
+        if survey.floor is None and survey.refusal is not None:
+            raise survey.refusal
+        return survey.status()
+
+    def outcomes(self, cursor: str = "", follow: bool = True) -> Iterator[Outcome]:
+        """The outcomes of all stations, from a stored cursor on, or else all that are still retained.
+
+        None is missed, and some may come twice. With `follow=False` it ends once it has caught up, and then
+        raises `Unknown` if some station's outcomes could not be read.
+        """
+        return hub_outcomes(self, cursor, follow)
+
+    def _page(self, induct: str, query: str, among: Sequence[str] | None) -> _Page:
+        return self.patiently(lambda: self.ask_ledger(induct, f"/v1/tasks?{query}", among)).as_type(_Page)
+
+
+def task_path(barcode: str, attempt: int = NEWEST, action: str = "") -> str:
+    # A barcode that is only dots would be taken for a relative path.
+    return f"/v1/tasks/{quote(barcode, safe='').replace('.', '%2E')}{action}?attempt={attempt}"

@@ -1,0 +1,257 @@
+"""Requests to the induct stations. It keeps a client's side of the contract: it repeats what is unknown."""
+
+import re
+import ssl
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from http import HTTPStatus
+from pathlib import Path
+from typing import Any, NamedTuple, Self, TypeVar
+
+import httpx
+import msgspec
+
+from skerry.hub.errors import BadInput
+
+T = TypeVar("T")
+
+NO_ANSWER = 0
+
+_ATTEMPT_S = 5.0
+_STREAM_SILENCE_S = 40.0  # a station writes to an idle stream every 15 s
+_PAUSE_S = 0.5
+_AT_ONCE = 64
+_NETWORK_ERRORS = (httpx.HTTPError, httpx.InvalidURL, OSError, ValueError)
+
+
+class Refused(Exception):
+    """A station said no, and nothing was changed. `status` is HTTP's."""
+
+    def __init__(self, status: int, detail: str) -> None:
+        super().__init__(f"{status}: {detail}")
+        self.status, self.detail = status, detail
+
+
+class Full(Refused):
+    """The station's belt is full. The task is not saved: hold the parcel back, and try again in a while."""
+
+
+class Unknown(Exception):
+    """No station gave a clear answer in time. The request may have taken effect; it is safe to repeat."""
+
+
+class Endpoints(msgspec.Struct, frozen=True):
+    """The file that `skerry up` and `skerry init` write."""
+
+    inducts: dict[str, str]
+    token: str
+
+
+class Reply(NamedTuple):
+    status: int
+    body: Any  # the answer's JSON; a problem, for an error
+
+    @property
+    def ok(self) -> bool:
+        return self.status in (HTTPStatus.OK, HTTPStatus.CREATED)
+
+    @property
+    def unknown(self) -> bool:
+        return self.status in (NO_ANSWER, HTTPStatus.SERVICE_UNAVAILABLE)
+
+    @property
+    def detail(self) -> str:
+        return str(self.body.get("detail", "")) if isinstance(self.body, dict) else ""
+
+    def as_type(self, shape: type[T]) -> T:
+        """The body of a success. Anything else raises `Refused` or `Unknown`."""
+        if self.unknown:
+            raise Unknown(self.detail)
+        if not self.ok:
+            raise (Full if self.status == HTTPStatus.TOO_MANY_REQUESTS else Refused)(self.status, self.detail)
+        try:
+            return msgspec.convert(self.body, shape)
+        except msgspec.ValidationError as error:
+            raise Unknown(f"the answer is not a Skerry station's: {error}") from None
+
+
+class Transport:
+    """`site` is an endpoints.json, or its folder. `token` replaces the file's. Threads may share one."""
+
+    def __init__(
+        self,
+        site: Path | str,
+        ca_file: Path | str | None = None,
+        patience_s: float = 10.0,
+        token: str | None = None,
+    ) -> None:
+        self.patience_s = patience_s
+        self._path = Path(site) / "endpoints.json" if Path(site).is_dir() else Path(site)
+        self._given_token = None if token is None else _checked_token(token, "token")
+        self._endpoints = self._read_endpoints()
+        try:
+            self._tls = ssl.create_default_context(cafile=ca_file)
+        except OSError as error:
+            raise BadInput(f"{ca_file}: can't read the certificate: {error}") from None
+        self._pools: dict[str, httpx.Client] = {}
+        self._replica_that_answered: dict[str, str] = {}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        for pool in list(self._pools.values()):
+            pool.close()
+
+    @property
+    def inducts(self) -> list[str]:
+        return list(self._endpoints.inducts)
+
+    @property
+    def token(self) -> str:
+        return self._given_token or self._endpoints.token
+
+    def reload(self) -> None:
+        """Takes up stations and a token that a new plan has written to the file. A bad file is ignored."""
+        with suppress(BadInput):
+            self._endpoints = self._read_endpoints()
+
+    def insist(self, induct: str, method: str, path: str, body: Mapping[str, object] | None = None) -> Reply:
+        """Repeats a request while its outcome is unknown, for as long as its patience lasts."""
+        return self.insist_at_any([induct], method, path, body)
+
+    def insist_at_any(
+        self, inducts: Sequence[str], method: str, path: str, body: Mapping[str, object] | None = None
+    ) -> Reply:
+        """The first success; else, once all have refused or patience ends, the most telling answer."""
+
+        def attempt() -> Reply:
+            replies = []
+            for induct in inducts:
+                replies.append(reply := self.ask(induct, method, path, body))
+                if reply.ok or reply.status == HTTPStatus.CONFLICT:
+                    return reply
+            return _most_telling(replies)
+
+        return self.patiently(attempt)
+
+    def patiently(self, attempt: Callable[[], Reply]) -> Reply:
+        deadline = time.monotonic() + self.patience_s
+        while (reply := attempt()).unknown and time.monotonic() < deadline:
+            time.sleep(_PAUSE_S)
+        return reply
+
+    def ask(
+        self,
+        induct: str,
+        method: str,
+        path: str,
+        body: Mapping[str, object] | None = None,
+        timeout_s: float = _ATTEMPT_S,
+    ) -> Reply:
+        """One attempt."""
+        pool, url = self._route(induct, path)
+        try:
+            answer = pool.request(method, url, headers=self._headers(), json=body, timeout=timeout_s)
+            return Reply(answer.status_code, msgspec.json.decode(answer.content))
+        except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
+            return _no_answer(induct, error)
+
+    def ask_ledger(self, induct: str, path: str, among: Sequence[str] | None = None) -> Reply:
+        """One attempt to read from a station's ledger: at the station, or else at one that has a replica."""
+        path += f"{'&' if '?' in path else '?'}induct={induct}"
+        replies = []
+        for station in self.candidates(induct, among):
+            replies.append(reply := self.ask(station, "GET", path))
+            if reply.ok or reply.status == HTTPStatus.NOT_FOUND:
+                self.note_replica(induct, station)
+                return reply
+        return _most_telling(replies)
+
+    def candidates(self, induct: str, among: Sequence[str] | None = None) -> list[str]:
+        """The stations that may hold a ledger, the likeliest first: replicas mostly follow their station."""
+        ring = self.inducts
+        start = ring.index(induct) if induct in ring else 0
+        likeliest = [induct, self._replica_that_answered.get(induct, induct), *ring[start:], *ring[:start]]
+        allowed = set(ring if among is None else among)
+        return [station for station in dict.fromkeys(likeliest) if station in allowed]
+
+    def note_replica(self, induct: str, station: str) -> None:
+        if station != induct:
+            self._replica_that_answered[induct] = station
+
+    def events(self, station: str, path: str, after: int) -> Iterator[tuple[int, bytes] | None]:
+        """The id and the data of each server-sent event, and None for each sign of life between them.
+
+        It raises `Refused` or `Unknown` if the stream can't be opened, or breaks off.
+        """
+        pool, url = self._route(station, path)
+        headers = self._headers() | {"Last-Event-ID": str(after)}
+        timeout = httpx.Timeout(_ATTEMPT_S, read=_ATTEMPT_S if "follow=false" in path else _STREAM_SILENCE_S)
+        try:
+            with pool.stream("GET", url, headers=headers, timeout=timeout) as answer:
+                if not answer.is_success:
+                    Reply(answer.status_code, msgspec.json.decode(answer.read())).as_type(object)
+                fields: dict[str, str] = {}
+                for line in answer.iter_lines():
+                    if line:
+                        name, _, fields[name] = line.partition(": ")
+                    else:
+                        yield (int(fields["id"]), fields["data"].encode()) if "id" in fields else None
+                        fields = {}
+        except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
+            raise Unknown(_no_answer(station, error).detail) from None
+
+    def each(self, call: Callable[[str], T], inducts: Iterable[str] | None = None) -> dict[str, T]:
+        """Calls a function for every station at the same time, so that silent ones delay it only once."""
+        names = self.inducts if inducts is None else list(inducts)
+        with ThreadPoolExecutor(_AT_ONCE) as threads:
+            return dict(zip(names, threads.map(call, names), strict=True))
+
+    def _route(self, induct: str, path: str) -> tuple[httpx.Client, str]:
+        if (address := self._endpoints.inducts.get(induct)) is None:
+            raise BadInput(f"{induct}: {self._path} has no such induct station")
+        if induct not in self._pools:
+            # Stations are on the site's own network, and a proxy has no business seeing the token.
+            self._pools.setdefault(induct, httpx.Client(verify=self._tls, trust_env=False))
+        return self._pools[induct], address + path
+
+    def _headers(self) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self.token}"}
+
+    def _read_endpoints(self) -> Endpoints:
+        try:
+            endpoints = msgspec.json.decode(self._path.read_bytes(), type=Endpoints)
+        except (OSError, msgspec.DecodeError) as error:
+            raise BadInput(
+                f"{self._path}: expected the endpoints.json of `skerry up` or `init`: {error}"
+            ) from None
+        if not endpoints.inducts:
+            raise BadInput(f"{self._path}: inducts: expected at least one station")
+        _checked_token(endpoints.token, f"{self._path}: token")
+        return endpoints
+
+
+def _checked_token(token: str, place: str) -> str:
+    if not re.fullmatch("[!-~]+", token):
+        raise BadInput(f"{place}: expected printable ASCII characters, and no spaces")
+    return token
+
+
+def _no_answer(induct: str, error: Exception) -> Reply:
+    why = str(error) or type(error).__name__
+    return Reply(NO_ANSWER, {"status": NO_ANSWER, "detail": f"no answer from {induct}: {why}"})
+
+
+def _most_telling(replies: Sequence[Reply]) -> Reply:
+    """While any station's answer is unknown, the others' refusals prove nothing."""
+    if unknown := [reply for reply in replies if reply.unknown]:
+        return max(unknown, key=lambda reply: reply.status)
+    if not replies:
+        return Reply(NO_ANSWER, {"status": NO_ANSWER, "detail": "no station answers"})
+    return min(replies, key=lambda reply: reply.status)
