@@ -191,12 +191,16 @@ def test_a_day_at_three_stations(site):
 @pytest.mark.full
 def test_promtool_accepts_the_metrics_and_the_alerts(tmp_path):
     with bench(tmp_path, inducts=1) as site:
+        floor = site.folder / "floor.map"
+        floor.write_text(floor.read_text().replace("\n.........", "\n....C....", 1))
         with site.editing("site") as config:
             config["equipment"] = {"battery": {}}
         site.start("induct-0")
         submit_and_cancel(site, "P")
         site.start("robot-0")
-        page = eventually(lambda: "\nskerry_robot_charge" in (text := site.ask("GET", "/metrics").text) and text)
+        page = eventually(
+            lambda: "\nskerry_robot_charge" in (text := site.ask("GET", "/metrics").text) and text
+        )
     assert "skerry_ack_seconds_count 1.0" in page
     subprocess.run(["promtool", "check", "metrics"], input=page.encode(), check=True)
     subprocess.run(["promtool", "test", "rules", "alerts.test.yml"], cwd=ROOT / "deploy", check=True)

@@ -138,12 +138,12 @@ class TaskPage(BaseModel):
 
 class Station(BaseModel):
     name: str
-    time: datetime = Field(description="By its own clock, which also gives its tasks their times.")
     ready: bool = Field(description="It can save a task now, if it has room.")
     phase: str
     detail: str = Field(description="Why it isn't ready, and what protection it lacks.")
     protection: Protection
     drained: bool
+    time: datetime = Field(description="By its own clock, which also gives its tasks their times.")
     epoch: int
     queue: int = Field(description="How many waiting parcels it holds before it refuses.")
     waiting: int
