@@ -26,7 +26,8 @@ class _Downlink:
 
 
 def dispatch(stage: Stage) -> None:
-    dispatcher = Dispatcher(stage.cast.floor, stage.cast.scenario.fleet.handling_s, _Downlink(stage))
+    cast = stage.cast
+    dispatcher = Dispatcher(cast.floor, cast.scenario.fleet.handling_s, _Downlink(stage), cast.equipment)
     while not stage.panel.serving[0]:
         time.sleep(0.01)
     sock, now = stage.emulator_socket, stage.panel.true_clock()

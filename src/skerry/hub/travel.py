@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.hub.equipment import Equipment
-from skerry.hub.floor import Cell, Floor
+from skerry.hub.floor import Cell, Field, Floor
 from skerry.hub.names import Kind, NodeId
 
 Seconds = NDArray[np.float64]
@@ -34,19 +34,15 @@ class TravelTimes:
         if self._equipment.battery:
             self.to_chargers_s(0, 1.0)
 
-    def to_inducts_s(self, cell: Cell, speed_m_s: float) -> Seconds:
-        """One time for each of `floor.inducts`."""
-        times_s: Seconds = self._floor.to_inducts[cell] * (self._floor.cell_m / speed_m_s)
-        if self._has_body:
-            times_s += self._floor.legs_to_inducts[cell] * self._equipment.leg_overhead_s(speed_m_s)
-        return times_s
+    def to_inducts_s(self, cell: Cell | list[Cell], speed_m_s: float | Seconds) -> Seconds:
+        """One time for each of `floor.inducts`; for a list of cells, and a column of speeds, a row for each."""
+        legs = self._floor.legs_to_inducts[cell] if self._has_body else None
+        return self._times_s(self._floor.to_inducts[cell], legs, speed_m_s)
 
-    def to_chargers_s(self, cell: Cell, speed_m_s: float) -> Seconds:
-        """One time for each of `floor.chargers`."""
-        times_s: Seconds = self._floor.to_chargers[cell] * (self._floor.cell_m / speed_m_s)
-        if self._has_body:
-            times_s += self._floor.legs_to_chargers[cell] * self._equipment.leg_overhead_s(speed_m_s)
-        return times_s
+    def to_chargers_s(self, cell: Cell | list[Cell], speed_m_s: float | Seconds) -> Seconds:
+        """One time for each of `floor.chargers`, likewise."""
+        legs = self._floor.legs_to_chargers[cell] if self._has_body else None
+        return self._times_s(self._floor.to_chargers[cell], legs, speed_m_s)
 
     def induct_s(self, cell: Cell, induct: NodeId, speed_m_s: float) -> float:
         time_s = self._floor.induct_m(cell, induct) / speed_m_s
@@ -54,3 +50,10 @@ class TravelTimes:
             legs = int(self._floor.legs_to_inducts[cell, induct - Kind.INDUCT])
             time_s += legs * self._equipment.leg_overhead_s(speed_m_s)
         return time_s
+
+    def _times_s(self, steps: Field, legs: Field | None, speed_m_s: float | Seconds) -> Seconds:
+        times_s: Seconds = steps * (self._floor.cell_m / np.asarray(speed_m_s))
+        if legs is not None:
+            accel_m_s2 = self._equipment.accel_m_s2 or np.inf
+            times_s += legs * (self._equipment.turn_s + speed_m_s / accel_m_s2)
+        return times_s

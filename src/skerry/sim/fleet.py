@@ -151,5 +151,6 @@ class Fleet:
 
         host = Host("the dispatcher", 1.0, self._timeline, network.wakes, lambda cut: None)
         line = SimpleNamespace(send=send)
-        host.boot(partial(Dispatcher, self._cast.floor, self._cast.scenario.fleet.handling_s, line), 0.0)
+        cast = self._cast
+        host.boot(partial(Dispatcher, cast.floor, cast.scenario.fleet.handling_s, line, cast.equipment), 0.0)
         return host

@@ -8,27 +8,38 @@ from math import inf
 
 import numpy as np
 
-from skerry.hub.floor import Floor
+from skerry.hub.equipment import Equipment
+from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind, NodeId, number_of
-from skerry.hub.ports import Line
-from skerry.world.central.demand import Demand
+from skerry.hub.ports import Docking, Line
+from skerry.hub.strategy import Outlook
+from skerry.hub.travel import TravelTimes
+from skerry.world.central.charging import ChargingPolicy
+from skerry.world.central.demand import Demand, Floats
 from skerry.world.central.link import BEAT_S, Errand, RobotReport, StationReport, decode_report, encode
-from skerry.world.central.matching import Matcher, Queue, Robots, Turn
+from skerry.world.central.matching import Charge, Chargers, Matcher, Queue, Robots, Turn
 
 PLAN_S = 1.0
 ROBOT_SILENCE_S = 1.5 * BEAT_S
 STATION_SILENCE_S = 20.0
 """A station that restarts within this long finds its robots still there."""
 
+_AT_CHARGER = (Docking.ON_CHARGER, Docking.WAITING_FOR_CHARGER)
 _TOP_RATE = 0.5  # parcels a second at one station: more than a dock can load
 
 
 class Dispatcher:
-    def __init__(self, floor: Floor, handling_s: float, line: Line) -> None:
+    def __init__(
+        self, floor: Floor, handling_s: float, line: Line, equipment: Equipment | None = None
+    ) -> None:
+        equipment = equipment or Equipment()
         self._floor = floor
         self._line = line
         self._demand = Demand(len(floor.inducts), _TOP_RATE)
-        self._matcher = Matcher(self._demand.rates, handling_s)
+        self._matcher = Matcher(self._demand.rates, handling_s + equipment.swap_s)
+        self._travel = TravelTimes(floor, equipment)
+        self._battery = battery = equipment.battery
+        self._charging = ChargingPolicy(floor, self._travel, battery, handling_s) if battery else None
         self._robots: dict[NodeId, tuple[RobotReport, float]] = {}
         self._stations: dict[int, tuple[StationReport, float]] = {}
         self._errands: dict[NodeId, Errand] = {}
@@ -56,24 +67,61 @@ class Dispatcher:
         outlooks = {
             robot: report.outlook
             for robot, (report, heard_at) in self._robots.items()
-            if now - heard_at < ROBOT_SILENCE_S and report.outlook.available
+            if now - heard_at < ROBOT_SILENCE_S
+            and (report.outlook.available or self._may_charge(report.outlook))
         }
         if not outlooks:
             return
-        steps = self._floor.to_inducts[[outlook.free_cell for outlook in outlooks.values()]]
-        step_s = np.array([self._floor.cell_m / outlook.speed_m_s for outlook in outlooks.values()])
+        cells = [outlook.free_cell for outlook in outlooks.values()]
+        speeds_m_s = np.array([outlook.speed_m_s for outlook in outlooks.values()])
         goals = [self._errands[robot].induct for robot in outlooks]
         robots = Robots(
             free_in_s=np.array([outlook.free_in_s for outlook in outlooks.values()]),
-            drive_s=steps * step_s[:, None],
+            drive_s=self._travel.to_inducts_s(cells, speeds_m_s[:, None]),
             goals=np.array([-1 if goal is None else goal - Kind.INDUCT for goal in goals]),
         )
         queues = [self._queue(station, now) for station in range(len(self._floor.inducts))]
-        turns = self._matcher.match(robots, queues, self._demand.beliefs())
-        for robot, turn in zip(outlooks, turns, strict=True):
-            if (errand := self._errand(turn)) != self._errands[robot]:
+        charger_cells, chargers = self._chargers(outlooks, speeds_m_s)
+        plan = self._matcher.match(robots, queues, self._demand.beliefs(), chargers)
+        for robot, choice in zip(outlooks, plan, strict=True):
+            errand = (
+                Errand(charger=charger_cells[choice.charger])
+                if isinstance(choice, Charge)
+                else self._errand(choice)
+            )
+            if errand != self._errands[robot]:
                 self._errands[robot] = errand
                 self._line.send(robot, encode(errand))
+
+    def _may_charge(self, outlook: Outlook) -> bool:
+        """A drained robot takes no parcel, but its battery runs down like any other."""
+        return self._charging is not None and outlook.charge > 0 and not outlook.free_in_s
+
+    def _chargers(
+        self, outlooks: dict[NodeId, Outlook], speeds_m_s: Floats
+    ) -> tuple[list[Cell], Chargers | None]:
+        """The chargers' cells and their terms, but for those that a silent or flat robot stands on."""
+        if self._charging is None or self._battery is None:
+            return [], None
+        known = {robot: report.outlook for robot, (report, _) in self._robots.items()}
+        self._charging.observe(np.array([outlook.charge for outlook in known.values() if outlook.charge > 0]))
+        blocked = {o.cell for robot, o in known.items() if robot not in outlooks and o.docking in _AT_CHARGER}
+        numbers = [number for number, cell in enumerate(self._floor.chargers) if cell not in blocked]
+        cells = [self._floor.chargers[number] for number in numbers]
+        columns: dict[Cell | None, int] = {cell: column for column, cell in enumerate(cells)}
+        held = [columns.get(o.cell, -1) if o.docking is Docking.ON_CHARGER else -1 for o in outlooks.values()]
+        charges = np.array([o.charge - self._battery.used(o.free_in_s) for o in outlooks.values()]).clip(
+            min=0
+        )
+        too_low = self._charging.too_low(charges, speeds_m_s)
+        free_cells = [outlook.free_cell for outlook in outlooks.values()]
+        return cells, Chargers(
+            drive_s=self._travel.to_chargers_s(free_cells, speeds_m_s[:, None])[:, numbers],
+            plug_s=self._battery.plug_s * (np.array(held)[:, None] != np.arange(len(cells))),
+            goals=np.array([columns.get(self._errands[robot].charger, -1) for robot in outlooks]),
+            worth_a_second=self._charging.worth_a_second(charges, too_low),
+            may_fetch=~too_low & np.array([outlook.available for outlook in outlooks.values()]),
+        )
 
     def _errand(self, turn: Turn | None) -> Errand:
         if turn is None:
@@ -88,4 +136,5 @@ class Dispatcher:
         since_s = now - heard_at
         if since_s > STATION_SILENCE_S:
             return None
-        return Queue([waited_s + since_s for waited_s in report.waited_s], max(0.0, report.busy_s - since_s))
+        busy_s = [max(0.0, busy_s - since_s) for busy_s in report.busy_s]
+        return Queue([waited_s + since_s for waited_s in report.waited_s], busy_s)

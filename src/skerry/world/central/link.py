@@ -38,7 +38,7 @@ class StationReport(Struct, frozen=True, array_like=True, tag=1):
     arrivals: int  # since the last report
     lots: list[int]  # in the order in which they will go
     waited_s: list[float]  # for each lot
-    busy_s: float  # until the dock is free
+    busy_s: list[float]  # until each berth is free, the soonest first
 
 
 encode = msgpack.Encoder().encode
@@ -111,7 +111,7 @@ class CentralDesk(_NoNotes):
         self._parcels: dict[str, _Parcel] = {}
         self._last_lot = 0
         self._arrivals = 0
-        self._busy_until = -inf
+        self._busy_until = [-inf] * setting.equipment.berths
         self._report_at = inf
 
     def open(self, epoch: int, now: float) -> None:
@@ -148,14 +148,15 @@ class CentralDesk(_NoNotes):
         parcel = self._parcels[waiting[0]]
         parcel.awarded_to = ready[0]
         self._setting.recorder.view(parcel.lot, ready[0])
-        self._busy_until = now + self._setting.handling_s
+        free_at = now + self._setting.handling_s + self._setting.equipment.swap_s
+        self._busy_until = [*self._busy_until[1:], free_at]
         return waiting[0], ready[0]
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         if now >= self._report_at:
             parcels = [self._parcels[task] for task in self._waiting()[:MOST_PARCELS]]
             lots, waited_s = [p.lot for p in parcels], [max(0.0, now - p.rank_s) for p in parcels]
-            busy_s = max(0.0, self._busy_until - now)
+            busy_s = [max(0.0, until - now) for until in self._busy_until]
             self._radio.send(encode(StationReport(self._setting.me, self._arrivals, lots, waited_s, busy_s)))
             self._arrivals = 0
             self._report_at = now + BEAT_S

@@ -8,6 +8,9 @@ turn from time `a` on is worth the waiting that it prevents:
 A parcel's pain is 0 until it arrives, and then grows with its wait, because the tail is what counts. The
 weight fades with t, because a shortage that is far off can still be mended by a later plan, with robots that
 are not free yet. For parcels to come, the expectation is over the arrivals and over the station's rate.
+
+A charger is one more column. It is worth the price of a second of charging (`charging`), under the same
+integral, from when the robot would be plugged in.
 """
 
 from collections.abc import Sequence
@@ -22,6 +25,8 @@ from skerry.world.central.demand import Floats
 
 FORESIGHT_S = 40.0
 """The weight of waiting falls by a factor of e over this long."""
+
+CHARGING_FORESIGHT_S = 40.0
 
 DOUBLE_PAIN_S = 20.0
 """After this long, a parcel's every further second hurts twice as much as its first."""
@@ -41,6 +46,7 @@ POOL_S = 90.0
 _HORIZON_S = 300
 _MOST_CALLS = 48
 _SPARE_TURNS = 1.4
+_FORBIDDEN = 1e3
 
 
 class Robots(NamedTuple):
@@ -49,9 +55,19 @@ class Robots(NamedTuple):
     goals: NDArray[np.int64]  # the number of the station that each is bound for, or -1
 
 
+class Chargers(NamedTuple):
+    """The chargers that can be had. Each array has a row for each robot."""
+
+    drive_s: Floats  # robots x chargers
+    plug_s: Floats  # likewise: 0 for the robot that holds the charger
+    goals: NDArray[np.int64]  # the column of the charger that each is bound for, or -1
+    worth_a_second: Floats
+    may_fetch: NDArray[np.bool_]  # False for a robot that may only charge
+
+
 class Queue(NamedTuple):
     waited_s: Sequence[float]
-    busy_s: float
+    busy_s: Sequence[float]  # for each berth
 
 
 class Turn(NamedTuple):
@@ -59,9 +75,14 @@ class Turn(NamedTuple):
     place: int  # 0 is the next to be loaded
 
 
+class Charge(NamedTuple):
+    charger: int  # a column of `Chargers`
+
+
 class Matcher:
-    def __init__(self, rates: Floats, handling_s: float) -> None:
-        self._handling_s = handling_s
+    def __init__(self, rates: Floats, cycle_s: float) -> None:
+        """`cycle_s`: from the start of one loading in a berth to the start of the next."""
+        self._cycle_s = cycle_s
         self._times_s = np.arange(_HORIZON_S) + 0.5
         weight = np.exp(-self._times_s / FORESIGHT_S)
         self._per_pain = _from_then_on(weight)
@@ -70,14 +91,20 @@ class Matcher:
         pain = has_come + has_come.cumsum(axis=2) / DOUBLE_PAIN_S
         self._of_calls = _from_then_on(weight * pain)  # rates x turns x times
 
-    def match(self, robots: Robots, queues: Sequence[Queue | None], beliefs: Floats) -> list[Turn | None]:
-        """Each robot's turn, if it gets one. A station with no queue is out of service."""
-        plan: list[Turn | None] = [None] * len(robots.goals)
+    def match(
+        self,
+        robots: Robots,
+        queues: Sequence[Queue | None],
+        beliefs: Floats,
+        chargers: Chargers | None = None,
+    ) -> list[Turn | Charge | None]:
+        """Each robot's turn or charger, if it gets one. A station with no queue is out of service."""
+        plan: list[Turn | Charge | None] = [None] * len(robots.goals)
         pool = np.flatnonzero(robots.free_in_s < POOL_S)
         turns, worth = self._turns(queues, beliefs, len(pool))
-        if not len(pool) or not turns:
+        if not len(pool):
             return plan
-        stations = np.array([turn.station for turn in turns])
+        stations = np.array([turn.station for turn in turns], np.intp)
         drive_s = robots.drive_s[pool]
         arrival_s = np.minimum(robots.free_in_s[pool, None] + drive_s, _HORIZON_S - 2)
         second = arrival_s.astype(np.intp)
@@ -85,8 +112,14 @@ class Matcher:
         places = second[:, stations] + _HORIZON_S * np.arange(len(stations))
         before, after = worth.take(places), worth.take(places + 1)
         cost = trouble[:, stations] - before - (after - before) * (arrival_s - second)[:, stations]
+        errands: list[Turn | Charge] = [*turns]
+        if chargers is not None:
+            cost[~chargers.may_fetch[pool]] = _FORBIDDEN
+            cost = np.hstack([cost, _charging_cost(robots, chargers)[pool]])
+            errands += map(Charge, range(chargers.drive_s.shape[1]))
         for row, column in zip(*linear_sum_assignment(cost), strict=True):
-            plan[pool[row]] = turns[column]
+            if cost[row, column] < _FORBIDDEN:
+                plan[pool[row]] = errands[column]
         return plan
 
     def _turns(
@@ -108,11 +141,19 @@ class Matcher:
             parcels = (1 + waited_s / DOUBLE_PAIN_S) * self._per_pain + self._of_ageing + SENIORITY * waited_s
             worth = np.vstack([parcels, calls[station, calls[station, :, 0] >= least]])
             # It is no use to be there before the dock can have served the earlier turns.
-            opens_s = (queue.busy_s + self._handling_s * np.arange(len(worth))).astype(np.intp)
+            rounds, berths = np.divmod(np.arange(len(worth)), len(queue.busy_s))
+            opens_s = (np.take(queue.busy_s, berths) + self._cycle_s * rounds).astype(np.intp)
             useful_from = np.clip(seconds, opens_s[:, None], None).clip(max=_HORIZON_S - 1)
             rows.append(np.take_along_axis(worth, useful_from, axis=1))
             turns += [Turn(station, place) for place in range(len(worth))]
         return turns, np.vstack(rows)
+
+
+def _charging_cost(robots: Robots, chargers: Chargers) -> Floats:
+    start_s = robots.free_in_s[:, None] + chargers.drive_s + chargers.plug_s
+    worth = chargers.worth_a_second[:, None] * CHARGING_FORESIGHT_S * np.exp(-start_s / CHARGING_FORESIGHT_S)
+    changed = chargers.goals[:, None] != np.arange(start_s.shape[1])
+    return np.where(worth > 0, DRIVING * chargers.drive_s + LOYALTY * changed - worth, _FORBIDDEN)
 
 
 def _from_then_on(each_second: Floats) -> Floats:
