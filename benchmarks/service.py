@@ -1,7 +1,8 @@
 """Belt wait and batteries of a strategy on virtual time, for each seed and pooled.
 
     python benchmarks/service.py scenarios/real-peak.toml --seeds 1-8
-    python benchmarks/service.py scenarios/real-peak.toml --strategy auction "robots=560" "berths=1 chargers=60"
+    python benchmarks/service.py scenarios/real-peak.toml --strategy auction "robots=560" "berths=1
+    chargers=60"
 
 The strategy is `central`, the yardstick, unless another is named. Each further argument is a variant of the
 scenario, which makes this a way to size a site: `robots`, `berths`, `chargers` (keeps that many of the map's,

@@ -1,0 +1,181 @@
+"""Whole fleets at stations with berths and a swap time, and with batteries. Every run is judged."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from skerry.auction import STRATEGY as AUCTION
+from skerry.fuzz.case import HASTY
+from skerry.history import MemoryWriter, events
+from skerry.history.lines import shown
+from skerry.hub.names import Kind
+from skerry.hub.ports import Docking
+from skerry.report import record_of
+from skerry.sim import Simulation
+from skerry.world.central import STRATEGY as CENTRAL
+from skerry.world.scenario import FaultSpec
+from tests.world.floors import cast_of
+
+INDUCT = Kind.INDUCT + 0
+ROWS = ["E.......S", "....C...."]
+
+
+def simulation_of(toml, robots, strategy=CENTRAL, rules=HASTY, rows=ROWS):
+    return Simulation(cast_of(rows, toml, robots), strategy, MemoryWriter, rules)
+
+
+def judged(simulation, each_second=None):
+    assert simulation.run(each_second=each_second), "the run did not drain"
+    history = simulation.writer.history()
+    record = record_of(history)
+    assert not record.judgement.violations
+    return history, record
+
+
+def outcomes(history):
+    return Counter({event.task: event.words for event in history.of(events.Outcome)}.values())
+
+
+@pytest.mark.parametrize("strategy", [AUCTION, CENTRAL], ids=lambda strategy: strategy.name)
+def test_a_station_with_robots_in_line_loads_in_all_its_berths_at_the_dock_bound(strategy):
+    toml = "duration_s = 10\nstations = {berths = 2, swap_s = 1.4}\nburst = [{at_s = 8, tasks = 6}]"
+    _, record = judged(simulation_of(toml, [(0, 0)] * 8, strategy))
+    assert sorted(fare.dock_bound_s for fare in record.fares) == pytest.approx([0, 0, 4.4, 4.4, 8.8, 8.8])
+    assert sorted(f.belt_wait_s for f in record.fares) == pytest.approx([0, 0, 4.4, 4.4, 8.8, 8.8], abs=0.3)
+
+
+@pytest.mark.parametrize("swap_s", [0, 1.4])
+@pytest.mark.parametrize(("target", "disk"), [("robot", "empty"), ("induct", "kept"), ("induct", "empty")])
+def test_crashes_while_both_berths_load_lose_no_parcel(swap_s, target, disk):
+    whom = 'when = "docked", count = 2' if target == "robot" else 'when = "busiest"'
+    toml = f"""
+    duration_s = 10
+    stations = {{berths = 2, swap_s = {swap_s}}}
+    burst = [{{at_s = 8, tasks = 8, induct_zipf = 10}}]
+    fault = [{{at_s = 9, target = "{target}", {whom}, for_s = 12, disk = "{disk}"}}]
+    """
+    history, _ = judged(simulation_of(toml, [(0, 0), (2, 0), (4, 0)] * 3, rows=["E.E.E...S", "........."]))
+    assert sum(handover.t < 9 for handover in history.of(events.Handover)) == 2
+    assert outcomes(history) == {"delivered": 8}
+
+
+def test_a_carrier_far_back_in_an_eject_stations_line_is_not_given_up_though_nobody_can_see_it():
+    toml = "duration_s = 10\nstations = {berths = 8, swap_s = 3}\nburst = [{at_s = 5, tasks = 16}]"
+    history, _ = judged(simulation_of(toml, [(0, 0)] * 16))
+    assert history.of(events.Drop)[-1].t - history.of(events.Handover)[-1].t > 2 * HASTY.induct["give_up_s"]
+    assert outcomes(history) == {"delivered": 16}
+
+
+def test_robots_in_line_at_a_dead_eject_station_share_the_wait_instead_of_each_serving_all_of_it():
+    toml = """
+    duration_s = 10
+    stations = {berths = 6, swap_s = 0.5}
+    burst = [{at_s = 5, tasks = 6}]
+    fault = [{at_s = 6, target = "eject"}]
+    """
+    patience_s, rules = 200, replace(HASTY, robot={"eject_patience_s": 200})
+    history, _ = judged(simulation_of(toml, [(0, 0)] * 6, rules=rules))
+    drops = history.of(events.Drop)
+    assert [drop.at for drop in drops] == [None] * 6
+    assert patience_s < drops[0].t and drops[-1].t < 1.5 * patience_s
+
+
+def test_a_carrier_that_cannot_be_cleared_gives_way_to_one_that_can():
+    toml = """
+    duration_s = 40
+    stations.swap_s = 1
+    burst = [{at_s = 3, tasks = 1}, {at_s = 14, tasks = 1}]
+    """
+    simulation = simulation_of(toml, [(0, 0)] * 2)
+    eject = simulation.hosts[Kind.EJECT + 0]
+
+    def lose_requests_for_the_first_parcel(second):
+        if second == 5:
+            first, tell = simulation.physics.parcels.deck(0), eject.node._tell_keepers
+            eject.node._tell_keepers = lambda label, *rest, **more: (
+                label == first or tell(label, *rest, **more)
+            )
+
+    simulation.run(each_second=lose_requests_for_the_first_parcel)
+    second, first = simulation.writer.history().of(events.Drop)
+    assert (second.robot, second.at) == (1, Kind.EJECT) and second.t < 35
+    assert (first.robot, first.at) == (0, None) and first.t < 20 + 1.5 * HASTY.eject["clearance_patience_s"]
+
+
+def test_a_robot_with_nowhere_to_go_leaves_the_eject_stations_berth():
+    toml = """
+    duration_s = 12
+    stations = {berths = 2, swap_s = 1}
+    burst = [{at_s = 5, tasks = 2}]
+    """
+    simulation = simulation_of(toml, [(0, 0)] * 2)
+
+    def silence_the_dispatcher(second):
+        if second == 6:
+            for robot in (0, 1):
+                simulation.strike(FaultSpec(for_s=0.1), [robot])  # they forget their errands
+            simulation.fleet._dispatcher.paused = True
+
+    history, _ = judged(simulation, silence_the_dispatcher)
+    assert outcomes(history) == {"delivered": 2}
+    assert simulation.physics.docking(0) is Docking.NONE
+
+
+def test_a_drained_robot_leaves_its_berth_to_others_and_still_hears_that_it_is_wanted_again():
+    toml = """
+    duration_s = 80
+    stations.swap_s = 1
+    burst = [{at_s = 10, tasks = 1}, {at_s = 75, tasks = 1}]
+    """
+    simulation = simulation_of(toml, [(0, 0), (5, 0)])
+    robot, station = simulation.hosts[0], simulation.hosts[INDUCT]
+
+    def operate(second):
+        if second in (2, 25):
+            station.call(lambda node, now: node.drain_robot(0, second == 2, now, lambda answer: None))
+        if second == 12:
+            assert robot.node.drained
+            simulation.strike(FaultSpec(for_s=1), [0])
+        if second == 24:
+            simulation.strike(FaultSpec(), [1])
+
+    history, record = judged(simulation, operate)
+    assert [handover.robot for handover in history.of(events.Handover)] == [1, 0]
+    assert max(fare.belt_wait_s for fare in record.fares) < 1
+
+
+def test_a_flat_robots_parcel_is_overdue_and_then_undeliverable_and_the_report_counts_the_robot():
+    toml = """
+    duration_s = 20
+    battery = {run_s = 1000, idle_share = 0, start = [0.9, 0.9]}
+    burst = [{at_s = 5, tasks = 1}]
+    """
+    simulation = simulation_of(toml, [(0, 0)], rows=["E...C...S"], strategy=AUCTION)
+
+    def fail_the_battery(second):
+        if second == 9:
+            batteries = simulation.physics._batteries
+            batteries._terms[0] = batteries._terms[0]._replace(charge=0.0)
+
+    history, record = judged(simulation, fail_the_battery)
+    assert history.counters["overdue"] == 1 and not history.of(events.Drop)
+    assert outcomes(history) == {"undeliverable (carrier_lost)": 1}
+    assert record.figures.batteries.flat_robots == 1
+    last = shown(history.of(events.Battery)[-1])
+    assert last | {"t": 0} == {"t": 0, "ev": "battery", "mean": 0, "least": 0, "charging": 0, "flat": 1}
+    assert shown(history.of(events.Charges)[0])["percent"] == [90]
+
+
+def test_central_keeps_a_busy_fleet_charged_on_one_charger_through_several_batteries_full():
+    toml = """
+    duration_s = 600
+    fleet.accel_m_s2 = 2
+    battery = {run_s = 200, charge_s = 15, plug_s = 2, idle_share = 0.05}
+    stations.swap_s = 1
+    load = [{per_hour = 400}]
+    """
+    _, record = judged(simulation_of(toml, [(1, 0), (2, 0), (3, 0), (5, 0)]))
+    found = record.figures.batteries
+    assert (found.flat_robots, record.figures.flow.refusals) == (0, 0)
+    assert found.mean_charge_at_duration > 0.3 and 0.02 < found.share_on_chargers <= 0.25
