@@ -77,14 +77,15 @@ def line(runs: list[Run]) -> str:
     wait, bound = Spread.of(waits_s), Spread.of(bound_s for one in runs for bound_s in one.bounds_s)
     text = (
         f"p99 {wait.p99:.1f} s, mean {fmean(filter(math.isfinite, waits_s)):.2f}, max {wait.max:.0f}"
-        f" (dock bound p99 {bound.p99:.1f}) | {wait.count} parcels, {sum(one.refusals for one in runs)} refused,"
-        f" {fmean(one.deliveries_an_hour for one in runs):.0f}/h"
+        f" (dock bound p99 {bound.p99:.1f}) | {wait.count} parcels,"
+        f" {sum(one.refusals for one in runs)} refused, {fmean(one.deliveries_an_hour for one in runs):.0f}/h"
     )
     if found := [one.batteries for one in runs if one.batteries]:
         points = [100 * (one.mean_charge_at_duration - one.mean_charge_at_warmup) for one in found]
+        flat, least = sum(one.flat_robots for one in found), min(one.least_charge for one in found)
         text += (
-            f" | {sum(one.flat_robots for one in found)} flat, least {min(o.least_charge for o in found):.0%},"
-            f" {fmean(one.share_on_chargers for one in found):.1%} on chargers, charge {fmean(points):+.2f} points"
+            f" | {flat} flat, least {least:.0%}, {fmean(one.share_on_chargers for one in found):.1%}"
+            f" on chargers, charge {fmean(points):+.2f} points"
         )
         text += f" ({min(points):+.2f} to {max(points):+.2f})" if len(points) > 1 else ""
     return text + "".join(f"\n    BROKEN: {violation}" for one in runs for violation in one.violations[:2])
