@@ -1,4 +1,4 @@
-"""For how long has each eject station been silent? Only those with open tasks, or silent already, are asked.
+"""For how long has each eject station been silent? It is asked while it has open tasks or fails to answer.
 
 Silence proves nothing to a station that is itself cut off or paused. So it is not measured by the clock, but
 summed over questions that went unanswered *while somebody else on the wire did answer*. While tasks
@@ -27,6 +27,7 @@ class _Watch:
     missed: bool = False
     silent_s: float = 0.0
     watched_s: float = 0.0  # the last part of that, in which it had open tasks
+    reported_s: float = 0.0  # how much longer another station has found it silent
 
 
 class Lookout:
@@ -43,6 +44,15 @@ class Lookout:
     def silent_s(self, eject: NodeId) -> float:
         return self._watches[eject].silent_s if eject in self._watches else 0.0
 
+    def suspected_s(self, eject: NodeId) -> float:
+        """Takes other stations' word too, so it may delay a parcel but must never decide an outcome."""
+        return self.silent_s(eject) + (self._watches[eject].reported_s if eject in self._watches else 0.0)
+
+    def watch(self, eject: NodeId, reported_s: float = 0.0) -> None:
+        """Asks it at the next step, and from then on until it answers."""
+        watch = self._watches.setdefault(eject, _Watch())
+        watch.reported_s = max(watch.reported_s, reported_s - watch.silent_s)
+
     def watched_s(self, eject: NodeId) -> float:
         return self._watches[eject].watched_s if eject in self._watches else 0.0
 
@@ -55,7 +65,7 @@ class Lookout:
         if watch is None:
             return False
         was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
-        watch.watched_s = 0.0
+        watch.watched_s = watch.reported_s = 0.0
         return was_silent
 
     def woke(self) -> None:
@@ -77,7 +87,7 @@ class Lookout:
                     silent.append(eject)
                 watch.judge_at, watch.missed = inf, True
             if now >= watch.asked_at + (_KEEN_S if watch.missed or eject in keen else _QUIET_S):
-                if eject not in wanted and not watch.silent_s:
+                if eject not in wanted and not watch.missed and watch.asked_at > -inf:
                     del self._watches[eject]
                     continue
                 watch.asked_at, watch.judge_at = now, now + _ANSWER_S

@@ -18,17 +18,20 @@ from msgspec.structs import replace
 
 from skerry.hub.names import NOBODY, NodeId, name_of
 from skerry.hub.ports import Label, Setting
+from skerry.induct.eject_survey import EjectSurvey
 from skerry.induct.ledger import Ledger
 from skerry.induct.lookout import Lookout
 from skerry.induct.rules import InductRules
 from skerry.induct.steward import Steward
 from skerry.wire.entries import EPOCH_SHIFT, LIVES_MAX, NO_LIFE, Ending, Row, Sighting
-from skerry.wire.messages import TASKS_A_MESSAGE, Inquiry, Report, Void, Voided, Wire
+from skerry.wire.messages import TASKS_A_MESSAGE, Inquiry, Report, Suspect, Void, Voided, Wire
 
 _TICK_S = 1.0
 _ASK_AHEAD_S = 10.0  # so that a robot in a long queue is seen there before it counts as overdue
 _ABSENT_S = 3.0  # an eject station that has just started or woken has yet to hear who is waiting
 _NEW_LIFE_S = 15.0  # one that has restarted needs a handshake with each of them, on a link that may be bad
+_ANSWER_COUNTS_S = 4.0  # the time between questions: an answer shows that the station ran for no longer
+_RESTARTS_S = 8.0  # added to any wait that is spread over several lives of an eject station
 _LOST_S = 8.0  # a silence may begin with questions that the wire lost while the eject station still ran
 _WATCHED_S = (
     24.0  # even one that has long been silent is watched closely for this long before a task is ended
@@ -44,8 +47,13 @@ class _Trail:
     absent_since: float = inf
     eject_life: int = NO_LIFE
     life_since: float = inf
+    answered_at: float = -inf
+    answered_s: float = 0.0  # for how long the eject station has been answering, summed over its lives
 
     def meet(self, eject_life: int, now: float) -> None:
+        """The eject station has answered. One that keeps restarting must not put off the outcome for ever."""
+        self.answered_s += min(now - self.answered_at, _ANSWER_COUNTS_S)
+        self.answered_at = now
         if eject_life != self.eject_life:
             self.eject_life, self.life_since, self.absent_since = eject_life, now, inf
 
@@ -77,6 +85,7 @@ class Pursuit:
         self._trails: dict[str, _Trail] = {}  # for those that have left the belt, or whose station is retired
         self._due = self._ticked_at = -inf
         self.lookout = Lookout(setting, wire, self._ask)
+        self._survey = EjectSurvey(setting, wire, self.lookout) if ledger.owner == setting.me else None
 
     @property
     def size(self) -> int:
@@ -99,8 +108,10 @@ class Pursuit:
             self._wire.send(row.eject, Void(self._label(row)))
 
     def step(self, now: float, halted: bool) -> float:
+        if self._survey:
+            self._survey.step(now)
         if not self._open and not self.lookout:
-            return inf
+            return self._survey.due if self._survey else inf
         if now < self._due:
             return self._due
         stood_s, self._ticked_at = min(now - self._ticked_at, _TICK_S) if halted else 0.0, now
@@ -122,8 +133,13 @@ class Pursuit:
         self._due = min(wake, now + _TICK_S)
         return self._due
 
-    def on_heard(self, eject: NodeId) -> None:
+    def on_suspect(self, suspect: Suspect) -> None:
+        if self._setting.floor.has(suspect.eject):
+            self.lookout.watch(suspect.eject, suspect.silent_s)
+
+    def on_heard(self, eject: NodeId, now: float) -> None:
         if self.lookout.heard(eject):
+            self._ask(eject, now)  # it may not be back for long
             self._withhold(eject, False)
             for row in self.open_rows():
                 if row.eject == eject and row.task in self._trails:
@@ -142,7 +158,12 @@ class Pursuit:
                 continue
             trail.meet(life, now)
             trail.absent_since = min(trail.absent_since, now)
-            if now >= max(trail.void_at, trail.absent_since + _ABSENT_S, trail.life_since + _NEW_LIFE_S):
+            if now < trail.void_at:
+                trail.answered_s = 0.0
+            elif now >= max(trail.absent_since + _ABSENT_S, trail.life_since + _NEW_LIFE_S) or (
+                trail.answered_s >= _NEW_LIFE_S + _RESTARTS_S
+            ):
+                trail.answered_s = 0.0
                 self._recorder.count("token_voided")
                 self._ledger.write(replace(row, void=True))
 
@@ -156,7 +177,8 @@ class Pursuit:
             if trail := self._trails.get(row.task):
                 # A carrier that gave up just before this life began is still on its way to a dock.
                 trail.meet(life, now)
-                if now < trail.life_since + self._drive_s(row) + self._rules.overdue_s:
+                wait_s = self._drive_s(row) + self._rules.overdue_s
+                if now < trail.life_since + wait_s and trail.answered_s < wait_s + _RESTARTS_S:
                     return
             self._end(row, Ending.UNCONFIRMED, "unconfirmed_eject_restarted")
         elif row.serial >> EPOCH_SHIFT <= self._ledger.head.doubt_epoch:
@@ -168,7 +190,7 @@ class Pursuit:
 
     def _on_silence(self, eject: NodeId, rows: list[Row]) -> None:
         silent_s = self.lookout.silent_s(eject)
-        if silent_s >= self._rules.withhold_s:
+        if self.lookout.suspected_s(eject) >= self._rules.withhold_s:
             self._withhold(eject, True)
         if silent_s >= self._rules.give_up_s + _LOST_S and self.lookout.watched_s(eject) >= _WATCHED_S:
             for row in rows:

@@ -145,6 +145,8 @@ class Induct(Counter):
                 self._standstill.on_robot(True, now)
             case wired.Halted():
                 self._standstill.on_word(now)
+            case wired.Suspect() if kind_of(sender) is Kind.INDUCT and self._own.pursuit:
+                self._own.pursuit.on_suspect(content)
             case wired.Ping(is_reply=False):
                 self._wire.send(sender, wired.Ping(is_reply=True))
 
@@ -185,7 +187,7 @@ class Induct(Counter):
         for office in self._offices.values():
             if office.pursuit:
                 office.pursuit.lookout.wire_works(now)
-                office.pursuit.on_heard(sender)
+                office.pursuit.on_heard(sender, now)
 
     def _turn(self, now: float) -> None:
         """Does all that is due. The dock comes before any disk, since belt wait is what counts."""

@@ -29,6 +29,7 @@ class Witness:
         self._unfiled_reject: Label | None = None
         self.staying_for: Label | None = None  # the last drop, until its eject station has noted it
         self._stay_until = self._spoke_at = -inf
+        self._hearer: NodeId | None = None
         self._noted = ""
 
     @property
@@ -43,6 +44,7 @@ class Witness:
             self._pocket.keep_drop(gone)
             self.staying_for, self._stay_until = gone, now + self._patience_s
             self._spoke_at = now  # the eject station's own word normally comes before the first reminder
+            self._hearer = gone.eject
 
     def on_noted(self, task: str) -> None:
         self._noted = task
@@ -63,7 +65,9 @@ class Witness:
     def speak(self, station: NodeId | None, now: float) -> float:
         """To the station that it stands at, if any. Says when to be called again."""
         gap_s = _ONLY_WITNESS_GAP_S if self.staying_for else REPEAT_S
-        if now >= self._spoke_at + gap_s:
+        # A robot may be at a dock for less than the time between two reminders, so it speaks as it arrives.
+        arrived, self._hearer = station not in (None, self._hearer), station
+        if arrived or now >= self._spoke_at + gap_s:
             self._spoke_at = now
             self._pocket.write_drops()
             if station is not None:

@@ -152,6 +152,13 @@ class EjectStatus(_Message, frozen=True, tag=40):
     sightings: tuple[tuple[bytes, float], ...]  # the status reports of robots that docked, each with its age
 
 
+class Suspect(_Message, frozen=True, tag=30):
+    """From an induct station to all others: this eject station has not answered me for so long."""
+
+    eject: NodeId
+    silent_s: float
+
+
 KeeperMessage = Copy | RollCall | Roll | Fetch | Fetched
 Message = (
     KeeperMessage
@@ -168,6 +175,7 @@ Message = (
     | Notices
     | Halted
     | EjectStatus
+    | Suspect
 )
 Wire = Channel[Message]
 
