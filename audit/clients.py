@@ -14,11 +14,12 @@ import aiohttp
 import msgspec
 
 from audit.fleet import ANSWER_S, Fleet
-from audit.record import OUTCOMES, Exchange, Parcel, Purpose, Status
+from audit.record import OUTCOMES, Exchange, Parcel, Purpose, Status, reused_name
 
 _PATIENCE_S = 30.0
 _READ_EVERY_S = 5.0
 _SURGE_TASKS = 30
+_REUSED_SHARE = 0.1
 
 
 class Clients:
@@ -29,6 +30,7 @@ class Clients:
         self.inducts = dice.sample(list(fleet.urls), len(fleet.urls))  # the busiest first
         self.ejects = dice.sample(ejects, len(ejects))
         self.open = 0
+        self._reusable: list[Parcel] = []  # first uses of their barcodes that are known to be saved
 
     async def arrive(self, per_hour: float, for_s: float) -> None:
         until_s = self._fleet.now() + for_s
@@ -44,9 +46,19 @@ class Clients:
 
     def start(self, induct: str, fickle: bool = True) -> None:
         parcels = self._fleet.record.parcels
-        task = self._dice.choice(["A{}", "A{}", "a/{} %2F?#"]).format(len(parcels))
+        task = barcode = self._dice.choice(["A{}", "A{}", "a/{} %2F?#"]).format(len(parcels))
+        attempt = 1
+        if self._reusable and self._dice.random() < _REUSED_SHARE:
+            # Each is used again only once, so that no attempt overtakes one that is still being repeated.
+            last = self._reusable.pop(self._dice.randrange(len(self._reusable)))
+            barcode = last.barcode
+            induct = self._dice.choice([induct, last.induct])
+            attempt = last.attempt + 1 if induct == last.induct else 1
+            task = reused_name(barcode, attempt, induct)
         cutoff = datetime.now(UTC) + timedelta(seconds=self._dice.uniform(60, 1800))
-        parcels[task] = Parcel(task, induct, self._zipf(self.ejects, 0.6), cutoff.isoformat())
+        parcels[task] = Parcel(
+            task, induct, self._zipf(self.ejects, 0.6), cutoff.isoformat(), barcode, attempt
+        )
         self.open += 1
         self._group.create_task(self._follow(parcels[task], Random(self._dice.random()), fickle))
 
@@ -80,6 +92,8 @@ class Clients:
             self._group.create_task(self._cancel(parcel, wait_s))
         answers = await asyncio.gather(*(self._submit(parcel) for _ in range(1 + (dice.random() < 0.1))))
         refused = all(answer.code == 429 for answer in answers)
+        if parcel.task == parcel.barcode and any(answer.saved for answer in answers):
+            self._reusable.append(parcel)
         while not refused:
             await asyncio.sleep(dice.uniform(0, 2 * _READ_EVERY_S))
             read = await self._read(parcel, dice.choice(self._keepers(parcel)))
@@ -107,12 +121,12 @@ class Clients:
         await self._post(purpose, parcel, eject)
 
     async def _post(self, purpose: Purpose, parcel: Parcel, eject: str) -> Exchange:
-        body = {"id": parcel.task, "eject": eject, "cutoff": parcel.cutoff}
+        body = {"id": parcel.barcode, "attempt": parcel.attempt, "eject": eject, "cutoff": parcel.cutoff}
         return await self._fleet.ask(purpose, parcel.task, parcel.induct, "/v1/tasks", body)
 
     async def _cancel(self, parcel: Parcel, wait_s: float) -> None:
         await asyncio.sleep(wait_s)
-        await self._fleet.ask("cancel", parcel.task, parcel.induct, f"{_path(parcel)}/cancel")
+        await self._fleet.ask("cancel", parcel.task, parcel.induct, _path(parcel, "/cancel"))
 
     async def _read(self, parcel: Parcel, station: str) -> Exchange:
         return await self._fleet.ask("read", parcel.task, station, _path(parcel))
@@ -131,7 +145,9 @@ class Clients:
             after = page.get("next")
 
     def _note(self, purpose: Purpose, station: str, sent_s: float, status: Status) -> None:
-        exchange = Exchange(purpose, status.id, station, sent_s, self._fleet.now(), 200, status)
+        task = reused_name(status.id, status.attempt, status.induct)
+        task = task if task in self._fleet.record.parcels else status.id
+        exchange = Exchange(purpose, task, station, sent_s, self._fleet.now(), 200, status)
         self._fleet.record.exchanges.append(exchange)
 
     def _keepers(self, parcel: Parcel) -> list[str]:
@@ -145,5 +161,5 @@ class Clients:
         return self._dice.choices(ranked, [1 / rank**power for rank in range(1, len(ranked) + 1)])[0]
 
 
-def _path(parcel: Parcel) -> str:
-    return f"/v1/tasks/{quote(parcel.task, safe='')}"
+def _path(parcel: Parcel, verb: str = "") -> str:
+    return f"/v1/tasks/{quote(parcel.barcode, safe='')}{verb}?induct={parcel.induct}&attempt={parcel.attempt}"

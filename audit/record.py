@@ -22,13 +22,21 @@ class Status(Struct, frozen=True):
     overdue: bool = False
     last_seen: dict[str, int] | None = None
     reason: str | None = None
+    induct: str = ""
+    attempt: int = 1
 
 
 class Parcel(Struct, frozen=True):
-    task: str
+    task: str  # as the history names it: the barcode for its first use, and `reused_name` for any other
     induct: str
     eject: str
     cutoff: str | None = None
+    barcode: str = ""
+    attempt: int = 1
+
+
+def reused_name(barcode: str, attempt: int, induct: str) -> str:
+    return f"{barcode}#{attempt}@{induct.removeprefix('induct-')}"
 
 
 class Exchange(Struct, frozen=True):

@@ -25,6 +25,11 @@ RARE_PATHS = (
     "refused: 429",
     "refused: 503",
     "cancel_too_late",
+    "barcode: at a second station",
+    "barcode: again, while the last attempt is kept",
+    "barcode: again, after the last attempt was pruned",
+    "parcel_redirected",
+    "redirect: 409",
     "fenced",
     "voided_token",
 )

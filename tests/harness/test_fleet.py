@@ -13,6 +13,7 @@ import pytest
 
 from skerry.history import events, read_history
 from skerry.hub.names import NodeId, id_of
+from skerry.report import conclude
 from tests.harness.corner import Command, all_gone, eventually, loopback_hosts, scenario_in
 
 LOAD = "[[load]]\nper_hour = 3600\n"
@@ -75,6 +76,19 @@ def test_up_serves_outsiders_takes_faults_and_leaves_nothing_when_killed(tmp_pat
         assert not any(heavy in maps for heavy in ("scipy/", "pydantic", "aiohttp", "matplotlib"))
         up.process.kill()
         eventually(lambda: all_gone(family))
+
+
+def test_the_report_of_up_counts_outsiders_tasks_and_tells_their_barcodes_apart(tmp_path: Path) -> None:
+    with Command("up", scenario_in(tmp_path, "duration_s = 900\nwarmup_s = 600"), tmp_path / "out") as up:
+        for induct, attempt in (("induct-0", 1), ("induct-1", 1), ("induct-0", 2)):
+            task = {"id": "X", "eject": "eject-1", "attempt": attempt}
+            eventually(lambda at=induct, task=task: up.ask(at, "POST", "/v1/tasks", task).is_success)
+        eventually(lambda: up.ask("control", "GET", "/v1/fleet").json().get("delivered") == 3)
+        up.process.send_signal(signal.SIGINT)
+        assert up.finish() == 0, up.output
+    assert conclude(up.out) == 0
+    flow = json.loads((up.out / "report.json").read_text())
+    assert (flow["submitted"], flow["saved"], flow["delivered"]) == (3, 3, 3)
 
 
 def test_ctrl_c_ends_a_run_and_every_process(tmp_path: Path) -> None:

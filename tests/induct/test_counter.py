@@ -183,3 +183,8 @@ def test_a_robot_is_drained_and_put_back_from_any_station() -> None:
     hall.ask(HOME + 4, "drain_robot", 0, False)
     hall.run(3)
     assert hall.handovers
+
+
+def test_a_robot_that_the_site_does_not_have_cannot_be_drained() -> None:
+    answer = Hall().ask(HOME, "drain_robot", 999, True)
+    assert (answer.verdict, "robot-999" in answer.detail) == (Verdict.INVALID, True)

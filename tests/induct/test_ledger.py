@@ -1,6 +1,5 @@
 """Promise 1, as far as disks go: what was acknowledged is never lost, and nothing is guessed."""
 
-import math
 from collections import Counter
 
 import pytest
@@ -300,11 +299,12 @@ def test_idle_stations_send_and_write_nothing() -> None:
 
     def listen(point: Point) -> float:
         heard.append(point)
-        return math.inf if point.what == "wire" else 0.0
+        return 0.0
 
     hall.fate = listen
     hall.run(600)
     assert {point.what for point in heard} == {"dock", "wire"}
-    # All that is on the wire is the eject stations' status for the console, once in 10 s.
-    assert Counter(point.node for point in heard if point.what == "wire") == {EJECT: 60, OTHER_EJECT: 60}
+    # Each eject station sends its status once in 10 s, and answers each of its three monitors once in 20 s.
+    expected = dict.fromkeys(hall.inducts, 2 * 30) | dict.fromkeys((EJECT, OTHER_EJECT), 60 + 3 * 30)
+    assert Counter(point.node for point in heard if point.what == "wire") == expected
     assert sum(fittings.commits for fittings in hall.fittings.values()) == commits

@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from skerry.hub.floor import Floor
 from skerry.hub.orders import Verdict
 from tests.induct.fittings import DiskFate, Point, PowerCut
 from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, Hall
@@ -334,3 +335,64 @@ def test_a_witness_is_heard_by_an_eject_station_that_is_back_only_briefly() -> N
     hall.fate = fate
     hall.run(30)
     assert hall.outcome("p") == "delivered"
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_no_parcel_is_handed_out_for_an_eject_station_that_died_long_before_it_came(restarted: bool) -> None:
+    """With twelve induct stations, this one is no monitor of that eject station, and has to be told."""
+    hall = Hall(inducts=12)
+    hall.crash(OTHER_EJECT)
+    hall.run(100)
+    if restarted:
+        hall.restart(HOME)
+        hall.run(30)
+    hall.submit("p", OTHER_EJECT)
+    hall.run(100)
+    assert (hall.handovers, hall.outcome("p")) == ([], "waiting")  # others' word decides no outcome
+    hall.run(200)
+    assert (hall.handovers, hall.outcome("p")) == ([], "eject_down")
+
+
+def test_a_monitors_word_holds_up_no_parcel_at_a_station_that_can_reach_the_eject_station() -> None:
+    hall = Hall()
+    hall.parted |= {frozenset((FIRST, EJECT)), frozenset((SECOND, EJECT))}
+    hall.run(400)
+    hall.submit("p")
+    hall.run(20)
+    assert hall.outcome("p") == "delivered"
+
+
+@pytest.mark.parametrize("down_s", [1, 10, 18])
+@pytest.mark.parametrize("outcome", ["carrier_lost", "unconfirmed"])
+def test_an_eject_station_that_keeps_restarting_does_not_put_off_an_outcome(
+    down_s: int, outcome: str
+) -> None:
+    hall = loaded()
+    if outcome == "unconfirmed":
+        cut_power_at(hall, "after chute")
+        hall.run(20)
+    hall.crash(0)
+    for _ in range(36):
+        hall.crash(EJECT, for_s=down_s)
+        hall.run(20)
+    assert hall.outcome("p") == outcome
+
+
+def test_a_parcel_for_an_eject_station_that_has_left_the_plan_gets_an_outcome_and_can_be_read() -> None:
+    hall = Hall()
+    hall.submit("done", OTHER_EJECT)
+    hall.run(40)
+    hall.crash(0)
+    hall.submit("waiting", OTHER_EJECT)
+    hall.submit("rescued", OTHER_EJECT)
+    hall.crash(OTHER_EJECT)
+    floor = hall.floor
+    hall.floor = Floor(floor.free, floor.inducts, floor.ejects, floor.cell_m, removed=[OTHER_EJECT])
+    for node in (*hall.inducts, 0):
+        hall.restart(node)
+    hall.run(5)
+    assert [hall.submit(task, OTHER_EJECT) for task in ("done", "new")] == [Verdict.OK, Verdict.INVALID]
+    assert hall.ask(HOME, "redirect", "rescued", EJECT).verdict is Verdict.OK
+    hall.run(300)
+    outcomes = [hall.outcome(task, FIRST) for task in ("done", "waiting", "rescued")]
+    assert (outcomes, len(hall.handovers)) == (["delivered", "eject_down", "delivered"], 2)

@@ -7,6 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from skerry.hub.orders import Verdict
+from skerry.hub.ports import Label
 from skerry.robot import Robot
 from tests.induct.fittings import Fittings, PowerCut
 from tests.induct.hall import EJECT, FIRST, HOME, Hall
@@ -164,3 +165,14 @@ def test_being_drained_survives_a_restart_and_a_parcel_is_still_delivered() -> N
     hall.restart(0)
     hall.run(60)
     assert hall.delivered == ["p"]
+
+
+def test_a_witness_speaks_as_soon_as_it_comes_to_a_dock() -> None:
+    """Found by the fuzzer: each of its stays fell between two reminders, so no station heard of the drop."""
+    hall, sent = Hall(), []
+    witness, label = hall.nodes[0]._witness, Label("p", HOME, EJECT)
+    hall.nodes[0]._pocket.keep_drop(label)
+    with patch.object(hall.nodes[0]._dock, "send", lambda to, message: sent.append((to, message.label))):
+        for now, station in ((0.0, None), (0.3, FIRST), (0.5, FIRST), (0.6, None), (0.9, HOME)):
+            witness.speak(station, now)
+    assert sent == [(FIRST, label), (HOME, label)]

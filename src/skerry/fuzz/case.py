@@ -31,6 +31,7 @@ from skerry.world.scenario import (
     When,
 )
 
+SHORT_RETENTION_S = 30.0
 DISK_FATES: tuple[DiskFate, ...] = ("kept", "old", "empty")
 ABSENCES: tuple[FaultKind, ...] = ("crash", "pause", "wire_cut")
 
@@ -112,6 +113,12 @@ def draw_case(seed: int) -> Case:
     )
     rash = len(floor.inducts) > 1 and not _ends_an_induct(scenario) and dice.random() < 0.1
     scenario, floor = _equipped(scenario, floor, Random(f"equipment/{seed}"))
+    # A station that runs on while no client can reach it could forget an outcome before anybody has read it.
+    unreachable = rash or any(
+        f.target == "induct" and f.kind in ("pause", "wire_cut") for f in scenario.fault
+    )
+    if not unreachable and Random(f"retention/{seed}").random() < 0.3:
+        scenario = replace(scenario, stations=replace(scenario.stations, retention_s=SHORT_RETENTION_S))
     return Case(scenario, floor, HASTY, rash)
 
 

@@ -13,6 +13,7 @@ from skerry.fuzz.bound import Bound
 from skerry.fuzz.case import draw_case
 from skerry.fuzz.gremlins import Gremlins
 from skerry.fuzz.operator import Operator
+from skerry.fuzz.reuse import Reuse
 from skerry.history import FileWriter, History, MemoryWriter, events, read_history
 from skerry.hub.names import kind_of, name_of
 from skerry.hub.strategy import Strategy
@@ -49,6 +50,7 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None) -> Trial:
     bound = Bound(simulation, case)
     gremlins.haunt(simulation, bound)
     operator = Operator(simulation, case)
+    Reuse(simulation, gremlins.counts)
 
     def watch(second: int) -> None:
         bound.watch()
@@ -94,6 +96,8 @@ def _seen_from_outside(history: History) -> Iterator[str]:
                 yield f"refused: {event.status}"
             case events.Flat():
                 yield "world: flat battery"
+            case events.Redirected():
+                yield f"redirect: {event.status}"
             case events.Drop(at=None):
                 yield "world: reject lane"
             case events.Retire() | events.Cancel() | events.Drain(on=True):

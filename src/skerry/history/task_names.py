@@ -2,7 +2,7 @@
 
 The client records a task under its own name for it, and the world and the nodes under the id that the station
 gave it (see `hub.task_id`). Both become the same name here. That is the bare barcode for the first task that
-has it, and `BARCODE#attempt@station` for any other.
+has it as attempt 1, and `BARCODE#attempt@station` for any other.
 
 The run's own client never uses one of its names twice. So all ids under such a name are one task, and if a
 station saved that request twice, the checker sees a second pickup. An outside client may use a name again
@@ -33,8 +33,9 @@ class TaskNames:
         if not parts.nonce:
             self._ours.add(task)
         if parts.name not in self._first:
-            plain = parts.barcode not in self._taken and parse_task(parts.barcode) is None
-            self._taken.add(parts.barcode)
+            plain = parts.attempt == 1 and parts.barcode not in self._taken and not parse_task(parts.barcode)
+            if plain:
+                self._taken.add(parts.barcode)
             name = self._first[parts.name] = parts.barcode if plain else parts.name
         else:
             name = self._first[parts.name] if parts.name in self._ours else task

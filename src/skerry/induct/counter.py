@@ -9,7 +9,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.hub.names import Kind, NodeId, kind_of, name_of
+from skerry.hub.names import NodeId, name_of
 from skerry.hub.orders import Answer, Order, TaskStatus, Verdict
 from skerry.hub.ports import Setting
 from skerry.hub.task_id import NEWEST, TaskId, is_barcode
@@ -135,10 +135,10 @@ class Counter:
 
     def drain_robot(self, robot: NodeId, on: bool, now: float, reply: Reply) -> None:
         """Asked of any station; the robot learns of it when it next docks at an induct station."""
-        if robot >= 0 and kind_of(robot) is Kind.ROBOT:
+        if robot in self._setting.robots:
             self._post(robot, on, now, reply)
         else:
-            reply(Answer(Verdict.INVALID, detail="expected a robot"))
+            reply(Answer(Verdict.INVALID, detail=f"the site's plan has no robot {name_of(robot)}"))
 
     def page(self, query: Query, now: float) -> Page:
         office = self._offices.get(self._setting.me if query.induct is None else query.induct)

@@ -54,7 +54,6 @@ class Cast:
         return InductRules(mirrors=mirrors, queue=stations.queue, retention_s=stations.retention_s)
 
     def eject_rules(self, mirrors: Mirrors) -> EjectRules:
-        """An eject station has to forget a barcode before the ledger does."""
         rules = EjectRules(mirrors=mirrors)
         return replace(rules, retention_s=min(rules.retention_s, self.scenario.stations.retention_s * 2 / 3))
 

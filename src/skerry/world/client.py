@@ -158,6 +158,9 @@ class Client:
         """Whether it has stopped repeating a task's submission, so that the barcode may be used again."""
         return arrival.task in self._tasks and self._tasks[arrival.task].answered
 
+    def saved(self, arrival: Arrival) -> bool:
+        return arrival.task in self._tasks and self._tasks[arrival.task].saved
+
     def read_all(self, now: float) -> None:
         """Drops whatever else it meant to do, and starts the last reading."""
         self._agenda.clear()
