@@ -26,7 +26,7 @@ def launch(
 ) -> bool:
     """Runs this machine's share. True if the whole run's history is now under `out`."""
     if endless:
-        scenario = replace(scenario, load=(), burst=(), replay=(), fault=())
+        scenario = replace(scenario, load=(), burst=(), replay=(), fault=(), warmup_s=0)
     cast = Cast(scenario, scenario.read_floor())
     load = Load(cast)
     stage = Stage(cast, strategy, machines, out, endless=endless)

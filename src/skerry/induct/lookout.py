@@ -27,6 +27,7 @@ class _Watch:
     missed: bool = False
     silent_s: float = 0.0
     watched_s: float = 0.0  # the last part of that, in which it had open tasks
+    surveyed: bool = False  # it has had no task, so one answer ends the watch
     reported_s: float = 0.0  # how much longer another station has found it silent
 
 
@@ -50,7 +51,7 @@ class Lookout:
 
     def watch(self, eject: NodeId, reported_s: float = 0.0) -> None:
         """Asks it at the next step, and from then on until it answers."""
-        watch = self._watches.setdefault(eject, _Watch())
+        watch = self._watches.setdefault(eject, _Watch(surveyed=True))
         watch.reported_s = max(watch.reported_s, reported_s - watch.silent_s)
 
     def watched_s(self, eject: NodeId) -> float:
@@ -66,6 +67,8 @@ class Lookout:
             return False
         was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
         watch.watched_s = watch.reported_s = 0.0
+        if watch.surveyed:
+            del self._watches[eject]
         return was_silent
 
     def woke(self) -> None:
@@ -80,6 +83,7 @@ class Lookout:
         for eject in sorted(wanted - self._watches.keys()):
             self._watches[eject] = _Watch()
         for eject, watch in list(self._watches.items()):
+            watch.surveyed &= eject not in wanted
             if now >= watch.judge_at:
                 if watch.missed and self._wire_heard_at >= watch.asked_at:
                     watch.silent_s += _KEEN_S
@@ -87,7 +91,7 @@ class Lookout:
                     silent.append(eject)
                 watch.judge_at, watch.missed = inf, True
             if now >= watch.asked_at + (_KEEN_S if watch.missed or eject in keen else _QUIET_S):
-                if eject not in wanted and not watch.missed and watch.asked_at > -inf:
+                if eject not in wanted and not (watch.missed or watch.surveyed):
                     del self._watches[eject]
                     continue
                 watch.asked_at, watch.judge_at = now, now + _ANSWER_S
