@@ -23,17 +23,29 @@ _PROGRESS_EVERY = 100
 @click.option("--strategy", default=DEFAULT, show_default=True, help="Or cbba, central, or a plugin's name.")
 @click.option("--seed", type=int, help="Replay this seed alone, and keep its history.")
 @click.option("--out", type=click.Path(path_type=Path), help="Where to keep it; by default runs/fuzz-SEED.")
-def fuzz(seeds: int, first: int, jobs: int | None, strategy: str, seed: int | None, out: Path | None) -> None:
+@click.option("--fixed-site", is_flag=True, help="Leave out the operator who changes the site.")
+def fuzz(
+    seeds: int,
+    first: int,
+    jobs: int | None,
+    strategy: str,
+    seed: int | None,
+    out: Path | None,
+    fixed_site: bool,
+) -> None:
     """Run random small floors, loads and faults on virtual time, and judge each against the promises."""
     chosen, tally = any_strategy(strategy), Tally()
+    flag = " --fixed-site" if fixed_site else ""
     if seed is None:
         if out:
             raise BadInput("--out: expected only with --seed")
-        for trial in campaign(range(first, first + seeds), strategy, jobs or os.cpu_count() or 1):
+        for trial in campaign(
+            range(first, first + seeds), strategy, jobs or os.cpu_count() or 1, not fixed_site
+        ):
             tally.add(trial)
             if trial.failures:
                 click.echo(f"FAILED seed {trial.seed}: {trial.failures[0].story}")
-                click.echo(f"    replay: skerry fuzz --seed {trial.seed} --strategy {strategy}")
+                click.echo(f"    replay: skerry fuzz --seed {trial.seed} --strategy {strategy}{flag}")
             if tally.trials % _PROGRESS_EVERY == 0:
                 click.echo(f"{tally.trials:,} of {seeds:,} seeds, {len(tally.failed)} failed", err=True)
         click.echo("\n".join(tally.lines()))
@@ -41,7 +53,7 @@ def fuzz(seeds: int, first: int, jobs: int | None, strategy: str, seed: int | No
         out = out or Path(f"runs/fuzz-{seed}")
         shutil.rmtree(out / FOLDER, ignore_errors=True)
         try:
-            trial = run_trial(seed, chosen, out)
+            trial = run_trial(seed, chosen, out, not fixed_site)
         except OSError as error:
             raise BadInput(f"--out {out}: expected a folder that can be written: {error}") from None
         tally.add(trial)

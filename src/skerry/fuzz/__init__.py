@@ -1,8 +1,9 @@
 """The fuzzer: small random worlds on virtual time, each judged by the checker.
 
 A seed gives a `case` (floor, radio, load, faults), `gremlins` (power cuts between any two effects, failing
-disks, bad lines) and an `operator` (cancels, priorities, drains). `bound` keeps the loss of disks within what
-the promises cover. A `trial` runs one seed, and a `campaign` many.
+disks, bad lines) and an `operator` (cancels, priorities, drains). Half of the seeds also have a
+`site_operator`, who changes the site. `bound` keeps the loss of disks within what the promises cover.
+A `trial` runs one seed, and a `campaign` many.
 """
 
 from skerry.fuzz.campaign import Tally, campaign

@@ -35,6 +35,12 @@ class Bound:
         self._behind, self._well_since_s = node, math.inf
         return fate
 
+    def spend(self) -> bool:
+        """Whether a station may be lost for good now. If so, it has used up the allowance."""
+        allowed = not self._spent and self._behind is None
+        self._spent |= allowed
+        return allowed
+
     def watch(self) -> None:
         """Call it every second. One has caught up once all are ready, and answer for their mirrors."""
         if self._behind is None:

@@ -14,13 +14,18 @@ from skerry.fuzz.case import draw_case
 from skerry.fuzz.gremlins import Gremlins
 from skerry.fuzz.operator import Operator
 from skerry.fuzz.reuse import Reuse
+from skerry.fuzz.site_operator import SHARE_OF_CASES, SiteOperator
 from skerry.history import FileWriter, History, MemoryWriter, events, read_history
 from skerry.hub.names import kind_of, name_of
+from skerry.hub.orders import Verdict
 from skerry.hub.strategy import Strategy
-from skerry.judge import judge
+from skerry.judge import Violation, judge
 from skerry.sim import Simulation
 from skerry.sim.host import NodeFailed
 from skerry.world.cast import Cast
+
+_KEPT = (1, 2, 6)
+"""The promises that hold while a site is changed. Nodes on different plans may have different views."""
 
 _LINGER_S = 5
 """When the last fault ends, a task whose client was told "unknown" may yet turn out to have been saved."""
@@ -40,8 +45,11 @@ class Trial(Struct, frozen=True):
     cpu_s: float
 
 
-def run_trial(seed: int, strategy: Strategy, out: Path | None = None) -> Trial:
-    """With `out`, the history is kept in that folder, and an exception comes with its traceback."""
+def run_trial(seed: int, strategy: Strategy, out: Path | None = None, site_changes: bool = False) -> Trial:
+    """With `out`, the history is kept in that folder, and an exception comes with its traceback.
+
+    With `site_changes`, half of the seeds also get an operator who changes the site. The rest are the same.
+    """
     started_s = time.process_time()
     case = draw_case(seed)
     gremlins = Gremlins(case.scenario.dice("gremlins"))
@@ -51,10 +59,14 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None) -> Trial:
     gremlins.haunt(simulation, bound)
     operator = Operator(simulation, case)
     Reuse(simulation, gremlins.counts)
+    changing = site_changes and case.scenario.dice("site changes").random() < SHARE_OF_CASES
+    site_operator = SiteOperator(simulation, case, bound) if changing else None
 
     def watch(second: int) -> None:
         bound.watch()
         operator.watch()
+        if site_operator:
+            site_operator.watch(second)
 
     reached, judged = gremlins.counts, {}
     try:
@@ -66,7 +78,12 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None) -> Trial:
         kept = simulation.writer
         history = kept.history() if isinstance(kept, MemoryWriter) else read_history(out or Path())
         judgement = judge(history)
-        failures = [Failure(violation.clause, str(violation)) for violation in judgement.violations]
+        violations = judgement.violations
+        if site_operator:
+            judgement.findings[:] = [finding for finding in judgement.findings if finding.promise in _KEPT]
+            violations = list(_through_changes(judgement.violations, history, site_operator))
+            reached += site_operator.counts
+        failures = [Failure(violation.clause, str(violation)) for violation in violations]
         failures += [
             Failure("stuck", f"{name_of(robot)} runs, but never got rid of its parcel")
             for robot in simulation.physics.carriers()
@@ -81,6 +98,18 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None) -> Trial:
     return Trial(
         seed, failures, dict(reached), judged, simulation.timeline.now, time.process_time() - started_s
     )
+
+
+def _through_changes(
+    violations: list[Violation], history: History, operator: SiteOperator
+) -> Iterator[Violation]:
+    """The checker knows no plans, so it objects to every 422. That is the answer for an eject station that a
+    plan lacks or has closed, provided that the parcel was then never picked up."""
+    bound_for = {submit.task: submit.eject for submit in history.of(events.Submit)}
+    invalid = {refuse.task for refuse in history.of(events.Refuse) if refuse.status == Verdict.INVALID}
+    rightly = {task for task in invalid if operator.might_refuse(bound_for[task])}
+    rightly -= {handover.task for handover in history.of(events.Handover)}
+    return (found for found in violations if not (found.clause == "other answer" and found.task in rightly))
 
 
 def _seen_from_outside(history: History) -> Iterator[str]:

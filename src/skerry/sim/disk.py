@@ -31,6 +31,12 @@ class MemoryDisk:
         if fate != "written":
             raise DiskError("the disk is failing")
 
+    def copy(self, node: NodeId) -> "MemoryDisk":
+        """For this node's machine."""
+        twin = MemoryDisk(node, self._timeline, self._hazards)
+        twin._table, twin._undo = dict(self._table), deque(self._undo)
+        return twin
+
     def suffer(self, fate: DiskFate) -> None:
         """Called at the crash."""
         if fate == "empty":

@@ -1,6 +1,7 @@
 """Builds each life of each node on its host, and stops and starts hosts as the faults say."""
 
 from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 from functools import cache, lru_cache, partial
 from types import SimpleNamespace
 from typing import Any
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 from skerry.eject import Eject
 from skerry.history import Writer, events
 from skerry.hub.names import Kind, NodeId, kind_of
-from skerry.hub.ports import Setting
+from skerry.hub.ports import Disk, Setting
 from skerry.hub.strategy import Strategy
 from skerry.induct import Induct
 from skerry.robot import Robot, RobotRules
@@ -41,6 +42,18 @@ class Rules(Struct, frozen=True, kw_only=True):
     client: ClientRules = ClientRules()
 
 
+@dataclass(frozen=True, slots=True)
+class Parts:
+    """What one life of a node is built from."""
+
+    setting: Setting
+    disk: Disk
+    dock: SimLine
+    wire: SimLine
+    radio: SimRadio | None
+    hosts: Mapping[NodeId, str]
+
+
 class Fleet:
     def __init__(
         self,
@@ -64,9 +77,11 @@ class Fleet:
         self.induct_rules = replace(cast.induct_rules(self.mirrors), **rules.induct)
         self._eject_rules = replace(cast.eject_rules(self.mirrors), **rules.eject)
         self._site_key = cast.scenario.dice("site key").randbytes(32)
-        self._disks = {node: MemoryDisk(node, timeline, hazards) for node in cast.nodes}
+        self.disks = {node: MemoryDisk(node, timeline, hazards) for node in cast.nodes}
         self._memo: Any = cache(lru_cache(maxsize=256))  # one memory for each function, whoever asks
         self._lives = dict.fromkeys(cast.nodes, 0)
+        self.install: Callable[[Parts], Parts] | None = None  # set by a `Deployment`
+        self._machineries: dict[NodeId, Machinery] = {}
         self._witnesses: dict[NodeId, Witness] = {}
         self._dispatcher = self._start_dispatcher() if strategy.name == CENTRAL.name else None
 
@@ -98,7 +113,7 @@ class Fleet:
             else:
                 fate = self._hazards.disk_after(node, hit)
                 host.crash()
-                self._disks[node].suffer(fate)
+                self.disks[node].suffer(fate)
                 self._writer.write(events.Down(node, "crash", fate))
 
     def start(self, hit: Hit) -> None:
@@ -113,22 +128,40 @@ class Fleet:
         """Under the dispatcher too: a robot names itself for the waiting parcel that it is matched to."""
         return robot in self._witnesses[robot].claimants.values()
 
+    def split_off(self, node: NodeId) -> Host:
+        """Moves a node's running life to a host of its own, with its disk, but unrecorded and powerless."""
+        self._machineries[node].attached = False
+        self._witnesses[node].mute()
+        self.disks[node] = self.disks[node].copy(node)
+        return self._network.hosts[node].split_off()
+
     def _build(self, setting: Setting) -> Steps:
-        me, disk = setting.me, self._disks[setting.me]
-        dock = SimLine(me, "dock", self._hazards, self._network.dock)
-        wire = SimLine(me, "wire", self._hazards, self._network.wire)
-        match kind_of(me):
-            case Kind.ROBOT:
-                bidder = self._strategy.bidder(setting, self._radio(me))
-                return Robot(setting, bidder, self._machinery(me, "vehicle"), dock, disk, self._robot_rules)
-            case Kind.INDUCT:
-                desk = self._strategy.desk(setting, self._radio(me))
-                return Induct(setting, desk, self._machinery(me, "belt"), dock, wire, disk, self.induct_rules)
-            case Kind.EJECT:
-                return Eject(setting, self._machinery(me, "chute"), dock, wire, disk, self._eject_rules)
+        me = setting.me
+        parts = Parts(
+            setting,
+            self.disks[me],
+            SimLine(me, "dock", self._hazards, self._network.dock),
+            SimLine(me, "wire", self._hazards, self._network.wire),
+            None if kind_of(me) is Kind.EJECT else self._radio(me),
+            {},
+        )
+        induct_rules, eject_rules = self.induct_rules, self._eject_rules
+        if self.install:
+            parts = self.install(parts)
+            induct_rules = replace(induct_rules, mirrors=plan_mirrors(parts.hosts))
+            eject_rules = replace(eject_rules, mirrors=plan_mirrors(parts.hosts))
+        setting, disk, dock, wire = parts.setting, parts.disk, parts.dock, parts.wire
+        if parts.radio is None:
+            return Eject(setting, self._machinery(me, "chute"), dock, wire, disk, eject_rules)
+        if kind_of(me) is Kind.INDUCT:
+            desk = self._strategy.desk(setting, parts.radio)
+            return Induct(setting, desk, self._machinery(me, "belt"), dock, wire, disk, induct_rules)
+        bidder = self._strategy.bidder(setting, parts.radio)
+        return Robot(setting, bidder, self._machinery(me, "vehicle"), dock, disk, self._robot_rules)
 
     def _machinery(self, node: NodeId, port: Port) -> Machinery:
-        return Machinery(node, port, self._physics, self._timeline, self._hazards)
+        self._machineries[node] = Machinery(node, port, self._physics, self._timeline, self._hazards)
+        return self._machineries[node]
 
     def _radio(self, node: NodeId) -> SimRadio:
         network, dispatcher, spec = self._network, self._dispatcher, self._cast.scenario.radio

@@ -35,7 +35,7 @@ class NodeFailed(RunFailed):
 class Host:
     __slots__ = (
         "_backlog", "_on_power_cut", "_origin_s", "_rate", "_timeline", "_wake_s", "_wakes",
-        "background", "inbox", "name", "node", "paused", "rest_ms", "timer_ms",
+        "background", "inbox", "name", "node", "on_exit", "paused", "rest_ms", "timer_ms", "twin",
     )  # fmt: skip
 
     def __init__(
@@ -53,6 +53,8 @@ class Host:
         self.background: list[bytes] = []
         self.rest_ms = 0  # frames don't wake it before this
         self.timer_ms = NEVER_MS
+        self.twin: Host | None = None  # a second copy of the node, which hears the same frames
+        self.on_exit: Callable[[Exception], PowerCut | None] | None = None  # may make a crash of an exception
         self._rate = rate
         self._origin_s = 0.0
         self._wake_s: float | None = None  # what `timer_ms` was worked out from
@@ -70,6 +72,15 @@ class Host:
         except (PowerCut, Exception) as error:
             self._fail(error)
         self.step()
+
+    def split_off(self) -> "Host":
+        """Another host, on which this one's node goes on running."""
+        self.twin = twin = Host(
+            f"{self.name}'s old copy", self._rate, self._timeline, self._wakes, lambda _: twin.crash()
+        )
+        twin.node, twin._origin_s, self.node = self.node, self._origin_s, None
+        twin.step()
+        return twin
 
     def clock(self) -> float:
         return self._origin_s + self._timeline.now * self._rate
@@ -112,6 +123,9 @@ class Host:
         if background := self.background:
             background += frames
             frames, self.background = background, []
+        if self.twin and frames:
+            self.twin.inbox += frames
+            self.twin.step()
         try:
             wake_s = node.step(self._origin_s + timeline.now * self._rate, frames)
         except (PowerCut, Exception) as error:
@@ -126,8 +140,8 @@ class Host:
                 self._wakes[timer_ms].append(self)
 
     def _fail(self, error: PowerCut | Exception) -> None:
-        if isinstance(error, PowerCut):
-            self._on_power_cut(error)
+        if cut := error if isinstance(error, PowerCut) else self.on_exit and self.on_exit(error):
+            self._on_power_cut(cut)
             return
         where = traceback.extract_tb(error.__traceback__)[-1]
         place = "/".join(Path(where.filename).parts[-2:])

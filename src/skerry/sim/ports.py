@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from skerry.history import Writer
+from skerry.history import MemoryWriter, Writer
 from skerry.hub.floor import Cell
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Label
@@ -45,6 +45,7 @@ class Machinery:
     def __init__(
         self, me: NodeId, port: Port, physics: Physics, timeline: Timeline, hazards: Hazards
     ) -> None:
+        self.attached = True  # to the node's computer
         self._me = me
         self._physics = physics
         self._timeline = timeline
@@ -72,6 +73,8 @@ class Machinery:
         return self._act(partial(self._physics.take, self._me, task, robot))
 
     def _act(self, effect: Callable[[float], bool | None]) -> bool:
+        if not self.attached:
+            return False
         self._touch()
         done = effect(self._timeline.now)
         self._touch()
@@ -87,6 +90,11 @@ class Witness:
         self._recorder = writer.recorder(me)
         self._view = writer.view
         self._count = writer.count
+
+    def mute(self) -> None:
+        """From now on only its counters are recorded, since a history has one view for each node."""
+        self._recorder = (unread := MemoryWriter(float)).recorder(self._me)
+        self._view = unread.view
 
     def view(self, lot: int, claimant: NodeId) -> None:
         self._view(self._me, lot, claimant)

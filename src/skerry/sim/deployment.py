@@ -1,0 +1,165 @@
+"""A simulated site whose nodes are installed as real ones are: from a signed plan, at an address, on a disk.
+
+A plain simulation has none of this, since its nodes never change. Here the world still holds every node that
+will ever exist, and each node's plan says which of them it knows. A node that takes a new plan, or refuses to
+run, is a crash to the rest of the simulation.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import partial
+from itertools import takewhile
+
+from skerry.hub.errors import MustStop
+from skerry.hub.floor import Floor
+from skerry.hub.names import NOBODY, Kind, NodeId, kind_of
+from skerry.hub.ports import Datagram, Node
+from skerry.plan import LabelledDisk, PlanChanged, PlanExchange, SignedPlan, choose_plan, transfer
+from skerry.sim.fleet import Parts
+from skerry.sim.hazards import PowerCut
+from skerry.sim.host import Host
+from skerry.sim.ports import SimLine
+from skerry.sim.simulation import Simulation
+from skerry.world.scenario import FaultSpec
+
+_REBUILD_S = 0.05
+
+
+@dataclass(slots=True)
+class Machine:
+    """What an operator has set up for a node. It takes effect at the node's next start."""
+
+    plan_file: SignedPlan
+    address: str
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class _Process:
+    node: NodeId
+    address: str
+    signed: SignedPlan
+
+
+class Deployment:
+    """`on_refusal` is told when a node stops itself, and says how long it stays off; None for ever."""
+
+    def __init__(
+        self,
+        simulation: Simulation,
+        machines: dict[NodeId, Machine],
+        on_refusal: Callable[[NodeId, MustStop], float | None],
+    ) -> None:
+        self.machines = machines
+        self.counts: Counter[str] = Counter()
+        self._simulation = simulation
+        self._on_refusal = on_refusal
+        self._processes: dict[NodeId, _Process] = {}
+        self._handed_on: dict[NodeId, SignedPlan] = {}  # from one incarnation to the next of a process
+        self._old_copies: dict[NodeId, tuple[_Process, Host]] = {}
+        self._floors: dict[bytes, Floor] = {}
+        simulation.fleet.install = self._install
+        for node, host in simulation.hosts.items():
+            host.on_exit = partial(self._exited, node)
+
+    def plan_of(self, node: NodeId) -> SignedPlan | None:
+        running = self._simulation.hosts[node].node is not None
+        return self._processes[node].signed if running else None
+
+    def has_old_copy(self, node: NodeId) -> bool:
+        return node in self._old_copies and self._old_copies[node][1].node is not None
+
+    def push(self, station: NodeId, signed: SignedPlan) -> None:
+        """What `skerry plan apply` sends to a station over the wire."""
+        pieces = (
+            transfer.piece_of(signed, transfer.Fetch(signed.digest, n)) for n in range(len(signed.data))
+        )
+        for message in (transfer.stamp_of(signed, NOBODY, is_reply=True), *takewhile(bool, pieces)):
+            assert message is not None
+            datagram = Datagram(transfer.encode(message))
+            datagram.reply = lambda _: None
+            self._simulation.hosts[station].call(partial(_on_wire, datagram))
+
+    def leave_running(self, node: NodeId) -> None:
+        """The node's process lives on as an old copy, with its links but without its machinery.
+
+        The caller then crashes the node, and the next start is the new copy.
+        """
+        copy = self._simulation.fleet.split_off(node)
+        copy.on_exit = self._old_copy_exited
+        self._old_copies[node] = self._processes[node], copy
+
+    def switch_off_old_copy(self, node: NodeId) -> None:
+        if node in self._old_copies:
+            self._old_copies.pop(node)[1].crash()
+            self._simulation.hosts[node].twin = None
+
+    def _install(self, parts: Parts) -> Parts:
+        me, machine = parts.setting.me, self.machines[parts.setting.me]
+        given = self._handed_on.pop(me, machine.plan_file)
+        disk = LabelledDisk(parts.disk, given.site, me)
+        signed = choose_plan(me, disk, given)
+        plan = signed.plan
+        if plan.nodes[me].dock != machine.address:
+            raise MustStop(f"can't listen on {plan.nodes[me].dock}")
+        process = self._processes[me] = _Process(me, machine.address, signed)
+        exchange = PlanExchange(me, signed, parts.setting.recorder, parts.setting.random)
+        if parts.radio:
+            exchange.use_radio(parts.radio)
+        if signed.digest not in self._floors:
+            self._floors[signed.digest] = plan.floor()
+        floor, robots = self._floors[signed.digest], plan.existing(Kind.ROBOT).keys()
+        return replace(
+            parts,
+            setting=replace(parts.setting, floor=floor, robots=robots, membership=exchange),
+            disk=disk,
+            dock=replace(parts.dock, carry=partial(self._send, parts.dock, process)),
+            wire=replace(parts.wire, carry=partial(self._send, parts.wire, process)),
+            hosts=plan.hosts(),
+        )
+
+    def _send(self, line: SimLine, sender: _Process, _: NodeId, to: NodeId, message: bytes) -> None:
+        plan = sender.signed.plan
+        if plan.has(to):
+            self._carry(line, sender, to, plan.nodes[to].dock, message)
+
+    def _carry(self, line: SimLine, sender: _Process, to: NodeId, address: str, message: bytes) -> None:
+        """To each copy of the node that listens at this address."""
+        if (process := self._processes.get(to)) and process.address == address:
+            line.carry(sender.node, to, self._datagram(line, sender, process, message))
+        if to in self._old_copies and (old := self._old_copies[to])[0].address == address:
+            physics, ends = self._simulation.physics, (sender.node, to)
+            datagram = self._datagram(line, sender, old[0], message)
+            if line.port == "wire" and all(map(physics.health.wired, ends)):
+                self._simulation.timeline.after(1, partial(old[1].call, partial(_on_wire, datagram)))
+            elif line.port == "dock" and physics.docked(min(ends), max(ends), self._simulation.timeline.now):
+                self._simulation.timeline.after(1, partial(old[1].call, partial(_on_dock, datagram)))
+
+    def _datagram(self, line: SimLine, sender: _Process, receiver: _Process, message: bytes) -> Datagram:
+        datagram = Datagram(message)
+        datagram.reply = partial(self._carry, line, receiver, sender.node, sender.address)
+        return datagram
+
+    def _exited(self, node: NodeId, error: Exception) -> PowerCut | None:
+        if isinstance(error, PlanChanged):
+            self._handed_on[node] = error.plan
+            self.counts[f"took a new plan: {kind_of(node).name.lower()}"] += 1
+            return PowerCut(FaultSpec(kind="crash", for_s=_REBUILD_S))
+        if isinstance(error, MustStop):
+            return PowerCut(FaultSpec(kind="crash", for_s=self._on_refusal(node, error)))
+        return None
+
+    def _old_copy_exited(self, error: Exception) -> PowerCut | None:
+        """One that takes a new plan finds its address in use, or not its own."""
+        if not isinstance(error, PlanChanged | MustStop):
+            return None
+        self.counts[f"old copy stopped by {'a peer' if isinstance(error, MustStop) else 'a new plan'}"] += 1
+        return PowerCut(FaultSpec(kind="crash"))
+
+
+def _on_wire(datagram: Datagram, node: Node, now: float) -> None:
+    node.on_wire(datagram, now)
+
+
+def _on_dock(datagram: Datagram, node: Node, now: float) -> None:
+    node.on_dock(datagram, now)
