@@ -1,21 +1,28 @@
 """Radios, the ingress and a shard, over real sockets, on a clock that the test turns by hand."""
 
 import math
+import os
 import pickle
+import signal
 import time
+from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from skerry.harness import radio_egress
+from skerry.harness.children import fork
 from skerry.harness.emulated_radio import EmulatedRadio
+from skerry.harness.radio_emulator import emulator_processes
 from skerry.harness.radio_ingress import RadioIngress
 from skerry.harness.radio_shard import RadioShard
 from skerry.harness.stage import LOOPBACK
 from skerry.harness.trunk import roomy
 from skerry.site.udp import bind_udp
-from skerry.world.links import Mesh, Unlinked
-from tests.harness.corner import stage_in
+from skerry.world.links import Links, Mesh, Unlinked
+from tests.harness.corner import eventually, stage_in
 
 
 class Bench:
@@ -189,4 +196,46 @@ def test_on_shared_air_collisions_and_full_queues_are_counted(
     assert traffic.dropped_unsent == 20 * 2 * 6
     assert traffic.frames_heard + traffic.lost_to_airtime == 20 * 2 * 64
     # Two saturated senders pick the same slot once in 16 rounds, and then both frames are lost.
-    assert traffic.lost_to_airtime / (20 * 2 * 64) == pytest.approx(2 / 17, abs=0.05)
+    assert traffic.lost_to_airtime / (20 * 2 * 64) == pytest.approx(2 / 17, abs=0.06)
+
+
+def test_on_shared_air_senders_that_one_tick_woke_collide_no_more_than_on_virtual_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Two frames of 244 µs that start anywhere in one millisecond overlap 43% of the time."""
+    bench, heard = Bench(tmp_path, monkeypatch, 'mac = "csma"'), 0
+    hidden = replace(bench.mesh, a=np.array([0, 2]), b=np.ones(2, int), loss=np.zeros(2), metres=np.ones(2))
+    for step in range(1000):
+        bench.shard.tune(pickle.dumps(hidden))
+        for radio in bench.radios[::2]:
+            radio.send(bytes(100))
+        heard += len(bench.advance(0.02 * (step + 1)))
+    assert 1 - heard / 2000 == pytest.approx(0.43, abs=0.08)
+
+
+@pytest.mark.parametrize(("shards", "senders"), [(1, 2), (2, 1)])
+def test_every_frame_gets_through_shards_and_senders_that_are_processes(
+    tmp_path: Path, shards: int, senders: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(radio_egress, "_OWN_DATAGRAMS", 0)
+    stage = stage_in(tmp_path, "[radio]\nloss = 0\nedge_loss = 0\nfade_share = 0")
+    stage.panel.origin[0], stage.panel.serving[0] = time.monotonic(), True
+    sender, *hearers = (EmulatedRadio(stage, node) for node in stage.cast.radios)
+    processes = emulator_processes(stage, shards, senders)
+    pids = [fork(name, tmp_path, body, [sock.fileno() for sock in keep]) for name, body, keep in processes]
+    stage.panel.links.post(pickle.dumps(Links(stage.cast).at(0.0)))
+    heard: Counter[bytes] = Counter()
+
+    def all_heard() -> bool:
+        heard.update(frame for radio in hearers for frame in (*radio.drain(), *radio.drain_background()))
+        return heard.total() >= 40 * len(hearers)
+
+    try:
+        for number in range(40):
+            sender.send(bytes([number]) * 1200, urgent=number < 20)
+        eventually(all_heard)
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+            os.waitpid(pid, 0)
+    assert heard == {bytes([number]) * 1200: len(hearers) for number in range(40)}

@@ -2,6 +2,7 @@
 
 import math
 
+import numpy as np
 import pytest
 
 from skerry.hub.names import Kind
@@ -11,7 +12,7 @@ from skerry.sim.host import NodeFailed
 from skerry.sim.network import Network
 from skerry.sim.timeline import Timeline
 from skerry.world.facts import Hit
-from skerry.world.links import Links
+from skerry.world.links import Links, Mesh, Unlinked
 from skerry.world.physics import Physics
 from tests.world.floors import cast_of
 
@@ -138,3 +139,17 @@ def test_on_shared_air_a_frame_is_late_by_its_backoff_its_airtime_and_the_scenar
     delays_ms = [ms % 20 for ms, frames in bench.hosts[0].node.steps if frames]
     assert len(delays_ms) == 2000
     assert sum(delays_ms) / 2000 == pytest.approx(0.034 + 7.5 * 0.009 + 1.712 + 3.0, abs=0.06)
+
+
+def test_on_shared_air_senders_that_step_in_one_millisecond_send_anywhere_within_it():
+    """Two frames of 244 µs that start anywhere in one millisecond overlap 43% of the time."""
+    bench, everyone = Bench('radio.mac = "csma"'), np.ones(3, bool)
+    nothing = Unlinked(np.zeros(0, int), np.zeros(0, int), np.zeros(0))
+    bench.network.air.tune(
+        Mesh(np.arange(2), np.full(2, 2), np.zeros(2), everyone, everyone, np.ones(2), nothing)
+    )
+    for number in range(1000):
+        bench.network.broadcast(0, bytes(100))
+        bench.network.broadcast(1, bytes(100))
+        bench.until(20 * number + 20)
+    assert bench.network.traffic().lost_to_airtime / 2000 == pytest.approx(0.43, abs=0.05)
