@@ -34,6 +34,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [32](32-live-floor.md) A live floor that only reads the history.
 - [33](33-excuses.md) An excuse has to hold when the decision was made.
 - [34](34-best-claim.md) Does the best claim win a merge? Not always, until a robot said its bid again.
+- [35](35-packed-views.md) Views: cheap to record, packed at rest, judged in parallel.
 
 **A real site**
 - [40](40-the-shell.md) The shell round a node, and what it costs.
@@ -46,6 +47,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [52](52-machines.md) Several machines, none of them special.
 - [53](53-growth.md) From 600 to 3,600 robots, and what would break at 10,000.
 - [54](54-bounds.md) Bounds, and why memory crept.
+- [55](55-a-machines-share.md) A world server whose work grows with its machine's share.
 
 **The yardsticks**
 - [60](60-fair-baseline.md) What the textbook algorithm needed to be a fair baseline.
