@@ -16,6 +16,7 @@ from skerry.plan import SignedPlan, SitePlan, describe
 from skerry.plan.change import check_succession
 from skerry.site.config import blaming
 from skerry.site.draft import read_draft
+from skerry.site.edits import Aisle, remove_node, set_aisle_closed, set_chute_closed
 from skerry.site.folder import SiteFolder
 from skerry.site.init import add_node
 from skerry.site.preflight import objections
@@ -35,6 +36,7 @@ _site = click.option(
     help="The folder that `skerry init` wrote.",
 )
 _ca = click.option("--ca", type=click.Path(path_type=Path), help="Trust this certificate, for TLS.")
+_aisle = click.option("--aisle", type=(int,) * 4, metavar="X1 Y1 X2 Y2", help="Two opposite corners.")
 _patience = click.option("--patience", default=20.0, show_default=True, help="Seconds to wait for stations.")
 
 
@@ -115,6 +117,43 @@ def add(kind: str, at: tuple[int, int], host: str | None, folder: SiteFolder) ->
     """Write a new node into site.toml and the map, under the next free name, and write its own file."""
     path = add_node(folder, Kind[kind.upper()], at, host)
     click.echo(f"Added {path.stem}. Next: `skerry plan apply`, and then `skerry {kind} {path}`")
+
+
+@plan.command()
+@click.argument("node")
+@_site
+def remove(node: str, folder: SiteFolder) -> None:
+    """Take a node out of site.toml and the map. Once that is applied, its name is never used again."""
+    remove_node(folder, node)
+    click.echo(f"Removed {node}. Next: `skerry plan apply`")
+
+
+@plan.command()
+@click.argument("eject", required=False)
+@_aisle
+@_site
+def close(eject: str | None, aisle: Aisle | None, folder: SiteFolder) -> None:
+    """Mark an eject station or an aisle as closed in site.toml."""
+    _set_closed(folder, eject, aisle, closed=True)
+
+
+@plan.command()
+@click.argument("eject", required=False)
+@_aisle
+@_site
+def reopen(eject: str | None, aisle: Aisle | None, folder: SiteFolder) -> None:
+    """Undo `close`."""
+    _set_closed(folder, eject, aisle, closed=False)
+
+
+def _set_closed(folder: SiteFolder, eject: str | None, aisle: Aisle | None, *, closed: bool) -> None:
+    if eject and not aisle:
+        set_chute_closed(folder, eject, closed)
+    elif aisle and not eject:
+        set_aisle_closed(folder, aisle, closed)
+    else:
+        raise BadInput("expected either an eject station or --aisle X1 Y1 X2 Y2")
+    click.echo(f"{'Closed' if closed else 'Reopened'} {eject or 'the aisle'}. Next: `skerry plan apply`")
 
 
 def _review(folder: SiteFolder, ca: Path | None, patience_s: float) -> _Review:

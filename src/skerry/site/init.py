@@ -81,12 +81,10 @@ def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | No
     node = 1 + max((other for other in used if kind_of(other) is kind), default=kind - 1)
     if node - kind >= CAPACITY[kind]:
         raise BadInput(f"the site has used all {CAPACITY[kind]} names for {kind.name.lower()}s")
-    lines = site.floor.map.read_text(encoding="ascii").splitlines()
     with blaming(site.floor.map, "--at"):
         cell, (x, y) = cell_at(floor, *at), at
-        row = lines[_MAP_HEADER_LINES + y]
-        vacant = row[x] in (".", LETTERS.get(kind)) and all(
-            t.get("at") != [x, y] for t in site.nodes.values()
+        vacant = cell not in floor.chargers and all(
+            table.get("at") != [x, y] for table in site.nodes.values()
         )
         if not floor.reachable[cell] or (kind in LETTERS and not vacant):
             raise BadInput(f"[{x}, {y}]: expected a vacant floor cell from which the stations can be reached")
@@ -94,9 +92,15 @@ def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | No
     ports = itertools.count(1 + max((address[1] for address in addresses), default=7401))
     _append(folder.draft_file, _node_table(node, at, host, ports))
     if kind in LETTERS:
-        lines[_MAP_HEADER_LINES + y] = row[:x] + LETTERS[kind] + row[x + 1 :]
-        write_file(site.floor.map, "\n".join([*lines, ""]).encode())
+        draw_on_map(site.floor.map, x, y, LETTERS[kind])
     return folder.write_node_file(node, signed.site, host, at)
+
+
+def draw_on_map(path: Path, x: int, y: int, letter: str) -> None:
+    lines = path.read_text(encoding="ascii").splitlines()
+    row = lines[_MAP_HEADER_LINES + y]
+    lines[_MAP_HEADER_LINES + y] = row[:x] + letter + row[x + 1 :]
+    write_file(path, "\n".join([*lines, ""]).encode())
 
 
 def _node_table(node: NodeId, at: tuple[int, int], host: str, ports: Iterator[int]) -> str:

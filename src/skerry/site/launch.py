@@ -46,7 +46,7 @@ from skerry.site.hardware.stand import Stand, StandBelt
 from skerry.site.logs import log_as
 from skerry.site.resolved import ResolvedConfig
 from skerry.site.robot import run_robot
-from skerry.site.udp import Address, UdpLine, bind_udp
+from skerry.site.udp import Address, UdpLine, bind_udp, cannot_listen
 
 log = logging.getLogger(__name__)
 
@@ -209,7 +209,7 @@ def _listen(address: Address) -> socket.socket:
     try:
         return socket.create_server(address)
     except OSError as error:
-        raise BadInput(f"can't listen on TCP {address[0]}:{address[1]}: {error.strerror}") from None
+        raise cannot_listen("TCP", address, error) from None
 
 
 def _checked(tls: Tls) -> tuple[Path, Path]:

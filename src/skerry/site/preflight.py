@@ -43,7 +43,7 @@ def _to_removing(node: NodeId, old: SitePlan, running: Collection[NodeId], clien
             if task := _open_task(client, inducts, _CARRIED, robot=name):
                 yield f"{name} may be carrying a parcel ({task}): `skerry drain {name}`, and wait"
         case Kind.EJECT if old.nodes[node].status is not Status.CLOSED:
-            yield f"{name} still takes tasks: first apply a plan in which it has `closed = true`"
+            yield f"{name} still takes tasks: put it back, `skerry plan close {name}`, and apply that first"
         case Kind.EJECT:
             if task := _open_task(client, inducts, _WAITING + _CARRIED, eject=name):
                 yield f"a parcel may be on its way to {name} ({task}): wait, or redirect it"

@@ -4,6 +4,7 @@ Every link may lose datagrams, so an error in sending is a loss like any other, 
 what matters. Nothing here trusts a sender's address: messages are authenticated further up.
 """
 
+import errno
 import socket
 from collections.abc import Mapping
 from contextlib import suppress
@@ -26,8 +27,17 @@ def bind_udp(address: Address) -> socket.socket:
         sock.bind(address)
     except OSError as error:
         sock.close()
-        raise BadInput(f"can't listen on UDP {address[0]}:{address[1]}: {error.strerror}") from None
+        raise cannot_listen("UDP", address, error) from None
     return sock
+
+
+def cannot_listen(protocol: str, address: Address, error: OSError) -> BadInput:
+    hints: dict[int | None, str] = {
+        errno.EADDRINUSE: " (is another copy of this node running?)",
+        errno.EADDRNOTAVAIL: " (has the plan moved this node to another machine? Then leave this copy off)",
+    }
+    hint = hints.get(error.errno, "")
+    return BadInput(f"can't listen on {protocol} {address[0]}:{address[1]}: {error.strerror}{hint}")
 
 
 class UdpInbox:

@@ -1,0 +1,57 @@
+"""Small edits of the operator's `site.toml` and map, which keep their comments. They apply nothing."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import tomlkit
+
+from skerry.hub.errors import BadInput
+from skerry.hub.floor import read_floor
+from skerry.hub.names import Kind, id_of, kind_of
+from skerry.site.config import SiteFile, read_file
+from skerry.site.draft import cell_at, read_draft
+from skerry.site.folder import SiteFolder, write_file
+from skerry.site.init import draw_on_map
+
+Aisle = tuple[int, int, int, int]
+
+
+def remove_node(folder: SiteFolder, name: str) -> None:
+    with editing(folder) as site:
+        at = _table(folder, site, name).get("at")
+        del site["nodes"][name]
+    if at is not None:
+        draw_on_map(read_file(folder.draft_file, SiteFile).floor.map, at[0], at[1], ".")
+
+
+def set_chute_closed(folder: SiteFolder, name: str, closed: bool) -> None:
+    if kind_of(id_of(name)) is not Kind.EJECT:
+        raise BadInput(f"{name}: expected an eject station. To take another node out of service, drain it")
+    with editing(folder) as site:
+        _table(folder, site, name)["closed"] = closed
+
+
+def set_aisle_closed(folder: SiteFolder, aisle: Aisle, closed: bool) -> None:
+    floor = read_floor(read_file(folder.draft_file, SiteFile).floor.map)
+    cell_at(floor, *aisle[:2]), cell_at(floor, *aisle[2:])
+    with editing(folder) as site:
+        aisles = [list(other) for other in site["floor"].get("closed", ())]
+        if not closed and list(aisle) not in aisles:
+            raise BadInput(f"{folder.draft_file}: floor.closed: has no {list(aisle)}, only {aisles}")
+        site["floor"]["closed"] = [other for other in aisles if other != list(aisle)] + [list(aisle)] * closed
+
+
+@contextmanager
+def editing(folder: SiteFolder) -> Iterator[Any]:
+    """`site.toml` as tables that can be changed. It must be valid beforehand."""
+    read_draft(folder.draft_file)
+    document = tomlkit.parse(folder.draft_file.read_text(encoding="utf-8"))
+    yield document
+    write_file(folder.draft_file, tomlkit.dumps(document).encode())
+
+
+def _table(folder: SiteFolder, site: Any, name: str) -> Any:
+    if name not in site["nodes"]:
+        raise BadInput(f"{folder.draft_file}: nodes: has no {name}")
+    return site["nodes"][name]
