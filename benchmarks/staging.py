@@ -16,12 +16,12 @@ from random import Random
 from typing import Any, NamedTuple
 
 import numpy as np
-from trials import seeds_of, tuning_of
-
 from skerry.auction.book import Book
-from skerry.auction.demand import Demand
 from skerry.auction.digest import Digest
 from skerry.auction.entry import TENTHS, Entry
+from trials import seeds_of, tuning_of
+
+from skerry.auction.demand import Demand
 from skerry.auction.notices import Notice, Notices, expecting
 from skerry.auction.plan import Plan
 from skerry.auction.tuning import Tuning

@@ -1,8 +1,8 @@
 """Runs scenarios on virtual time under several settings of the auction, and prints a line for each.
 
-    python benchmarks/trials.py scenarios/burst.toml --seeds 1-4 --drain 90 -- "" "copies=4" central
+    python benchmarks/trials.py scenarios/burst.toml --seeds 1-4 --drain 90 -- "" "repeats=1" central
 
-A setting is name=value pairs of `auction.Tuning`, or another strategy's name. Seeds are pooled.
+A setting is name=value pairs of `auction.AuctionConfig`, or another strategy's name. Seeds are pooled.
 """
 
 import argparse
@@ -13,7 +13,7 @@ from itertools import product
 from pathlib import Path
 from statistics import fmean
 
-from skerry.auction import Tuning, tuned
+from skerry.auction import AuctionConfig, tuned
 from skerry.hub.strategy import Strategy
 from skerry.judge.figures import Service
 from skerry.report import Record, record_of
@@ -22,9 +22,9 @@ from skerry.world.central import any_strategy
 from skerry.world.scenario import read_scenario
 
 
-def tuning_of(setting: str) -> Tuning:
+def tuning_of(setting: str) -> AuctionConfig:
     pairs = (pair.split("=") for pair in setting.split())
-    return Tuning(**{name: ast.literal_eval(value) for name, value in pairs})
+    return AuctionConfig.of(**{name: ast.literal_eval(value) for name, value in pairs})
 
 
 def seeds_of(text: str) -> range:

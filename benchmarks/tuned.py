@@ -14,5 +14,6 @@ from skerry.cli import main
 
 if __name__ == "__main__":
     pairs = (pair.split("=") for pair in sys.argv.pop(1).split())
-    auction.STRATEGY = auction.tuned(auction.Tuning(**{name: literal_eval(value) for name, value in pairs}))
+    settings = {name: literal_eval(value) for name, value in pairs}
+    auction.STRATEGY = auction.tuned(auction.AuctionConfig.of(**settings))
     main()

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from random import Random
 
-from skerry.auction import Tuning, tuned
+from skerry.auction import AuctionConfig, tuned
 from skerry.hub.floor import Cell, Floor, parse_floor
 from skerry.hub.names import NOBODY, Kind, NodeId
 from skerry.hub.ports import Setting
@@ -39,13 +39,13 @@ class Member:
     def now(self) -> float:
         return self.origin + self.rig.now
 
-    def send(self, frame: bytes) -> None:
+    def send(self, frame: bytes, urgent: bool = True) -> None:
         assert len(frame) <= self.mtu
         rig = self.rig
         rig.sent_bytes += len(frame)
         for other in rig.members.values():
             if other is not self and rig.hears(self.me, other.me) and rig.dice.random() >= rig.loss:
-                rig.in_flight.append((other, frame))
+                rig.in_flight.append((other, frame, urgent))
 
     def view(self, lot: int, claimant: NodeId) -> None:
         self.rig.view_changes += 1
@@ -68,11 +68,11 @@ class Member:
 
 class Rig:
     def __init__(self, loss: float = 0.0, seed: int = 1, floor: Floor = CORRIDOR, **tuning: object) -> None:
-        self.strategy = tuned(Tuning(**tuning))
+        self.strategy = tuned(AuctionConfig.of(**tuning))
         self.floor, self.loss, self.dice = floor, loss, Random(seed)
         self.hears: Callable[[NodeId, NodeId], bool] = lambda sender, hearer: True
         self.members: dict[NodeId, Member] = {}
-        self.in_flight: list[tuple[Member, bytes]] = []
+        self.in_flight: list[tuple[Member, bytes, bool]] = []
         self.tasks: dict[int, str] = {}
         self.counts: Counter[str] = Counter()
         self.now = 0.0
@@ -109,10 +109,12 @@ class Rig:
         for _ in range(round(seconds / TICK_S)):
             self.now += TICK_S
             arriving, self.in_flight = self.in_flight, []
-            for member, frame in arriving:
+            for member, frame, urgent in arriving:
                 member.inbox.append(frame)
+                if urgent:
+                    member.wake = 0.0
             for member in self.members.values():
-                if member.running and (member.inbox or member.now >= member.wake):
+                if member.running and member.now >= member.wake:
                     frames, member.inbox = member.inbox, []
                     member.wake = member.party.step(member.now, frames)
 

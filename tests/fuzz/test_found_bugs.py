@@ -6,7 +6,7 @@ Those that can be told without a world are tested beside the code that had them.
 import pytest
 
 from skerry.auction import STRATEGY
-from skerry.auction.digest import Digest
+from skerry.auction.consensus.records import RecordStore
 from skerry.fuzz.case import HASTY
 from skerry.history import MemoryWriter, events
 from skerry.hub.orders import OUTCOMES, Verdict
@@ -59,10 +59,10 @@ def test_views_in_a_long_frozen_fleet_change_no_sooner_than_a_parcel_leaves_the_
     assert 3 + 12 < history.of(events.Divert)[0].t < 45
 
 
-def test_an_entry_from_a_swept_epoch_is_answered_even_if_no_bucket_shows_the_new_epoch(monkeypatch):
-    """A bucket's digest is one byte, so one difference in 256 doesn't show. Here: that in place 0."""
-    differing = Digest.differing
-    monkeypatch.setattr(Digest, "differing", lambda *args: [b for b in differing(*args) if b] or [1])
+def test_a_new_epoch_is_learnt_even_if_at_first_no_bucket_shows_it(monkeypatch):
+    """A bucket's digest is one byte, so one difference in 256 doesn't show. Here: the first two."""
+    differing, misses = RecordStore.differing, []
+    monkeypatch.setattr(RecordStore, "differing", lambda *args: misses.pop() if misses else differing(*args))
     rig = Rig()
     station = rig.station()
     rig.robot(0, 5)
@@ -73,8 +73,9 @@ def test_an_entry_from_a_swept_epoch_is_answered_even_if_no_bucket_shows_the_new
     station.open(2, rig.members[INDUCT].now)
     rig.run(1)
     rig.split([])
+    misses[:] = [], []
     rig.run(1)
-    assert rig.agreed() == {"a": 0}
+    assert rig.agreed() == {"a": 0} and not misses
 
 
 @pytest.mark.parametrize("picked_up", [False, True])

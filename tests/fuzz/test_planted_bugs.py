@@ -4,13 +4,12 @@ Seeds are tried in order, from one that caught the bug when this was written, un
 promise in the expected way. So the test is quick while seeds keep their meaning, and right when they lose it.
 """
 
-import math
 
 import pytest
 
 from skerry.auction import STRATEGY
-from skerry.auction.book import Book
-from skerry.auction.gossip import Gossip
+from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.gossip.broadcast import Gossip
 from skerry.fuzz import run_trial
 from skerry.hub.orders import Answer, Verdict
 from skerry.hub.ports import Label
@@ -18,7 +17,7 @@ from skerry.induct import Induct
 from skerry.induct.bay import Bay
 from skerry.induct.catch_up import CatchUp
 from skerry.induct.intake import Intake
-from skerry.radio.beat import FIRST_BEAT_S
+from skerry.radio.clock import FIRST_TIME_S
 from skerry.sim.exchange import START_UNIX_S
 from skerry.sim.ports import Machinery
 
@@ -53,20 +52,20 @@ def comparing_wall_clocks(patch):
     """Leases go by each node's wall clock, in place of the beat."""
     start = Gossip.__init__
 
-    class WallBeat:
+    class WallClock:
         def __init__(self, wall):
-            self.at = lambda now: max(wall() - START_UNIX_S + FIRST_BEAT_S, 0.0)
+            self.at = lambda now: max(wall() - START_UNIX_S + FIRST_TIME_S, 0.0)
             self.catch_up = lambda heard_s, now: None
 
     def on_the_wall(self, setting, *rest):
         start(self, setting, *rest)
-        self.beat = WallBeat(setting.wall)
+        self.clock = WallClock(setting.wall)
 
     patch.setattr(Gossip, "__init__", on_the_wall)
 
 
 def a_lease_that_never_ends(patch):
-    patch.setattr(Book, "lapse", lambda self, beat_s: setattr(self, "next_lapse_s", math.inf))
+    patch.setattr(ClaimTable, "_vouched_for", lambda self, claim: True)
 
 
 def answering_from_an_old_disk(patch):

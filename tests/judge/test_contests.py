@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from skerry.auction.entry import Entry, worth_of
-from skerry.auction.gossip import Gossip
-from skerry.auction.tuning import Tuning
+from skerry.auction.config import BiddingConfig
+from skerry.auction.consensus.claim import Claim, bid_key_of
+from skerry.auction.gossip.broadcast import Gossip
 from skerry.history.events import Bid, Down, Event, Fault, Groups, Handover, Mend, Positions, Setup
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Radio, Setting
@@ -47,9 +47,9 @@ def judged(story: Story) -> Contests:
 
 
 def test_the_margin_is_the_auctions() -> None:
-    tuning = Tuning()
+    tuning = BiddingConfig()
     stated = contests.MARGIN_S, contests.HALTED_MARGIN_S, contests.MARGIN_SHARE
-    assert stated == (tuning.margin_s, tuning.narrow_margin_s, tuning.margin_share)
+    assert stated == (tuning.outbid_margin_s, tuning.halted_margin_s, tuning.margin_share)
 
 
 @pytest.mark.parametrize(("best_s", "dearer_s", "missed"), [(10, 6, 0), (10, 7, 1), (99, 11, 0), (99, 12, 1)])
@@ -136,7 +136,7 @@ def test_the_auction_gives_each_task_to_the_best_whatever_the_clocks_say(seed: i
     assert (found.missed, found.false_bids) == (0, 0)
 
 
-def with_a_clock(monkeypatch: pytest.MonkeyPatch, bug: Callable[[Entry, int], Entry]) -> Contests:
+def with_a_clock(monkeypatch: pytest.MonkeyPatch, bug: Callable[[Claim, int], Claim]) -> Contests:
     """The bug gets each claim that a robot makes, and by how many seconds the robot's wall clock is fast."""
     auction, publish = STRATEGIES[DEFAULT], Gossip.publish
     skews_s: dict[NodeId, int] = {}
@@ -145,7 +145,7 @@ def with_a_clock(monkeypatch: pytest.MonkeyPatch, bug: Callable[[Entry, int], En
         skews_s[setting.me] = round(setting.wall() - START_UNIX_S)
         return auction.bidder(setting, radio)
 
-    def planted(gossip: Gossip, entry: Entry, beat_s: float) -> None:
+    def planted(gossip: Gossip, entry: Claim, beat_s: float) -> None:
         publish(gossip, bug(entry, skews_s[entry.robot]) if entry.robot in skews_s else entry, beat_s)
 
     monkeypatch.setattr(Gossip, "publish", planted)
@@ -157,7 +157,7 @@ def test_an_auction_in_which_the_later_wall_clock_wins_is_caught(monkeypatch: py
 
 
 def test_so_is_one_whose_bids_are_times_of_arrival_on_a_wall_clock(monkeypatch: pytest.MonkeyPatch) -> None:
-    def bug(entry: Entry, skew_s: int) -> Entry:
-        return entry._replace(worth=worth_of(entry.bid_s + skew_s, 0, halted=entry.halted))
+    def bug(entry: Claim, skew_s: int) -> Claim:
+        return entry._replace(bid_key=bid_key_of(entry.bid_s + skew_s, 0, halted=entry.halted))
 
     assert with_a_clock(monkeypatch, bug).false_bids

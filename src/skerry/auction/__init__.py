@@ -1,19 +1,24 @@
-"""The default strategy: a bundle auction whose consensus is a merge. docs/auction.md has it on one page."""
+"""The default strategy: a bundle auction of the CBBA family, whose consensus is a merge.
+
+Each robot has a `bidder` and each induct station an `auctioneer`. Both keep a claim table (`consensus`) and
+exchange it by radio (`gossip`). A robot bids for the parcels that it could reach soonest (`bidding`), and
+with no parcel to fetch it drives to where the next one is likely to need it. docs/auction.md has it all.
+"""
 
 from functools import partial
 
+from skerry.auction.auctioneer import Auctioneer
 from skerry.auction.bidder import AuctionBidder
 from skerry.auction.calls import calls_for
-from skerry.auction.desk import AuctionDesk
-from skerry.auction.tuning import Tuning
+from skerry.auction.config import AuctionConfig
 from skerry.hub.strategy import Strategy
 
 
-def tuned(tuning: Tuning) -> Strategy:
-    calls_for(tuning)  # made now, so that robots forked from this process share one table
-    return Strategy("auction", partial(AuctionBidder, tuning=tuning), partial(AuctionDesk, tuning=tuning))
+def tuned(config: AuctionConfig) -> Strategy:
+    calls_for(config.rebalancing)  # made now, so that robots forked from this process share one table
+    return Strategy("auction", partial(AuctionBidder, config=config), partial(Auctioneer, config=config))
 
 
-STRATEGY = tuned(Tuning())
+STRATEGY = tuned(AuctionConfig())
 
-__all__ = ["STRATEGY", "Tuning", "tuned"]
+__all__ = ["STRATEGY", "AuctionConfig", "tuned"]

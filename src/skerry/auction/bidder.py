@@ -1,59 +1,74 @@
-"""A robot's part in the auction: it hears, reviews its plan when something calls for that, and speaks."""
+"""A robot's part in the auction: it receives, reviews its plan when something calls for that, and sends."""
 
 from collections.abc import Sequence
+from math import inf
 
-from skerry.auction.book import NEVER
-from skerry.auction.defence import defences
-from skerry.auction.diary import Diary
-from skerry.auction.entry import Entry
-from skerry.auction.gossip import Gossip
-from skerry.auction.note import read_note, write_note
-from skerry.auction.notices import found_silent
+from skerry.auction.bidding.bundle import Bundle
+from skerry.auction.config import AuctionConfig
+from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.gossip.broadcast import Gossip
+from skerry.auction.gossip.dock_sync import read_note, write_note
+from skerry.auction.notices import Notices, found_silent
 from skerry.auction.plan import Plan
-from skerry.auction.tuning import Tuning
 from skerry.hub.floor import Cell
 from skerry.hub.names import NodeId
-from skerry.hub.ports import LEASE_S, Radio, Setting
+from skerry.hub.ports import Radio, Setting
 from skerry.hub.strategy import Outlook
+from skerry.radio.clock import LAST_TIME_S
 
 _LISTEN_S = 0.5
 """After a start, so that the first bids are made on what the neighbours know."""
-_FORMER_LIFE_S = LEASE_S + 2
-"""By then every claim from before a restart has lapsed, unless it was heard and taken up again."""
+_REVIEW_S = 1.0
+"""The mean time between reviews that nothing calls for. They wait for a step, and cause none."""
 _GIVE_UP_ON_DOCK_S = 30.0
 """Longer than a station takes to restart: its line should still be there when it does."""
 _SILENCE_BROKEN_S = 15.0
 
 
 class AuctionBidder:
-    def __init__(self, setting: Setting, radio: Radio, tuning: Tuning) -> None:
+    def __init__(self, setting: Setting, radio: Radio, config: AuctionConfig) -> None:
         self.goal: NodeId | None = None
         self.charger: Cell | None = None
         self._setting = setting
-        self._gossip = gossip = Gossip(setting, radio, tuning, setting.recorder.view)
-        self._plan = Plan(setting, gossip.book, gossip.notices, gossip, tuning)
-        self._tuning = tuning
-        self._claims: list[Entry] = []
-        """As of the last review."""
-        self._diary = Diary(setting.recorder)
+        self._radio = radio
+        self._config = config
         self._outlook: Outlook | None = None
-        self._listen_until = NEVER
-        self._review_s = 0.0
-        self._chance_s = NEVER
+        self._started = inf
         self._silent_dock: NodeId | None = None
         self._silent_since = self._silent_last = 0.0
+        self._start()
+
+    def _start(self) -> None:
+        """Makes everything that holds a logical time."""
+        setting, config = self._setting, self._config
+        self._table = table = ClaimTable(setting.floor, setting.recorder.view)
+        self._adverts = adverts = Notices(setting.random)
+        self._gossip = gossip = Gossip(setting, self._radio, config.gossip, table, adverts)
+        self._bundle = Bundle(setting, table, adverts, gossip, config.bidding)
+        self._plan = Plan(setting, self._bundle, adverts, gossip, config)
+        self._review_s = self._renew_s = 0.0
+        self._bid_s = inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
-        gossip = self._gossip
-        beat_s = gossip.hear(frames, now)
-        if gossip.book.news or beat_s >= self._chance_s or beat_s >= self._review_s:
-            self._think(now, beat_s)
-        return now + min(self._review_s, self._chance_s, gossip.speak(now, beat_s)) - beat_s + 1e-6
+        logical_now_s = self._gossip.receive(frames, now)
+        bundle = self._bundle
+        if self._table.has_changes:
+            bundle.on_changes(self._table.take_changes(), logical_now_s)
+        if bundle.wants_revising(logical_now_s) or logical_now_s >= min(self._review_s, self._bid_s):
+            if logical_now_s >= LAST_TIME_S:
+                self._table.clear()
+                self._start()
+                return now
+            self._review(now, logical_now_s)
+        elif logical_now_s >= self._renew_s:
+            self._renew(now, logical_now_s)
+        due_s = min(self._bid_s, bundle.due_s, self._gossip.send(now, logical_now_s))
+        return now + due_s - logical_now_s + 1e-6
 
     def on_outlook(self, outlook: Outlook, now: float) -> None:
         before = self._outlook
         if before is None:
-            self._listen_until = now + _LISTEN_S
+            self._started = now
         elif (
             outlook.halted != before.halted or outlook.free_in_s > before.free_in_s + self._setting.handling_s
         ):
@@ -65,43 +80,38 @@ class AuctionBidder:
         self._outlook = outlook
 
     def report(self, packed: bytes, now: float) -> None:
-        """This strategy carries no status reports."""
+        self._gossip.reports.add(packed)
 
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         if induct != self._silent_dock or now > self._silent_last + _SILENCE_BROKEN_S:
             self._silent_dock, self._silent_since = induct, now
         self._silent_last = now
-        notices = self._gossip.notices
-        if now >= self._silent_since + _GIVE_UP_ON_DOCK_S and induct not in notices.silent:
+        if now >= self._silent_since + _GIVE_UP_ON_DOCK_S and induct not in self._adverts.silent:
             self._setting.recorder.count("auction_dock_given_up")
-            beat_s = self._gossip.beat.at(now)
-            self._gossip.post(found_silent(induct, notices.next_stamp(induct, beat_s)), beat_s)
+            logical_now_s = self._gossip.clock.at(now)
+            advert = found_silent(induct, self._adverts.next_stamp(induct, logical_now_s))
+            self._gossip.advertise(advert.pack(), logical_now_s)
 
     def note(self, now: float) -> bytes:
-        claims = [entry.pack() for entry in self._plan.bundle.entries()]
-        return write_note(self._gossip, self._setting.me, claims, now)
+        me = self._setting.me
+        records = self._table.heartbeats.blocks_of(me) + [claim.pack() for claim in self._bundle.claims()]
+        return write_note(me, records, self._adverts.own(me), self._gossip.clock.at(now))
 
     def on_note(self, note: bytes, now: float) -> None:
         read_note(self._gossip, note, now)
 
-    def _think(self, now: float, beat_s: float) -> None:
-        book, bundle = self._gossip.book, self._plan.bundle
-        for entry in defences(book, self._claims, self._tuning, beat_s):
-            self._setting.recorder.count("auction_claim_defended")
-            self._gossip.publish(entry, beat_s)
-        bundle.on_news(beat_s)
-        book.news.clear()
-        if self._outlook is None or now < self._listen_until:
-            self._gossip.notices.listening_since_s = beat_s
-            self._review_s = beat_s + _LISTEN_S / 4
+    def _review(self, now: float, logical_now_s: float) -> None:
+        if self._outlook is None or now < self._started + _LISTEN_S:
+            self._adverts.listening_since_s = logical_now_s
+            self._bid_s = self._review_s = logical_now_s + _LISTEN_S / 4
             return
-        if bundle.wants_revising(beat_s) or beat_s >= self._review_s:
-            self._gossip.neighbours.move_to(self._setting.floor, self._outlook.cell)
-            bundle.newborn = now < self._listen_until + _FORMER_LIFE_S
-            held = bundle.entries()
-            self._review_s = self._plan.review(self._outlook, beat_s)
-            self._claims = bundle.entries()
-            self._diary.note(held, self._claims, beat_s)
-            self.goal = self._plan.goal
-            book.news.clear()  # the robot's own bids
-        self._chance_s = bundle.next_chance_s
+        self._gossip.neighbours.move_to(self._setting.floor, self._outlook.cell)
+        self._bid_s = self._plan.review(self._outlook, logical_now_s)
+        self._review_s = logical_now_s + _REVIEW_S * (0.5 + self._setting.random.random())
+        self.goal = self._plan.goal
+        self._renew(now, logical_now_s)
+
+    def _renew(self, now: float, logical_now_s: float) -> None:
+        self._bundle.renew(logical_now_s, running_s=now - self._started)
+        self._renew_s = self._table.next_lapse_s
+        self._table.take_changes()  # the robot's own bids

@@ -15,9 +15,9 @@ from collections.abc import Sequence
 from random import Random
 from typing import NamedTuple
 
-from skerry.auction.entry import TENTHS, Entry, worth_of
+from skerry.auction.consensus.claim import TENTHS, Claim, bid_key_of
+from skerry.auction.consensus.leases import first_lease
 from skerry.hub.names import NOBODY, Kind, NodeId
-from skerry.hub.ports import LEASE_S
 
 _LAYOUT = struct.Struct(">HIHHh")
 NOTICE_BYTES = _LAYOUT.size
@@ -51,10 +51,10 @@ class Notice(NamedTuple):
     def halted(self) -> bool:
         return self.former == self.induct
 
-    def as_claim(self, parcel: Entry) -> Entry:
+    def as_claim(self, parcel: Claim) -> Claim:
         """A robot's notice is a bid for its station's next parcel, with a lease from when it was made."""
-        worth = worth_of(self.figure / _ETA_STEPS, self.stamp / TENTHS, halted=self.halted)
-        return parcel.claimed(self.node, worth, self.stamp + int(LEASE_S * TENTHS))
+        worth = bid_key_of(self.figure / _ETA_STEPS, self.stamp / TENTHS, halted=self.halted)
+        return parcel.claimed(self.node, worth, first_lease(self.stamp / TENTHS, halted=False))
 
 
 def bound_for(robot: NodeId, stamp: int, induct: NodeId, former: NodeId, eta_s: float) -> Notice:
@@ -72,7 +72,8 @@ def found_silent(induct: NodeId, stamp: int) -> Notice:
 
 
 class Notices:
-    def __init__(self) -> None:
+    def __init__(self, random: Random) -> None:
+        self._random = random
         self.packed: dict[NodeId, bytes] = {}
         self.current: set[bytes] = set()
         self.rates: dict[NodeId, float] = {}
@@ -121,6 +122,8 @@ class Notices:
 
     def merge(self, packed: bytes, beat_s: float) -> bool:
         """Says whether the notice is news that this node should pass on."""
+        if len(packed) != NOTICE_BYTES:
+            return False
         node, stamp, induct, former, figure = _LAYOUT.unpack(packed)
         held = self.packed.get(node, b"")
         stamp_s = stamp / TENTHS
@@ -152,11 +155,14 @@ class Notices:
         self.silent.discard(node)
         return node in near or roll_call or revived
 
-    def keepsakes(self, random: Random) -> list[bytes]:
+    def own(self, node: NodeId) -> bytes | None:
+        return self.packed.get(node)
+
+    def refresher(self, beat_s: float) -> list[bytes]:
         """Old notices to add to a frame: all that prices the call of one station, most often a near one."""
-        if not self._carried or random.random() > _CARRYING_SHARE:
+        if not self._carried or self._random.random() > _CARRYING_SHARE:
             return []
-        induct = self._carried[int(len(self._carried) * random.random() ** 2)]
+        induct = self._carried[int(len(self._carried) * self._random.random() ** 2)]
         heard_s = self.heard_s.get(induct, 0.0)
         line = self._lines.get(induct, {})
         nodes = [induct, *(robot for robot, (eta_s, _) in line.items() if eta_s > heard_s)]
@@ -166,7 +172,7 @@ class Notices:
         held = self.packed.get(node)
         return max(int(beat_s * TENTHS), int.from_bytes(held[2:6]) + 1 if held else 0)
 
-    def fade(self, beat_s: float) -> None:
+    def expire(self, beat_s: float) -> None:
         oldest = int((beat_s - _FADE_S) * TENTHS).to_bytes(4)
         oldest_silence = int((beat_s - _SILENCE_FADE_S) * TENTHS).to_bytes(4)
         for node, packed in [item for item in self.packed.items() if item[1][2:6] < oldest]:

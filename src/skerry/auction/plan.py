@@ -5,28 +5,32 @@ parcel has waited; fetch the parcels in the bundle; answer a call, as the last l
 and will be worked off soon. A call is always last, since nobody knows yet where its parcel will go.
 """
 
-from skerry.auction.book import Book
-from skerry.auction.bundle import Bundle
-from skerry.auction.entry import TENTHS
+from math import inf
+
+from skerry.auction.bidding.bundle import Bundle
+from skerry.auction.config import AuctionConfig
+from skerry.auction.consensus.claim import TENTHS
+from skerry.auction.gossip import Publisher
 from skerry.auction.notices import RENEW_S, Notices, bound_for
 from skerry.auction.staging import Staging
 from skerry.auction.trips import Trips, nearest
-from skerry.auction.tuning import Tuning
-from skerry.auction.voice import Voice
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Setting
 from skerry.hub.strategy import Outlook
 
-_REVIEW_S = 1.0
 _CALL_REVIEW_S = 4.0
 _ETA_SLIP_S = 3.0
 _BUSY_PATIENCE_S = 240.0
 
 
 class Plan:
-    def __init__(self, setting: Setting, book: Book, notices: Notices, voice: Voice, tuning: Tuning) -> None:
+    def __init__(
+        self, setting: Setting, bundle: Bundle, notices: Notices, voice: Publisher, config: AuctionConfig
+    ) -> None:
+        tuning = config.rebalancing
+        self._approach_s = config.bidding.approach_s
         self.goal: NodeId | None = None
-        self.bundle = Bundle(setting, book, notices, voice, tuning)
+        self.bundle = bundle
         self._staging = Staging(setting, notices, tuning)
         self._setting = setting
         self._notices = notices
@@ -43,7 +47,7 @@ class Plan:
         self._repost_s = 0.0
 
     def review(self, outlook: Outlook, beat_s: float) -> float:
-        """Decides anew, and says when to be called again."""
+        """Decides anew, and returns the time of a bid that is not due yet."""
         setting = self._setting
         floor = setting.floor
         trips = Trips(floor, outlook.free_cell, outlook.free_in_s, outlook.speed_m_s, setting.handling_s)
@@ -61,13 +65,13 @@ class Plan:
             self._notices.move_near(nearest(floor, outlook.cell, self._tuning.reach), beat_s)
             self._searching = self._search(trips, beat_s)
 
-        again_s = beat_s + self._about(_REVIEW_S)
+        again_s = inf
         if not outlook.available or self._searching is not None:
-            self.bundle.give_up(beat_s)
+            self.bundle.withdraw_all(beat_s)
             self.goal = self._searching if outlook.available else None
         else:
             again_s = min(again_s, self.bundle.revise(trips, self._shunned, beat_s, halted=outlook.halted))
-            if parcels := self.bundle.entries():
+            if parcels := self.bundle.claims():
                 self.goal = parcels[0].induct
             elif not self._tuning.calls or outlook.free_in_s > self._tuning.commit_s:
                 self.goal = None
@@ -84,8 +88,8 @@ class Plan:
             return None if overtaken else sought
         if trips.free_in_s > self._setting.handling_s:
             return None
-        parcels = self.bundle.entries()
-        if parcels and trips.cost_s(parcels[0].induct) <= self._tuning.approach_s:
+        parcels = self.bundle.claims()
+        if parcels and trips.cost_s(parcels[0].induct) <= self._approach_s:
             return None
         # Where the hall is in pieces most stations are unheard and well served, so robots in work stay at it.
         patience_s = max(0.0, _BUSY_PATIENCE_S - 2 * (beat_s - self._busy_s))
@@ -112,6 +116,7 @@ class Plan:
                 return
         me = self._setting.me
         former = self._posted_induct if standing or induct != self._posted_induct else NOBODY
-        self._voice.post(bound_for(me, self._notices.next_stamp(me, beat_s), induct, former, eta_s), beat_s)
+        notice = bound_for(me, self._notices.next_stamp(me, beat_s), induct, former, eta_s)
+        self._voice.advertise(notice.pack(), beat_s)
         self._posted_induct, self._posted_eta_s, self._posted_standing = induct, eta_s, standing
         self._repost_s = beat_s + RENEW_S * (0.75 + 0.25 * self._setting.random.random())

@@ -1,6 +1,6 @@
 """How long a robot needs to reach each induct station, from where and when it is next free."""
 
-from skerry.auction.entry import Entry
+from skerry.auction.consensus.claim import Claim
 from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind, NodeId
 
@@ -23,7 +23,7 @@ class Trips:
     def cost_s(self, induct: NodeId) -> float:
         return self.free_in_s + self._steps[induct - _FIRST_INDUCT] * self._step_s
 
-    def after(self, parcel: Entry) -> "Trips":
+    def after(self, parcel: Claim) -> "Trips":
         """The same, once this parcel too has been fetched and delivered."""
         eject = self._floor.cell_of(parcel.eject)
         carry_s = self._floor.induct_m(eject, parcel.induct) / self._speed_m_s

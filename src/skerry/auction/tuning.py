@@ -5,31 +5,6 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True, slots=True)
 class Tuning:
-    # The bundle.
-    bundle: int = 2
-    release_tail: bool = False
-    """Whether losing a lot gives up the later ones, as in CBBA, instead of pricing them anew."""
-    margin_s: float = 24.0
-    narrow_margin_s: float = 6.0
-    margin_share: float = 0.1
-    """A claim is outbid only by the margin, or by this share of its cost if that is more."""
-    aging: float = 0.3
-    """Each second that a parcel has waited is worth this many seconds of driving."""
-    inherit: bool = True
-    """Whether a new parcel is listed with the bid of the robot whose call it answers."""
-    backoff_s: float = 0.2
-    """The wait before a bid from outside a station's line grows with the cost, up to this."""
-    patience_s: float = 0.2
-    """How long a parcel is left to the robots ahead in its station's line."""
-    settle_s: float = 1.0
-    """How long a new claim is left in peace, so that the hall hears one name at a time."""
-    storm: float = 50.0
-    """No claim is traded while more than this many have changed hands in the last half second."""
-    stale_s: float = 4.0
-    """Only a station's line bids for parcels last heard of longer ago. The rest is left to its calls."""
-    approach_s: float = 9.0
-    """This near to the dock, robots trade parcels so that the oldest leaves first."""
-
     # Calls.
     calls: bool = True
     commit_s: float = 65.0
@@ -54,24 +29,3 @@ class Tuning:
     """Waiting counts double for a parcel that has already waited this long: the tail is what matters."""
     memory_s: float = 150.0
     """The time constant of a station's moving average."""
-
-    # Gossip.
-    beacon_s: float = 0.2
-    haste: float = 5.0
-    stirred: float = 10.0
-    """Beacons come twice as often when this many claims have just changed hands; at most `haste` times."""
-    copies: float = 5.0
-    """Neighbours repeat a change so that each node can expect to be sent it this many times."""
-    voices: int = 3
-    """How many of the nodes on one spot pass news on."""
-    lonely: int = 3
-    """No node keeps quiet beside one that has fewer neighbours than this to hear news from."""
-    carry: int = 8
-    """In a hall in pieces, a node with this many neighbours or fewer repeats old notices."""
-    roll_gap_s: float = 0.06
-    """Frames that are sent only for the roll are this far apart, so that answers gather on their way."""
-    ask_gap_s: float = 0.04
-    ask_share: float = 0.2
-    """Inventories are at least this far apart, and take at most this much of a node's share of the air."""
-    airtime_share: float = 0.75
-    repair: bool = True

@@ -53,7 +53,7 @@ class Peer:
     def hear(self, frames: Sequence[bytes], now: float) -> None:
         for book in self.books.values():
             book.expire(now)
-        for sender, payload in self._transceiver.hear(frames, now):
+        for sender, payload, _ in self._transceiver.receive(frames, now):
             self._heard.add(sender)
             self.read(sender, payload, now)
         if now >= self._census_at:

@@ -1,4 +1,4 @@
-"""The roll: its laws, and what it may and may not keep alive."""
+"""Heartbeats: their laws, and what they may and may not keep alive."""
 
 from collections.abc import Iterable
 
@@ -6,10 +6,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from skerry.auction.book import Book
-from skerry.auction.digest import Digest
-from skerry.auction.entry import TENTHS, Entry, worth_of
-from skerry.auction.roll import CALL_S, Roll
+from skerry.auction.consensus.claim import Claim, bid_key_of
+from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.consensus.leases import INTERVAL_S, interval_at
 from skerry.hub.ports import LEASE_S
 from tests.auction.rig import CORRIDOR, EJECT, INDUCT, OTHER_INDUCT, Member, Rig
 from tests.auction.test_stories import hall
@@ -18,48 +17,50 @@ NOW_S = 300.0
 ROBOTS = (0, 1, 255, 256, 599)
 
 
-def answer(robot: int, calls_ago: int) -> bytes:
-    roll = Roll()
-    roll.advance(NOW_S - calls_ago * CALL_S)
-    return roll.answer(robot)
+def empty_table() -> ClaimTable:
+    return ClaimTable(CORRIDOR, lambda task_key, robot: None)
 
 
-answers = st.lists(st.builds(answer, st.sampled_from(ROBOTS), st.integers(-1, 4)), max_size=10)
+def heartbeat(robot: int, intervals_ago: int) -> bytes:
+    table = empty_table()
+    table.advance(NOW_S - intervals_ago * INTERVAL_S)
+    return table.heartbeats.heartbeat(robot)
 
 
-def roll_of(*parts: Iterable[bytes]) -> Roll:
-    roll = Roll()
-    roll.advance(NOW_S)
+heartbeats = st.lists(st.builds(heartbeat, st.sampled_from(ROBOTS), st.integers(-1, 4)), max_size=10)
+
+
+def table_of(*parts: Iterable[bytes]) -> ClaimTable:
+    table = empty_table()
     for part in parts:
-        for page in part:
-            roll.merge(page, NOW_S)
-    return roll
+        table.merge(part, NOW_S)
+    return table
 
 
-def state(roll: Roll) -> tuple[object, ...]:
-    vouched = [roll.vouches_for(robot, halted=halted) for robot in ROBOTS for halted in (False, True)]
-    return roll.pages, roll.digest, vouched
+def state(table: ClaimTable) -> tuple[object, ...]:
+    vouched = [
+        table.heartbeats.vouches_for(robot, halted=halted) for robot in ROBOTS for halted in (False, True)
+    ]
+    return table.store.by_key, table.store.digest, vouched
 
 
-@given(answers, answers, answers)
+@given(heartbeats, heartbeats, heartbeats)
 def test_merging_is_commutative_associative_and_idempotent(
     a: list[bytes], b: list[bytes], c: list[bytes]
 ) -> None:
-    whole = state(roll_of(a, b, c))
-    assert whole == state(roll_of(c[::-1], b, a, a))
-    assert whole == state(roll_of(a, roll_of(b, c).pages.values()))
+    whole = state(table_of(a, b, c))
+    assert whole == state(table_of(c[::-1], b, a, a))
+    assert whole == state(table_of(a, table_of(b, c).store.by_key.values()))
 
 
-@given(answers, st.floats(0, 2 * LEASE_S))
+@given(heartbeats, st.floats(0, 2 * LEASE_S))
 def test_time_passes_alike_for_those_who_heard_early_and_late(a: list[bytes], later_s: float) -> None:
-    early, late = roll_of(a), Roll()
-    pages = list(early.pages.values())
-    for roll in (early, late):
-        roll.advance(NOW_S + later_s)
-        for page in pages:
-            roll.merge(page, NOW_S + later_s)
+    early, late = table_of(a), empty_table()
+    blocks = list(early.store.by_key.values())
+    for table in (early, late):
+        table.merge(blocks, NOW_S + later_s)
     assert state(early) == state(late)
-    assert later_s < LEASE_S or state(early) == state(Roll())
+    assert later_s < LEASE_S or state(early) == state(empty_table())
 
 
 def test_keeping_many_claims_costs_no_more_than_keeping_few() -> None:
@@ -89,8 +90,8 @@ def test_claims_last_at_the_far_end_of_a_chain_of_bad_links(seed: int) -> None:
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_claims_last_where_a_frame_holds_one_page(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
-    """Each difference began again at the oldest page, so the newest was never sent."""
+def test_claims_last_where_a_frame_holds_few_records(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Each difference once began again at the oldest block, so that the newest was never sent."""
     monkeypatch.setattr(Member, "mtu", 128)
     rig, chain = Rig(loss=0.2, seed=seed), [INDUCT, 0, 300, 599, 1, 301, 598]
     rig.station()
@@ -105,7 +106,7 @@ def test_claims_last_where_a_frame_holds_one_page(seed: int, monkeypatch: pytest
     assert (len(rig.agreed()), rig.view_changes) == (12, changes)
 
 
-def test_a_newcomer_learns_a_claim_that_only_the_roll_keeps_alive() -> None:
+def test_a_newcomer_learns_a_claim_that_only_heartbeats_keep_alive() -> None:
     rig = hall(10)
     rig.offer("a")
     rig.run(3 * LEASE_S)
@@ -115,22 +116,24 @@ def test_a_newcomer_learns_a_claim_that_only_the_roll_keeps_alive() -> None:
 
 
 @pytest.mark.parametrize(("halted", "lasts"), [(False, range(18, 22)), (True, [60])])
-def test_the_roll_does_not_vouch_for_a_robot_that_is_long_overdue(halted: bool, lasts: list[int]) -> None:
+def test_no_heartbeat_vouches_for_a_robot_that_is_long_overdue(halted: bool, lasts: list[int]) -> None:
     """It goes on answering for other claims, and never learns that its withdrawal of this one was lost."""
-    book = Book(CORRIDOR, Digest(), lambda lot, robot: None)
-    parcel = Entry(INDUCT, 0, 1, 1, eject=EJECT)
-    book.merge(parcel.claimed(7, worth_of(10, NOW_S, halted=halted), int(NOW_S + 5) * TENTHS).pack(), NOW_S)
+    table = empty_table()
+    parcel = Claim(INDUCT, 0, 1, 1, eject=EJECT)
+    table.merge(
+        [parcel.claimed(7, bid_key_of(10, NOW_S, halted=halted), interval_at(NOW_S + 6)).pack()], NOW_S
+    )
     seconds = 0
-    while seconds < 60 and book.parcel(parcel.key) != parcel:
+    while seconds < 60 and table.parcel(parcel.key) != parcel:
         seconds += 1
-        book.lapse(NOW_S + seconds)
-        book.roll.merge(book.roll.answer(7), NOW_S + seconds)
+        table.advance(NOW_S + seconds)
+        table.merge([table.heartbeats.heartbeat(7)], NOW_S + seconds)
     assert seconds in lasts
 
 
 @pytest.mark.parametrize("claimed_s", range(1, 7))
 @pytest.mark.parametrize("halted", [False, True])
-def test_a_new_life_renews_no_claim_that_it_has_not_heard_of(halted: bool, claimed_s: int) -> None:
+def test_a_new_incarnation_renews_no_claim_that_it_has_not_heard_of(halted: bool, claimed_s: int) -> None:
     rig = Rig()
     rig.station()
     rig.station(OTHER_INDUCT)
@@ -151,7 +154,7 @@ def test_a_new_life_renews_no_claim_that_it_has_not_heard_of(halted: bool, claim
 
 def test_a_driving_robot_bids_once() -> None:
     rig = hall(95, halted=False)
-    book = rig.members[INDUCT].party._gossip.book
+    table = rig.members[INDUCT].party._table
 
     def drive(cells: range) -> None:
         for cell in cells:
@@ -161,9 +164,9 @@ def test_a_driving_robot_bids_once() -> None:
     drive(range(95, 80, -1))  # just after its start it renews each claim by itself
     rig.offer("a")
     drive(range(80, 78, -1))
-    listed = dict(book.packed)
+    listed = dict(table.listings[INDUCT].parcels)
     drive(range(78, 20, -1))
-    assert (book.packed, rig.agreed()) == (listed, {"a": 0})
+    assert (table.listings[INDUCT].parcels, rig.agreed()) == (listed, {"a": 0})
 
 
 def test_a_lonely_robot_is_not_left_to_a_quiet_neighbour() -> None:

@@ -1,0 +1,336 @@
+"""An induct station's part in the auction: it lists its parcels, says what it expects, and relays.
+
+A parcel that finds a robot ready at a free dock is never listed: it is gone before the fleet could hear of
+it. Every other gets the lowest free slot, until it leaves. Only the station raises a slot's version. If it
+hears of a version that it didn't make, that is from before a restart, and it lists everything in a new epoch.
+If that keeps happening, there is a second live copy of the station, and it waits longer each time.
+
+A new epoch removes the fleet's claims on the old one, and the views of a fleet that has long stood still must
+not change. So a station that recovers late, in an emergency stop, opens when a robot can drive again or a
+parcel comes or goes. Nothing could be fetched before that anyway. A new rank waits for the robots likewise.
+"""
+
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import chain
+from math import inf
+
+from skerry.auction.config import AuctionConfig
+from skerry.auction.consensus.claim import LAST_COUNT, SLOTS, TENTHS, UNBEATABLE, Claim
+from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.consensus.leases import interval_at
+from skerry.auction.demand import Demand
+from skerry.auction.gossip.broadcast import Gossip
+from skerry.auction.gossip.dock_sync import read_note, write_note
+from skerry.auction.notices import RENEW_S, Notice, Notices, expecting
+from skerry.auction.trips import nearest
+from skerry.hub.names import NOBODY, NodeId
+from skerry.hub.ports import Radio, Setting
+from skerry.radio.clock import LAST_TIME_S
+
+_UNLISTED = 1 << 56
+"""Marks the task key of a parcel that is awarded before it is listed: only the station ever names it."""
+_UNLISTED_AWARD_S = 0.05
+_COUNT_EVERY_S = 0.5
+_WAITING_NEWS_GAP_S = 2.0
+_LATE_NOTE_S = 4.0
+_MOST_LATE = 64
+_FRESH_BID_S = 7.0
+"""What is left of an older bid's lease is too short to renew it in."""
+_INCARNATIONS_APART = 8
+"""An incarnation keeps to epochs that leave the same remainder as its ledger's. Otherwise the next one, which
+knows nothing of them, could begin in one of them and give its task keys to other parcels."""
+_LONGEST_EPOCH_GAP_S = 30.0
+_JUST_STARTED_S = 5.0
+"""The station's return is itself news for this long, so it may open even if the fleet stands still."""
+_ALL_REPORTS_BYTES = 1 << 16
+
+
+@dataclass(slots=True)
+class _Parcel:
+    eject: NodeId
+    rank_s: float
+    listed: Claim | None = None
+    awarded: NodeId | None = None
+    unlisted_key: int | None = None
+    reranked: bool = False  # since it was listed
+
+
+class Auctioneer:
+    def __init__(self, setting: Setting, radio: Radio, config: AuctionConfig) -> None:
+        self._setting = setting
+        self._radio = radio
+        self._config = config
+        self._me = setting.me
+        self._recorder = setting.recorder
+        self._near = nearest(setting.floor, setting.floor.cell_of(setting.me), config.rebalancing.reach)
+        self._demand: Demand | None = None
+        self._started = inf
+        self._opening = False
+        """The ledger is ready, and its epoch is to begin once the fleet stirs."""
+        self._deferring = False
+        """An opening or a new rank waits for the fleet to stir."""
+        self._ledger_epoch = 0
+        self._epoch = 0
+        self._epoch_at = inf
+        """When to begin a new epoch, after this one was overtaken. Nothing is listed meanwhile."""
+        self._overtaken_at = -inf
+        self._epoch_gap_s = 0.0
+        self._slots: list[Claim] = []
+        """What this station last wrote in each slot."""
+        self._parcels: dict[str, _Parcel] = {}
+        self._list_at = inf
+        self._unlisted_until = 0.0
+        self._loaded: deque[NodeId] = deque(maxlen=2 * setting.equipment.berths)
+        """The last robots served, whose adverts may not say so yet."""
+        self._late: deque[NodeId] = deque(maxlen=_MOST_LATE)
+        """Robots whose last word was long on its way: they may have crashed a lease ago."""
+        self._any_closed = False
+        self._awards = setting.random.getrandbits(32)
+        self._posted = -inf
+        self._post_at = inf
+        self._start()
+
+    def _start(self) -> None:
+        """Makes everything that holds a logical time."""
+        setting = self._setting
+        self._table = ClaimTable(setting.floor, setting.recorder.view)
+        self._adverts = Notices(setting.random)
+        self._gossip = Gossip(setting, self._radio, self._config.gossip, self._table, self._adverts)
+        self._gossip.neighbours.move_to(setting.floor, setting.floor.cell_of(setting.me))
+
+    def open(self, epoch: int, now: float) -> None:
+        self._ledger_epoch, self._opening = epoch, True
+        late = self._demand is None and now >= self._started + _JUST_STARTED_S
+        if late and self._fleet_stands(self._gossip.clock.at(now)):
+            self._recorder.count("auction_opening_put_off")
+            self._deferring = True
+        else:
+            self._open_if_put_off(now)
+
+    def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
+        logical_now_s = self._gossip.clock.at(now)
+        parcel = self._parcels.get(task)
+        if fresh:
+            self._open_if_put_off(now)
+        if parcel is None:
+            if self._any_closed and not fresh:
+                # An island may still have it in its old slot, and no view may hold a parcel twice.
+                self._begin_epoch(logical_now_s)
+            self._parcels[task] = _Parcel(eject, rank_s)
+        elif parcel.awarded is None and parcel.rank_s != rank_s and self._fleet_stands(logical_now_s):
+            parcel.rank_s, parcel.reranked, self._deferring = rank_s, True, True
+        elif parcel.awarded is not None or parcel.rank_s != rank_s:
+            self._end_unlisted_award(parcel)
+            parcel.awarded, parcel.rank_s = None, rank_s
+            if parcel.listed is not None:
+                self._put_up(task, parcel.listed, now)
+        self._list_at = min(self._list_at, now)
+        if fresh and self._demand is not None:
+            self._demand.arrive(now)
+
+    def close(self, task: str, now: float) -> None:
+        if (parcel := self._parcels.pop(task, None)) is None:
+            return
+        self._open_if_put_off(now)
+        self._end_unlisted_award(parcel)
+        if parcel.listed is not None and parcel.listed.epoch == self._epoch:
+            self._write(Claim(*parcel.listed[:3], parcel.listed.slot_version + 1), self._gossip.clock.at(now))
+            self._any_closed = True
+            self._list_at = min(self._list_at, now)
+
+    def claimant(self, task: str) -> NodeId | None:
+        if (parcel := self._parcels.get(task)) is None:
+            return None
+        if parcel.listed is None:
+            return parcel.awarded
+        claim = self._table.parcel(parcel.listed.key)
+        return claim.robot if claim and claim.robot != NOBODY else None
+
+    def take_reports(self) -> list[bytes]:
+        return self._gossip.reports.take(_ALL_REPORTS_BYTES, inf)
+
+    def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
+        """The first parcel in order goes: to its claimant if that is here, else to the robot here that has
+        the least to lose. So a claimant that has stopped, or is late, holds up nothing."""
+        ready = [robot for robot in ready if robot not in self._late]
+        if not ready or not self._parcels:
+            return None
+        self._open_if_put_off(now)
+        tasks = sorted(self._parcels, key=lambda task: self._parcels[task].rank_s)
+        claimants = [self.claimant(task) for task in tasks]
+        if (robot := claimants[0]) is None or robot not in ready:
+            robot = max(ready, key=lambda robot: claimants.index(robot) if robot in claimants else len(tasks))
+        task = tasks[0]
+        parcel = self._parcels[task]
+        self._end_unlisted_award(parcel)
+        parcel.awarded = robot
+        self._loaded.append(robot)
+        if parcel.listed is not None:
+            self._name_winner(parcel.listed, robot, self._gossip.clock.at(now))
+        else:
+            self._awards += 1
+            parcel.unlisted_key = _UNLISTED | self._me << 40 | self._awards
+            self._recorder.lot(parcel.unlisted_key, task)
+            self._recorder.view(parcel.unlisted_key, robot)
+            self._unlisted_until = now + _UNLISTED_AWARD_S
+        return task, robot
+
+    def note(self, now: float) -> bytes:
+        held = self._table.store.by_key
+        records = [held[claim.key] for claim in self._slots if claim.key in held]
+        return write_note(self._me, records, self._adverts.own(self._me), self._gossip.clock.at(now))
+
+    def on_note(self, note: bytes, now: float) -> None:
+        if written := read_note(self._gossip, note, now):
+            robot, written_s = written
+            if written_s < self._gossip.clock.at(now) - _LATE_NOTE_S:
+                self._late.append(robot)
+            elif robot in self._late:
+                self._late = deque([other for other in self._late if other != robot], _MOST_LATE)
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        logical_now_s = self._gossip.receive(frames, now)
+        if logical_now_s >= LAST_TIME_S:
+            self._table.clear()
+            self._start()
+            self._unlist(until=now)
+            return now
+        if self._deferring and not self._fleet_stands(logical_now_s):
+            self._resume(now)
+        changes = self._table.take_changes()
+        if self._demand is None:
+            self._started = min(self._started, now)
+            self._list_at = self._epoch_at = inf
+        else:
+            if self._epoch_at == inf and any(c.induct == self._me and self._is_foreign(c) for c in changes):
+                self._on_overtaken(now)
+            if now >= self._epoch_at:
+                self._begin_epoch(logical_now_s)
+            if now >= self._list_at:
+                self._list(now, logical_now_s)
+            if now >= self._post_at:
+                self._post(self._demand.rate(now), now, logical_now_s)
+        # What is not urgent waits for the step that the next beacon brings.
+        return min(self._list_at, now + self._gossip.send(now, logical_now_s) - logical_now_s + 1e-6)
+
+    def _resume(self, now: float) -> None:
+        self._deferring = False
+        self._open_if_put_off(now)
+        for task, parcel in self._parcels.items():
+            if parcel.reranked and parcel.listed is not None and parcel.awarded is None:
+                self._put_up(task, parcel.listed, now)
+
+    def _open_if_put_off(self, now: float) -> None:
+        if self._opening:
+            self._demand = self._demand or Demand(self._config.rebalancing, now)
+            self._post_at = now
+            self._begin_epoch(self._gossip.clock.at(now))
+            self._opening = False
+
+    def _fleet_stands(self, logical_now_s: float) -> bool:
+        """Whether there is word of robots, and all of it says that they are halted."""
+        claims = (claim for listing in self._table.listings.values() for claim in listing.parcels.values())
+        halted = [claim.halted for claim in claims if claim.robot != NOBODY]
+        halted += [notice.halted for notice in self._adverts.of_robots(logical_now_s)]
+        return bool(halted) and all(halted)
+
+    def _post(self, rate: float, now: float, logical_now_s: float) -> None:
+        """Counts the stock, and says so if it has changed or has not been said for a while."""
+        gossip, adverts = self._gossip, self._adverts
+        self._post_at = now + _COUNT_EVERY_S
+        stock = adverts.at_dock(self._me, logical_now_s) - len(self._parcels)
+        gap_s = _WAITING_NEWS_GAP_S if self._parcels else RENEW_S
+        if stock == adverts.stocks.get(self._me) and now < self._posted + gap_s:
+            return
+        self._posted = now
+        adverts.move_near(self._near, logical_now_s)
+        advert = expecting(self._me, adverts.next_stamp(self._me, logical_now_s), rate, stock)
+        gossip.advertise(advert.pack(), logical_now_s)
+        if not gossip.neighbours.count:
+            # If it is deaf, it is heard, so nobody comes to look, but it can't hear what they lack.
+            gossip.resend(claim.key for claim in self._slots if claim.eject != NOBODY)
+
+    def _is_foreign(self, claim: Claim) -> bool:
+        if claim.epoch != self._epoch or claim.slot >= len(self._slots):
+            return claim.epoch >= self._epoch
+        mine = self._slots[claim.slot]
+        return claim.slot_version >= mine.slot_version and claim.unclaimed() != mine
+
+    def _on_overtaken(self, now: float) -> None:
+        self._recorder.count("auction_epoch_overtaken")
+        if now > self._overtaken_at + 3 * _LONGEST_EPOCH_GAP_S:
+            self._epoch_gap_s = 0.0
+        elif self._epoch_gap_s < _LONGEST_EPOCH_GAP_S <= 2 * self._epoch_gap_s + 0.1:
+            self._recorder.event("second_copy_on_radio", remedy="stop the other process that has this name")
+        self._unlist(until=now + self._epoch_gap_s)
+        self._overtaken_at, self._epoch_gap_s = now, min(_LONGEST_EPOCH_GAP_S, 2 * self._epoch_gap_s + 0.1)
+
+    def _unlist(self, *, until: float) -> None:
+        """Forgets its slots. The dock is served as ever, since an award needs no listing."""
+        self._slots, self._any_closed, self._epoch_at = [], False, until
+        for parcel in self._parcels.values():
+            parcel.listed = None
+
+    def _begin_epoch(self, logical_now_s: float) -> None:
+        least = max(min(self._ledger_epoch, LAST_COUNT // 2), self._table.epochs.get(self._me, 0) + 1)
+        self._epoch = min(LAST_COUNT, least + (self._ledger_epoch - least) % _INCARNATIONS_APART)
+        self._unlist(until=inf)
+        if least <= LAST_COUNT:
+            # Even with nothing to list, the fleet has to hear that the last epoch is over.
+            self._write(Claim(self._me, 0, self._epoch, 0), logical_now_s)
+            self._list_at = -inf
+
+    def _list(self, now: float, logical_now_s: float) -> None:
+        if any(claim.slot_version >= LAST_COUNT - SLOTS for claim in self._slots):
+            self._begin_epoch(logical_now_s)
+        self._list_at = inf
+        if not self._slots:  # it has no epoch
+            return
+        unused = (Claim(self._me, slot, self._epoch, 0) for slot in range(len(self._slots), SLOTS))
+        free = chain([claim for claim in self._slots if claim.eject == NOBODY], unused)
+        for task, parcel in sorted(self._parcels.items(), key=lambda item: item[1].rank_s):
+            if parcel.unlisted_key is not None and now < self._unlisted_until:
+                self._list_at = self._unlisted_until
+            elif parcel.listed is None and (slot := next(free, None)) is not None:
+                self._put_up(task, slot, now)
+
+    def _put_up(self, task: str, slot: Claim, now: float) -> None:
+        parcel, logical_now_s = self._parcels[task], self._gossip.clock.at(now)
+        self._end_unlisted_award(parcel)
+        rank = max(0, int((logical_now_s + parcel.rank_s - now) * TENTHS))
+        parcel.reranked = False
+        parcel.listed = slot._replace(slot_version=slot.slot_version + 1, eject=parcel.eject, rank=rank)
+        self._recorder.lot(parcel.listed.task_key, task)
+        self._write(parcel.listed, logical_now_s)
+        if parcel.awarded is not None:
+            self._name_winner(parcel.listed, parcel.awarded, logical_now_s)
+        elif self._config.bidding.list_with_bid and (bid := self._next_inbound(logical_now_s)) is not None:
+            self._gossip.publish(bid.as_claim(parcel.listed), logical_now_s)
+
+    def _next_inbound(self, logical_now_s: float) -> Notice | None:
+        """The first robot that is bound for this station and has no parcel yet. Its bid goes out with the
+        parcel, so the fleet hears one change instead of an offer and a scramble."""
+        listing = self._table.listings.get(self._me)
+        taken = {claim.robot for claim in listing.parcels.values()} if listing else set()
+        for _, robot in self._adverts.line(self._me, logical_now_s):
+            bid = self._adverts.of(robot)
+            fresh = bid.stamp / TENTHS > logical_now_s - _FRESH_BID_S
+            if fresh and robot not in taken and robot not in self._loaded:
+                return bid
+        return None
+
+    def _name_winner(self, listed: Claim, robot: NodeId, logical_now_s: float) -> None:
+        """Enters the bid that a robot makes by standing at the dock, in a round that none can follow."""
+        claim = listed.claimed(robot, UNBEATABLE, interval_at(logical_now_s) + 2)
+        self._gossip.publish(claim._replace(round=LAST_COUNT), logical_now_s)
+
+    def _end_unlisted_award(self, parcel: _Parcel) -> None:
+        if parcel.unlisted_key is not None:
+            self._recorder.view(parcel.unlisted_key, NOBODY)
+            parcel.unlisted_key = None
+
+    def _write(self, claim: Claim, logical_now_s: float) -> None:
+        self._slots[claim.slot : claim.slot + 1] = [claim]
+        self._gossip.publish(claim, logical_now_s)

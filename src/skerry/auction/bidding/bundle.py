@@ -1,0 +1,205 @@
+"""A robot's ordered bundle of parcels, built greedily from the claim table, and the claims that go with it.
+
+A bid is the time that the robot needs to reach the dock, after everything earlier in its bundle. So later
+bids are always dearer than earlier ones, which is the condition under which CBBA converges. Unlike in CBBA,
+losing a parcel releases nothing: those after it have only come nearer, and are priced anew. That is what
+keeps one lost parcel from setting off a cascade.
+"""
+
+from collections.abc import Collection, Sequence
+from math import inf
+
+from skerry.auction.bidding.damping import Damping
+from skerry.auction.bidding.selection import Selection
+from skerry.auction.config import BiddingConfig
+from skerry.auction.consensus.claim import Claim, bid_key_of
+from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.consensus.leases import INTERVAL_S, first_lease
+from skerry.auction.gossip import Publisher
+from skerry.auction.notices import Notices
+from skerry.auction.trips import Trips
+from skerry.hub.names import NOBODY, NodeId
+from skerry.hub.ports import LEASE_S, Setting
+
+_GAIN_S = 6.0
+_SLIP_S = 3.0
+"""A bid is restated at once if it has gained the first, and once an interval if it is out by the second."""
+_FORMER_INCARNATION_S = LEASE_S + 2
+"""By then every claim from before a restart has lapsed, unless it was heard and taken up again."""
+
+
+class Bundle:
+    def __init__(
+        self,
+        setting: Setting,
+        table: ClaimTable,
+        adverts: Notices,
+        publisher: Publisher,
+        config: BiddingConfig,
+    ) -> None:
+        self.due_s = inf
+        """When the bundle should next be revised for a parcel's sake."""
+        self._me = setting.me
+        self._recorder = setting.recorder
+        self._table = table
+        self._adverts = adverts
+        self._publisher = publisher
+        self._config = config
+        self._damping = Damping(config)
+        self._selection = Selection(setting, table, adverts, self._damping, config)
+        self._claims: dict[bytes, Claim] = {}
+        """In order, by slot, as the robot last made or found them."""
+        self._stated_s: dict[bytes, float] = {}
+        self._legs: list[Trips] = []
+        """The times to each station before the first parcel, after it, after the second, and so on."""
+        self._chances: dict[NodeId, float] = {}
+        """The stations with an unclaimed parcel that may be worth a bid, and from when."""
+        self._changed = False
+        """Whether the robot has lost a claim, or been given one, since the last revision."""
+
+    def claims(self) -> list[Claim]:
+        parcels = map(self._table.parcel, self._claims)
+        return [claim for claim in parcels if claim is not None and claim.robot == self._me]
+
+    def on_changes(self, changes: Sequence[Claim], logical_now_s: float) -> None:
+        """Looks through what has changed in the table for claims won and lost, and for unclaimed parcels."""
+        self._damping.observe(self._table.renamings, logical_now_s)
+        for key, mine in self._claims.items():
+            if (held := self._table.parcel(key)) is None or held.robot != self._me:
+                self._reassert(mine, held, logical_now_s)
+                self._changed = True
+        opened = set()
+        for claim in changes:
+            if claim.robot == self._me:
+                if claim.key not in self._claims:  # listed with this robot's bid, or claimed before a restart
+                    self._claims[claim.key], self._changed = claim, True
+            elif claim.robot == NOBODY and claim.eject != NOBODY:
+                opened.add(claim.induct)
+        for induct in opened.difference(self._chances):
+            if (wait_s := self._wait_to_bid_s(induct)) < inf:
+                self._chances[induct] = logical_now_s + wait_s
+        self.due_s = min(
+            self.due_s, logical_now_s if self._changed else min(self._chances.values(), default=inf)
+        )
+
+    def wants_revising(self, logical_now_s: float) -> bool:
+        """Whether a claim was lost, or a parcel is still unclaimed. Most have gone to a better bid by now."""
+        if logical_now_s < self.due_s:
+            return False
+        due = [induct for induct, due_s in self._chances.items() if due_s <= logical_now_s]
+        for induct in due:
+            del self._chances[induct]
+        self.due_s = min(self._chances.values(), default=inf)
+        listings = map(self._table.listings.get, due)
+        return self._changed or any(listing and listing.has_unclaimed() for listing in listings)
+
+    def revise(
+        self, trips: Trips, unreachable: Collection[NodeId], logical_now_s: float, *, halted: bool
+    ) -> float:
+        """Renews, reprices, trades and bids. Returns the time of any bid that is not due yet."""
+        selection = self._selection
+        selection.look(logical_now_s, halted=halted)
+        held = self.claims()
+        before, self._claims, self._legs, self._changed = self._claims, {}, [trips], False
+        for claim in [claim for claim in held if claim.induct in unreachable]:
+            held.remove(claim)
+            self._withdraw(claim, logical_now_s)
+        again_s = inf
+        while len(self._claims) < self._config.bundle:
+            mine = held.pop(0) if held else None
+            tradable = mine is None or logical_now_s >= selection.tradable_from_s(mine)
+            if mine and tradable and self._has_fallen_behind(mine, trips, logical_now_s):
+                self._withdraw(mine, logical_now_s)  # the robot's plans have changed, so others get a fair go
+                continue
+            if tradable and (choice := selection.choose(trips, mine, unreachable, first=not self._claims)):
+                if choice.due_s > logical_now_s:
+                    again_s = min(again_s, choice.due_s)
+                else:
+                    if mine:
+                        self._withdraw(mine, logical_now_s)
+                    mine = choice.claim
+            if mine is None or mine.key in self._claims:  # the second: the table refused the last bid
+                break
+            mine = self._state(mine, trips.cost_s(mine.induct), logical_now_s, halted=halted)
+            if (
+                mine.key not in self._stated_s
+                or before[mine.key][:4] != mine[:4]
+                or before[mine.key].bid_key != mine.bid_key
+            ):
+                self._stated_s[mine.key] = logical_now_s
+                self._recorder.bid(mine.task_key, mine.remaining_s(logical_now_s), halted=halted)
+            self._claims[mine.key] = mine
+            trips = trips.after(mine)
+            self._legs.append(trips)
+        for claim in held:
+            self._withdraw(claim, logical_now_s)
+        self._stated_s = {key: self._stated_s[key] for key in self._claims}
+        return again_s
+
+    def withdraw_all(self, logical_now_s: float) -> None:
+        for claim in self.claims():
+            self._withdraw(claim, logical_now_s)
+        self._claims, self._stated_s, self._legs, self._changed = {}, {}, [], False
+
+    def renew(self, logical_now_s: float, *, running_s: float) -> None:
+        """Renews the leases that end with this heartbeat interval. The robot has run for `running_s`."""
+        heartbeats = self._table.heartbeats
+        for claim in self.claims():
+            if max(claim.expiry, heartbeats.expiry(self._me, halted=claim.halted)) > heartbeats.interval + 1:
+                continue
+            if running_s < _FORMER_INCARNATION_S:
+                # A heartbeat would also renew claims from before the restart that the robot has not heard of.
+                renewed = claim._replace(expiry=first_lease(logical_now_s, halted=claim.halted))
+                self._publisher.publish(renewed, logical_now_s)
+            else:
+                self._publisher.heartbeat(self._me, logical_now_s)
+
+    def _wait_to_bid_s(self, induct: NodeId) -> float:
+        """A new parcel could replace the first in the bundle, or go on its end. A revision sees the rest."""
+        if not self._legs:
+            return inf
+        cost_s = self._legs[0].cost_s(induct)
+        if not self._claims:
+            return 0.0 if self._adverts.bound.get(self._me) == induct else self._selection.backoff_s(cost_s)
+        if cost_s >= self._legs[0].cost_s(next(iter(self._claims.values())).induct):
+            if len(self._claims) >= self._config.bundle:
+                return inf
+            cost_s = self._legs[-1].cost_s(induct)
+        return self._selection.backoff_s(cost_s)
+
+    def _reassert(self, mine: Claim, held: Claim | None, logical_now_s: float) -> None:
+        """Says the robot's bid again, in the round of a far worse one that has pushed it out.
+
+        A later round wins whatever its bid, so that a robot can take a bid back. But rounds that were run up
+        in one island say nothing about the bids in another. In the same round the better bid wins.
+        """
+        if held is None or held.round <= mine.round or held[:4] != mine[:4]:
+            return
+        margin_s = self._config.halted_margin_s if mine.halted else self._config.outbid_margin_s
+        tolerable_s = mine.remaining_s(logical_now_s) + margin_s
+        if held.bid_key < bid_key_of(tolerable_s, logical_now_s, halted=mine.halted):
+            self._recorder.count("auction_bid_reasserted")
+            self._publisher.publish(mine._replace(round=held.round), logical_now_s)
+
+    def _has_fallen_behind(self, mine: Claim, trips: Trips, logical_now_s: float) -> bool:
+        promised_s = mine.remaining_s(logical_now_s)
+        return trips.cost_s(mine.induct) > promised_s + self._selection.margin_s(promised_s)
+
+    def _state(self, claim: Claim, cost_s: float, logical_now_s: float, *, halted: bool) -> Claim:
+        """Makes a bid, or corrects one that is no longer true. In a storm a correction can wait."""
+        if claim.robot == self._me and claim.halted == halted:
+            slip_s = cost_s + (0.0 if halted else logical_now_s) - claim.bid_s
+            rested = logical_now_s >= self._stated_s.get(claim.key, logical_now_s) + INTERVAL_S
+            is_out = slip_s < -_GAIN_S or (rested and abs(slip_s) > _SLIP_S)
+            if not is_out or self._damping.is_storm(logical_now_s):
+                return claim
+        bid_key = bid_key_of(cost_s, logical_now_s, halted=halted)
+        claim = claim.claimed(self._me, bid_key, first_lease(logical_now_s, halted=halted))
+        self._publisher.publish(claim, logical_now_s)
+        return claim
+
+    def _withdraw(self, claim: Claim, logical_now_s: float) -> None:
+        self._recorder.bid(claim.task_key, None, halted=claim.halted)
+        self._publisher.publish(
+            claim.claimed(NOBODY, 0, first_lease(logical_now_s, halted=False)), logical_now_s
+        )

@@ -1,0 +1,144 @@
+"""Which parcel a robot should bid for next, and from when.
+
+A herd is avoided by knowing whose turn it is. The robots that are bound for a station are common knowledge,
+so the k-th of them bids at once for the k-th unclaimed parcel. Everyone else waits, the dearer the longer,
+and mostly hears a better bid first. A claim is outbid only by a margin, and only when `damping` allows.
+
+While the robot is halted, no cost or preference depends on the time, so that a still fleet comes to rest.
+"""
+
+from collections.abc import Collection
+from math import inf
+from typing import NamedTuple
+
+from skerry.auction.bidding.damping import Damping
+from skerry.auction.config import BiddingConfig
+from skerry.auction.consensus.claim import TENTHS, Claim
+from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.notices import Notices
+from skerry.auction.trips import Trips
+from skerry.hub.names import NOBODY, NodeId
+from skerry.hub.ports import Setting
+
+_APPROACH_MARGIN_S = 1.0
+_HALF_BACKOFF_COST_S = 60.0
+_RESTART_GRACE_S = 2.0
+"""When a halt ends it ends for many, so a halted claim gets this long to say that it moves again."""
+
+
+class Choice(NamedTuple):
+    claim: Claim
+    due_s: float
+    """The logical time from which to bid."""
+
+
+class Selection:
+    def __init__(
+        self, setting: Setting, table: ClaimTable, adverts: Notices, damping: Damping, config: BiddingConfig
+    ) -> None:
+        self._now_s = 0.0
+        self._halted = False
+        self._halted_s = 0.0
+        self._trading = False
+        self._me = setting.me
+        self._random = setting.random
+        self._table = table
+        self._adverts = adverts
+        self._damping = damping
+        self._config = config
+
+    def look(self, logical_now_s: float, *, halted: bool) -> None:
+        """Sets the moment for which the other methods answer."""
+        if halted or self._halted:
+            self._halted_s = logical_now_s
+        self._now_s, self._halted = logical_now_s, halted
+        self._trading = self._damping.tradable_from_s(0.0, logical_now_s, halted=halted) < inf
+
+    def tradable_from_s(self, claim: Claim) -> float:
+        return self._damping.tradable_from_s(self._table.named_s[claim.key], self._now_s, halted=self._halted)
+
+    def margin_s(self, cost_s: float) -> float:
+        least_s = self._config.halted_margin_s if self._halted else self._config.outbid_margin_s
+        return max(least_s, self._config.margin_share * cost_s)
+
+    def backoff_s(self, cost_s: float) -> float:
+        return self._config.backoff_s * cost_s / (cost_s + _HALF_BACKOFF_COST_S)
+
+    def choose(
+        self, trips: Trips, mine: Claim | None, unreachable: Collection[NodeId], *, first: bool
+    ) -> Choice | None:
+        """The best parcel that can be won at one position of the bundle, if it is better than `mine`."""
+        listings, cost_of = self._table.listings, trips.cost_s
+        bound = self._adverts.bound.get(self._me, NOBODY)
+        if first and bound in listings and bound not in unreachable and not self._halted:
+            cost_s = cost_of(bound)
+            if cost_s <= self._config.approach_s and (earlier := self._earlier(bound, cost_s, mine)):
+                return earlier
+        aging = 0.0 if self._halted else self._config.aging / TENTHS
+        scores = {
+            induct: cost_of(induct) + aging * listing.oldest_rank() for induct, listing in listings.items()
+        }
+        limit = inf if mine is None else scores[mine.induct] - self.margin_s(cost_of(mine.induct))
+        least_margin_s = self.margin_s(0)
+        for induct in sorted(scores, key=scores.__getitem__):
+            if scores[induct] >= limit:
+                break
+            cost_s, listing = cost_of(induct), listings[induct]
+            if induct in unreachable or self._now_s + cost_s + least_margin_s >= listing.weakest_s():
+                continue
+            if induct != bound and not self._in_touch(induct):
+                continue
+            parcels = listing.in_order()
+            if unclaimed := [claim for claim in parcels if claim.robot == NOBODY]:
+                return self._in_turn(parcels, unclaimed, cost_s, first=first)
+            if self._trading and (choice := self._outbid(parcels, cost_s)):
+                return choice
+        return None
+
+    def _in_touch(self, induct: NodeId) -> bool:
+        """Otherwise every island would send its own robots after parcels that left long ago."""
+        since_s = self._now_s - self._config.stale_s
+        if self._halted or self._adverts.heard_s.get(induct, 0.0) > since_s:
+            return True
+        return self._table.listings[induct].in_order()[-1].rank > since_s * TENTHS
+
+    def _earlier(self, induct: NodeId, cost_s: float, mine: Claim | None) -> Choice | None:
+        """The dock goes to whoever comes first, so a robot about to arrive names the parcel it will get."""
+        if mine and mine.induct != induct:
+            return None
+        for claim in self._table.listings[induct].in_order():
+            if claim.robot == self._me or (claim.robot == NOBODY and mine is None):
+                return None
+            if claim.robot == NOBODY or claim.remaining_s(self._now_s) > cost_s + _APPROACH_MARGIN_S:
+                return Choice(claim, self._now_s) if self._now_s >= self.tradable_from_s(claim) else None
+        return None
+
+    def _in_turn(self, parcels: list[Claim], unclaimed: list[Claim], cost_s: float, *, first: bool) -> Choice:
+        served = {claim.robot for claim in parcels}
+        inbound = [
+            robot for _, robot in self._adverts.line(parcels[0].induct, self._now_s) if robot not in served
+        ]
+        is_inbound = first and self._me in inbound
+        ahead = inbound.index(self._me) if is_inbound else len(inbound)
+        if ahead >= len(unclaimed):
+            claim, wait_s = (
+                unclaimed[ahead % len(unclaimed)],
+                self._config.patience_s + self.backoff_s(cost_s),
+            )
+        elif is_inbound:
+            claim, wait_s = unclaimed[ahead], 0.0
+        else:
+            claim, wait_s = self._random.choice(unclaimed[ahead:]), self.backoff_s(cost_s)
+        return Choice(claim, self._table.named_s[claim.key] + wait_s)
+
+    def _outbid(self, parcels: list[Claim], cost_s: float) -> Choice | None:
+        """The weakest of the other robots' claims, if this robot beats it by the margin."""
+        theirs = [c for c in parcels if c.robot != self._me and (c.halted or not self._halted)]
+        if not theirs:
+            return None
+        weakest = min(theirs, key=lambda claim: claim.bid_key)
+        theirs_s = weakest.remaining_s(self._now_s)
+        stuck = weakest.halted and self._now_s > self._halted_s + _RESTART_GRACE_S
+        if stuck or theirs_s > cost_s + self.margin_s(theirs_s):
+            return Choice(weakest, self.tradable_from_s(weakest) + self.backoff_s(cost_s))
+        return None

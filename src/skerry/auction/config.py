@@ -1,0 +1,71 @@
+"""The auction's settings. None depends on a floor or a load, and the journal says what each is worth."""
+
+from dataclasses import dataclass, fields
+from typing import Any, Self
+
+from skerry.auction.tuning import Tuning
+
+
+@dataclass(frozen=True, slots=True)
+class BiddingConfig:
+    bundle: int = 2
+    outbid_margin_s: float = 24.0
+    halted_margin_s: float = 6.0
+    margin_share: float = 0.1
+    """A claim is outbid only by the margin, or by this share of its cost if that is more. The margin is wide,
+    or robots would leave their own stations bare to save a neighbour's parcel a few seconds."""
+    aging: float = 0.3
+    """Each second that a parcel has waited is worth this many seconds of driving."""
+    list_with_bid: bool = True
+    """Whether a new parcel is listed with the bid of the next robot that is bound for its station."""
+    backoff_s: float = 0.2
+    """The wait before a bid grows with its cost, up to this, so that the best bid is mostly heard first."""
+    patience_s: float = 0.2
+    """How long a parcel is left to the robots that are bound for its station."""
+    hold_down_s: float = 1.0
+    """How long a new claim is left in peace, so that a group hears one name at a time."""
+    churn_limit: float = 50.0
+    """No claim is traded while more than this many have changed hands in the last half second."""
+    stale_s: float = 4.0
+    """Only robots that are bound for a station bid for its parcels if it was last heard longer ago."""
+    approach_s: float = 9.0
+    """This near to the dock, robots trade parcels so that the oldest leaves first."""
+
+
+@dataclass(frozen=True, slots=True)
+class GossipConfig:
+    beacon_s: float = 0.25
+    few_neighbours: int = 2
+    """A node with no more neighbours than this sends beacons twice as often."""
+    shared_relays: int = 2
+    """A link is weak unless its ends have this many relays in common."""
+    repeats: int = 3
+    """How many times a record is repeated while the far end of a weak link has not shown that it has it."""
+    relays_per_spot: int = 3
+    strong_link_patience: float = 4.0
+    """How many round trips a difference over a strong link is left to mend itself."""
+    airtime_share: float = 0.75
+    summary_share: float = 0.2
+    """Summaries take at most this much of a node's share of the air."""
+    advert_copies: int = 2
+    """An advert that has been heard again this many times is not passed on, except beside a weak link."""
+
+
+@dataclass(frozen=True, slots=True)
+class AuctionConfig:
+    bidding: BiddingConfig = BiddingConfig()
+    gossip: GossipConfig = GossipConfig()
+    rebalancing: Tuning = Tuning()  # noqa: RUF009
+
+    @classmethod
+    def of(cls, **settings: Any) -> Self:
+        """The defaults, but for the settings that are named. No two groups have a name in common."""
+        groups = {}
+        for group in fields(cls):
+            kind: Any = type(group.default)
+            groups[group.name] = kind(
+                **{f.name: settings.pop(f.name) for f in fields(kind) if f.name in settings}
+            )
+        if settings:
+            raise TypeError(f"the auction has no setting called {', '.join(settings)}")
+        return cls(**groups)

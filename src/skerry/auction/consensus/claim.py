@@ -1,0 +1,96 @@
+"""A claim record: all that the fleet knows about one slot of one belt, in 25 bytes that sort by precedence.
+
+    induct, slot | epoch, slot_version | round, bid_key, robot, expiry | eject, rank
+    which slot     written by the station   written by any robot         the parcel
+
+Of two records for a slot, the greater byte string wins, and that is the whole of consensus. The station
+raises `slot_version` whenever a parcel comes or goes, which supersedes every claim on the last one. Within a
+version a later round wins, then the better bid, then the higher robot, then the later lease. A robot opens a
+new round only to take back or worsen a bid of its own.
+
+A robot that can drive bids the logical time at which it will arrive, which stays true while it drives. A
+halted one bids how long it would need, which stays true while it stands. So a bid is made once, and from
+then on only its lease is renewed (see `leases`).
+"""
+
+import struct
+from typing import NamedTuple
+
+from skerry.hub.names import NOBODY, NodeId
+
+LAYOUT = struct.Struct(">HBHHHIHIHI")
+SLOTS = 256
+LAST_COUNT = 0xFFFF
+"""The greatest epoch, slot version or round."""
+TENTHS = 10
+"""Ranks are in tenths of a second."""
+
+_TASK_KEY_BYTES = 7
+_MOBILE = 1 << 31
+_LATEST = _MOBILE - 2
+_STEPS_A_SECOND = 4
+UNBEATABLE = 2 * _MOBILE - 1
+"""A bid key above any that a robot can make."""
+
+
+class Claim(NamedTuple):
+    induct: NodeId
+    slot: int
+    epoch: int
+    slot_version: int
+    round: int = 0
+    bid_key: int = 0  # see `bid_key_of`
+    robot: NodeId = NOBODY
+    expiry: int = 0  # the heartbeat interval at whose start the first lease ends; 0 if nobody has bid
+    eject: NodeId = NOBODY  # NOBODY: the slot is empty
+    rank: int = 0  # parcels leave the belt in this order
+
+    def pack(self) -> bytes:
+        return LAYOUT.pack(*self)
+
+    @property
+    def key(self) -> bytes:
+        """Names the slot. It is the record's first three bytes."""
+        return (self.induct << 8 | self.slot).to_bytes(3)
+
+    @property
+    def task_key(self) -> int:
+        """Names the parcel that is in this version of the slot."""
+        return task_key_of(self.pack())
+
+    @property
+    def halted(self) -> bool:
+        return self.bid_key < _MOBILE
+
+    @property
+    def bid_s(self) -> float:
+        """The logical time at which the claimant will arrive; if it is halted, how long it would need."""
+        return (_LATEST - self.bid_key % _MOBILE) / _STEPS_A_SECOND
+
+    def remaining_s(self, logical_now_s: float) -> float:
+        """How far the claimant should be from the dock by now."""
+        return self.bid_s if self.halted else max(0.0, self.bid_s - logical_now_s)
+
+    def unclaimed(self) -> "Claim":
+        """What is left when the claim has lapsed."""
+        return Claim(self.induct, self.slot, self.epoch, self.slot_version, eject=self.eject, rank=self.rank)
+
+    def claimed(self, robot: NodeId, bid_key: int, expiry: int) -> "Claim":
+        """This slot under a new claim, in the next round if it could not win this one."""
+        wins = (bid_key, robot, expiry) > (self.bid_key, self.robot, self.expiry)
+        round_ = self.round if wins else min(self.round + 1, LAST_COUNT)
+        return Claim(*self[:4], round_, bid_key, robot, expiry, self.eject, self.rank)
+
+
+def unpack(record: bytes) -> Claim:
+    return tuple.__new__(Claim, LAYOUT.unpack(record))
+
+
+def task_key_of(record: bytes) -> int:
+    return int.from_bytes(record[:_TASK_KEY_BYTES])
+
+
+def bid_key_of(cost_s: float, logical_now_s: float, *, halted: bool) -> int:
+    """Higher is better, and any robot that can drive beats any that can't. Never 0, which means no bid."""
+    bid_s = max(0.0, cost_s) + (0.0 if halted else logical_now_s)
+    return (0 if halted else _MOBILE) + max(1, _LATEST - round(bid_s * _STEPS_A_SECOND))

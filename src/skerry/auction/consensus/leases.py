@@ -1,0 +1,103 @@
+"""Leases: a claim lapses unless its robot goes on saying that it is alive. One bit renews all its claims.
+
+Logical time is cut into *heartbeat intervals* of three seconds, and leases end only where an interval does.
+A new claim carries its own first lease. To keep its claims for longer, a robot sets its bit in the current
+interval's bitmap. Bitmaps travel in blocks of 144 robots, which merge by OR. So keeping thousands of claims
+alive costs the fleet a few blocks an interval, where renewing each claim would cost a record for each.
+
+A heartbeat is good until a fixed logical time, so neither an echo nor a pause can stretch it.
+"""
+
+import struct
+
+from skerry.auction.consensus.records import KEY_BYTES, RECORD_BYTES, RecordStore
+from skerry.hub.names import Kind, NodeId
+from skerry.hub.ports import LEASE_S
+
+INTERVAL_S = 3.0
+INTERVALS_KEPT = 3
+"""A heartbeat is good for this many intervals, which is within a lease."""
+_HALTED_INTERVALS_KEPT = 2
+_HALTED_LEASE_S = 6.5
+"""A halted robot's leases are shorter. A fleet that stands still must be at rest a lease and 2 s after a
+split, and by then the other side's claims must have lapsed and been made anew."""
+
+_HEAD = struct.Struct(">HBI")  # the block's number, the interval modulo 256, the interval
+_BLOCK_BYTES = RECORD_BYTES - _HEAD.size
+_BLOCK_ROBOTS = 8 * _BLOCK_BYTES
+_BLOCKS = int(Kind.INDUCT) // _BLOCK_ROBOTS + 1
+
+
+def interval_at(logical_now_s: float) -> int:
+    return int(logical_now_s / INTERVAL_S)
+
+
+def first_lease(logical_now_s: float, *, halted: bool) -> int:
+    """The expiry of a claim that is made now."""
+    return interval_at(logical_now_s + (_HALTED_LEASE_S if halted else LEASE_S))
+
+
+class HeartbeatBitmap:
+    """Keeps its blocks in the record store, under keys that sort before every claim's."""
+
+    def __init__(self, store: RecordStore) -> None:
+        self.interval = 0
+        self._store = store
+        self._robots: dict[int, int] = {}
+        """For each interval that is kept, a bit for each robot."""
+        self._keys: dict[bytes, int] = {}
+        """The interval of each block that is held."""
+        self._moving = self._halted = 0
+        """The robots whose heartbeats are still good, for a claim of either kind."""
+
+    def vouches_for(self, robot: NodeId, *, halted: bool) -> bool:
+        return bool((self._halted if halted else self._moving) >> robot & 1)
+
+    def expiry(self, robot: NodeId, *, halted: bool) -> int:
+        """The interval at whose start the robot's last heartbeat ends; 0 if it has none."""
+        intervals = [interval for interval, robots in self._robots.items() if robots >> robot & 1]
+        return max(intervals) + (_HALTED_INTERVALS_KEPT if halted else INTERVALS_KEPT) if intervals else 0
+
+    def heartbeat(self, robot: NodeId) -> bytes:
+        """A block with this robot's heartbeat for the current interval, to be merged."""
+        block, bit = divmod(robot, _BLOCK_ROBOTS)
+        return _HEAD.pack(block, self.interval % 256, self.interval) + (1 << bit).to_bytes(_BLOCK_BYTES)
+
+    def blocks_of(self, robot: NodeId) -> list[bytes]:
+        block = (robot // _BLOCK_ROBOTS).to_bytes(2)
+        return [self._store.by_key[key] for key in self._keys if key.startswith(block)]
+
+    def merge(self, record: bytes) -> bool:
+        """Says whether the block had a heartbeat that was new."""
+        key = record[:KEY_BYTES]
+        held = self._store.by_key.get(key, b"")
+        known, heard = int.from_bytes(held[_HEAD.size :]), int.from_bytes(record[_HEAD.size :])
+        block, remainder, interval = _HEAD.unpack_from(record)
+        kept = self.interval - INTERVALS_KEPT < interval <= self.interval
+        if not heard & ~known or not kept or block >= _BLOCKS or remainder != interval % 256:
+            return False
+        self._store.put(key, record[: _HEAD.size] + (known | heard).to_bytes(_BLOCK_BYTES), held)
+        self._keys[key] = interval
+        robots = heard << block * _BLOCK_ROBOTS
+        self._robots[interval] = self._robots.get(interval, 0) | robots
+        self._count_in(interval, robots)
+        return True
+
+    def advance(self, interval: int) -> None:
+        """A new interval has begun, with which the oldest heartbeats end."""
+        assert interval > self.interval
+        self.interval = interval
+        for key in [key for key, old in self._keys.items() if old <= interval - INTERVALS_KEPT]:
+            del self._keys[key]
+            self._store.put(key, b"", self._store.by_key[key])
+        self._robots = {
+            old: robots for old, robots in self._robots.items() if old > interval - INTERVALS_KEPT
+        }
+        self._moving = self._halted = 0
+        for old, robots in self._robots.items():
+            self._count_in(old, robots)
+
+    def _count_in(self, interval: int, robots: int) -> None:
+        self._moving |= robots
+        if interval > self.interval - _HALTED_INTERVALS_KEPT:
+            self._halted |= robots

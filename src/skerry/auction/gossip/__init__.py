@@ -1,0 +1,35 @@
+"""Gossip: how a node keeps its state equal to its neighbours'. `broadcast` has the theory of operation."""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+from skerry.auction.consensus.claim import Claim
+from skerry.hub.names import NodeId
+
+
+class Publisher(Protocol):
+    """All that a robot's plan says to the fleet."""
+
+    def publish(self, claim: Claim, logical_now_s: float) -> None: ...
+
+    def heartbeat(self, robot: NodeId, logical_now_s: float) -> None: ...
+
+    def advertise(self, packed: bytes, logical_now_s: float) -> None: ...
+
+
+class AdvertStore(Protocol):
+    """Soft state that gossip spreads in the background, without knowing what it means."""
+
+    @property
+    def current(self) -> set[bytes]:
+        """The adverts that are held. Any other is offered to `merge`, and is not sent."""
+
+    def merge(self, packed: bytes, logical_now_s: float) -> bool:
+        """Says whether the advert is news that this node should pass on."""
+
+    def refresher(self, logical_now_s: float) -> Sequence[bytes]:
+        """A few old adverts to repeat, for neighbours that have missed them."""
+
+    def expire(self, logical_now_s: float) -> None: ...
+
+    def own(self, node: NodeId) -> bytes | None: ...

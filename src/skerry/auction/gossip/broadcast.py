@@ -1,0 +1,215 @@
+"""Keeps a node's claim table equal to its neighbours', at two speeds.
+
+Claims and heartbeats must reach a whole group within a second, so they are *flooded*: a node that learns a
+record sends it on at once, in an urgent frame, as fast as its share of the air allows. Loss is mended by
+repeats over weak links (`send_queue`) and by `anti_entropy`, for which every frame carries a digest.
+
+Everything else goes in *beacons*, which a node sends when it has been silent for a quarter of a second. They
+are background frames, which wake nobody: a node reads those that have gathered when it next wakes, at the
+latest to send its own. Waking is most of what a node costs, so a fleet with no news is nearly free.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from math import inf
+
+from skerry.auction.config import GossipConfig
+from skerry.auction.consensus.claim import Claim
+from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.consensus.records import RECORD_BYTES
+from skerry.auction.gossip import AdvertStore, codec
+from skerry.auction.gossip.anti_entropy import AntiEntropy
+from skerry.auction.gossip.background import RelayQueue, ReportRelay
+from skerry.auction.gossip.codec import BUSY, QUIET, REPLY, Message
+from skerry.auction.gossip.neighbours import FEW, UNREACHABLE_HOPS, Neighbours
+from skerry.auction.gossip.send_queue import SendQueue
+from skerry.hub.names import NodeId
+from skerry.hub.ports import Radio, Setting
+from skerry.radio import Transceiver
+
+_HELLO_EVERY_S = 0.4
+_EXPIRE_EVERY_S = 2.0
+_AIR_OVERHEAD_BYTES = 76
+_BURST_S = 0.03
+"""A node that has been silent may send this much of its share of the air at once."""
+_EARLY_SHARE = 0.25
+"""A node that is awake anyway sends its beacon up to this share of the gap early, to save a wake-up."""
+
+
+class Gossip:
+    def __init__(
+        self, setting: Setting, radio: Radio, config: GossipConfig, table: ClaimTable, adverts: AdvertStore
+    ) -> None:
+        self._link = Transceiver(setting, radio)
+        self.clock = self._link.clock
+        self.neighbours = Neighbours(setting.me, config, radio.kbit_s)
+        self.reports = ReportRelay()
+        self._me = setting.me
+        self._config = config
+        self._random = setting.random
+        self._count = setting.recorder.count
+        self._decode: Callable[[bytes], Message | None] = setting.memo(codec.decode)
+        self._table = table
+        self._store = table.store
+        self._adverts = adverts
+        self._advert_queue = RelayQueue()
+        self._queue = SendQueue(table.store, config.repeats)
+        self._anti_entropy = AntiEntropy(table.store, self.neighbours, config, setting.random)
+        self._room_bytes = self._link.payload_bytes - codec.FRAMING_BYTES
+        self._shown: dict[NodeId, int] = {}
+        """The digests heard since this node last sent records."""
+        self._reply_to: NodeId | None = None
+        self._own_advert: bytes | None = None
+        self._beacon_s = self._early_beacon_s = self._hello_s = self._expire_s = 0.0
+        self._air_free_s = 0.0
+        """The logical time up to which this node has used its share of the air."""
+
+    def publish(self, claim: Claim, logical_now_s: float) -> None:
+        self.merge([claim.pack()], logical_now_s, relay=True)
+
+    def heartbeat(self, robot: NodeId, logical_now_s: float) -> None:
+        self.merge([self._table.heartbeats.heartbeat(robot)], logical_now_s, relay=True)
+
+    def advertise(self, packed: bytes, logical_now_s: float) -> None:
+        """A node's own advert goes out at once, and again with the next frame."""
+        self._adverts.merge(packed, logical_now_s)
+        self._advert_queue.add(packed)
+        self._own_advert = packed
+        self._beacon_s = self._early_beacon_s = logical_now_s
+
+    def resend(self, keys: Iterable[bytes]) -> None:
+        self._queue.add(keys)
+
+    def advance(self, now: float) -> float:
+        """Ends the leases that are over, and returns the logical time."""
+        logical_now_s = self.clock.at(now)
+        if logical_now_s >= self._table.next_lapse_s:
+            self._anti_entropy.on_change(self._store.digest, logical_now_s)
+            self._table.advance(logical_now_s)
+        return logical_now_s
+
+    def merge(self, records: Sequence[bytes], logical_now_s: float, *, relay: bool) -> None:
+        former_digest = self._store.digest
+        if changed := self._table.merge(records, logical_now_s):
+            self._anti_entropy.on_change(former_digest, logical_now_s)
+            if relay:
+                self._queue.add(changed)
+
+    def merge_adverts(self, adverts: Sequence[bytes], logical_now_s: float, *, relay: bool) -> None:
+        merge = self._adverts.merge
+        self._advert_queue.receive(
+            adverts, self._adverts.current, lambda packed: merge(packed, logical_now_s) and relay
+        )
+
+    def receive(self, frames: Sequence[bytes], now: float) -> float:
+        """Merges what was heard, and returns the logical time."""
+        heard = self._link.receive(frames, now) if frames else ()
+        logical_now_s = self.advance(now)
+        store, neighbours, relay = self._store, self.neighbours, not self.neighbours.quiet
+        messages = []
+        adverts: list[bytes] = []
+        for sender, payload, sent_s in heard:
+            if (message := self._decode(payload)) is None:
+                self._count("radio_malformed")
+                continue
+            messages.append((sender, message, sent_s))
+            if message.records and not store.current.issuperset(message.records):
+                self._anti_entropy.on_delay(logical_now_s - sent_s)
+                self.merge(message.records, logical_now_s, relay=relay)
+            if message.adverts:
+                adverts += message.adverts
+            if message.hello:
+                neighbours.on_hello(sender, message.hello, message.flags & QUIET > 0, logical_now_s)
+                if message.reports and relay:
+                    self.reports.receive(message.reports, nearer=neighbours.hops < neighbours.hops_of(sender))
+        if adverts:
+            self.merge_adverts(adverts, logical_now_s, relay=relay)
+        self._compare(messages)
+        return logical_now_s
+
+    def _compare(self, messages: list[tuple[NodeId, Message, float]]) -> None:
+        """Compares digests only after every frame is merged, since most differences are gone by then."""
+        digest, anti_entropy, weak = self._store.digest, self._anti_entropy, self.neighbours.weak
+        for sender, message, sent_s in messages:
+            to_me = message.peer == self._me
+            if message.digest != digest or sender in anti_entropy.differences:
+                anti_entropy.compare(sender, message, sent_s, to_me=to_me)
+            if message.digest == digest and sender in weak:
+                self._shown[sender] = digest
+                self._queue.confirm(sender)
+            if to_me and message.summary:
+                if not message.flags & REPLY:
+                    self._count("gossip_summary_answered")
+                    self._reply_to = sender
+                if message.digest != digest:
+                    self._queue.add(self._store.differing(message.summary))
+
+    def send(self, now: float, logical_now_s: float) -> float:
+        """Sends what is due, and returns the logical time at which to be called again."""
+        queue, anti_entropy = self._queue, self._anti_entropy
+        while logical_now_s >= self._air_free_s:
+            peer, summary = self._reply_to, b""
+            if peer is None and len(queue.unsent) * RECORD_BYTES < self._room_bytes:
+                peer, summary = anti_entropy.question(self._room_bytes * 3 // 4, logical_now_s)
+            urgent = bool(queue.unsent) or peer is not None or logical_now_s >= queue.repeat_s
+            if not urgent and logical_now_s < self._early_beacon_s:
+                return min(self._beacon_s, queue.repeat_s, anti_entropy.ask_s)
+            self._send_frame(peer, summary, now, logical_now_s)
+        if queue.unsent or self._reply_to is not None:
+            return self._air_free_s
+        return max(self._air_free_s, min(self._beacon_s, queue.repeat_s, anti_entropy.ask_s))
+
+    def _send_frame(self, peer: NodeId | None, summary: bytes, now: float, logical_now_s: float) -> None:
+        neighbours, queue, digest = self.neighbours, self._queue, self._store.digest
+        message = Message(digest, peer=peer, summary=summary)
+        if self._reply_to is not None:
+            message.flags, self._reply_to = REPLY, None
+            if queue.unsent or peer in self._anti_entropy.differences:
+                message.summary = self._anti_entropy.summary(self._room_bytes * 3 // 4)
+        room = self._room_bytes - len(message.summary)
+        if logical_now_s >= self._hello_s and not message.summary:
+            self._hello_s = logical_now_s + _HELLO_EVERY_S
+            message.hello = neighbours.hello(room // 2, logical_now_s)
+            room -= len(message.hello)
+        message.flags |= QUIET * neighbours.quiet
+        if queue.unsent or queue.repeat_s < inf:
+            message.records = queue.peek(max(1, room // codec.COMPRESSED_RECORD_BYTES))
+        room -= len(message.records) * (RECORD_BYTES + codec.ITEM_FRAMING_BYTES)
+        if room > 0:
+            self._add_background(message, room, logical_now_s)
+        while True:
+            message.flags |= BUSY * queue.holds_more_than(message.records)
+            if len(payload := codec.encode(message)) <= self._link.payload_bytes:
+                break
+            message.records = message.records[: len(message.records) * 3 // 4]  # less compressible than hoped
+        self._link.send(payload, now, urgent=bool(message.records) or peer is not None)
+        if message.records or queue.repeat_s < inf:
+            doubtful = [node for node in neighbours.weak if self._shown.get(node) != digest]
+            queue.on_sent(message.records, doubtful, logical_now_s + self._anti_entropy.round_trip_s / 2)
+            self._shown.clear()
+        spent_s = (len(payload) + _AIR_OVERHEAD_BYTES) / neighbours.bytes_s
+        self._air_free_s = max(self._air_free_s, logical_now_s - _BURST_S) + spent_s
+        gap_s = self._config.beacon_s * (0.9 + 0.3 * self._random.random())
+        if neighbours.count <= self._config.few_neighbours:
+            gap_s /= 2
+        self._beacon_s, self._early_beacon_s = (
+            logical_now_s + gap_s,
+            logical_now_s + gap_s * (1 - _EARLY_SHARE),
+        )
+
+    def _add_background(self, message: Message, room_bytes: int, logical_now_s: float) -> None:
+        neighbours, adverts = self.neighbours, self._adverts
+        if logical_now_s >= self._expire_s:
+            self._expire_s = logical_now_s + _EXPIRE_EVERY_S
+            adverts.expire(logical_now_s)
+        enough = inf if neighbours.weak else self._config.advert_copies
+        if message.hello and 0 < neighbours.hops < UNREACHABLE_HOPS:
+            message.reports = self.reports.take(room_bytes // 2, enough)
+            room_bytes -= sum(len(report) + codec.ITEM_FRAMING_BYTES for report in message.reports)
+        if not neighbours.quiet and self._random.random() * max(FEW, neighbours.count) < FEW:
+            for packed in adverts.refresher(logical_now_s):
+                self._advert_queue.add(packed)
+        if self._advert_queue.copies:
+            message.adverts = self._advert_queue.take(room_bytes, enough, adverts.current)
+        if self._own_advert is not None:
+            self._advert_queue.add(self._own_advert)
+            self._own_advert = None
