@@ -53,7 +53,7 @@ class Ports:
         self.names: dict[int, NodeId] = {}
         self._fleet, self._place = fleet, place
 
-    def send(self, frame: bytes) -> None:
+    def send(self, frame: bytes, urgent: bool = True) -> None:
         self._fleet.carry(self._place, frame)
 
     def view(self, lot: int, claimant: NodeId) -> None:

@@ -4,7 +4,6 @@ Seeds are tried in order, from one that caught the bug when this was written, un
 promise in the expected way. So the test is quick while seeds keep their meaning, and right when they lose it.
 """
 
-
 import pytest
 
 from skerry.auction import STRATEGY

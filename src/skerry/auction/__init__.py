@@ -16,7 +16,12 @@ from skerry.hub.strategy import Strategy
 
 def tuned(config: AuctionConfig) -> Strategy:
     calls_for(config.rebalancing)  # made now, so that robots forked from this process share one table
-    return Strategy("auction", partial(AuctionBidder, config=config), partial(Auctioneer, config=config))
+    return Strategy(
+        "auction",
+        partial(AuctionBidder, config=config),
+        partial(Auctioneer, config=config),
+        relays_reports=True,
+    )
 
 
 STRATEGY = tuned(AuctionConfig())

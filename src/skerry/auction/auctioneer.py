@@ -44,6 +44,8 @@ knows nothing of them, could begin in one of them and give its task keys to othe
 _LONGEST_EPOCH_GAP_S = 30.0
 _JUST_STARTED_S = 5.0
 """The station's return is itself news for this long, so it may open even if the fleet stands still."""
+_LISTEN_S = 0.4
+"""After a start nothing is listed for this long, in case the fleet still holds records of the same epoch."""
 _ALL_REPORTS_BYTES = 1 << 16
 
 
@@ -200,14 +202,15 @@ class Auctioneer:
         if self._deferring and not self._fleet_stands(logical_now_s):
             self._resume(now)
         changes = self._table.take_changes()
+        self._started = min(self._started, now)
         if self._demand is None:
-            self._started = min(self._started, now)
             self._list_at = self._epoch_at = inf
         else:
             if self._epoch_at == inf and any(c.induct == self._me and self._is_foreign(c) for c in changes):
                 self._on_overtaken(now)
             if now >= self._epoch_at:
                 self._begin_epoch(logical_now_s)
+            self._list_at = max(self._list_at, self._started + _LISTEN_S)
             if now >= self._list_at:
                 self._list(now, logical_now_s)
             if now >= self._post_at:
