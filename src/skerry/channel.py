@@ -14,7 +14,8 @@ An earlier life that is still running is a second copy of the node. A station ne
 it has seen superseded: it tells that copy to stop, and the copy raises `MustStop`. A robot only reports a
 second copy of a station, since it may have met the two in the wrong order, and no robot may stop a station.
 
-On a site the key is also derived from the plan, so only nodes that hold the same one understand each other.
+On a site each pair of nodes has a key of its own, so no node can speak as another. The key is also derived
+from the plan, so only nodes that hold the same one understand each other.
 """
 
 import struct
@@ -79,8 +80,9 @@ class Channel(Generic[M]):
         self._name = name
         self._decoder = decoder
         self._membership = membership = setting.membership
-        secret = setting.site_key + (membership.binding if membership else b"")
-        self._key = blake2b(secret, digest_size=32, person=name.encode()).digest()
+        self._binding = membership.binding if membership else b""
+        self._key_for = setting.key_for
+        self._macs: dict[bytes, blake2b] = {}  # by key
         self._room = peers
         self._peers: dict[NodeId, _Peer] = {}
         self._sent: dict[int, _Sent] = {}
@@ -107,9 +109,9 @@ class Channel(Generic[M]):
         if len(packet) < _HEADER.size + _TAG_BYTES:
             return self._unauthentic(packet, "truncated")
         signed = packet[:-_TAG_BYTES]
-        if not compare_digest(self._tag(signed), packet[-_TAG_BYTES:]):
-            return self._unauthentic(packet, "forged")
         sender, addressee, kind, life, ticket, counter = _HEADER.unpack_from(signed)
+        if not compare_digest(self._tag(sender, signed), packet[-_TAG_BYTES:]):
+            return self._unauthentic(packet, "forged")
         if addressee != self._me:
             return self._drop("misaddressed")
         if self._membership and not self._membership.has(sender):
@@ -178,7 +180,8 @@ class Channel(Generic[M]):
         self._emit(to, _HEADER.pack(self._me, to, _MESSAGE, self.life, ticket, self._counter) + body)
 
     def _emit(self, to: NodeId, signed: bytes) -> None:
-        self._line.send(to, signed + self._tag(signed))
+        if tag := self._tag(to, signed):
+            self._line.send(to, signed + tag)
 
     def _peer(self, node: NodeId) -> _Peer:
         """Forgetting the least recent peer is safe: it costs that peer one more challenge."""
@@ -187,8 +190,16 @@ class Channel(Generic[M]):
             del self._peers[next(iter(self._peers))]
         return peer
 
-    def _tag(self, signed: bytes) -> bytes:
-        return blake2b(signed, key=self._key, digest_size=_TAG_BYTES).digest()
+    def _tag(self, peer: NodeId, signed: bytes) -> bytes:
+        """Empty if this node has no key for that one on this link."""
+        if (secret := self._key_for(self._name, peer)) is None:
+            return b""
+        if secret not in self._macs:
+            key = blake2b(secret + self._binding, digest_size=32, person=self._name.encode()).digest()
+            self._macs[secret] = blake2b(key=key, digest_size=_TAG_BYTES)
+        mac = self._macs[secret].copy()
+        mac.update(signed)
+        return mac.digest()
 
     def _fresh(self) -> int:
         return self._random.getrandbits(62) + 1

@@ -96,11 +96,15 @@ def test_a_recorded_go_loads_nothing(memory):
     assert rig.run(1).deck is None
 
 
-def test_a_signal_needs_the_site_key():
-    sealed = seal(LOAD, b"key")
-    assert unseal(sealed, b"key") == LOAD
-    assert unseal(sealed, b"other") is None
-    assert all(unseal(sealed[:length], b"key") is None for length in range(len(sealed)))
+def test_a_signal_needs_the_key():
+    station, robot, stranger = (
+        Setting(node, FLOOR, 1.0, key, random.Random(0), float, Mock())
+        for node, key in ((INDUCT, b"key"), (ROBOT, b"key"), (ROBOT, b"other"))
+    )
+    sealed = seal(LOAD, station, ROBOT)
+    assert unseal(sealed, robot) == (INDUCT, LOAD)
+    assert unseal(sealed, stranger) is None
+    assert all(unseal(sealed[:length], robot) is None for length in range(len(sealed)))
 
 
 def test_a_belt_hands_a_parcel_over_once_across_restarts(memory):

@@ -28,7 +28,7 @@ def folder(tmp_path, monkeypatch):
         ("robot-0", "colour", "red", "robot-0.toml: contains unknown field `colour`"),
         ("robot-0", "disk", None, "robot-0.toml: missing required field `disk`"),
         ("robot-0", "disk", 7, "robot-0.toml: disk: expected a path"),
-        ("robot-0", "disk", "site.key/db", "can't open the node's disk"),
+        ("robot-0", "disk", "plan.key/db", "can't open the node's disk"),
         ("robot-0", "name", "robot-9", "plan version 1 has no robot-9. Add it with"),
         ("robot-0", "name", "eject-0", "robot-0.toml: name: expected one of the robots"),
         ("robot-0", "plan", "gone.toml", "gone.toml: can't read it"),
@@ -38,6 +38,16 @@ def folder(tmp_path, monkeypatch):
         ("robot-0", "vehicle.start", [3, 2], "vehicle: start = [3, 2]: expected a floor cell"),
         ("robot-0", "vehicle.kind", "horse", "vehicle.kind: invalid value 'horse'"),
         ("robot-0", "key_file", "api.token", "api.token: expected a key of 64 hexadecimal digits"),
+        (
+            "robot-0",
+            "key_file",
+            "eject-0.key",
+            "eject-0.key: holds no key that fits the public_key of robot-0",
+        ),
+        ("site", "nodes.robot-0.public_key", None, "nodes.robot-0: public_key: expected the 64 hexadecimal"),
+        ("site", "nodes.robot-0.public_key", "0" * 64, "that `skerry keys new robot-0` writes"),
+        ("site", "tokens.operator.role", "king", "site.toml: tokens.operator.role: invalid enum value"),
+        ("site", "tokens.operator.sha256", "a token", "site.toml: tokens.operator.sha256: expected"),
         ("site", "strategy", "luck", "site.toml: strategy:"),
         ("site", "induct.queue", 1.5, "site.toml: induct.queue: expected `int`"),
         ("site", "induct.queue", 0, "site.toml: induct.queue: expected `float` > 0"),
@@ -84,7 +94,7 @@ def test_the_command_says_so_without_a_traceback(folder):
 
 
 def test_secrets_are_private_and_never_overwritten(folder):
-    for name in ("plan.key", "site.key", "api.token", "endpoints.json"):
+    for name in ("plan.key", "robot-0.key", "api.token", "endpoints.json"):
         assert stat.S_IMODE((folder / name).stat().st_mode) == 0o600
     with pytest.raises(BadInput, match="overwritten"):
         write_site(MAP, folder, 1, 0, 0, "127.0.0.1", itertools.count(7400))

@@ -15,7 +15,7 @@ def talk(story, plugged=lambda: True):
     async def main():
         listener = socket.create_server(("127.0.0.1", 0))
         serving = asyncio.create_task(
-            server.serve(PlainTextResponse("hi"), server.Api(listener, "t"), plugged)
+            server.serve(PlainTextResponse("hi"), server.Api(listener, {}), plugged)
         )
 
         async def say(data):

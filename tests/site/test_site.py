@@ -2,7 +2,6 @@
 
 import json
 import re
-import secrets
 import shlex
 import shutil
 import subprocess
@@ -65,7 +64,7 @@ def test_the_integration_guide_and_the_runbook_are_true(tmp_path):
         time.sleep(3)
         assert site.insist("GET", "/v1/tasks/P-3").json()["state"] in ("waiting", "claimed")
         site.kill(*site.names)
-        (site.folder / "site.key").write_text(secrets.token_hex(32))
+        assert skerry("keys", "rotate", "--site", site.folder).returncode == 0
         site.start(*site.names)
         assert skerry("drain", "robot-0", "--undo", "--patience", 90, "--site", site.folder).returncode == 0
         site.await_state("P-3", "delivered")

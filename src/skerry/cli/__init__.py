@@ -25,9 +25,12 @@ _COMMANDS = {
     "eject": "node",
     "init": "node",
     "plan": "plan",
+    "keys": "keys",
+    "token": "keys",
     "submit": "client",
     "status": "client",
     "cancel": "client",
+    "redirect": "client",
     "drain": "client",
     "retire": "client",
 }

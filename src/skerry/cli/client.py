@@ -1,26 +1,30 @@
-"""`skerry submit`, `status`, `cancel`, `drain` and `retire`: the HTTP API from a terminal.
+"""`skerry submit`, `status`, `cancel`, `redirect`, `drain` and `retire`: the HTTP API from a terminal.
 
 Exit status: 0 done, 1 the station refused, 2 bad input, 3 unknown (no answer, or 503): repeat the command.
+The token is that of endpoints.json, unless SKERRY_TOKEN holds another.
 """
 
 import functools
 import json
+import os
 import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
-from urllib.parse import quote
 
 import click
 
 from skerry.cli.hub_status import hub_in_words, read_hub
-from skerry.client import Client, Reply
+from skerry.cli.tasks import find_tasks, show, tasks_in_words, the_one_meant
+from skerry.client import Client, Found, Refused, Reply
+from skerry.client.api import task_path
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, id_of, kind_of
 
-_BAD_INPUT = (401, 413, 422)
+_BAD_INPUT = (401, 403, 413, 422)
 
 _whose = click.option("--induct", metavar="NAME", help="The task's station. Default: look for it.")
+_which = click.option("--attempt", default=0, show_default=False, help="Which use of the barcode.")
 
 
 def _client_command(command: Callable[..., Reply]) -> click.Command:
@@ -38,7 +42,10 @@ def _client_command(command: Callable[..., Reply]) -> click.Command:
     @click.option("--json", "as_json", is_flag=True, help="Print the answer as JSON.")
     @functools.wraps(command)
     def run(site: Path, ca: Path | None, patience: float, as_json: bool, **arguments: object) -> None:
-        reply = command(Client(site, ca, patience), **arguments)
+        try:
+            reply = command(Client(site, ca, patience, os.environ.get("SKERRY_TOKEN")), **arguments)
+        except Refused as refusal:
+            reply = Reply(refusal.status, {"status": refusal.status, "detail": refusal.detail})
         if as_json:
             click.echo(json.dumps(reply.body))
         elif reply.ok:
@@ -55,27 +62,13 @@ def _in_words(body: Any) -> str:
         return hub_in_words(body)
     if "state" not in body:
         return str(body["detail"])
-    place = body["last_seen"]
-    notes = [
-        body["state"],
-        body["reason"],
-        body["robot"],
-        body["overdue"] and "overdue",
-        place and f"last seen at x={place['x']}, y={place['y']}",
-    ]
-    return f"{body['id']} ({body['induct']} to {body['eject']}): {', '.join(filter(None, notes))}"
+    return tasks_in_words(body)
 
 
-def _path(task: str) -> str:
-    return f"/v1/tasks/{quote(task, safe='')}"
-
-
-def _find(client: Client, task: str, induct: str | None) -> Reply:
-    if induct is None:
-        return client.insist_at_any(client.inducts, "GET", _path(task))
-    # Its mirrors answer for a station that is down; the other stations just decline.
-    stations = list(dict.fromkeys([induct, *client.inducts]))
-    return client.insist_at_any(stations, "GET", f"{_path(task)}?induct={quote(induct)}")
+def _change(client: Client, found: Found, action: str, body: dict[str, str] | None = None) -> Reply:
+    if isinstance(task := the_one_meant(found), Reply):
+        return task
+    return client.insist(task.induct, "POST", task_path(task.id, task.attempt, action), body)
 
 
 @_client_command
@@ -84,32 +77,40 @@ def _find(client: Client, task: str, induct: str | None) -> Reply:
 @click.option("--eject", required=True, metavar="NAME", help="Where it must go.")
 @click.option("--cutoff", metavar="TIME", help="The shipping cutoff, as RFC 3339.")
 @click.option("--priority", default=0, help="0 to 9; higher goes first.")
-def submit(client: Client, task: str, induct: str, eject: str, cutoff: str | None, priority: int) -> Reply:
+@click.option("--attempt", default=1, help="Raise it each time that the barcode comes to this station anew.")
+def submit(client: Client, task: str, induct: str, **fields: object) -> Reply:
     """Ask for a parcel to be carried. TASK is its barcode."""
-    body = {"id": task, "eject": eject, "cutoff": cutoff, "priority": priority}
-    return client.insist(induct, "POST", "/v1/tasks", body)
+    return client.insist(induct, "POST", "/v1/tasks", {"id": task, **fields})
 
 
 @_client_command
 @click.argument("task", required=False)
 @_whose
-def status(client: Client, task: str | None, induct: str | None) -> Reply:
-    """Show a task, or with none, the stations, the fleet and what is wrong."""
+@_which
+def status(client: Client, task: str | None, induct: str | None, attempt: int) -> Reply:
+    """Show every task with a barcode, or with none, the stations, the fleet and what is wrong."""
     if task is not None:
-        return _find(client, task, induct)
+        return show(find_tasks(client, task, induct, attempt))
     return read_hub(client, induct)
 
 
 @_client_command
 @click.argument("task")
 @_whose
-def cancel(client: Client, task: str, induct: str | None) -> Reply:
+@_which
+def cancel(client: Client, task: str, induct: str | None, attempt: int) -> Reply:
     """Cancel a task whose parcel has not been picked up."""
-    if induct is None:
-        if not (found := _find(client, task, None)).ok:
-            return found
-        induct = str(found.body["induct"])
-    return client.insist(induct, "POST", f"{_path(task)}/cancel")
+    return _change(client, find_tasks(client, task, induct, attempt), "/cancel")
+
+
+@_client_command
+@click.argument("task")
+@click.argument("eject")
+@_whose
+@_which
+def redirect(client: Client, task: str, eject: str, induct: str | None, attempt: int) -> Reply:
+    """Send a parcel that has not been picked up to another eject station."""
+    return _change(client, find_tasks(client, task, induct, attempt), "/redirect", {"eject": eject})
 
 
 @_client_command

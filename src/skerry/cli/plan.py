@@ -25,7 +25,7 @@ from skerry.site.rollout import Rollout
 
 _SURVEY_S = 2.0
 
-_site = click.option(
+site_option = click.option(
     "--site",
     "folder",
     type=click.Path(path_type=Path),
@@ -37,7 +37,9 @@ _site = click.option(
 )
 _ca = click.option("--ca", type=click.Path(path_type=Path), help="Trust this certificate, for TLS.")
 _aisle = click.option("--aisle", type=(int,) * 4, metavar="X1 Y1 X2 Y2", help="Two opposite corners.")
-_patience = click.option("--patience", default=20.0, show_default=True, help="Seconds to wait for stations.")
+patience_option = click.option(
+    "--patience", default=20.0, show_default=True, help="Seconds to wait for stations."
+)
 
 
 class _Review(NamedTuple):
@@ -53,18 +55,18 @@ def plan() -> None:
 
 
 @plan.command()
-@_site
+@site_option
 @_ca
-@_patience
+@patience_option
 def diff(folder: SiteFolder, ca: Path | None, patience: float) -> None:
     """Show what `apply` would change, and why it would refuse."""
     sys.exit(0 if _review(folder, ca, patience).safe else 1)
 
 
 @plan.command()
-@_site
+@site_option
 @_ca
-@_patience
+@patience_option
 @click.option("--yes", is_flag=True, help="Don't ask before applying.")
 @click.option("--force", is_flag=True, help="Apply a valid plan even if it is unsafe now.")
 def apply(folder: SiteFolder, ca: Path | None, patience: float, yes: bool, force: bool) -> None:
@@ -77,6 +79,10 @@ def apply(folder: SiteFolder, ca: Path | None, patience: float, yes: bool, force
         signed = folder.sign(proposed, signed.site)
         if not yes:
             click.confirm("Apply it?", abort=True)
+    publish(folder, rollout, signed, patience)
+
+
+def publish(folder: SiteFolder, rollout: Rollout, signed: SignedPlan, patience: float) -> None:
     folder.save(signed)  # first, so that this version's number is never given to another plan
     behind = rollout.spread(signed, patience)
     stations = signed.plan.existing(Kind.INDUCT, Kind.EJECT)
@@ -91,7 +97,7 @@ def apply(folder: SiteFolder, ca: Path | None, patience: float, yes: bool, force
 
 
 @plan.command()
-@_site
+@site_option
 def status(folder: SiteFolder) -> None:
     """Show which plan and which release of Skerry each station runs."""
     rollout = Rollout(local := folder.plan())
@@ -112,7 +118,7 @@ def status(folder: SiteFolder) -> None:
 @click.argument("kind", type=click.Choice([kind.name.lower() for kind in Kind]))
 @click.option("--at", required=True, type=(int, int), metavar="X Y", help="Its cell; a robot's first one.")
 @click.option("--host", help="Its address. Default: that of the first node in site.toml.")
-@_site
+@site_option
 def add(kind: str, at: tuple[int, int], host: str | None, folder: SiteFolder) -> None:
     """Write a new node into site.toml and the map, under the next free name, and write its own file."""
     path = add_node(folder, Kind[kind.upper()], at, host)
@@ -121,7 +127,7 @@ def add(kind: str, at: tuple[int, int], host: str | None, folder: SiteFolder) ->
 
 @plan.command()
 @click.argument("node")
-@_site
+@site_option
 def remove(node: str, folder: SiteFolder) -> None:
     """Take a node out of site.toml and the map. Once that is applied, its name is never used again."""
     remove_node(folder, node)
@@ -131,7 +137,7 @@ def remove(node: str, folder: SiteFolder) -> None:
 @plan.command()
 @click.argument("eject", required=False)
 @_aisle
-@_site
+@site_option
 def close(eject: str | None, aisle: Aisle | None, folder: SiteFolder) -> None:
     """Mark an eject station or an aisle as closed in site.toml."""
     _set_closed(folder, eject, aisle, closed=True)
@@ -140,7 +146,7 @@ def close(eject: str | None, aisle: Aisle | None, folder: SiteFolder) -> None:
 @plan.command()
 @click.argument("eject", required=False)
 @_aisle
-@_site
+@site_option
 def reopen(eject: str | None, aisle: Aisle | None, folder: SiteFolder) -> None:
     """Undo `close`."""
     _set_closed(folder, eject, aisle, closed=False)
@@ -184,6 +190,16 @@ def _review(folder: SiteFolder, ca: Path | None, patience_s: float) -> _Review:
     for objection in found:
         click.echo(f"Unsafe: {objection}")
     return _Review(rollout, newest, proposed, safe=not found)
+
+
+def running_plan(folder: SiteFolder) -> tuple[Rollout, SignedPlan]:
+    """The newest plan that the folder or any station holds, for a change that leaves all else as it is."""
+    rollout = Rollout(folder.plan())
+    rollout.survey(_SURVEY_S)
+    newest = max(rollout.plans.values(), key=lambda signed: signed.version)
+    if not all(signed is newest or _follows(newest, signed) for signed in rollout.plans.values()):
+        raise BadInput("parts of the site hold rival plans: edit site.toml and run `skerry plan apply`")
+    return rollout, newest
 
 
 def _follows(later: SignedPlan, earlier: SignedPlan) -> bool:

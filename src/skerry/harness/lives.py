@@ -24,6 +24,7 @@ from skerry.harness.nursery import Birth
 from skerry.harness.stage import Stage, bind_tcp
 from skerry.harness.stocktaking import take_stock_regularly
 from skerry.history import NodeRecorder, events
+from skerry.hub.access import ApiToken, Role
 from skerry.hub.names import Kind, kind_of, name_of
 from skerry.hub.ports import Recorder, Setting
 from skerry.site.eject import run_eject
@@ -90,7 +91,7 @@ class _Life:
             self._setting(InductRecorder(self._writer, node, belt.tell), SystemRandom()),
             stage.strategy,
             stage.induct_rules,
-            Api(listener, stage.machines.token),
+            Api(listener, {"operator": ApiToken.of(stage.machines.token, Role.OPERATE)}),
             radio=radio,
             belt=Conveyor(belt),
             dock=dock,

@@ -91,6 +91,11 @@ class Membership(Protocol):
         """
 
 
+class Keyring(Protocol):
+    def key_for(self, link: str, peer: NodeId) -> bytes | None:
+        """The secret that only this node and that one have for a link. None if the two may not use it."""
+
+
 class Label(Struct, frozen=True):
     """What is printed on a parcel."""
 
@@ -213,7 +218,7 @@ class Setting:
     me: NodeId
     floor: Floor
     handling_s: float
-    site_key: bytes
+    site_key: bytes  # the radio's; with no keyring, every link's
     random: Random  # differs at every start; the system's own generator on a real site
     wall: WallClock
     recorder: Recorder
@@ -221,6 +226,10 @@ class Setting:
     equipment: Equipment = _IDEAL
     robots: Collection[NodeId] = range(CAPACITY[Kind.ROBOT])  # those that the site has
     membership: Membership | None = None  # None in an emulated run, whose nodes are fixed by its scenario
+    keyring: Keyring | None = None  # None in an emulated run, whose nodes trust each other
+
+    def key_for(self, link: str, peer: NodeId) -> bytes | None:
+        return self.keyring.key_for(link, peer) if self.keyring else self.site_key
 
     @property
     def travel(self) -> TravelTimes:

@@ -6,10 +6,14 @@ signs, and each node checks it again against its own plan, which may be one that
 """
 
 from collections.abc import Iterator, Mapping, Sequence
+from hashlib import blake2b
+from types import MappingProxyType
 from typing import NamedTuple
 
 from msgspec import to_builtins
+from msgspec.structs import replace
 
+from skerry.hub.access import ApiToken
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, NodeId, kind_of, name_of, number_of
 from skerry.plan.record import Layout, Member, Settings, SitePlan, Status
@@ -21,6 +25,8 @@ class Draft(NamedTuple):
     layout: Layout
     nodes: Mapping[NodeId, Member]
     settings: Settings
+    tokens: Mapping[str, ApiToken] = MappingProxyType({})
+    new_radio_key: bool = False  # even if no node's leaving calls for one
 
 
 def successor(draft: Draft, earlier: Sequence[SitePlan]) -> SitePlan:
@@ -34,6 +40,7 @@ def successor(draft: Draft, earlier: Sequence[SitePlan]) -> SitePlan:
     }
     version = 1 + max((plan.version for plan in earlier), default=0)
     new = SitePlan(version=version, layout=draft.layout, nodes=nodes, settings=draft.settings)
+    new = replace(new, tokens=dict(draft.tokens), radio_key_id=_radio_key_id(draft, new, earlier))
     for old in earlier:
         check_succession(old, new)
     _check_stations(new)
@@ -69,7 +76,35 @@ def check_succession(old: SitePlan, new: SitePlan) -> None:
 
 def describe(old: SitePlan, new: SitePlan) -> list[str]:
     """Each difference as a line for the operator. Empty if only the version differs."""
-    return [*_node_changes(old, new), *_floor_changes(old.layout, new.layout), *_setting_changes(old, new)]
+    places = [*_node_changes(old, new), *_floor_changes(old.layout, new.layout)]
+    return [*places, *_setting_changes(old, new), *_key_changes(old, new)]
+
+
+def _radio_key_id(draft: Draft, new: SitePlan, earlier: Sequence[SitePlan]) -> bytes:
+    """The radio keeps its key unless a node's key that could unwrap it is no longer the site's."""
+
+    def holders(plan: SitePlan) -> set[bytes]:
+        return {member.public_key for member in plan.existing(Kind.ROBOT, Kind.INDUCT).values()}
+
+    if earlier and not draft.new_radio_key:
+        newest = max(earlier, key=lambda plan: plan.version)
+        if all(holders(old) <= holders(new) for old in earlier if old.radio_key_id == newest.radio_key_id):
+            return newest.radio_key_id
+    # The holders go in too, since two plans that were made apart can have the same version.
+    return blake2b(new.version.to_bytes(8) + b"".join(sorted(holders(new))), digest_size=16).digest()
+
+
+def _key_changes(old: SitePlan, new: SitePlan) -> Iterator[str]:
+    for node, member in new.existing(*Kind).items():
+        if old.has(node) and old.nodes[node].public_key != member.public_key:
+            yield f"change {name_of(node)}'s key: its key file must have the new one first"
+    if old.radio_key_id != new.radio_key_id:
+        yield "change the radio's key"
+    for name in sorted({*old.tokens, *new.tokens}):
+        if name not in new.tokens:
+            yield f"revoke the API token {name}"
+        elif old.tokens.get(name) != (token := new.tokens[name]):
+            yield f"{'change' if name in old.tokens else 'add'} the API token {name}, which may {token.role}"
 
 
 def _check_stations(plan: SitePlan) -> None:

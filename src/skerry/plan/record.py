@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from msgspec import DecodeError, Meta, Struct, msgpack
 from numpy.typing import NDArray
 
+from skerry.hub.access import ApiToken
 from skerry.hub.equipment import Equipment
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Cell, Floor
@@ -44,6 +45,8 @@ class Member(Struct, frozen=True, kw_only=True, omit_defaults=True):
     http: str = ""
     cell: Cell | None = None  # a station's, for life
     status: Status = Status.OPEN
+    public_key: bytes = b""
+    radio_key: bytes = b""  # wrapped for this node (see `keys`)
 
     @property
     def removed(self) -> bool:
@@ -100,6 +103,9 @@ class SitePlan(Struct, frozen=True, kw_only=True):
     layout: Layout
     nodes: Mapping[NodeId, Member]  # every node that the site has ever had, in the order of their ids
     settings: Settings
+    tokens: Mapping[str, ApiToken] = {}  # by name
+    radio_key_id: bytes = b""
+    wrapper_key: bytes = b""  # the public key with which nodes unwrap the radio's key
 
     def existing(self, *kinds: Kind) -> dict[NodeId, Member]:
         return {n: member for n, member in self.nodes.items() if kind_of(n) in kinds and not member.removed}

@@ -25,7 +25,6 @@ Positive = Annotated[float, Meta(gt=0, le=1e9)]
 HostPort = str  # checked by `address_of`
 
 _HOST_PORT = re.compile(r"([A-Za-z0-9._-]+):([0-9]{1,5})")
-_SECRET_CHARS = 16
 
 
 class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -44,12 +43,14 @@ class NodeTable(_Table, frozen=True, kw_only=True):
     http: HostPort | None = None  # induct stations
     at: tuple[int, int] | None = None  # stations: x and y of its letter on the map
     closed: bool | None = None  # eject stations
+    public_key: str | None = None
 
 
 class SiteFile(_Table, frozen=True, kw_only=True):
     floor: FloorTable
     radio: RadioSettings
     nodes: Mapping[str, Mapping[str, Any]]  # each is converted to a NodeTable, so that an error can name it
+    tokens: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)  # likewise, to ApiTokens
     handling_s: Positive = 3.0
     equipment: Equipment = Equipment()
     strategy: str | None = None
@@ -91,7 +92,7 @@ class EjectFile(_Table, frozen=True, kw_only=True):
     name: str
     site_id: str
     plan: Path  # the node runs on this or on its disk's, whichever is newer
-    key_file: Path
+    key_file: Path  # this node's own secret; it is read again for each new plan
     disk: Path
     log_level: Literal["debug", "info", "warning", "error"] = "info"
 
@@ -99,7 +100,6 @@ class EjectFile(_Table, frozen=True, kw_only=True):
 class InductFile(EjectFile, frozen=True, kw_only=True):
     radio_interface: str  # this machine's own address on the mesh
     belt_memory: Path
-    token_file: Path
     tls: Tls | None = None
 
 
@@ -166,15 +166,10 @@ def read_secret(path: Path) -> str:
         raise BadInput(f"{path}: can't read the secret: {error}") from None
 
 
-def read_token(path: Path) -> str:
-    token = read_secret(path)
-    if len(token) < _SECRET_CHARS or len(token.split()) > 1:
-        raise BadInput(f"{path}: expected a token of at least {_SECRET_CHARS} characters, with no spaces")
-    return token
-
-
-def read_key(path: Path) -> bytes:
-    text = read_secret(path)
-    if not re.fullmatch("[0-9a-fA-F]{64}", text):
-        raise BadInput(f"{path}: expected a key of 64 hexadecimal digits")
-    return bytes.fromhex(text)
+def read_keys(path: Path) -> list[bytes]:
+    """One key a line, the newest last."""
+    lines = read_secret(path).splitlines() or [""]
+    for number, line in enumerate(lines, 1):
+        if not re.fullmatch("[0-9a-fA-F]{64}", line.strip()):
+            raise BadInput(f"{path}: expected a key of 64 hexadecimal digits on line {number}")
+    return list(map(bytes.fromhex, lines))

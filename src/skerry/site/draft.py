@@ -1,13 +1,16 @@
 """Reads the operator's `site.toml` and map into the draft of a plan. Nodes never act on these two files."""
 
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from skerry.hub.access import ApiToken
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Cell, Floor, read_floor
 from skerry.hub.names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.plan import Draft, Member, Settings, Status
+from skerry.plan.keys import is_public_key
 from skerry.plan.record import Layout
 from skerry.site.config import NodeTable, Positive, SiteFile, address_of, blaming, convert, read_file
 from skerry.site.resolved import rules_of
@@ -27,18 +30,34 @@ def read_draft(path: Path) -> Draft:
         typed = convert(table, NodeTable, path, f"nodes.{name}")
         with blaming(path, f"nodes.{name}"):
             node = id_of(name)
-            nodes[node] = _member(kind_of(node), typed, floor)
+            nodes[node] = replace(_member(kind_of(node), typed, floor), public_key=_public_key(name, typed))
     with blaming(path, "nodes"):
         _check_nothing_is_shared(nodes)
         _check_every_letter_is_named(nodes, floor, site.floor.map)
     with blaming(path, "floor.closed"):
         layout = _layout(floor, site.floor.closed)
-    return Draft(layout, nodes, _settings(site, path))
+    return Draft(layout, nodes, _settings(site, path), _tokens(site, path))
+
+
+def _public_key(name: str, table: NodeTable) -> bytes:
+    with suppress(ValueError):
+        if is_public_key(key := bytes.fromhex(table.public_key or "")):
+            return key
+    raise BadInput(f"public_key: expected the 64 hexadecimal digits that `skerry keys new {name}` writes")
+
+
+def _tokens(site: SiteFile, path: Path) -> dict[str, ApiToken]:
+    tokens = {name: convert(table, ApiToken, path, f"tokens.{name}") for name, table in site.tokens.items()}
+    names: dict[str, str] = {}
+    for name, token in tokens.items():
+        if (other := names.setdefault(token.sha256, name)) != name:
+            raise BadInput(f"{path}: tokens.{name}: it is the same token as {other}: use `skerry token add`")
+    return tokens
 
 
 def _member(kind: Kind, table: NodeTable, floor: Floor) -> Member:
     needed = (*LINKS[kind], *(("at",) if kind in LETTERS else ()))
-    for key in NodeTable.__struct_fields__:
+    for key in (key for key in NodeTable.__struct_fields__ if key != "public_key"):
         given = getattr(table, key) is not None
         if key in needed and not given:
             raise BadInput(f"missing required field `{key}`")
@@ -71,9 +90,9 @@ def _check_nothing_is_shared(nodes: dict[NodeId, Member]) -> None:
     owners: dict[tuple[str, object], NodeId] = {}
     for node, member in nodes.items():
         claims = [("UDP address", member.dock), ("UDP address", member.wire), ("TCP address", member.http)]
-        for claim in (*claims, ("cell", member.cell)):
+        for claim in (*claims, ("cell", member.cell), ("public_key", member.public_key)):
             if claim in owners:
-                what = "the same cell" if claim[0] == "cell" else f"the {claim[0]} {claim[1]}"
+                what = f"the {claim[0]} {claim[1]}" if claim in claims else f"the same {claim[0]}"
                 raise BadInput(f"{name_of(owners[claim])} and {name_of(node)} both have {what}")
             if claim[1] not in ("", None):
                 owners[claim] = node

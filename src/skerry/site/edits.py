@@ -1,11 +1,14 @@
 """Small edits of the operator's `site.toml` and map, which keep their comments. They apply nothing."""
 
-from collections.abc import Iterator
+import re
+import secrets
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
 import tomlkit
 
+from skerry.hub.access import ApiToken, Role
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import read_floor
 from skerry.hub.names import Kind, id_of, kind_of
@@ -42,10 +45,38 @@ def set_aisle_closed(folder: SiteFolder, aisle: Aisle, closed: bool) -> None:
         site["floor"]["closed"] = [other for other in aisles if other != list(aisle)] + [list(aisle)] * closed
 
 
+def add_token(folder: SiteFolder, name: str, role: Role) -> str:
+    """Returns the new token. Only its hash is written down."""
+    if not re.fullmatch("[A-Za-z0-9_-]{1,64}", name):
+        raise BadInput(f"{name!r}: expected a name of letters, digits, - and _")
+    token = secrets.token_urlsafe(32)
+    with editing(folder) as site:
+        if name in site.setdefault("tokens", tomlkit.table(is_super_table=True)):
+            raise BadInput(f"{folder.draft_file}: tokens.{name}: it exists. Use another name, or delete it")
+        site["tokens"][name] = {"role": role.value, "sha256": ApiToken.of(token, role).sha256}
+    return token
+
+
+def give_new_key(folder: SiteFolder, name: str) -> None:
+    with editing(folder, unfinished=True) as site:
+        table = _table(folder, site, name)
+        table["public_key"] = folder.new_node_key(id_of(name))
+
+
+def forget_robots(folder: SiteFolder, names: Iterable[str]) -> None:
+    """For a revocation, which must not wait until the operator has finished other edits."""
+    with editing(folder, unfinished=True) as site:
+        for name in names:
+            site["nodes"].pop(name, None)
+
+
 @contextmanager
-def editing(folder: SiteFolder) -> Iterator[Any]:
-    """`site.toml` as tables that can be changed. It must be valid beforehand."""
-    read_draft(folder.draft_file)
+def editing(folder: SiteFolder, *, unfinished: bool = False) -> Iterator[Any]:
+    """`site.toml` as tables that can be changed. Unless it may be `unfinished`, it must be a valid draft."""
+    if unfinished:
+        read_file(folder.draft_file, SiteFile)
+    else:
+        read_draft(folder.draft_file)
     document = tomlkit.parse(folder.draft_file.read_text(encoding="utf-8"))
     yield document
     write_file(folder.draft_file, tomlkit.dumps(document).encode())

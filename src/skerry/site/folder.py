@@ -4,11 +4,13 @@ site.toml, floor.map    edited by the operator; `skerry plan apply` makes a plan
 plan.key                signs plans; no node needs it, so it stays here
 site.plan               the newest signed plan, which a node needs for its first start
 NAME.toml               one node's own settings
-site.key, api.token     the secrets that nodes' files name
+NAME.key                one node's own secret, which only its machine needs
+api.token               the operator's token for the HTTP API; no node needs it
 endpoints.json          where clients find the induct stations
 """
 
 import json
+import secrets
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -18,8 +20,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.plan import SignedPlan, SitePlan, successor
+from skerry.plan.keys import KEY_BYTES, public_key_of, with_radio_key
 from skerry.plan.record import site_of
-from skerry.site.config import read_key, read_plan
+from skerry.site.config import read_keys, read_plan
 from skerry.site.draft import read_draft
 
 
@@ -43,12 +46,13 @@ class SiteFolder:
             raise BadInput(f"{self.draft_file}: {error}") from None
 
     def sign(self, plan: SitePlan, site: str | None) -> SignedPlan:
-        key = Ed25519PrivateKey.from_private_bytes(read_key(self.key_file))
+        secret = read_keys(self.key_file)[-1]
+        key = Ed25519PrivateKey.from_private_bytes(secret)
         if site not in (None, theirs := site_of(key.public_key().public_bytes_raw())):
             raise BadInput(
                 f"{self.key_file}: signs for site {theirs}, not for {site}: restore it from a backup"
             )
-        return SignedPlan.sign(plan, key)
+        return SignedPlan.sign(with_radio_key(plan, secret), key)
 
     def save(self, signed: SignedPlan) -> None:
         """Also brings the addresses in `endpoints.json` up to date, and keeps whatever else that has."""
@@ -66,13 +70,20 @@ class SiteFolder:
         write_file(self.plan_file, signed.data)
         write_file(self.endpoints_file, json.dumps(endpoints, indent=2).encode(), secret=True)
 
+    def new_node_key(self, node: NodeId) -> str:
+        """Returns its public half. The file keeps the keys that the node may still be running on."""
+        path, secret = self.path / f"{name_of(node)}.key", secrets.token_bytes(KEY_BYTES)
+        keys = [*(read_keys(path) if path.exists() else ()), secret]
+        write_file(path, "".join(f"{key.hex()}\n" for key in keys).encode(), secret=True)
+        return public_key_of(secret).hex()
+
     def write_node_file(self, node: NodeId, site: str, host: str, start: tuple[int, int]) -> Path:
         """`start` is where a robot's bench vehicle first stands."""
         name = name_of(node)
         keys: dict[str, object] = {"name": name, "site_id": site, "plan": self.plan_file.name}
-        keys |= {"key_file": "site.key", "disk": f"state/{name}.db"}
+        keys |= {"key_file": f"{name}.key", "disk": f"state/{name}.db"}
         if kind_of(node) is Kind.INDUCT:
-            keys |= {"belt_memory": f"state/{name}.belt", "radio_interface": host, "token_file": "api.token"}
+            keys |= {"belt_memory": f"state/{name}.belt", "radio_interface": host}
         elif kind_of(node) is Kind.ROBOT:
             keys |= {"deck_memory": f"state/{name}.deck", "radio_interface": host}
             keys |= {"vehicle": {"kind": "bench", "start": start, "speed_m_s": 1.5}}

@@ -47,7 +47,7 @@ def run_induct(
 
     async def main() -> None:
         clerk = Clerk(clock)
-        app = build_app(clerk, setting, strategy, rules, metrics, api.token)
+        app = build_app(clerk, setting, strategy, rules, metrics, api.tokens)
         before_start()
         station = Induct(setting, strategy.desk(setting, radio), belt, dock, cable, disk, rules)
         clerk.start(station, radio, [Feed(dock, station.on_dock), Feed(cable, station.on_wire)])

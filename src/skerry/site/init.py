@@ -12,7 +12,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
+from msgspec import to_builtins
 
+from skerry.hub.access import ApiToken, Role
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Floor, read_floor
 from skerry.hub.names import CAPACITY, Kind, NodeId, id_of, kind_of, name_of
@@ -38,7 +40,7 @@ def write_site(
     places = {station: floor.xy(floor.cell_of(station)) for station in (*floor.induct_ids, *floor.eject_ids)}
     free = np.flatnonzero(floor.reachable)
     places |= {n: floor.xy(int(free[(2 * n + 1) * free.size // (2 * robots)])) for n in range(robots)}
-    tables = [_node_table(node, at, host, ports) for node, at in places.items()]
+    tables = {node: _node_table(node, at, host, ports) for node, at in places.items()}
     try:
         out.mkdir(parents=True, exist_ok=True)
     except OSError as error:
@@ -47,7 +49,6 @@ def write_site(
     folder, token = SiteFolder(out), secrets.token_urlsafe(32)
     for path, secret in (
         (folder.key_file, secrets.token_hex(32)),
-        (out / "site.key", secrets.token_hex(32)),
         (out / "api.token", token),
         (folder.endpoints_file, json.dumps({"inducts": {}, "token": token})),
     ):
@@ -58,9 +59,10 @@ def write_site(
         "floor": {"map": "floor.map", "cell_m": 1.0, "closed": []},
         "radio": {"channel": channel, "mtu": 1200, "kbit_s": 6000},
         "induct": {"queue": 16},
+        "tokens": {"operator": to_builtins(ApiToken.of(token, Role.OPERATE))},
     }
     write_toml(folder.draft_file, head)
-    _append(folder.draft_file, "".join(tables))
+    _append(folder.draft_file, "".join(table + _key_line(folder, node) for node, table in tables.items()))
     signed = folder.sign(folder.next_plan([]), None)
     folder.save(signed)
     for node, at in places.items():
@@ -90,7 +92,7 @@ def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | No
             raise BadInput(f"[{x}, {y}]: expected a vacant floor cell from which the stations can be reached")
     host = host or next((address[0] for address in addresses), "127.0.0.1")
     ports = itertools.count(1 + max((address[1] for address in addresses), default=7401))
-    _append(folder.draft_file, _node_table(node, at, host, ports))
+    _append(folder.draft_file, _node_table(node, at, host, ports) + _key_line(folder, node))
     if kind in LETTERS:
         draw_on_map(site.floor.map, x, y, LETTERS[kind])
     return folder.write_node_file(node, signed.site, host, at)
@@ -112,6 +114,10 @@ def _node_table(node: NodeId, at: tuple[int, int], host: str, ports: Iterator[in
         address_of(address := f"{host}:{next(ports)}")
         lines.append(f'{link} = "{address}"')
     return "\n".join([*lines, ""])
+
+
+def _key_line(folder: SiteFolder, node: NodeId) -> str:
+    return f'public_key = "{folder.new_node_key(node)}"\n'
 
 
 def _append(path: Path, text: str) -> None:

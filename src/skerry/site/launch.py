@@ -19,7 +19,7 @@ import numpy as np
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind, id_of, kind_of
-from skerry.plan import LabelledDisk, PlanChanged, SignedPlan, choose_plan, describe
+from skerry.plan import LabelledDisk, NodeKeyring, PlanChanged, SignedPlan, choose_plan, describe
 from skerry.site.config import (
     Bench,
     EjectFile,
@@ -29,9 +29,8 @@ from skerry.site.config import (
     address_of,
     blaming,
     read_file,
-    read_key,
+    read_keys,
     read_plan,
-    read_token,
 )
 from skerry.site.disk import SqliteDisk
 from skerry.site.draft import cell_at
@@ -62,7 +61,6 @@ class _Process:
             if kind_of(self._me) is not kind:
                 raise BadInput(f"expected one of the {kind.name.lower()}s, not {node.name}")
         self._given = read_plan(node.plan, node.site_id)
-        self._key = read_key(node.key_file)
         self.disk = self.open_disk(node.disk, "state")
         _warn_of_unapplied_edits(SiteFolder(node.plan), self._given)
 
@@ -75,9 +73,12 @@ class _Process:
         while True:
             with blaming(self._node.plan):
                 signed = choose_plan(self._me, self.disk, self._given)
+            secrets = read_keys(self._node.key_file)
+            with blaming(self._node.key_file):
+                keyring = NodeKeyring(self._me, secrets, signed.plan)
             try:
                 with ExitStack() as opened:
-                    incarnation(ResolvedConfig(signed, self._node.plan, self._me, self._key), opened)
+                    incarnation(ResolvedConfig(signed, self._node.plan, self._me, keyring), opened)
             except PlanChanged as change:
                 log.info("plan_changed", extra={"plan_version": change.plan.version})
                 self._given = change.plan
@@ -120,11 +121,11 @@ def launch_induct(path: Path) -> NoReturn:
     process = _Process(path, node, Kind.INDUCT)
     with blaming(path, "tls"):
         tls = () if node.tls is None else _checked(node.tls)
-    token, memory = read_token(node.token_file), process.open_disk(node.belt_memory, "belt")
+    memory = process.open_disk(node.belt_memory, "belt")
 
     def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
         setting, me = config.setting, config.setting.me
-        api = Api(opened.enter_context(_listen(config.https[me])), token, *tls)
+        api = Api(opened.enter_context(_listen(config.https[me])), config.tokens, *tls)
         dock, wire = _lines(config, opened)
         belt = StandBelt(opened.enter_context(closing(Stand(setting, config.docks))), memory)
         radio = _radio(config, node, opened)

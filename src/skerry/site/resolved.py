@@ -13,7 +13,7 @@ from skerry.hub.names import Kind, NodeId, name_of
 from skerry.hub.ports import Setting
 from skerry.hub.travel import TravelTimes
 from skerry.induct import InductRules
-from skerry.plan import PlanExchange, Settings, SignedPlan
+from skerry.plan import NodeKeyring, PlanExchange, Settings, SignedPlan
 from skerry.robot import RobotRules
 from skerry.site.config import address_of, blaming, convert
 from skerry.site.logs import LogRecorder
@@ -29,7 +29,7 @@ _FIELDS_KEPT = 4
 class ResolvedConfig:
     """`source` is the plan's file, for error messages."""
 
-    def __init__(self, signed: SignedPlan, source: Path, me: NodeId, site_key: bytes) -> None:
+    def __init__(self, signed: SignedPlan, source: Path, me: NodeId, keyring: NodeKeyring) -> None:
         plan, settings = signed.plan, signed.plan.settings
         members = plan.existing(*Kind)
         self.version = plan.version
@@ -37,6 +37,7 @@ class ResolvedConfig:
         self.wires = _resolved({node: member.wire for node, member in members.items()}, me)
         self.https = _resolved({me: members[me].http}, me)
         self.radio = settings.radio
+        self.tokens = plan.tokens
         with blaming(source, "strategy"):
             self.strategy = strategy_named(settings.strategy)
         self.robot_rules, self.induct_rules, self.eject_rules = rules_of(settings, plan.hosts(), source)
@@ -48,13 +49,14 @@ class ResolvedConfig:
             me,
             floor,
             settings.handling_s,
-            site_key,
+            keyring.radio_key(),
             SystemRandom(),
             time.time,
             recorder,
             equipment=settings.equipment,
             robots=plan.existing(Kind.ROBOT).keys(),
             membership=self.exchange,
+            keyring=keyring,
         )
 
 

@@ -1,14 +1,17 @@
 """Puts the routes together behind the gate, and completes the generated OpenAPI document."""
 
+from collections.abc import Mapping
+
 from fastapi import APIRouter, FastAPI
 from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
 
+from skerry.hub.access import ApiToken
 from skerry.hub.ports import Setting
 from skerry.hub.strategy import Strategy
 from skerry.induct import InductRules
 from skerry.site.api.fleet import add_fleet_routes
-from skerry.site.api.gate import OPEN_PATHS, Gate
+from skerry.site.api.gate import OPEN_PATHS, Gate, role_for
 from skerry.site.api.metrics import Metrics
 from skerry.site.api.operations_metrics import OperationsMetrics
 from skerry.site.api.outcomes import EVENT_CONTENT, add_outcome_routes
@@ -19,7 +22,12 @@ from skerry.site.clerk import Clerk
 
 
 def build_app(
-    clerk: Clerk, setting: Setting, strategy: Strategy, rules: InductRules, metrics: Metrics, token: str
+    clerk: Clerk,
+    setting: Setting,
+    strategy: Strategy,
+    rules: InductRules,
+    metrics: Metrics,
+    tokens: Mapping[str, ApiToken],
 ) -> FastAPI:
     app = FastAPI(
         title="Skerry induct station",
@@ -31,14 +39,14 @@ def build_app(
         generate_unique_id_function=lambda route: route.name,
         exception_handlers={HTTPException: on_refusal, RequestValidationError: on_bad_input},
     )
-    v1 = APIRouter(prefix="/v1", responses=documented(401, 413, 422, 503))
+    v1 = APIRouter(prefix="/v1", responses=documented(401, 403, 413, 422, 503))
     add_task_routes(v1, clerk, setting, rules)
     add_outcome_routes(v1, clerk, setting.floor)
     add_station_routes(v1, clerk, setting, rules)
     add_fleet_routes(v1, clerk, setting, strategy)
     app.include_router(v1)
     add_probe_routes(app.router, clerk, metrics, OperationsMetrics(clerk, setting, strategy))
-    app.add_middleware(Gate, token=token, metrics=metrics)
+    app.add_middleware(Gate, tokens=tokens, metrics=metrics)
 
     # Generated now, because later it would stall the station's logic for as long as it takes.
     document = app.openapi()
@@ -46,6 +54,8 @@ def build_app(
     document["components"]["securitySchemes"] = {"token": {"type": "http", "scheme": "bearer"}}
     document["paths"]["/v1/outcomes"]["get"]["responses"]["200"]["content"] = EVENT_CONTENT
     for path, operations in document["paths"].items():
-        for operation in operations.values():
+        for method, operation in operations.items():
             operation["security"] = [] if path in OPEN_PATHS else [{"token": []}]
+            if path not in OPEN_PATHS:
+                operation["x-role"] = role_for(method.upper(), path).value
     return app

@@ -1,14 +1,16 @@
-"""What every request passes before a route sees it: the token, the size limit, and the count.
+"""What every request passes before a route sees it: the token and its role, the size limit, and the count.
 
 The token is checked before the body is read, so a stranger can't make the station parse anything.
 """
 
-import hmac
 import logging
 import time
+from collections.abc import Mapping
 
+from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from skerry.hub.access import ApiToken, Role, token_hash
 from skerry.site.api.metrics import Metrics
 from skerry.site.api.problems import problem
 
@@ -17,13 +19,26 @@ log = logging.getLogger(__name__)
 BODY_BYTES = 4096
 OPEN_PATHS = frozenset({"/openapi.json", "/healthz", "/readyz", "/metrics"})
 
+WARM_UP = "skerry.warm_up"
+"""Marks the scope of a request that the server makes to itself. No client can set it."""
+
 _METHODS = frozenset({"GET", "POST", "PUT", "PATCH", "DELETE"})  # bounds the metrics' labels
 
 
+def role_for(method: str, path: str) -> Role:
+    """A route that changes something needs the highest role, unless it is named here."""
+    if method == "GET":
+        return Role.READ
+    about_a_task = path.startswith("/v1/tasks/")
+    cancels = method == "POST" and about_a_task and path.endswith("/cancel")
+    submits = (method, path) == ("POST", "/v1/tasks")
+    return Role.SUBMIT if submits or cancels or (method == "PATCH" and about_a_task) else Role.OPERATE
+
+
 class Gate:
-    def __init__(self, app: ASGIApp, token: str, metrics: Metrics) -> None:
+    def __init__(self, app: ASGIApp, tokens: Mapping[str, ApiToken], metrics: Metrics) -> None:
         self._app = app
-        self._token = token.encode()
+        self._tokens = {token.sha256: (name, token.role) for name, token in tokens.items()}
         self._metrics = metrics
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
@@ -45,12 +60,24 @@ class Gate:
             if not answered:
                 await problem(503, "the station failed to answer; see its log")(scope, receive, counted)
 
+    def _refusal(self, scope: Scope, authorization: bytes) -> Response | None:
+        if scope["path"] in OPEN_PATHS or WARM_UP in scope:
+            return None
+        scheme, _, token = authorization.partition(b" ")
+        if scheme.lower() != b"bearer":
+            return problem(401, "expected the header 'Authorization: Bearer TOKEN'")
+        # The time that this lookup takes can tell only of the hash, which is no secret.
+        if (known := self._tokens.get(token_hash(token.strip()))) is None:
+            return problem(401, "header Authorization: this token is not among the site's [tokens]")
+        (name, role), needed = known, role_for(scope["method"], scope["path"])
+        if not role.covers(needed):
+            return problem(403, f"tokens.{name}: its role is {role}, and this request needs {needed}")
+        return None
+
     async def _admit(self, scope: Scope, receive: Receive, send: Send) -> None:
         headers = dict(scope["headers"])
-        scheme, _, token = headers.get(b"authorization", b"").partition(b" ")
-        known = scheme.lower() == b"bearer" and hmac.compare_digest(token.strip(), self._token)
-        if not known and scope["path"] not in OPEN_PATHS:
-            await problem(401, "expected the header 'Authorization: Bearer TOKEN'")(scope, receive, send)
+        if refusal := self._refusal(scope, headers.get(b"authorization", b"")):
+            await refusal(scope, receive, send)
             return
 
         body, more = b"", True

@@ -22,6 +22,7 @@ _HEADERS = {
 }
 _MEANINGS = {
     401: "The bearer token is missing or wrong.",
+    403: "The token's role does not allow this request.",
     404: "There is no such task, or it ended longer ago than the retention time.",
     409: "The request contradicts what has already happened.",
     413: "The request is too long.",

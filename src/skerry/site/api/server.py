@@ -3,7 +3,7 @@ can hold: connections, requests sent ahead of their answers, and a request's hea
 
 import asyncio
 import socket
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -13,6 +13,8 @@ import uvicorn
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
+from skerry.hub.access import ApiToken
+from skerry.site.api.gate import WARM_UP
 from skerry.site.api.problems import problem
 
 HEAD_BYTES = 16_384
@@ -26,7 +28,7 @@ _KEEP_ALIVE_S = 75  # longer than clients' pools keep a connection, so that it i
 @dataclass(frozen=True, slots=True)
 class Api:
     listener: socket.socket  # bound
-    token: str
+    tokens: Mapping[str, ApiToken]  # by name
     certificate: Path | None = None  # with `private_key`, both PEM: TLS
     private_key: Path | None = None
 
@@ -77,7 +79,7 @@ async def serve(app: ASGIApp, api: Api, plugged: Callable[[], bool]) -> None:
         ssl_certfile=api.certificate,
         ssl_keyfile=api.private_key,
     )
-    await _warm_up(app, api.token)
+    await _warm_up(app)
     server = Server(config)
     try:
         await server.serve([api.listener])
@@ -145,7 +147,7 @@ class _Connection(HttpToolsProtocol):
         self.transport.close()
 
 
-async def _warm_up(app: ASGIApp, token: str) -> None:
+async def _warm_up(app: ASGIApp) -> None:
     """The framework builds much on first use. Two requests that change nothing pay for that now."""
 
     async def receive() -> Message:
@@ -154,7 +156,13 @@ async def _warm_up(app: ASGIApp, token: str) -> None:
     async def send(_: Message) -> None:
         pass
 
-    headers = [(b"authorization", f"Bearer {token}".encode())]
     for method, path in (("POST", "/v1/tasks"), ("GET", "/v1/station")):
-        scope = {"type": "http", "method": method, "path": path, "query_string": b"", "headers": headers}
+        scope = {
+            "type": "http",
+            "method": method,
+            "path": path,
+            "query_string": b"",
+            "headers": [],
+            WARM_UP: 1,
+        }
         await app(scope, receive, send)

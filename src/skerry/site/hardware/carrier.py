@@ -164,7 +164,7 @@ class CarrierDock(UdpInbox):
         self, sock: socket.socket, setting: Setting, docks: Mapping[NodeId, Address], carrier: Carrier
     ) -> None:
         super().__init__(sock)
-        self._site_key = setting.site_key
+        self._setting = setting
         self._carrier = carrier
         self._stations = {
             setting.floor.cell_of(node): (node, address)
@@ -182,12 +182,18 @@ class CarrierDock(UdpInbox):
             for _ in range(DRAIN_LIMIT):
                 datagram, sender = self._sock.recvfrom(DATAGRAM_BYTES)
                 if datagram.startswith(MARK):
-                    signal = unseal(datagram, self._site_key)
-                    if isinstance(signal, Ask | Go) and (answer := self._carrier.on_signal(signal)):
-                        self._send(seal(answer, self._site_key), sender)
+                    self._answer_signal(datagram, sender)
                 elif self._station():
                     messages.append(self._answerable(datagram, sender))
         return messages
+
+    def _answer_signal(self, datagram: bytes, address: Address) -> None:
+        station, signal = unseal(datagram, self._setting) or (None, None)
+        here = self._station()
+        if not (here and here[0] == station and isinstance(signal, Ask | Go)):
+            return
+        if answer := self._carrier.on_signal(signal):
+            self._send(seal(answer, self._setting, here[0]), address)
 
     def _station(self) -> tuple[NodeId, Address] | None:
         cell = self._carrier.cell

@@ -18,12 +18,13 @@ from hashlib import blake2b
 from msgspec import DecodeError, Struct, msgpack
 
 from skerry.hub.names import NodeId
-from skerry.hub.ports import Label
+from skerry.hub.ports import Label, Setting
 
 HOLD_S = 3.0
 MARK = b"interlock"
 
 _TAG_BYTES = 16
+_SENDER_BYTES = 2
 
 
 class Ask(Struct, frozen=True, tag=True, array_like=True):
@@ -54,21 +55,25 @@ Signal = Ask | Held | Go | Begun
 _DECODER: msgpack.Decoder[Signal] = msgpack.Decoder(Signal)
 
 
-def seal(signal: Signal, site_key: bytes) -> bytes:
-    body = msgpack.encode(signal)
-    return MARK + _tag(body, site_key) + body
+def seal(signal: Signal, setting: Setting, to: NodeId) -> bytes:
+    body = setting.me.to_bytes(_SENDER_BYTES) + msgpack.encode(signal)
+    return MARK + _tag(body, setting, to) + body
 
 
-def unseal(datagram: bytes, site_key: bytes) -> Signal | None:
+def unseal(datagram: bytes, setting: Setting) -> tuple[NodeId, Signal] | None:
+    """The sender and its signal, if the two nodes' own key vouches for it."""
     sealed = datagram.removeprefix(MARK)
     tag, body = sealed[:_TAG_BYTES], sealed[_TAG_BYTES:]
-    if not hmac.compare_digest(tag, _tag(body, site_key)):
+    sender = int.from_bytes(body[:_SENDER_BYTES])
+    if len(tag) < _TAG_BYTES or not hmac.compare_digest(tag, _tag(body, setting, sender)):
         return None
     try:
-        return _DECODER.decode(body)
-    except DecodeError:
+        return sender, _DECODER.decode(body[_SENDER_BYTES:])
+    except (DecodeError, UnicodeDecodeError):
         return None
 
 
-def _tag(body: bytes, site_key: bytes) -> bytes:
-    return blake2b(body, key=site_key, person=MARK, digest_size=_TAG_BYTES).digest()
+def _tag(body: bytes, setting: Setting, peer: NodeId) -> bytes:
+    if (key := setting.key_for("interlock", peer)) is None:
+        return b""
+    return blake2b(body, key=key, person=MARK, digest_size=_TAG_BYTES).digest()

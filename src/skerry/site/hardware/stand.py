@@ -59,19 +59,18 @@ class Stand:
             log.error("transfer_unconfirmed", extra={"task": task, "robot": name_of(robot)})
 
     def _call(self, robot: NodeId, signal: Ask | Go) -> Held | Begun | None:
-        key = self._setting.site_key
         deadline = time.monotonic() + _ANSWER_S
         repeat = True
         while time.monotonic() < deadline:
             if repeat:
                 with suppress(OSError):
-                    self._sock.sendto(seal(signal, key), self._docks[robot])
+                    self._sock.sendto(seal(signal, self._setting, robot), self._docks[robot])
             try:
-                answer = unseal(self._sock.recv(DATAGRAM_BYTES), key)
+                sender, answer = unseal(self._sock.recv(DATAGRAM_BYTES), self._setting) or (None, None)
             except OSError:
                 repeat = True
                 continue
-            if isinstance(answer, Held | Begun) and answer.nonce == signal.nonce:
+            if sender == robot and isinstance(answer, Held | Begun) and answer.nonce == signal.nonce:
                 return answer
             repeat = False  # a late answer to an earlier call: the one to this may be right behind it
         return None

@@ -1,0 +1,32 @@
+"""Who may do what on the HTTP API. A station holds only the hashes of tokens, so it has none to lose."""
+
+from enum import StrEnum
+from hashlib import sha256
+from typing import Annotated, Self
+
+from msgspec import Meta, Struct
+
+
+class Role(StrEnum):
+    """Each role may do all that the ones before it may."""
+
+    READ = "read"
+    SUBMIT = "submit"  # and cancel, and change a priority
+    OPERATE = "operate"  # redirect, drain, retire and the rest
+
+    def covers(self, needed: "Role") -> bool:
+        return list(Role).index(self) >= list(Role).index(needed)
+
+
+class ApiToken(Struct, frozen=True, forbid_unknown_fields=True):
+    role: Role
+    sha256: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
+
+    @classmethod
+    def of(cls, token: str, role: Role) -> Self:
+        return cls(role, token_hash(token.encode()))
+
+
+def token_hash(token: bytes) -> str:
+    """A token is 256 random bits, not a password, so a fast hash will do."""
+    return sha256(token).hexdigest()
