@@ -25,7 +25,7 @@ class Node:
     def __init__(self, name, plan, in_flight):
         self.me, self.peer, self.in_flight = id_of(name), None, in_flight
         self.heard, self.frames, self.events, self.counts = [], [], [], Counter()
-        self.cell = 0
+        self.cell = self.ticks = 0
         self.start(plan)
 
     def start(self, plan):
@@ -77,16 +77,17 @@ def nodes(*names_and_plans):
 def on_the_air(fleet, neighbours, seconds, loss=0.3):
     """Returns how many bytes were sent."""
     dice, sent = Random(1), 0
-    for tick in range(5 * seconds):
+    for _ in range(5 * seconds):
         frames = [[*node.frames] for node in fleet]
         for place, node in enumerate(fleet):
             sent += sum(map(len, node.frames))
             node.frames.clear()
             heard = [frame for other in neighbours(place) for frame in frames[other] if dice.random() > loss]
             try:
-                assert node.exchange.step(tick / 5, [*heard, b"a bid"], node.cell) == [b"a bid"]
+                assert node.exchange.step(node.ticks / 5, [*heard, b"a bid"], node.cell) == [b"a bid"]
             except PlanChanged as change:
                 node.start(change.plan)
+            node.ticks += 1  # its clock runs on from one call to the next
     return sent
 
 
