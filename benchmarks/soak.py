@@ -27,7 +27,7 @@ from skerry.report.record import load_record
 STRETCH_S = 600.0
 PRUNING_S = 20.0  # a ledger looks for rows to prune every 10 s, and then tells its mirrors
 
-KEPT = {Kind.INDUCT: "induct.Shelf.rows", Kind.EJECT: "eject.Book.entries"}
+KEPT = {Kind.INDUCT: "ledger.LedgerStorage.rows", Kind.EJECT: "eject.Book.entries"}
 PRIVATE_MB = {Kind.ROBOT: 12.0, Kind.INDUCT: 32.0, Kind.EJECT: 8.0}
 ROBOT_PSS_MB = 12.0
 DISK_BYTES = 1_200_000

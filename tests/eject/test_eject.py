@@ -26,7 +26,7 @@ def test_a_queue_is_unloaded_without_a_gap() -> None:
 
 
 def test_a_robot_that_cannot_be_cleared_does_not_block_the_queue() -> None:
-    hall = Hall(inducts=6, robots=2, late=[EJECT])
+    hall = Hall(inducts=8, robots=2, late=[EJECT])
     hall.bidders[1].goal = HOME + 3
     hall.call(1)
     hall.submit("blocked")

@@ -58,7 +58,7 @@ def test_a_larger_fixed_sample_passes_and_reaches_the_rare_paths():
 def test_cases_cover_every_fault_and_small_sites():
     cases = [draw_case(seed) for seed in range(100)]
     assert {fault.kind for case in cases for fault in case.scenario.fault} == set(FaultKind.__args__)
-    assert {len(case.floor.inducts) for case in cases} == {1, 2, 3, 4, 5}
+    assert {len(case.floor.inducts) for case in cases} == {1, 2, 3, 4, 5, 6, 7}
 
 
 def test_a_failure_prints_the_command_that_replays_it(monkeypatch, tmp_path):

@@ -14,8 +14,10 @@ from skerry.hub.orders import Answer, Verdict
 from skerry.hub.ports import Label
 from skerry.induct import Induct
 from skerry.induct.bay import Bay
-from skerry.induct.catch_up import CatchUp
 from skerry.induct.intake import Intake
+from skerry.ledger.commits import Commits
+from skerry.ledger.recovery import ViewChange
+from skerry.ledger.transfer import Snapshot
 from skerry.radio.clock import FIRST_TIME_S
 from skerry.sim.exchange import START_UNIX_S
 from skerry.sim.ports import Machinery
@@ -68,7 +70,9 @@ def a_lease_that_never_ends(patch):
 
 
 def answering_from_an_old_disk(patch):
-    patch.setattr(CatchUp, "done", True)
+    """Whoever proposes a view takes its own disk for the initial state."""
+    patch.setattr(ViewChange, "_judged", lambda self, state: Snapshot(state.head, self._own_rows().rows))
+    patch.setattr(Commits, "all_in", lambda self, state: True)
 
 
 def a_silent_drop_on_a_full_queue(patch):

@@ -20,7 +20,6 @@ from skerry.hub.orders import Answer, Order, TaskStatus, Verdict
 from skerry.hub.ports import Setting
 from skerry.induct import Induct, InductRules
 from skerry.robot import Robot, RobotRules
-from skerry.wire import plan_mirrors
 from tests.induct.fittings import (
     HANDLING_S,
     HOME,
@@ -60,7 +59,7 @@ class Hall:
         row = ("E" * inducts).ljust(trip_m, ".") + "SS"
         self.floor = parse_floor(f"type octile\nheight 1\nwidth {len(row)}\nmap\n{row}")
         self.inducts = [Kind.INDUCT + number for number in range(inducts)]
-        self.rules = InductRules(mirrors=plan_mirrors({node: node for node in self.inducts}), **rules)
+        self.rules = InductRules(hosts={node: str(node) for node in self.inducts}, **rules)
         self.robot_rules = robot_rules
         self.fate = fate  # returns a message's delay (inf loses it), or raises PowerCut
         self.now = self.wall_error_s = 0.0
@@ -147,7 +146,7 @@ class Hall:
             self.nodes[node] = Induct(setting, desk, fittings, dock, wire, fittings, self.rules)
         elif kind_of(node) is Kind.EJECT:
             self.nodes[node] = Eject(
-                setting, fittings, dock, wire, fittings, EjectRules(mirrors=self.rules.mirrors)
+                setting, fittings, dock, wire, fittings, EjectRules(hosts=self.rules.hosts)
             )
         else:
             bidder = self.bidders[node] = Bidder()

@@ -13,9 +13,11 @@ from pathlib import Path
 import pytest
 
 from skerry.induct.bay import Bay, _Parcel
-from skerry.induct.catch_up import CatchUp
-from skerry.induct.ledger import Ledger
 from skerry.induct.pursuit import Pursuit
+from skerry.ledger.commits import Commits
+from skerry.ledger.recovery import ViewChange
+from skerry.ledger.replica import Replica
+from skerry.ledger.transfer import Snapshot
 from skerry.wire.entries import Ending, Row
 from tests.induct import explorer
 from tests.induct.explorer import STORIES, Story, explore
@@ -37,15 +39,16 @@ def test_no_two_faults_make_a_refusal_untrue() -> None:
 
 
 def settle_without_a_mirror(patch: pytest.MonkeyPatch) -> None:
-    def write(self: Ledger, row: Row, real: Callable[..., None] = Ledger.write) -> None:
+    def write(self: Replica, row: Row, real: Callable[..., None] = Replica.write) -> None:
         real(self, row)
-        self._settle(row.task)
+        self._commits.add(self.rows[row.task])
 
-    patch.setattr(Ledger, "write", write)
+    patch.setattr(Replica, "write", write)
 
 
 def trust_the_disk(patch: pytest.MonkeyPatch) -> None:
-    patch.setattr(CatchUp, "on_fetched", lambda self, peer, page, now: self._after.pop(peer, None))
+    patch.setattr(ViewChange, "_judged", lambda self, state: Snapshot(state.head, self._own_rows().rows))
+    patch.setattr(Commits, "all_in", lambda self, state: True)
 
 
 def trust_the_ledger_and_not_the_belt(patch: pytest.MonkeyPatch) -> None:
@@ -62,7 +65,7 @@ def leave_the_void_to_the_eject_stations_disk(patch: pytest.MonkeyPatch) -> None
 
 def believe_an_eject_station_about_its_earlier_lives(patch: pytest.MonkeyPatch) -> None:
     def end(self: Pursuit, row: Row, ending: Ending, counter: str) -> None:
-        self._steward.end(row.task, Ending.CARRIER_LOST)
+        self._sequencer.end(row.task, Ending.CARRIER_LOST)
 
     patch.setattr(Pursuit, "_end", end)
 

@@ -11,11 +11,14 @@ from tests.induct.fittings import DiskFate, Point
 from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, Hall
 
 
-@pytest.mark.parametrize(("inducts", "protection"), list(enumerate(reversed(Protection), 1)))
+@pytest.mark.parametrize(
+    ("inducts", "protection"),
+    list(enumerate([Protection.NONE, *[Protection.REDUCED] * 3, *[Protection.FULL] * 2], 1)),
+)
 def test_a_site_of_any_size_works_and_is_told_what_it_lacks(inducts: int, protection: Protection) -> None:
     hall = Hall(inducts)
     health = hall.get(HOME, "health")
-    assert (health.ready, health.protection, bool(health.detail)) == (True, protection, inducts < 3)
+    assert (health.ready, health.protection, bool(health.detail)) == (True, protection, inducts < 5)
     assert hall.submit("p") is Verdict.SAVED
     hall.run(14)
     assert hall.outcome("p") == "delivered"
@@ -224,7 +227,7 @@ class TestRetirement:
             "induct_retired",
         ]
         assert hall.get(SECOND, "health").ready
-        assert hall.get(SECOND, "health").protection is Protection.ONE_MIRROR
+        assert hall.get(SECOND, "health").protection is Protection.REDUCED
 
     def test_a_paused_station_that_was_retired_hands_nothing_over(self) -> None:
         hall = Hall(late=[0])
@@ -277,14 +280,14 @@ def test_a_ledger_stays_within_its_bound() -> None:
 def test_a_mirror_whose_disk_keeps_failing_stops_taking_copies_and_recovers(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    monkeypatch.setattr("skerry.induct.shelf._DELETIONS_MAX", 5)
+    monkeypatch.setattr("skerry.ledger.storage._DELETIONS_MAX", 5)
     hall = Hall(robots=0, retention_s=10.0)
     hall.fittings[SECOND].failing = "unwritten"
     for number in range(100):
         assert hall.submit(f"p{number}") is Verdict.SAVED
         hall.ask(HOME, "cancel", f"p{number}")
         hall.run(6)
-    assert len(hall.nodes[SECOND]._offices[HOME].ledger._shelf._unwritten) < 20
+    assert len(hall.nodes[SECOND]._held[HOME].ledger._storage._unwritten) < 20
     hall.fittings[SECOND].failing = ""
     hall.submit("last")
     hall.run(40)

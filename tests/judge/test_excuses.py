@@ -233,7 +233,7 @@ class TestShippedPatience:
         return Story(end=1000, shipped=True).picked_up().add(self.SETUP, *events).broken()
 
     def test_is_what_a_history_that_states_none_is_held_to(self) -> None:
-        start, rules = Start(0, 0, 0, 0, 0), InductRules(mirrors={})
+        start, rules = Start(0, 0, 0, 0, 0), InductRules(hosts={})
         assert (start.give_up_s, start.grace_s) == (rules.give_up_s, rules.grace_s)
 
     def test_an_eject_station_is_gone_after_270_s(self) -> None:

@@ -92,8 +92,8 @@ def test_a_carrier_that_cannot_be_cleared_gives_way_to_one_that_can():
 
     def lose_requests_for_the_first_parcel(second):
         if second == 5:
-            first, tell = simulation.physics.parcels.deck(0), eject.node._tell_keepers
-            eject.node._tell_keepers = lambda label, *rest, **more: (
+            first, tell = simulation.physics.parcels.deck(0), eject.node._tell_replicas
+            eject.node._tell_replicas = lambda label, *rest, **more: (
                 label == first or tell(label, *rest, **more)
             )
 

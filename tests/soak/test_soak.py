@@ -12,9 +12,9 @@ from skerry.eject.book import Book
 from skerry.harness.stocktaking import tables
 from skerry.history import History, MemoryWriter, events
 from skerry.hub.ports import Setting
-from skerry.induct.steward import Steward
 from skerry.judge import Evidence, judge
 from skerry.judge.allocation import Fare, fares
+from skerry.ledger.sequencer import Sequencer
 from skerry.robot import Robot
 from skerry.sim.simulation import Simulation
 from skerry.strategies import DEFAULT, STRATEGIES
@@ -93,12 +93,12 @@ def test_a_table_that_nobody_declared_and_stations_that_never_prune_are_caught(
 
     tidy = Book.tidy
     monkeypatch.setattr("skerry.sim.fleet.Robot", Hoarder)
-    monkeypatch.setattr(Steward, "_prune", lambda *_: None)
+    monkeypatch.setattr(Sequencer, "_prune", lambda *_: None)
     monkeypatch.setattr(Book, "tidy", lambda book, now: max(tidy(book, now - 1000), now + 0.1))
     assert set(found(*soaked(tmp_path))) >= {
         "robot: robot.Hoarder.carried still grows",
         "induct: finished tasks outstay the retention",
-        "induct: induct.Shelf.rows still grows",
+        "induct: ledger.LedgerStorage.rows still grows",
         "eject: finished tasks outstay the retention",
     }
 

@@ -1,4 +1,4 @@
-"""The laws that let keepers exchange rows in any order, and the sizes that let rows fit the wire."""
+"""The laws that let replicas exchange rows in any order, and the sizes that let rows fit the wire."""
 
 from hypothesis import given
 from hypothesis import strategies as st
@@ -7,13 +7,12 @@ from msgspec import msgpack
 from skerry.channel import BODY_BYTES
 from skerry.hub.names import NOBODY, Kind
 from skerry.hub.task_id import ID_CHARS
-from skerry.wire import plan_mirrors
+from skerry.ledger.transfer import in_batches
 from skerry.wire.entries import (
     LIVES_MAX,
     End,
     Ending,
     Head,
-    Mark,
     Notice,
     Priority,
     Route,
@@ -23,16 +22,8 @@ from skerry.wire.entries import (
     Terms,
     join_clearances,
 )
-from skerry.wire.messages import (
-    NOTICES_A_MESSAGE,
-    ROWS_A_MESSAGE,
-    TASKS_A_MESSAGE,
-    Copy,
-    Fetched,
-    Notices,
-    Report,
-    Standing,
-)
+from skerry.wire.messages import NOTICES_A_MESSAGE, TASKS_A_MESSAGE, Notices, Report
+from skerry.wire.replication import Ballot, DiskVersion, Page, Purpose, Replicate
 
 small = st.integers(0, 2)
 times = st.sampled_from([0.0, 1.0, 2.0])
@@ -57,7 +48,7 @@ rows = st.builds(
     st.just(1.0),
     times,
 )
-heads = st.builds(Head, small, small, small, small, small, st.sets(small).map(sorted).map(tuple))
+heads = st.builds(Head, small, small, small, small, small, small)
 notices = st.builds(Notice, st.just(1), small, st.sampled_from(Service))
 
 
@@ -103,20 +94,15 @@ def test_the_largest_messages_fit() -> None:
         1e9,
         1e9,
     )
-    head = Head(count, big, count, count, count, (node, node))
-    standing = Standing(head, Mark(count, big, big), (node, node))
+    head, ballot = Head(count, big, count, count, count, big), Ballot(count, big)
+    smallest = Row("p", Terms(node), 1, b"")
+    batches = [batch for many in range(40) for batch in in_batches([row, *[smallest] * many, row, row, row])]
+    batch = max(batches, key=lambda batch: len(msgpack.encode(batch)))
     for message in (
-        Copy(node, standing, True, (row,) * ROWS_A_MESSAGE, big),
-        Fetched(node, big, task, head, (row,) * ROWS_A_MESSAGE, True),
+        Replicate(node, ballot, Purpose.REPLY, DiskVersion(count, big), head, batch, big),
+        Replicate(node, ballot, Purpose.REQUEST, DiskVersion(count, big), head, (), big, (task,)),
+        Page(node, ballot, True, head, (big, count), (big, count), batch),
         Report(node, (task,) * TASKS_A_MESSAGE, ()),
         Notices(True, (Notice(node, count),) * NOTICES_A_MESSAGE),
     ):
         assert len(msgpack.encode(message)) <= BODY_BYTES
-
-
-def test_mirrors_are_on_other_machines_where_there_are_enough() -> None:
-    machine_of = {Kind.INDUCT + number: number // 3 for number in range(9)}
-    for station, mirrors in plan_mirrors(machine_of).items():
-        assert len({machine_of[node] for node in (station, *mirrors)}) == 3
-    assert plan_mirrors({1: "a", 2: "a"}) == {1: (2,), 2: (1,)}
-    assert plan_mirrors({1: "a"}) == {1: ()}

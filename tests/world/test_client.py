@@ -4,7 +4,7 @@ import pytest
 
 from skerry.history import MemoryWriter, events
 from skerry.hub.orders import Answer, Order, State, TaskStatus, Verdict
-from skerry.wire import plan_mirrors
+from skerry.ledger.placement import planned_mirrors
 from skerry.world.client import Client
 from skerry.world.facts import Hit
 from skerry.world.load import Load
@@ -16,7 +16,7 @@ class Run:
 
     def __init__(self):
         cast = cast_of(["EEES"], "[[burst]]\ntasks = 1", [(0, 0)])
-        load, mirrors = Load(cast), plan_mirrors({induct: induct for induct in cast.inducts})
+        load, mirrors = Load(cast), planned_mirrors({induct: str(induct) for induct in cast.inducts})
         self.now, self.asked = 0.0, []
         self.home = load.arrivals[0].induct
         self.mirrors = mirrors[self.home]

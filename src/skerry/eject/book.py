@@ -1,6 +1,6 @@
 """An eject station's book: the parcels that it took, the tokens that it voided, the clearances left unused.
 
-A receipt is sent to the ledger's keepers until one says that it is filed, and is never dropped before.
+A receipt is sent to the ledger's replicas until one says that it is filed, and is never dropped before.
 Everything else stays for the retention time. The book only ever states what did happen, and nothing is
 concluded from what it lacks, so an old or empty disk can make an outcome `unconfirmed` but never untrue.
 """

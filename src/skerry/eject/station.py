@@ -1,7 +1,7 @@
 """The eject station's node: a queue of robots, and for each a clearance, an unloading and a receipt.
 
 Its disk may come back old or empty, and it can't tell. So it doesn't trust the disk to remember that a token
-is void: just before each unloading it asks the parcel's ledger, which any of the three keepers can answer.
+is void: just before each unloading it asks the parcel's ledger, which any of its replicas can answer.
 The ledger notes which life of this station it has cleared, and so knows later whether this station's
 "I never took it" covers all the time in which it could have (docs/ledger.md).
 """
@@ -19,7 +19,7 @@ from skerry.eject.line import WaitingLine
 from skerry.eject.telemetry import StatusSender
 from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.hub.ports import Chute, Disk, Label, Line, Setting
-from skerry.wire import Mirrors, keepers_of
+from skerry.ledger.placement import EVERYWHERE, Hosts, Placement
 from skerry.wire import messages as wired
 from skerry.wire.messages import open_wire
 
@@ -33,11 +33,11 @@ _CHUTE_RETRY_S = 0.02
 
 
 class EjectRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    mirrors: Mirrors
+    hosts: Hosts
     retention_s: float = 900.0
     """How long filed receipts and voids are kept."""
     clearance_patience_s: float = 420.0
-    """How long a robot is held while no keeper answers: enough for an operator to retire a dead one."""
+    """How long a robot is held while no replica answers: enough for an operator to retire a dead one."""
 
 
 @dataclass(slots=True)
@@ -67,7 +67,8 @@ class Eject:
         self._rules = rules
         self._telemetry = StatusSender(setting, self._wire)
         self._visits: dict[NodeId, _Visit] = {}  # in the order of arrival
-        self._visited = 0
+        self._placement = Placement(rules.hosts)
+        self._visited = self._passed_on = 0
         self._line = WaitingLine(setting)
         self._free_at = -inf
 
@@ -75,7 +76,7 @@ class Eject:
         self._dock.now = self._wire.now = now
         wake = self._serve(now)
         for label, robot, tries in self._book.due(now):
-            self._tell_keepers(label, self._receipt(label, robot), everyone=tries > 0)
+            self._tell_replicas(label, self._receipt(label, robot), tries)
         return min(wake, self._book.tidy(now), self._telemetry.step(len(self._visits), now))
 
     def on_dock(self, message: bytes, now: float) -> None:
@@ -91,18 +92,16 @@ class Eject:
                     visit.echoed |= number == visit.number
                     visit.aboard |= outlasted == self._dock.life
             case said.Halted():
-                self._wire.send(self._setting.random.choice(sorted(self._rules.mirrors)), wired.Halted())
-            case said.Dropped(label) if (
-                label.eject == self._setting.me and label.induct in self._rules.mirrors
-            ):
+                self._wire.send(self._setting.random.choice(sorted(self._rules.hosts)), wired.Halted())
+            case said.Dropped(label) if label.eject == self._setting.me and self._has_ledger(label):
                 if self._book[label].taken_from is None and not self._book.full:
                     self._book.take(label, robot, now, hearsay=True)
                 self._dock.send(robot, said.Noted(label.task))
-                self._tell_keepers(label, wired.Receipt(label, robot, hearsay=True), everyone=True)
+                self._pass_on(label, wired.Receipt(label, robot, hearsay=True))
             case said.Dropped(label):
-                self._tell_keepers(label, wired.Receipt(label, robot, hearsay=True), everyone=True)
+                self._pass_on(label, wired.Receipt(label, robot, hearsay=True))
             case said.Rejected(label):
-                self._tell_keepers(label, wired.Rejected(label, robot), everyone=True)
+                self._pass_on(label, wired.Rejected(label, robot))
 
     def on_wire(self, message: bytes, now: float) -> None:
         self._dock.now = now
@@ -117,7 +116,7 @@ class Eject:
                 self._dock.send(robot, said.Filed(label.task))
             case wired.Inquiry(owner, tasks):
                 self._report(sender, owner, tasks, now)
-            case wired.Void(label) if sender in keepers_of(self._rules.mirrors, label.induct):
+            case wired.Void(label):
                 self._void(sender, label, now)
             case wired.Ping(is_reply=False):
                 self._wire.send(sender, wired.Ping(is_reply=True))
@@ -125,7 +124,7 @@ class Eject:
     def _arrived(self, robot: NodeId, label: Label, token: str, now: float) -> _Visit | None:
         if self._book[label].void:
             self._turn_away(robot, label, "voided_token", now)
-        elif label.eject != self._setting.me or label.induct not in self._rules.mirrors:
+        elif label.eject != self._setting.me or not self._has_ledger(label):
             self._turn_away(robot, label, "stray_parcel", now)
         elif self._book[label].taken_from is None:
             visit = self._visits.get(robot)
@@ -174,7 +173,7 @@ class Eject:
                 return inf
             self._book.sign()
             clear = wired.Clear(visit.label, robot, visit.token, visit.number)
-            self._tell_keepers(visit.label, clear, everyone=visit.asks > 0)
+            self._tell_replicas(visit.label, clear, visit.asks)
             visit.ask_at = now + min(_FIRST_RETRY_S * 2 ** min(visit.asks, 8), _LAST_RETRY_S)
             visit.asks += 1
         return visit.ask_at
@@ -212,36 +211,43 @@ class Eject:
             self._recorder.count("clearance_unused")
             self._book.leave_unused(visit.label, visit.number, now, aboard=visit.aboard)
 
-    def _report(self, steward: NodeId, owner: NodeId, tasks: Sequence[str], now: float) -> None:
+    def _report(self, sequencer: NodeId, owner: NodeId, tasks: Sequence[str], now: float) -> None:
         waiting = {visit.label for visit in self._visits.values()}
         present, absent = [], []
         for task in tasks:
             label = Label(task, owner, self._setting.me)
             if (robot := self._book[label].taken_from) is not None:
-                self._wire.send(steward, self._receipt(label, robot))
+                self._wire.send(sequencer, self._receipt(label, robot))
             elif label in waiting:
                 present.append(task)
             elif not self._line.may_hide_a_robot(now):
                 absent.append(task)
-        self._wire.send(steward, wired.Report(owner, tuple(present), tuple(absent)))
+        self._wire.send(sequencer, wired.Report(owner, tuple(present), tuple(absent)))
 
-    def _void(self, steward: NodeId, label: Label, now: float) -> None:
+    def _void(self, sequencer: NodeId, label: Label, now: float) -> None:
         if (robot := self._book[label].taken_from) is not None:
             self._recorder.count("void_met_receipt")
-            self._wire.send(steward, self._receipt(label, robot))
+            self._wire.send(sequencer, self._receipt(label, robot))
             return
         for robot in [robot for robot, visit in self._visits.items() if visit.label == label]:
             self._end_visit(robot, now)
         if not self._book[label].void:
             self._book.void(label, now)
             self._recorder.event("void", task=label.task)
-        self._wire.send(steward, wired.Voided(label, self._book[label].accounted))
+        self._wire.send(sequencer, wired.Voided(label, self._book[label].accounted))
 
     def _receipt(self, label: Label, robot: NodeId) -> wired.Receipt:
         return wired.Receipt(label, robot, self._book[label].hearsay)
 
-    def _tell_keepers(self, label: Label, message: wired.Message, *, everyone: bool) -> None:
-        """The induct station is tried first, and its mirrors as well if it is slow to answer."""
-        keepers = keepers_of(self._rules.mirrors, label.induct)
-        for keeper in keepers if everyone else keepers[:1]:
-            self._wire.send(keeper, message)
+    def _has_ledger(self, label: Label) -> bool:
+        return kind_of(label.induct) is Kind.INDUCT and self._setting.floor.knows(label.induct)
+
+    def _pass_on(self, label: Label, word: wired.Message) -> None:
+        """A robot repeats its word until that is filed, and each repeat goes to other stations."""
+        self._passed_on += 1
+        self._tell_replicas(label, word, EVERYWHERE + self._passed_on)
+
+    def _tell_replicas(self, label: Label, message: wired.Message, tries: int) -> None:
+        if self._has_ledger(label):
+            for station in self._placement.whom_to_ask(label.induct, tries):
+                self._wire.send(station, message)

@@ -55,7 +55,7 @@ class Bound:
         if host.paused or not isinstance(host.node, Induct):
             return False
         station, now = host.node, host.clock()
-        mirrored = (owner for owner, mirrors in self._simulation.fleet.mirrors.items() if induct in mirrors)
         return station.health(now).ready and all(
-            station.page(Query(induct=owner, limit=1), now).verdict is Verdict.OK for owner in mirrored
+            station.page(Query(induct=owner, limit=1), now).verdict is Verdict.OK
+            for owner in station.mirrored()
         )

@@ -165,7 +165,7 @@ def _ends_an_induct(scenario: Scenario) -> bool:
 
 
 def _floor(dice: Random) -> Floor:
-    inducts, ejects = dice.choice((1, 2, 2, 3, 3, 3, 4, 5)), dice.randint(1, 3)
+    inducts, ejects = dice.choice((1, 2, 3, 3, 4, 5, 6, 7)), dice.randint(1, 3)
     width, height = dice.randint(6, 32), dice.randint(3, 12)
     while True:
         rows = [["."] * width for _ in range(height)]

@@ -109,7 +109,7 @@ class _Life:
         recorder = NodeRecorder(self._writer, self._node)
         run_eject(
             self._setting(recorder, SystemRandom()),
-            self._stage.cast.eject_rules(self._stage.mirrors),
+            self._stage.cast.eject_rules(self._stage.induct_rules.hosts),
             chute=chute,
             dock=dock,
             wire=self._wire,

@@ -18,8 +18,8 @@ from skerry.history import FileWriter
 from skerry.hub.errors import BadInput
 from skerry.hub.names import NodeId
 from skerry.hub.strategy import Strategy
+from skerry.ledger.placement import planned_mirrors
 from skerry.site.udp import Address, bind_udp
-from skerry.wire import plan_mirrors
 from skerry.world.cast import Cast
 
 LOOPBACK: Address = ("127.0.0.1", 0)
@@ -43,8 +43,9 @@ class Stage:
         self.homes = deal(cast, machines.count)
         self.home: dict[NodeId, int] = dict(zip(cast.nodes, self.homes.tolist(), strict=True))
         self.mine = [node for node in cast.nodes if self.home[node] == machines.place]
-        self.mirrors = plan_mirrors({induct: self.home[induct] for induct in cast.inducts})
-        self.induct_rules = cast.induct_rules(self.mirrors)
+        hosts = {induct: f"machine-{self.home[induct]}" for induct in cast.inducts}
+        self.mirrors = planned_mirrors(hosts)
+        self.induct_rules = cast.induct_rules(hosts)
         self.play = self._digest()
 
         _allow_many_files()

@@ -367,7 +367,7 @@ class Bid(Event):
 
 
 class Note(Event):
-    """Whatever else a node has to say. It explains a run, and no promise is judged by it."""
+    """Whatever else a node has to say. It explains a run. The checker reads only where ledgers moved."""
 
     node: NodeId
     what: str

@@ -57,9 +57,17 @@ class Outcomes(Struct, frozen=True):
 
 
 class Protection(StrEnum):
-    FULL = "full"  # two mirrors: tasks are taken while either is down
-    ONE_MIRROR = "one_mirror"  # a lost disk is survived, but no task is taken while the mirror is down
+    FULL = "full"  # five replicas on five hosts, all in step
+    DEGRADED = "degraded"  # a replica is silent, catching up or being replaced
+    REDUCED = "reduced"  # the site has too few induct stations or hosts; `Health.detail` says what that costs
     NONE = "none"  # no mirror: a lost disk loses the ledger
+
+
+class LedgerHealth(Struct, frozen=True):
+    induct: NodeId  # whose ledger it is
+    replicas: tuple[NodeId, ...]
+    protection: Protection
+    has_gap: bool  # tasks may be missing, and an operator has yet to accept that
 
 
 class Health(Struct, frozen=True, kw_only=True):
@@ -72,4 +80,6 @@ class Health(Struct, frozen=True, kw_only=True):
     waiting: int
     carried: int
     overdue: int
+    mirrors: tuple[NodeId, ...]
     mirrors_in_step: int
+    ledgers: tuple[LedgerHealth, ...]  # all that this station holds

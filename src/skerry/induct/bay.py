@@ -15,8 +15,8 @@ from skerry.dock import PRESENT_S, Dock, Grant
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Belt, Label, Setting
 from skerry.hub.strategy import Desk
-from skerry.induct.ledger import Ledger
 from skerry.induct.rules import InductRules
+from skerry.ledger.replica import Replica
 from skerry.wire.entries import EPOCH_SHIFT, Ending, Row
 
 _RETRY_S = 0.01
@@ -51,7 +51,7 @@ class _Award:
 
 class Bay:
     def __init__(
-        self, setting: Setting, desk: Desk, belt: Belt, dock: Dock, ledger: Ledger, rules: InductRules
+        self, setting: Setting, desk: Desk, belt: Belt, dock: Dock, ledger: Replica, rules: InductRules
     ) -> None:
         self._setting = setting
         self._recorder = setting.recorder
@@ -100,15 +100,15 @@ class Bay:
 
     def on_news(self, task: str, now: float) -> None:
         """Brings the belt and the desk into line with a task's row."""
-        row, settled = self._ledger.rows.get(task), self._ledger.settled.get(task)
+        row, committed = self._ledger.rows.get(task), self._ledger.committed.get(task)
         if row is None:
             return
-        if task not in self.parcels and settled and row.open and not row.picked:
+        if task not in self.parcels and committed and row.open and not row.picked:
             self._admit(row, now)
         if (parcel := self.parcels.get(task)) is None:
             return
         # A parcel that is being redirected stays off offer until its label can say what the ledger says.
-        routed = settled is not None and row.open and settled.route == row.route
+        routed = committed is not None and row.open and committed.route == row.route
         if routed and parcel.eject != row.eject:
             self._take_off_offer(task, now)
             self._belt.admit(Label(task, self._setting.me, row.eject))
@@ -116,10 +116,10 @@ class Bay:
         if routed and row.eject not in self._withheld and self._setting.floor.has(row.eject):
             if parcel.rank_s is None or parcel.level != row.level:
                 self._offer(row, parcel, now)
-        elif not (settled and settled.open and row.end.ending is Ending.EJECT_DOWN):
+        elif not (committed and committed.open and row.end.ending is Ending.EJECT_DOWN):
             # One that is being given up stays in the views until it is diverted, or a robot comes (`load`).
             self._take_off_offer(task, now)
-        if settled and not settled.open:
+        if committed and not committed.open:
             self._belt.divert(task)
             del self.parcels[task]
 

@@ -1,6 +1,6 @@
 """The counter at which clients and operators are served: the side of an induct station that the API sees.
 
-Every call is answered exactly once. One that has to wait, for a row to settle or for the station to catch up,
+Every call is answered exactly once. One that has to wait, for a commit or for the station to catch up,
 is tried again until `answer_s` has passed, and then gets a 503 that says what it was waiting for.
 """
 
@@ -14,15 +14,16 @@ from skerry.hub.orders import Answer, Order, TaskStatus, Verdict
 from skerry.hub.ports import Setting
 from skerry.hub.task_id import NEWEST, TaskId, is_barcode
 from skerry.induct.answers import PAGE_MAX, Health, Outcome, Outcomes, Page, Query, Reply
-from skerry.induct.condition import RETIRED, Condition
 from skerry.induct.fence import Fence
+from skerry.induct.health import RETIRED, Condition
 from skerry.induct.intake import PRIORITIES, Intake, fault_in
 from skerry.induct.notices import NoticeBoard
-from skerry.induct.office import Office
 from skerry.induct.reading import Reading, unknown
 from skerry.induct.retirement import DECIDED_WITHIN_S, Retirement
+from skerry.induct.roles import HeldLedger, Primary
 from skerry.induct.rules import InductRules
 from skerry.induct.waits import Waits
+from skerry.ledger.ledgers import Ledgers
 from skerry.wire.entries import Service
 from skerry.wire.messages import Wire
 
@@ -35,7 +36,8 @@ class Counter:
         setting: Setting,
         rules: InductRules,
         wire: Wire,
-        offices: Mapping[NodeId, Office],
+        ledgers: Ledgers,
+        held: Mapping[NodeId, HeldLedger],
         board: NoticeBoard,
         fence: Fence,
         waits: Waits,
@@ -43,12 +45,13 @@ class Counter:
         self._setting = setting
         self._rules = rules
         self._wire = wire
-        self._offices = offices
-        self._own = offices[setting.me]
+        self._ledgers = ledgers
+        self._held = held
+        self._own = held[setting.me]
         self._board = board
         self._fence = fence
         self._waits = waits
-        self._condition = Condition(setting.me, self._own, board, fence, rules)
+        self._condition = Condition(self._own, ledgers, board, fence, rules)
         self._heard_at: dict[NodeId, float] = {}  # of induct stations
         self._due = -inf
 
@@ -99,33 +102,40 @@ class Counter:
 
     def read(self, induct: NodeId, barcode: str, now: float, reply: Reply, attempt: int = NEWEST) -> None:
         """A task of this station or of one that it mirrors: 200, 404, 422 (no mirror of it) or 503."""
-        if (office := self._offices.get(induct)) is None:
+        if (held := self._member_of(induct)) is None:
             reply(self._no_mirror_of(induct))
         elif not is_barcode(barcode):
             reply(Answer(Verdict.NOT_FOUND, detail="no task can have this id"))
-        elif office is self._own:
-            reading = Reading(office, TaskId(barcode, attempt, induct), now)
+        elif held is self._own:
+            reading = Reading(held, TaskId(barcode, attempt, induct), now)
             self._ask_about(barcode, attempt, now, reply, lambda intake, task, now: reading.attempt(now))
         else:
-            self._ask(
-                now, reply, Reading(office, TaskId(barcode, attempt, induct), now).attempt, office=office
-            )
+            self._ask(now, reply, Reading(held, TaskId(barcode, attempt, induct), now).attempt, held=held)
 
     def retire(self, induct: NodeId, now: float, reply: Reply) -> None:
         """Of a station that is gone, for good: 200 (also on a repeat), 409 it is alive, 422, 503."""
-        if induct in self._rules.mirrors:
+        if induct in self._rules.hosts or induct in self._board.retired:
             retirement = Retirement(self._setting, self._wire, self._board, self._heard_at, induct, now)
             self._ask(now, reply, retirement.attempt, max(self._rules.answer_s, DECIDED_WITHIN_S))
         else:
             reply(Answer(Verdict.INVALID, detail=f"there is no induct station {name_of(induct)}"))
 
     def accept_loss(self, now: float, reply: Reply) -> None:
-        """After more disks were lost than the ledger can bear: takes tasks again, and unknown ids are 404."""
-        ledger = self._own.ledger
+        """After more disks were lost than a ledger can bear: it takes tasks again, and unknown ids are 404.
+
+        This covers the station's own ledger, and those of retired stations that it holds.
+        """
+        whose = {self._setting.me, *self._board.retired}
+        ledgers = [
+            held.ledger for owner, held in self._held.items() if owner in whose and held.ledger.head.has_gap
+        ]
 
         def attempt(intake: Intake, now: float) -> Answer | None:
-            ledger.write_head(replace(ledger.head, accepted_epoch=ledger.head.gap_epoch))
-            return Answer(Verdict.OK) if ledger.settled_head == ledger.head else None
+            for ledger in ledgers:
+                if ledger.recovered and ledger.head.has_gap:
+                    ledger.write_head(replace(ledger.head, accepted_epoch=ledger.head.gap_epoch))
+            waiting = any(ledger.head.has_gap or ledger.committed_head != ledger.head for ledger in ledgers)
+            return None if waiting else Answer(Verdict.OK)
 
         self._ask_intake(now, reply, attempt)
 
@@ -141,16 +151,16 @@ class Counter:
             reply(Answer(Verdict.INVALID, detail=f"the site's plan has no robot {name_of(robot)}"))
 
     def page(self, query: Query, now: float) -> Page:
-        office = self._offices.get(self._setting.me if query.induct is None else query.induct)
-        if office is None:
+        held = self._member_of(self._setting.me if query.induct is None else query.induct)
+        if held is None:
             return Page(Verdict.INVALID, detail=self._no_mirror_of(query.induct or 0).detail)
         if self._condition.retired or not (
-            self._condition.serving if office is self._own else office.ledger.whole
+            self._condition.serving if held is self._own else held.ledger.recovered
         ):
-            return Page(Verdict.UNAVAILABLE, detail=self._condition.trouble(office))
+            return Page(Verdict.UNAVAILABLE, detail=self._condition.trouble(held))
         found: list[TaskStatus] = []
-        for task in office.ledger.index.listed(query.after):
-            if task in office.ledger.settled and query.matches(status := office.status(task)):
+        for task in held.ledger.index.listed(query.after):
+            if task in held.ledger.committed and query.matches(status := held.status(task)):
                 if len(found) >= min(max(query.limit, 1), PAGE_MAX):
                     return Page(Verdict.OK, tuple(found), found[-1].task)
                 found.append(status)
@@ -158,26 +168,36 @@ class Counter:
 
     def outcomes(self, after: int, limit: int, now: float, induct: NodeId | None = None) -> Outcomes:
         """Outcomes with a cursor above `after` (0: all that are retained). Cheap when there are none."""
-        office = self._offices.get(self._setting.me if induct is None else induct)
-        if office is None:
+        held = self._member_of(self._setting.me if induct is None else induct)
+        if held is None:
             return Outcomes(Verdict.INVALID, detail=self._no_mirror_of(induct or 0).detail)
-        if (steward := office.ledger.keepers[0]) != self._setting.me:
-            return Outcomes(Verdict.UNAVAILABLE, detail=f"these outcomes are streamed by {name_of(steward)}")
-        if self._condition.retired or office.steward is None or office.pursuit is None:
-            return Outcomes(Verdict.UNAVAILABLE, detail=self._condition.trouble(office))
-        rows = office.steward.outcomes(after, min(limit, PAGE_MAX))
-        return Outcomes(Verdict.OK, tuple(Outcome(row.end.cursor, office.status(row.task)) for row in rows))
+        if (view := held.ledger.view) and (sequencer := view.replicas[0]) != self._setting.me:
+            return Outcomes(
+                Verdict.UNAVAILABLE, detail=f"these outcomes are streamed by {name_of(sequencer)}"
+            )
+        if self._condition.retired or not isinstance(held.role, Primary):
+            return Outcomes(Verdict.UNAVAILABLE, detail=self._condition.trouble(held))
+        rows = held.role.sequencer.outcomes(after, min(limit, PAGE_MAX))
+        return Outcomes(Verdict.OK, tuple(Outcome(row.end.cursor, held.status(row.task)) for row in rows))
 
     def health(self, now: float) -> Health:
         return self._condition.health()
+
+    def mirrored(self) -> list[NodeId]:
+        """The other stations whose ledgers this one holds now."""
+        return [owner for owner in self._held if owner != self._setting.me and self._member_of(owner)]
+
+    def _member_of(self, owner: NodeId) -> HeldLedger | None:
+        held = self._held.get(owner)
+        return held if held and (held is self._own or held.ledger.is_member) else None
 
     def _stir(self, now: float) -> None:
         """Something has happened, so the next step has work to do."""
         self._due = self._wire.now = now
         if self._fence.woke(now):
-            for office in self._offices.values():
-                if office.pursuit is not None:
-                    office.pursuit.lookout.woke()
+            for held in self._held.values():
+                if held.pursuit is not None:
+                    held.pursuit.lookout.woke()
 
     def _ask(
         self,
@@ -185,7 +205,7 @@ class Counter:
         reply: Reply,
         attempt: Callable[[float], Answer | None],
         for_s: float = 0.0,
-        office: Office | None = None,
+        held: HeldLedger | None = None,
     ) -> None:
         def finished(now: float) -> bool:
             answer = Answer(Verdict.UNAVAILABLE, detail=RETIRED) if self._condition.retired else attempt(now)
@@ -195,10 +215,10 @@ class Counter:
 
         def give_up() -> None:
             self._setting.recorder.count("request_timed_out")
-            reply(Answer(Verdict.UNAVAILABLE, detail=self._condition.trouble(office or self._own)))
+            reply(Answer(Verdict.UNAVAILABLE, detail=self._condition.trouble(held or self._own)))
 
         self._stir(now)
-        for kept in self._offices.values():
+        for kept in self._held.values():
             if kept.pursuit is not None and not kept.ledger.peers:  # its only sign that the wire works
                 kept.pursuit.lookout.wire_works(now + _CLIENT_VOUCHES_S)
         self._waits.add(now, for_s or self._rules.answer_s, finished, give_up)
@@ -209,7 +229,7 @@ class Counter:
         def when_serving(now: float) -> Answer | None:
             if self._own.intake is None or not self._condition.serving:
                 return None
-            self._own.digest(now)
+            self._own.react(now)
             return attempt(self._own.intake, now)
 
         self._ask(now, reply, when_serving)
@@ -225,14 +245,14 @@ class Counter:
         """The request stays with the task that it first found, though a newer attempt may come meanwhile."""
         ledger, task = self._own.ledger, None
 
-        def when_settled(intake: Intake, now: float) -> Answer | None:
+        def when_committed(intake: Intake, now: float) -> Answer | None:
             nonlocal task
             task = task or ledger.index.find(barcode, attempt)
             if task is None or task not in ledger.rows:
                 return unknown(self._own)
-            return act(intake, task, now) if task in ledger.settled else None
+            return act(intake, task, now) if task in ledger.committed else None
 
-        self._ask_intake(now, reply, when_settled)
+        self._ask_intake(now, reply, when_committed)
 
     def _post(self, node: NodeId, drained: bool, now: float, reply: Reply) -> None:
         posted = False

@@ -8,7 +8,7 @@ also lifts by itself, since a station cut from the wire has to go on handing out
 from math import inf
 
 from skerry.hub.ports import Recorder
-from skerry.induct.ledger import Ledger
+from skerry.ledger.replica import Replica
 
 RETIRE_S = 1.5
 HEARTBEAT_S = 0.5
@@ -18,7 +18,7 @@ _FIRST_RETRY_S = 0.05
 
 
 class Fence:
-    def __init__(self, ledger: Ledger, recorder: Recorder) -> None:
+    def __init__(self, ledger: Replica, recorder: Recorder) -> None:
         self._ledger = ledger
         self._recorder = recorder
         self._ran_at = inf

@@ -1,7 +1,7 @@
 """Saving, cancelling, reordering and redirecting tasks. Each is retried (see `waits`): None means "not yet".
 
 A 429 must be true twice over: the belt is full of tasks whose clients have been told so, and this task will
-never be picked up. So a task that has a row, even one that hasn't settled, is never refused, and while the
+never be picked up. So a task that has a row, even one that is not committed, is never refused, and while the
 last places are held by saves in flight the request waits to see how they end. A client that has given up
 is never told, so its task counts once it has had a few seconds to ask again.
 """
@@ -18,9 +18,9 @@ from skerry.hub.orders import Answer, Order, TaskStatus, Verdict
 from skerry.hub.ports import Setting
 from skerry.hub.task_id import ATTEMPT_MAX, is_barcode
 from skerry.induct.bay import Bay
-from skerry.induct.ledger import Ledger
 from skerry.induct.rules import InductRules
-from skerry.induct.steward import Steward
+from skerry.ledger.replica import Replica
+from skerry.ledger.sequencer import Sequencer
 from skerry.wire.entries import Ending, Priority, Route, Terms
 
 PRIORITIES = range(10)
@@ -56,8 +56,8 @@ class Intake:
     def __init__(
         self,
         setting: Setting,
-        ledger: Ledger,
-        steward: Steward,
+        ledger: Replica,
+        sequencer: Sequencer,
         bay: Bay,
         rules: InductRules,
         status: Callable[[str], TaskStatus],
@@ -65,7 +65,7 @@ class Intake:
         self._floor = setting.floor
         self._recorder = setting.recorder
         self._ledger = ledger
-        self._steward = steward
+        self._sequencer = sequencer
         self._bay = bay
         self._rules = rules
         self._status = status
@@ -84,7 +84,7 @@ class Intake:
         _expire(self._untold, now - _UNTOLD_S)
         _expire(self._refused, now - _STRAGGLER_S)
         if task := ledger.index.find(*request):
-            if task not in ledger.settled and self._untold.pop(task, None) is not None:
+            if task not in ledger.committed and self._untold.pop(task, None) is not None:
                 self._untold[task] = now  # its client is still asking, and there is nothing to tell yet
             return self._repeat(task, order)
         if (newest := ledger.index.find(order.barcode)) and order.attempt < max(
@@ -107,28 +107,28 @@ class Intake:
             self._recorder.count("submit_just_refused")
             return Answer(Verdict.UNAVAILABLE, detail="this task was refused a moment ago")
         if len(self._saving | belt.keys()) < self._rules.queue:
-            task = self._steward.save(order)
+            task = self._sequencer.save(order)
             self._saving.add(task)
             self._untold[task] = now
         return None
 
     def cancel(self, task: str) -> Answer | None:
         """The parcel is off offer as soon as the row is written, so no docked robot can slip in between."""
-        row, settled = self._ledger.rows[task], self._ledger.settled[task]
-        if settled.end.ending is Ending.CANCELLED:
+        row, committed = self._ledger.rows[task], self._ledger.committed[task]
+        if committed.end.ending is Ending.CANCELLED:
             return Answer(Verdict.OK, self._status(task))
-        if row.picked or not settled.open:
+        if row.picked or not committed.open:
             self._recorder.count("cancel_too_late")
             return Answer(Verdict.CONFLICT, self._status(task), "the parcel has left the belt")
         if task in self._bay.parcels:
-            self._steward.end(task, Ending.CANCELLED)
+            self._sequencer.end(task, Ending.CANCELLED)
         return None
 
     def prioritise(self, task: str, level: int) -> Answer | None:
-        row, settled = self._ledger.rows[task], self._ledger.settled[task]
-        if settled.level == row.level == level and task in self._bay.parcels:
+        row, committed = self._ledger.rows[task], self._ledger.committed[task]
+        if committed.level == row.level == level and task in self._bay.parcels:
             return Answer(Verdict.OK, self._status(task))
-        if row.picked or not settled.open:
+        if row.picked or not committed.open:
             return Answer(Verdict.CONFLICT, self._status(task), "the parcel has left the belt")
         return None
 
@@ -137,7 +137,7 @@ class Intake:
             self._ledger.write(replace(row, priority=Priority(row.priority.version + 1, level)))
 
     def set_route(self, task: str, eject: NodeId) -> Answer | None:
-        """The parcel is off offer from when the row is written until it has settled and has a new label."""
+        """The parcel is off offer from when the row is written until it is committed and relabelled."""
         row = self._ledger.rows[task]
         if row.eject != eject and row.open and task in self._bay.parcels:
             if fault := _fault_in_eject(eject, self._floor):
@@ -148,25 +148,25 @@ class Intake:
 
     def redirect(self, task: str, eject: NodeId) -> Answer | None:
         """A repeat gets 200 even after the pickup, since the parcel does go where the client wants it."""
-        row, settled = self._ledger.rows[task], self._ledger.settled[task]
-        if settled.route != row.route:
+        row, committed = self._ledger.rows[task], self._ledger.committed[task]
+        if committed.route != row.route:
             return None
-        if row.eject == eject and settled.end.ending in (Ending.OPEN, Ending.DELIVERED):
+        if row.eject == eject and committed.end.ending in (Ending.OPEN, Ending.DELIVERED):
             return Answer(Verdict.OK, self._status(task))
-        if row.picked or not settled.open:
+        if row.picked or not committed.open:
             return Answer(Verdict.CONFLICT, self._status(task), "the parcel has left the belt")
         return None
 
     def _places_taken(self, now: float) -> int:
         """By tasks that are saved, and whose clients know that or have had time to ask."""
-        rows, settled, untold = self._ledger.rows, self._ledger.settled, self._untold
+        rows, committed, untold = self._ledger.rows, self._ledger.committed, self._untold
         told_by = now - _RETURN_S
         return sum(
-            t in settled and rows[t].open and untold.get(t, told_by) <= told_by for t in self._bay.parcels
+            t in committed and rows[t].open and untold.get(t, told_by) <= told_by for t in self._bay.parcels
         )
 
     def _repeat(self, task: str, order: Order) -> Answer | None:
-        if (row := self._ledger.settled.get(task)) is None:
+        if (row := self._ledger.committed.get(task)) is None:
             return None
         same = row.terms == Terms(order.eject, order.cutoff, order.priority)
         if not same and not (row.adopted and row.terms.eject == order.eject):
@@ -177,7 +177,7 @@ class Intake:
 
     def _too_late(self, newest: str) -> Answer | None:
         """An attempt below the newest one is a late repeat, whether or not it was ever saved."""
-        if newest not in self._ledger.settled:
+        if newest not in self._ledger.committed:
             return None
         self._recorder.count("submit_overtaken")
         status = self._status(newest)

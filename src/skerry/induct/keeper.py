@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Label, Setting
-from skerry.induct.ledger import Ledger
 from skerry.induct.waits import Waits
+from skerry.ledger.replica import Replica
 from skerry.wire.entries import End, Ending, Row
 from skerry.wire.messages import Clear, Clearance, Receipt, Rejected, Wire
 
@@ -18,7 +18,7 @@ _PATIENCE_S = 1.0  # the other end asks again
 
 
 class Keeper:
-    def __init__(self, setting: Setting, wire: Wire, ledger: Ledger, waits: Waits) -> None:
+    def __init__(self, setting: Setting, wire: Wire, ledger: Replica, waits: Waits) -> None:
         self._me = setting.me
         self._wall = setting.wall
         self._recorder = setting.recorder
@@ -27,7 +27,7 @@ class Keeper:
         self._waits = waits
 
     def clear(self, eject: NodeId, life: int, request: Clear, now: float) -> None:
-        """Grants only once a value with this very request in it has settled, and that value isn't void."""
+        """Grants only once a value with this very request in it is committed, and that value isn't void."""
         ledger, task = self._ledger, request.label.task
         asked = (life, request.number)
 
@@ -36,10 +36,10 @@ class Keeper:
             return True
 
         def attempt(now: float) -> bool:
-            settled = ledger.settled.get(task)
-            if settled and not settled.deliverable:
-                return answer(False, void=settled.end.ending is not Ending.DELIVERED)
-            if settled and asked in settled.cleared:
+            committed = ledger.committed.get(task)
+            if committed and not committed.deliverable:
+                return answer(False, void=committed.end.ending is not Ending.DELIVERED)
+            if committed and asked in committed.cleared:
                 if self._me != ledger.owner:
                     self._recorder.count("cleared_by_mirror")
                 return answer(True)
@@ -58,7 +58,7 @@ class Keeper:
             self._look_up(request.label, begin)
 
     def file(self, word: Receipt | Rejected, now: float, filed: Callable[[], None]) -> None:
-        """Calls back once the word has settled, or has turned out to be of no use."""
+        """Calls back once the word has been committed, or has turned out to be of no use."""
         if isinstance(word, Receipt):
             self._file_receipt(word, now, filed)
         else:
@@ -76,7 +76,7 @@ class Keeper:
                 self._count(row, receipt)
                 end = End(Ending.DELIVERED, at=self._wall())
                 ledger.write(replace(row, picked=True, carrier=receipt.robot, end=end))
-            self._once_settled(task, lambda settled: settled.end.ending is Ending.DELIVERED, now, filed)
+            self._once_committed(task, lambda committed: committed.end.ending is Ending.DELIVERED, now, filed)
 
         known = ledger.rows.get(task)
         self._look_up(receipt.label, begin, ask=receipt.hearsay or not (known and known.cleared))
@@ -91,29 +91,29 @@ class Keeper:
             if not row.rejected:
                 self._recorder.count("rejection_from_robot")
                 self._ledger.write(replace(row, rejected=True))
-            self._once_settled(row.task, lambda settled: settled.rejected, now, filed)
+            self._once_committed(row.task, lambda committed: committed.rejected, now, filed)
 
         self._look_up(word.label, begin, ask=True)
 
-    def _once_settled(
+    def _once_committed(
         self, task: str, shows: Callable[[Row], bool], now: float, then: Callable[[], None]
     ) -> None:
         def attempt(now: float) -> bool:
-            settled = self._ledger.settled.get(task)
-            if done := settled is not None and shows(settled):
+            committed = self._ledger.committed.get(task)
+            if done := committed is not None and shows(committed):
                 then()
             return done
 
         self._waits.add(now, _PATIENCE_S, attempt, _nothing)
 
     def _look_up(self, label: Label, then: Callable[[Row | None], None], *, ask: bool = False) -> None:
-        """A mirror may lag, but it and any other keeper between them have all that has settled."""
+        """A mirror may lag, but it and any other keeper between them have all that has been committed."""
 
         def found() -> None:
             row = self._ledger.rows.get(label.task)
             then(row if row and row.eject == label.eject else None)
 
-        if not self._ledger.whole:
+        if not self._ledger.recovered:
             return
         held = self._ledger.rows.get(label.task)
         if ask or held is None or held.eject != label.eject:  # it may have missed a redirection

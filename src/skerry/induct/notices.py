@@ -1,7 +1,7 @@
 """Operators' notices (drained, back in service, retired), spread to every induct station.
 
-Each station passes news to its neighbours, those with whom it keeps a ledger and those beside it in the
-ring, until they echo it. A neighbour that has restarted is told everything again. There is at most one
+Each station passes news to its neighbours in the ring, among whom are those with whom it shares a
+ledger, until they echo it. A neighbour that has restarted is told everything again. There is at most one
 notice a node, and a site without notices sends nothing.
 """
 
@@ -14,24 +14,24 @@ from msgspec import DecodeError, msgpack
 
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Disk, DiskError, Setting
-from skerry.wire import Mirrors, keepers_of
+from skerry.ledger.placement import Placement
 from skerry.wire.entries import Notice, Service
 from skerry.wire.messages import NOTICES_A_MESSAGE, Notices, Wire
 
 _PREFIX = "notice/"
 _RETRY_S = 1.0
-_RING_REACH = 2
+_RING_REACH = 4
 
 
 class NoticeBoard:
     def __init__(
-        self, setting: Setting, wire: Wire, disk: Disk, stored: Mapping[str, bytes], mirrors: Mirrors
+        self, setting: Setting, wire: Wire, disk: Disk, stored: Mapping[str, bytes], placement: Placement
     ) -> None:
         self._wire = wire
         self._disk = disk
         self._recorder = setting.recorder
         self._notices: dict[NodeId, Notice] = {}
-        self._owed: dict[NodeId, set[NodeId]] = {node: set() for node in _neighbours(mirrors, setting.me)}
+        self._owed: dict[NodeId, set[NodeId]] = {node: set() for node in _neighbours(placement, setting.me)}
         self._lives: dict[NodeId, int] = {}
         self._unwritten: set[NodeId] = set()
         self._due = inf
@@ -108,8 +108,6 @@ class NoticeBoard:
             self._recorder.count("disk_error")
 
 
-def _neighbours(mirrors: Mirrors, me: NodeId) -> list[NodeId]:
-    ring = sorted(mirrors)
-    near = {ring[(ring.index(me) + step) % len(ring)] for step in range(-_RING_REACH, _RING_REACH + 1)}
-    shared = {node for owner in ring if me in (keepers := keepers_of(mirrors, owner)) for node in keepers}
-    return sorted((near | shared) - {me})
+def _neighbours(placement: Placement, me: NodeId) -> list[NodeId]:
+    others = placement.ring_from(me)[1:]
+    return sorted({*others[:_RING_REACH], *others[-_RING_REACH:]})

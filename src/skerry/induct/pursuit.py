@@ -1,9 +1,9 @@
-"""How the steward finds out what became of a parcel whose receipt doesn't come.
+"""How the sequencer finds out what became of a parcel whose receipt doesn't come.
 
     carried --late--> overdue --very late, and not at the eject station--> void --Voided--> undeliverable
        ^-----------------' seen waiting there                               `--Receipt--> delivered
 
-The void settles first, so no clearance is granted after it, and every one granted before shows in the row.
+The void is committed first, so no clearance is granted after it, and all earlier ones show in the row.
 Then the eject station is asked. Its `Voided` speaks for its present life only: if an earlier life was
 cleared and left no note that it didn't use the clearance, it may have taken the parcel and lost the receipt,
 and the outcome is `unconfirmed`, unless the carrier says that it used the reject lane. It is `unconfirmed`
@@ -19,10 +19,10 @@ from msgspec.structs import replace
 from skerry.hub.names import NOBODY, NodeId, name_of
 from skerry.hub.ports import Label, Setting
 from skerry.induct.eject_survey import EjectSurvey
-from skerry.induct.ledger import Ledger
 from skerry.induct.lookout import Lookout
 from skerry.induct.rules import InductRules
-from skerry.induct.steward import Steward
+from skerry.ledger.replica import Replica
+from skerry.ledger.sequencer import Sequencer
 from skerry.wire.entries import EPOCH_SHIFT, LIVES_MAX, NO_LIFE, Ending, Row, Sighting
 from skerry.wire.messages import TASKS_A_MESSAGE, Inquiry, Report, Suspect, Void, Voided, Wire
 
@@ -67,8 +67,8 @@ class Pursuit:
         self,
         setting: Setting,
         wire: Wire,
-        ledger: Ledger,
-        steward: Steward,
+        ledger: Replica,
+        sequencer: Sequencer,
         rules: InductRules,
         belt: Container[str],
         withhold: Callable[[NodeId, bool], None],
@@ -77,7 +77,7 @@ class Pursuit:
         self._recorder = setting.recorder
         self._wire = wire
         self._ledger = ledger
-        self._steward = steward
+        self._sequencer = sequencer
         self._rules = rules
         self._belt = belt
         self._withhold = withhold
@@ -236,14 +236,14 @@ class Pursuit:
         return trail is not None and (row.void or now >= trail.overdue_at - _ASK_AHEAD_S)
 
     def _is_void(self, task: str) -> bool:
-        return task in self._ledger.settled and self._ledger.settled[task].void
+        return task in self._ledger.committed and self._ledger.committed[task].void
 
     def _sight(self, row: Row, *, overdue: bool, at_eject: bool) -> None:
         self._ledger.write(replace(row, sighting=Sighting(row.sighting.version + 1, overdue, at_eject)))
 
     def _end(self, row: Row, ending: Ending, counter: str) -> None:
         self._recorder.count(counter)
-        self._steward.end(row.task, ending)
+        self._sequencer.end(row.task, ending)
 
     def _label(self, row: Row) -> Label:
         return Label(row.task, self._ledger.owner, row.eject)

@@ -1,13 +1,13 @@
 """Reading one task, at its station or at a mirror, without ever going back on an outcome.
 
-Any keeper may lag, the station too: while it was paused, its mirrors may have filed a receipt and told a
-client. A final outcome is told at once. Anything less is told after another keeper has been asked, since the
-two of them have all that has settled. So is a mirror's word on which attempt of a barcode is the newest.
+Any replica may lag, the owner's too: while it was paused, its mirrors may have filed a receipt and told a
+client. A final outcome is told at once. Anything less is told after a read quorum has answered, since that
+has all that was committed. So is a mirror's word on which attempt of a barcode is the newest.
 """
 
 from skerry.hub.orders import Answer, Verdict
 from skerry.hub.task_id import NEWEST, TaskId
-from skerry.induct.office import Office
+from skerry.induct.roles import HeldLedger
 from skerry.wire.entries import Ending
 
 GAP = "more than one copy of the ledger was lost, so tasks may be missing; an operator has to accept the loss"
@@ -17,45 +17,45 @@ _PROBE_S = 0.25
 
 
 class Reading:
-    def __init__(self, office: Office, wanted: TaskId, now: float) -> None:
-        self._office = office
+    def __init__(self, held: HeldLedger, wanted: TaskId, now: float) -> None:
+        self._office = held
         self._wanted = wanted
         self._probe_at = now
         self._probes = 0
         self._answered = False
 
     def attempt(self, now: float) -> Answer | None:
-        office, ledger = self._office, self._office.ledger
+        held, ledger = self._office, self._office.ledger
         task = ledger.index.find(self._wanted.barcode, self._wanted.attempt) or ""
-        settled = ledger.settled.get(task)
+        committed = ledger.committed.get(task)
         # Only the station itself saves tasks, so only it knows that there is no newer attempt.
-        identified = self._wanted.attempt != NEWEST or office.intake is not None
-        if identified and settled and settled.end.ending > Ending.UNCONFIRMED:
+        identified = self._wanted.attempt != NEWEST or held.intake is not None
+        if identified and committed and committed.end.ending > Ending.UNCONFIRMED:
             return self._found(task)
         if not self._answered and now >= self._probe_at:
             self._probe_at, self._probes = now + _PROBE_S, self._probes + 1
             ledger.probe(self._wanted.name, self._hear)
-        # Nothing settles without an only mirror. The station itself may have been retired unawares.
+        # Nothing is committed without an only mirror. The station itself may have been retired unawares.
         needs_nobody = len(ledger.peers) == 1 and ledger.owner in ledger.peers
-        if not ledger.whole or not (self._answered or (needs_nobody and self._probes > 1)):
+        if not ledger.recovered or not (self._answered or (needs_nobody and self._probes > 1)):
             return None
         if (row := ledger.rows.get(task)) is None:
-            return unknown(office)
-        if settled and (settled.end.ending, settled.route) == (row.end.ending, row.route):
+            return unknown(held)
+        if committed and (committed.end.ending, committed.route) == (row.end.ending, row.route):
             return self._found(task)
         return None
 
     def _found(self, task: str) -> Answer:
-        office, ledger = self._office, self._office.ledger
+        held, ledger = self._office, self._office.ledger
         tasks = list(ledger.index.attempts(self._wanted.barcode).values())
-        earlier = [other for other in tasks[: tasks.index(task)] if other in ledger.settled][-EARLIER_MAX:]
-        return Answer(Verdict.OK, office.status(task), earlier=tuple(map(office.status, reversed(earlier))))
+        earlier = [other for other in tasks[: tasks.index(task)] if other in ledger.committed][-EARLIER_MAX:]
+        return Answer(Verdict.OK, held.status(task), earlier=tuple(map(held.status, reversed(earlier))))
 
     def _hear(self) -> None:
         self._answered = True
 
 
-def unknown(office: Office) -> Answer:
-    if office.ledger.head.has_gap:
+def unknown(held: HeldLedger) -> Answer:
+    if held.ledger.head.has_gap:
         return Answer(Verdict.UNAVAILABLE, detail=GAP)
     return Answer(Verdict.NOT_FOUND, detail="no such task, or its retention time has passed")

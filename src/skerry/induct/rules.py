@@ -2,11 +2,13 @@
 
 from msgspec import Struct
 
-from skerry.wire import Mirrors
+from skerry.ledger.placement import Hosts
 
 
 class InductRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    mirrors: Mirrors
+    hosts: Hosts
+    replace_after_s: float = 20.0
+    """A mirror that has left requests unanswered for this long is replaced, until it is back."""
     queue: int = 16
     """Saved tasks that wait on the belt before the station refuses more."""
     answer_s: float = 2.0

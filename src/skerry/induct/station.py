@@ -1,8 +1,8 @@
 """The induct station's node: it routes messages to its parts, and turns them all in one loop.
 
-A parcel's way through it: `submit` (counter, intake) writes a row; the ledger settles it with a mirror; the
+A parcel's way through it: `submit` (counter, intake) writes a row; the ledger commits it on its mirrors; the
 bay admits and offers the parcel, and hands it over; a keeper clears its unloading and files its receipt; the
-steward publishes the outcome. If no receipt comes, the pursuit finds out why.
+sequencer publishes the outcome. If no receipt comes, the pursuit finds out why.
 """
 
 from collections.abc import Mapping, Sequence
@@ -17,18 +17,18 @@ from skerry.hub.strategy import Desk
 from skerry.induct.bay import Bay
 from skerry.induct.counter import Counter
 from skerry.induct.fence import Fence
-from skerry.induct.ledger import Ledger
 from skerry.induct.notices import NoticeBoard
-from skerry.induct.office import Office
+from skerry.induct.roles import HeldLedger, Primary
 from skerry.induct.rules import InductRules
-from skerry.induct.shelf import Shelf
 from skerry.induct.standstill import Standstill
 from skerry.induct.telemetry import Telemetry
 from skerry.induct.waits import Waits
-from skerry.wire import keepers_of
+from skerry.ledger.ledgers import Ledgers
+from skerry.ledger.placement import EVERYWHERE
 from skerry.wire import messages as wired
 from skerry.wire.entries import Notice, Service
 from skerry.wire.messages import open_wire
+from skerry.wire.replication import LedgerMessage
 
 _ROBOTS_REMEMBERED = 1024
 _SLOWEST_M_S = 0.01  # a carrier's deadline comes from its speed; a drained robot gives none
@@ -42,22 +42,20 @@ class Induct(Counter):
         self.telemetry = Telemetry(setting, desk)
         self._dock = open_dock(setting, dock, _ROBOTS_REMEMBERED)
         channel, stored, waits = open_wire(setting, wire), disk.load(), Waits()
-        ledgers = {
-            owner: Ledger(setting, channel, Shelf(setting, disk, stored, owner), keepers)
-            for owner in sorted(rules.mirrors)
-            if setting.me in (keepers := keepers_of(rules.mirrors, owner))
+        ledgers = Ledgers(setting, channel, disk, stored, rules.hosts, rules.replace_after_s)
+        self._bay = Bay(setting, desk, belt, self._dock, ledgers.own, rules)
+        self._opened = {
+            setting.me: HeldLedger(setting, channel, ledgers.own, waits, rules, (self._bay, desk))
         }
-        own = ledgers[setting.me]
-        self._bay = Bay(setting, desk, belt, self._dock, own, rules)
-        offices = {
-            owner: Office(
-                setting, channel, ledger, waits, rules, (self._bay, desk) if ledger is own else None
-            )
-            for owner, ledger in ledgers.items()
-        }
-        board = NoticeBoard(setting, channel, disk, stored, rules.mirrors)
-        super().__init__(setting, rules, channel, offices, board, Fence(own, setting.recorder), waits)
-        self._standstill = Standstill(channel, sorted(rules.mirrors.keys() - {setting.me}))
+        board = NoticeBoard(setting, channel, disk, stored, ledgers.placement)
+        fence = Fence(ledgers.own, setting.recorder)
+        super().__init__(setting, rules, channel, ledgers, self._opened, board, fence, waits)
+        for removed in setting.floor.removed:
+            if kind_of(removed) is Kind.INDUCT:
+                board.learn(Notice(removed, 1, Service.RETIRED))
+        self._hold_new_ledgers()
+        self._standstill = Standstill(channel, sorted(rules.hosts.keys() - {setting.me}))
+        self._passed_on = 0
         self._parted: set[NodeId] = set()
         self._greeted: dict[NodeId, None] = {}  # robots that are owed a welcome
         self._part_with_retired()
@@ -119,26 +117,22 @@ class Induct(Counter):
         elif not self._condition.retired:
             self._heard(sender, life, now)
         match content:
-            case wired.Copy() | wired.RollCall() | wired.Roll() | wired.Fetch() | wired.Fetched():
-                for node in _named_as_retired(content):
-                    self._board.learn(Notice(node, 1, Service.RETIRED))
-                self._part_with_retired()
-                if office := self._offices.get(content.owner):
-                    office.ledger.on_message(sender, life, content, now)
-            case wired.Clear(label) if office := self._offices.get(label.induct):
-                office.keeper.clear(sender, life, content, now)
-            case wired.Receipt(label, robot) | wired.Rejected(label, robot) if label.induct in self._offices:
+            case _ if isinstance(content, LedgerMessage):
+                self._ledgers.on_message(sender, life, content, now)
+                self._hold_new_ledgers()
+            case wired.Clear(label) if held := self._held.get(label.induct):
+                held.keeper.clear(sender, life, content, now)
+            case wired.Receipt(label, robot) | wired.Rejected(label, robot) if label.induct in self._held:
                 if sender == label.eject or _is_robots_word(content):
                     tell = partial(self._wire.send, sender, wired.Filed(label, robot))
-                    self._offices[label.induct].keeper.file(content, now, tell)
+                    self._held[label.induct].keeper.file(content, now, tell)
             case wired.Filed(label, robot):
                 self._dock.send(robot, said.Filed(label.task))
-            case wired.Report(owner) if (office := self._offices.get(owner)) and office.pursuit:
-                if office.ledger.whole and not self._fence.up:
-                    office.pursuit.on_report(sender, life, content, now)
-            case wired.Voided(label) if (office := self._offices.get(label.induct)) and office.pursuit:
-                if office.ledger.whole:
-                    office.pursuit.on_voided(sender, life, content, now)
+            case wired.Report(owner) if (held := self._held.get(owner)) and held.pursuit:
+                if not self._fence.up:
+                    held.pursuit.on_report(sender, life, content, now)
+            case wired.Voided(label) if (held := self._held.get(label.induct)) and held.pursuit:
+                held.pursuit.on_voided(sender, life, content, now)
             case wired.Notices() if kind_of(sender) is Kind.INDUCT:
                 self._board.on_notices(sender, content)
             case wired.Halted() if kind_of(sender) is Kind.EJECT:
@@ -155,13 +149,13 @@ class Induct(Counter):
 
     def tables(self) -> Mapping[str, int]:
         """The number of entries in each table, for the metrics."""
-        offices, own = self._offices.values(), self._own
+        ledgers, own = self._held.values(), self._own
         return {
             "rows": len(own.ledger.rows),
-            "mirrored_rows": sum(len(office.ledger.rows) for office in offices if office is not own),
-            "owed_rows": sum(peer.size for office in offices for peer in office.ledger.peers.values()),
-            "outcomes": sum(office.steward.size for office in offices if office.steward is not None),
-            "trails": sum(office.pursuit.size for office in offices if office.pursuit is not None),
+            "mirrored_rows": sum(len(held.ledger.rows) for held in ledgers if held is not own),
+            "owed_rows": sum(held.ledger.backlog for held in ledgers),
+            "outcomes": sum(held.role.sequencer.size for held in ledgers if isinstance(held.role, Primary)),
+            "trails": sum(held.pursuit.size for held in ledgers if held.pursuit is not None),
             "intake": 0 if own.intake is None else own.intake.size,
             "parcels": len(self._bay.parcels),
             "robots": len(self._bay.robots),
@@ -172,22 +166,30 @@ class Induct(Counter):
         }
 
     def _pass_on(self, word: wired.Receipt | wired.Rejected, now: float) -> None:
-        """From a robot at the dock to every keeper of the parcel's ledger, of which this may be one."""
-        for keeper in keepers_of(self._rules.mirrors, word.label.induct):
-            if keeper != self._setting.me:
-                self._wire.send(keeper, word)
-            elif not self._condition.retired:
-                tell = partial(self._dock.send, word.robot, said.Filed(word.label.task))
-                self._offices[word.label.induct].keeper.file(word, now, tell)
+        """From a robot at the dock to the replicas of the parcel's ledger, of which this may be one."""
+        owner, self._passed_on = word.label.induct, self._passed_on + 1
+        for replica in self._ledgers.placement.whom_to_ask(owner, EVERYWHERE + self._passed_on):
+            if replica != self._setting.me:
+                self._wire.send(replica, word)
+        if (held := self._held.get(owner)) and not self._condition.retired:
+            held.keeper.file(word, now, partial(self._dock.send, word.robot, said.Filed(word.label.task)))
+
+    def _hold_new_ledgers(self) -> None:
+        if len(self._opened) < len(self._ledgers.replicas):
+            for owner, ledger in self._ledgers.replicas.items():
+                if owner not in self._opened:
+                    self._opened[owner] = HeldLedger(
+                        self._setting, self._wire, ledger, self._waits, self._rules, None
+                    )
 
     def _heard(self, sender: NodeId, life: int, now: float) -> None:
         self._board.heard(sender, life)
-        if sender in self._rules.mirrors:
+        if sender in self._rules.hosts:
             self._heard_at[sender] = now
-        for office in self._offices.values():
-            if office.pursuit:
-                office.pursuit.lookout.wire_works(now)
-                office.pursuit.on_heard(sender, now)
+        for held in self._held.values():
+            if held.pursuit:
+                held.pursuit.lookout.wire_works(now)
+                held.pursuit.on_heard(sender, now)
 
     def _turn(self, now: float) -> None:
         """Does all that is due. The dock comes before any disk, since belt wait is what counts."""
@@ -205,10 +207,10 @@ class Induct(Counter):
         self._greeted.clear()
 
     def _turn_in_service(self, now: float) -> float:
-        offices = self._offices.values()
+        ledgers = self._held.values()
         while True:
             wake = self._fence.step(now)
-            self._digest(now)
+            self._react(now)
             if self._condition.serving:
                 for robot in list(self._bay.robots):  # it may have been drained while it waited here
                     if self._board.about(robot).service is not Service.IN_SERVICE:
@@ -218,14 +220,12 @@ class Induct(Counter):
                 self._bay.call_off(now)
                 self._bay.undecided = False
             if not self._fence.up:
-                wake = min(wake, *(office.pursue(now, self._standstill.holds(now)) for office in offices))
+                wake = min(wake, *(held.pursue(now, self._standstill.holds(now)) for held in ledgers))
             wake = min(wake, self._board.step(now))
-            self._digest(now)
+            self._react(now)
             wake = min(wake, self._waits.poll(now))
-            before = [(office.ledger.whole, office.ledger.settled_head) for office in offices]
-            wake = min(wake, *(office.ledger.step(now) for office in offices))
-            after = [(office.ledger.whole, office.ledger.settled_head) for office in offices]
-            if before == after and not any(office.ledger.news for office in offices):
+            wake = min(wake, self._ledgers.step(now))
+            if not any(held.has_work for held in ledgers):
                 return wake
 
     def _turn_retired(self, now: float) -> float:
@@ -235,23 +235,16 @@ class Induct(Counter):
             self._bay.shut(now)
         return min(self._board.step(now), self._waits.poll(now))
 
-    def _digest(self, now: float) -> None:
-        for office in self._offices.values():
-            office.digest(now)
+    def _react(self, now: float) -> None:
+        for held in self._held.values():
+            held.react(now)
 
     def _part_with_retired(self) -> None:
         for node in sorted(self._board.retired - self._parted - {self._setting.me}):
             self._parted.add(node)
-            for office in self._offices.values():
-                office.ledger.part_with(node)
+            self._ledgers.retire(node)
 
 
 def _is_robots_word(message: object) -> bool:
     """A retired station has no say, but a robot may be standing there with the only evidence of a parcel."""
     return isinstance(message, wired.Rejected) or (isinstance(message, wired.Receipt) and message.hearsay)
-
-
-def _named_as_retired(message: wired.KeeperMessage) -> tuple[NodeId, ...]:
-    if isinstance(message, wired.Copy | wired.Roll):
-        return message.standing.retired
-    return message.retired if isinstance(message, wired.RollCall) else ()

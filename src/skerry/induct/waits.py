@@ -1,4 +1,4 @@
-"""Requests that can't be answered yet, mostly because a row has still to settle.
+"""Requests that can't be answered yet, mostly because a row has still to be committed.
 
 A request is an *attempt*: a function that looks at the station as it is now and either finishes or not. It
 is simply tried again whenever something has happened, so no request has a state machine of its own.

@@ -5,10 +5,10 @@ from collections.abc import Callable, Iterator
 from functools import cached_property
 
 from skerry.history import History
-from skerry.history.events import End, Freeze, Groups, Retire, Setup, Start, Unwitnessed
+from skerry.history.events import End, Freeze, Groups, Note, Retire, Setup, Start, Unwitnessed
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Floor
-from skerry.hub.names import NodeId
+from skerry.hub.names import NodeId, id_of
 from skerry.judge.islands import Islands, Roster
 from skerry.judge.outages import Outages
 from skerry.judge.parallel import Result, parallel_map
@@ -53,6 +53,16 @@ class Evidence:
     @cached_property
     def floor(self) -> Floor | None:
         return self.setup.floor() if self.setup and self.setup.rows else None
+
+    @cached_property
+    def replicas(self) -> dict[NodeId, list[tuple[float, list[tuple[NodeId, ...]]]]]:
+        """For each ledger, when it moved and to which stations: two groups while the move was under way."""
+        moves: dict[NodeId, list[tuple[float, list[tuple[NodeId, ...]]]]] = {}
+        for note in self.history.of(Note):
+            if note.what == "replicas":
+                groups = [tuple(map(id_of, group)) for group in note.fields["groups"]]
+                moves.setdefault(id_of(note.fields["induct"]), []).append((note.t, groups))
+        return moves
 
     @property
     def speeds_m_s(self) -> list[float]:

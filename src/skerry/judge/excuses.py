@@ -16,9 +16,9 @@ from skerry.hub.equipment import Equipment
 from skerry.hub.names import NodeId
 from skerry.hub.travel import TravelTimes
 from skerry.judge.evidence import Evidence
-from skerry.judge.keepers import Keepers
 from skerry.judge.outages import STOPS, Outage
 from skerry.judge.parcels import Parcel
+from skerry.judge.quorums import TO_COMMIT, Quorums
 from skerry.judge.spans import covered_s, union
 
 _READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
@@ -35,7 +35,7 @@ class Excuses:
         self._outages = evidence.outages
         self._parcel = parcel
         self._submit = submit
-        self._keepers = Keepers(evidence, submit.induct)
+        self._quorums = Quorums(evidence, submit.induct)
         self._patience_s = evidence.start.give_up_s - _MOMENT_S - evidence.doubt_s
         unseen_s = _READING_S if read.unseen_s is None else read.unseen_s
         self._since = max(submit.t, read.t - unseen_s - evidence.doubt_s)
@@ -56,7 +56,7 @@ class Excuses:
         )
 
     def held_up(self, handover: Handover) -> bool:
-        """By its carrier, its eject station, an e-stop, or keepers that could not clear the unloading."""
+        """By its carrier, its eject station, an e-stop, or replicas that could not clear the unloading."""
         start, by = handover.t, self._by
         if self._lacks_a_station(by):
             return True
@@ -65,7 +65,7 @@ class Excuses:
             *self._evidence.freezes,
             *self._outages.away(handover.robot, [eject]),
             *self._outages.away(eject),
-            *self._keepers.unable_to_clear(eject),
+            *self._quorums.unable_to_clear(eject),
         ]
         # Whatever stopped takes a moment to get going again.
         held_s = covered_s(((since, until + _MOMENT_S) for since, until in delays), start, by)
@@ -96,10 +96,10 @@ class Excuses:
         """Away for all of a station's patience, when the outcome may have been decided."""
         induct = self._submit.induct
         # It is gone only for whoever decides: the induct station, or once that is retired, a mirror.
-        stewards = self._keepers.nodes if induct in self._retired(by) else [induct]
+        sequencers = self._quorums.nodes if induct in self._retired(by) else [induct]
         return any(
             min(until, by) - since >= self._patience_s and until >= min(self._since, by) - _NOTICE_S
-            for since, until in union(self._outages.away(self._submit.eject, stewards), _BLINK_S)
+            for since, until in union(self._outages.away(self._submit.eject, sequencers), _BLINK_S)
         )
 
     def _longest_trip_s(self) -> float:
@@ -115,10 +115,11 @@ class Excuses:
         return drive_s + start.turn_s + start.handling_s
 
     def _beyond_the_bound(self) -> bool:
-        """A retired station has taken its disk with it, so with one of its mirrors that makes two."""
+        """Retired stations have taken their disks with them: the owner, and the rest of a commit quorum."""
         retired = self._retired(self._by)
-        own = retired.get(self._submit.induct)
-        return own is not None and any(mirror in retired for mirror in own.mirrors)
+        if (own := retired.get(self._submit.induct)) is None:
+            return False
+        return sum(mirror in retired for mirror in own.mirrors) >= max(TO_COMMIT[len(own.mirrors) + 1] - 1, 1)
 
     def _unloading(self, carrier: NodeId, t: float) -> bool:
         """Whether the eject station may just then have been taking this parcel.

@@ -15,8 +15,8 @@ from skerry.hub.names import NodeId, name_of
 from skerry.hub.orders import State, Verdict
 from skerry.judge.evidence import Evidence
 from skerry.judge.findings import Finding
-from skerry.judge.keepers import Keepers
 from skerry.judge.parcels import Parcel
+from skerry.judge.quorums import Quorums
 from skerry.judge.spans import Span, gaps
 
 PATIENCE_S = 30.0
@@ -78,7 +78,7 @@ def _check_refusal(
         add("other answer", f"{station} answered {refuse.status}, not 201, 429 or 503")
     else:
         # The client asks again and again, so trouble excuses a 503 only if it left no time to save in.
-        able = gaps(Keepers(evidence, submit.induct).unable_to_save(), submit.t, refuse.t)
+        able = gaps(Quorums(evidence, submit.induct).unable_to_save(), submit.t, refuse.t)
         if chance := next(((a, b) for a, b in able if b - a >= _LAST_TRY_S + evidence.doubt_s), None):
             span = f"from {chance[0]:.3f} s to {chance[1]:.3f} s"
             add("needless 503", f"{station} kept answering 503, though it could have saved {span}")

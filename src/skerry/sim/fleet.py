@@ -15,6 +15,7 @@ from skerry.hub.names import Kind, NodeId, kind_of
 from skerry.hub.ports import Disk, Setting
 from skerry.hub.strategy import Strategy
 from skerry.induct import Induct
+from skerry.ledger.placement import planned_mirrors
 from skerry.robot import Robot, RobotRules
 from skerry.sim.disk import MemoryDisk
 from skerry.sim.exchange import START_UNIX_S
@@ -23,7 +24,6 @@ from skerry.sim.host import Host, Steps
 from skerry.sim.network import Network
 from skerry.sim.ports import Machinery, SimLine, SimRadio, Witness
 from skerry.sim.timeline import Timeline
-from skerry.wire import plan_mirrors
 from skerry.world.central import STRATEGY as CENTRAL
 from skerry.world.central import Dispatcher
 from skerry.world.client import ClientRules
@@ -72,10 +72,11 @@ class Fleet:
         self._writer = writer
         self._strategy = strategy
         self._hazards = hazards
-        self.mirrors = plan_mirrors({induct: induct for induct in cast.inducts})
+        hosts = {induct: str(induct) for induct in cast.inducts}
+        self.mirrors = planned_mirrors(hosts)
         self._robot_rules = RobotRules(**rules.robot)
-        self.induct_rules = replace(cast.induct_rules(self.mirrors), **rules.induct)
-        self._eject_rules = replace(cast.eject_rules(self.mirrors), **rules.eject)
+        self.induct_rules = replace(cast.induct_rules(hosts), **rules.induct)
+        self._eject_rules = replace(cast.eject_rules(hosts), **rules.eject)
         self._site_key = cast.scenario.dice("site key").randbytes(32)
         self.disks = {node: MemoryDisk(node, timeline, hazards) for node in cast.nodes}
         self._memo: Any = cache(lru_cache(maxsize=256))  # one memory for each function, whoever asks
@@ -148,8 +149,8 @@ class Fleet:
         induct_rules, eject_rules = self.induct_rules, self._eject_rules
         if self.install:
             parts = self.install(parts)
-            induct_rules = replace(induct_rules, mirrors=plan_mirrors(parts.hosts))
-            eject_rules = replace(eject_rules, mirrors=plan_mirrors(parts.hosts))
+            induct_rules = replace(induct_rules, hosts=parts.hosts)
+            eject_rules = replace(eject_rules, hosts=parts.hosts)
         setting, disk, dock, wire = parts.setting, parts.disk, parts.dock, parts.wire
         if parts.radio is None:
             return Eject(setting, self._machinery(me, "chute"), dock, wire, disk, eject_rules)

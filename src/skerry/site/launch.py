@@ -19,6 +19,7 @@ import numpy as np
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind, id_of, kind_of
+from skerry.ledger.placement import shortfall
 from skerry.plan import LabelledDisk, NodeKeyring, PlanChanged, SignedPlan, choose_plan, describe
 from skerry.site.config import (
     Bench,
@@ -131,11 +132,8 @@ def launch_induct(path: Path) -> NoReturn:
         radio = _radio(config, node, opened)
         url = "{}://{}:{}".format("https" if tls else "http", *config.https[me])
         log.info("started", extra={"url": url, "plan_version": config.version})
-        if (mirrors := len(config.induct_rules.mirrors[me])) < 2:
-            lacks = "no task is taken while the mirror is down" if mirrors else "a lost disk loses the ledger"
-            log.warning(
-                "protection_lacking", extra={"why": f"with fewer than three induct stations, {lacks}"}
-            )
+        if lacks := shortfall(config.induct_rules.hosts):
+            log.warning("protection_lacking", extra={"why": lacks})
         run_induct(
             setting,
             config.strategy,

@@ -19,7 +19,6 @@ from skerry.site.config import address_of, blaming, convert
 from skerry.site.logs import LogRecorder
 from skerry.site.udp import Address
 from skerry.strategies import strategy_named
-from skerry.wire import plan_mirrors
 
 log = logging.getLogger(__name__)
 
@@ -63,7 +62,7 @@ class ResolvedConfig:
 def rules_of(
     settings: Settings, hosts: Mapping[NodeId, str], source: Path
 ) -> tuple[RobotRules, InductRules, EjectRules]:
-    stations = {"mirrors": plan_mirrors(hosts)}
+    stations = {"hosts": hosts}
     return (
         convert(settings.robot, RobotRules, source, "robot"),
         convert({**settings.induct, **stations}, InductRules, source, "induct"),

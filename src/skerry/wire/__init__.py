@@ -1,5 +1,1 @@
-"""The wired network between stations: who mirrors whom, and what stations say to each other."""
-
-from skerry.wire.mirrors import Mirrors, keepers_of, plan_mirrors
-
-__all__ = ["Mirrors", "keepers_of", "plan_mirrors"]
+"""The wired network between stations: what they say to each other, and what a ledger is made of."""

@@ -1,7 +1,7 @@
 """What a ledger is made of: a row for each task, and a head.
 
 Every field only ever grows, and `join` keeps the greater of each. The join is commutative, associative and
-idempotent, so copies may be exchanged in any order, any number of times, and any keeper may write.
+idempotent, so copies may be exchanged in any order, any number of times, and any replica may write.
 """
 
 from enum import IntEnum
@@ -19,7 +19,7 @@ NO_LIFE = 0
 
 
 class Ending(IntEnum):
-    """The steward writes at most one of those in between; a receipt, from any keeper, beats them all."""
+    """The sequencer writes at most one of those in between; a receipt, from any replica, beats them all."""
 
     OPEN = 0
     UNCONFIRMED = 1
@@ -33,7 +33,7 @@ class Ending(IntEnum):
 
 class End(NamedTuple):
     ending: Ending = Ending.OPEN
-    cursor: int = 0  # its place in the stream of outcomes; 0 until the steward has given it one
+    cursor: int = 0  # its place in the stream of outcomes; 0 until the sequencer has given it one
     at: float = 0.0  # Unix time
 
 
@@ -143,12 +143,17 @@ class Row(Struct, frozen=True, array_like=True):
 
 
 class Head(Struct, frozen=True, array_like=True):
-    epoch: int = 0  # the steward's
+    epoch: int = 0  # the sequencer's
     horizon: int = 0  # rows with a lower position are finished and pruned
-    doubt_epoch: int = 0  # two disks were lost: rows up to this epoch may lack facts ...
+    doubt_epoch: int = 0  # too many disks were lost: rows up to this epoch may lack facts ...
     gap_epoch: int = 0  # ... and the station's own was one of them: whole rows may be missing
     accepted_epoch: int = 0  # an operator has accepted the gap
-    parted: tuple[NodeId, ...] = ()  # retired keepers whose loss the others have made good
+    incarnation: int = NO_LIFE  # of the sequencer that took the epoch
+
+    @property
+    def term(self) -> tuple[int, int]:
+        """Unlike the epoch alone, this is never taken twice, even if it was not committed."""
+        return self.epoch, self.incarnation
 
     @property
     def has_gap(self) -> bool:
@@ -161,16 +166,8 @@ class Head(Struct, frozen=True, array_like=True):
             max(self.doubt_epoch, other.doubt_epoch),
             max(self.gap_epoch, other.gap_epoch),
             max(self.accepted_epoch, other.accepted_epoch),
-            tuple(sorted({*self.parted, *other.parted})),
+            max(self.term, other.term)[1],
         )
-
-
-class Mark(NamedTuple):
-    """How far a keeper's disk has come. One that is behind what others saw of it has gone back in time."""
-
-    starts: int = 0
-    commits: int = 0
-    life: int = NO_LIFE
 
 
 class Service(IntEnum):

@@ -6,9 +6,9 @@ from msgspec.msgpack import Decoder
 from skerry.channel import Channel
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Label, Line, Setting
-from skerry.wire.entries import Clearances, Head, Mark, Notice, Row
+from skerry.wire.entries import Clearances, Notice
+from skerry.wire.replication import LedgerMessage
 
-ROWS_A_MESSAGE = 3
 TASKS_A_MESSAGE = 12
 NOTICES_A_MESSAGE = 64
 SIGHTINGS_A_MESSAGE = 40
@@ -18,56 +18,7 @@ class _Message(Struct, frozen=True, array_like=True):
     pass
 
 
-# Between the keepers of one ledger.
-
-
-class Standing(Struct, frozen=True, array_like=True):
-    head: Head
-    mark: Mark
-    retired: tuple[NodeId, ...]  # of this ledger's keepers
-
-
-class Copy(_Message, frozen=True, tag=1):
-    """Rows that are on the sender's disk. The reply has the same rows as they are on the receiver's."""
-
-    owner: NodeId
-    standing: Standing
-    is_reply: bool
-    rows: tuple[Row, ...]
-    probe: int = 0  # echoed
-    asks: tuple[str, ...] = ()  # ids or names of further tasks whose rows the reply is to have
-
-
-class RollCall(_Message, frozen=True, tag=2):
-    owner: NodeId
-    nonce: int
-    retired: tuple[NodeId, ...]  # so that nothing settles with them after the answer
-
-
-class Roll(_Message, frozen=True, tag=3):
-    owner: NodeId
-    nonce: int
-    standing: Standing
-    intact: bool  # the sender has caught up since it started
-    marks: dict[NodeId, Mark]  # what it has seen of the other keepers
-
-
-class Fetch(_Message, frozen=True, tag=4):
-    owner: NodeId
-    nonce: int
-    after: str
-
-
-class Fetched(_Message, frozen=True, tag=5):
-    owner: NodeId
-    nonce: int
-    after: str
-    head: Head
-    rows: tuple[Row, ...]  # in the order of their tasks; none at the end
-    durable: bool
-
-
-# From an eject station to a ledger's keepers, and back.
+# From an eject station to a ledger's replicas, and back.
 
 
 class Clear(_Message, frozen=True, tag=6):
@@ -102,7 +53,7 @@ class Filed(_Message, frozen=True, tag=9):
     robot: NodeId
 
 
-# From a ledger's steward to an eject station, and back.
+# From a ledger's sequencer to an eject station, and back.
 
 
 class Inquiry(_Message, frozen=True, tag=10):
@@ -159,9 +110,8 @@ class Suspect(_Message, frozen=True, tag=30):
     silent_s: float
 
 
-KeeperMessage = Copy | RollCall | Roll | Fetch | Fetched
 Message = (
-    KeeperMessage
+    LedgerMessage
     | Clear
     | Clearance
     | Receipt

@@ -9,7 +9,7 @@ from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind, NodeId
 from skerry.hub.travel import TravelTimes
 from skerry.induct import InductRules
-from skerry.wire import Mirrors
+from skerry.ledger.placement import Hosts
 from skerry.world.replay import read_arrivals
 from skerry.world.scenario import Scenario
 
@@ -49,12 +49,12 @@ class Cast:
             for node in self.nodes
         }
 
-    def induct_rules(self, mirrors: Mirrors) -> InductRules:
+    def induct_rules(self, hosts: Hosts) -> InductRules:
         stations = self.scenario.stations
-        return InductRules(mirrors=mirrors, queue=stations.queue, retention_s=stations.retention_s)
+        return InductRules(hosts=hosts, queue=stations.queue, retention_s=stations.retention_s)
 
-    def eject_rules(self, mirrors: Mirrors) -> EjectRules:
-        rules = EjectRules(mirrors=mirrors)
+    def eject_rules(self, hosts: Hosts) -> EjectRules:
+        rules = EjectRules(hosts=hosts)
         return replace(rules, retention_s=min(rules.retention_s, self.scenario.stations.retention_s * 2 / 3))
 
     def _draw_cells(self) -> list[Cell]:

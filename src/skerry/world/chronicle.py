@@ -10,6 +10,7 @@ from skerry.history import Writer, events
 from skerry.hub.names import Kind, kind_of
 from skerry.hub.ports import LEASE_S, Docking
 from skerry.induct import InductRules
+from skerry.ledger.placement import planned_mirrors
 from skerry.world.cast import Cast
 from skerry.world.facts import Admitted, Diverted, Drop, Fact, Flat, Handover, Hit
 from skerry.world.links import Mesh
@@ -93,7 +94,7 @@ class Chronicle(FactBook):
                 floor.cell_m,
                 radio=strategy != "central",
                 scenario=_portable(msgspec.to_builtins(scenario)),
-                mirrors_of=dict(rules.mirrors),
+                mirrors_of=dict(planned_mirrors(rules.hosts)),
             )
         )
 

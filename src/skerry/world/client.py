@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from skerry.history import Writer, events
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.orders import OUTCOMES, Answer, TaskStatus, Verdict
-from skerry.wire import Mirrors
+from skerry.ledger.placement import Mirrors
 from skerry.world.facts import Hit
 from skerry.world.faults import Faults
 from skerry.world.load import Arrival, Load
@@ -226,7 +226,7 @@ class Client:
         elif status and (at_home or status.state in OUTCOMES):
             self._learn(arrival.task, status, now, request.last)
         else:
-            # A task is safe on one mirror of two, so the other may lag or not know it.
+            # A mirror may lag, or the ledger may have moved away from it.
             task.hearsay = status or task.hearsay
             sources = (request.induct, *self._mirrors[request.induct])
             if request.to != sources[-1]:

@@ -40,7 +40,7 @@ def build_app(
         exception_handlers={HTTPException: on_refusal, RequestValidationError: on_bad_input},
     )
     v1 = APIRouter(prefix="/v1", responses=documented(401, 403, 413, 422, 503))
-    add_task_routes(v1, clerk, setting, rules)
+    add_task_routes(v1, clerk, setting)
     add_outcome_routes(v1, clerk, setting.floor)
     add_station_routes(v1, clerk, setting, rules)
     add_fleet_routes(v1, clerk, setting, strategy)

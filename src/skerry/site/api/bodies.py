@@ -136,6 +136,13 @@ class TaskPage(BaseModel):
     next: str | None = Field(description="Pass it as `after` for the next page. Null on the last.")
 
 
+class Ledger(BaseModel):
+    induct: str = Field(description="The station whose tasks it holds.")
+    replicas: list[str]
+    protection: Protection
+    has_gap: bool = Field(description="Tasks may be missing, and an operator has yet to accept that.")
+
+
 class Station(BaseModel):
     name: str
     ready: bool = Field(description="It can save a task now, if it has room.")
@@ -151,6 +158,7 @@ class Station(BaseModel):
     overdue: int
     mirrors: list[str] = Field(description="The stations that answer for this one while it is down.")
     mirrors_in_step: int
+    ledgers: list[Ledger] = Field(description="All that this station holds, its own among them.")
 
 
 class Done(BaseModel):

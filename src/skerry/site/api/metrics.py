@@ -45,7 +45,6 @@ class Metrics:
             name: Gauge(f"skerry_{name}", meaning, registry=registry) for name, meaning in _GAUGES.items()
         }
         self._gauges["queue_limit"].set(rules.queue)
-        self._gauges["mirrors"].set(len(rules.mirrors[setting.me]))
         self._tables = Gauge("skerry_table_entries", "Entries in a table.", ["table"], registry=registry)
         self._events = Counter("skerry_events", "What the logic counted.", ["event"], registry=registry)
         self._answers = Counter("skerry_http_answers", "HTTP answers.", ["method", "code"], registry=registry)
@@ -88,6 +87,7 @@ class Metrics:
             "tasks_waiting": health.waiting,
             "tasks_carried": health.carried,
             "tasks_overdue": health.overdue,
+            "mirrors": len(health.mirrors),
             "mirrors_in_step": health.mirrors_in_step,
         }
         for name, reading in readings.items():

@@ -2,6 +2,7 @@
 
 from datetime import UTC, datetime
 from functools import partial
+from typing import Any
 
 from fastapi import APIRouter, Response
 from fastapi.responses import PlainTextResponse
@@ -11,7 +12,7 @@ from skerry.hub.names import Kind, id_of, kind_of, name_of
 from skerry.hub.orders import Answer, Verdict
 from skerry.hub.ports import Setting
 from skerry.induct import InductRules
-from skerry.site.api.bodies import Done, DrainableName, InductName, Station
+from skerry.site.api.bodies import Done, DrainableName, InductName, Ledger, Station
 from skerry.site.api.metrics import MEDIA_TYPE, Metrics
 from skerry.site.api.operations_metrics import OperationsMetrics
 from skerry.site.api.problems import documented, require
@@ -35,10 +36,20 @@ def add_station_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules:
     @router.get("/station")
     async def read_station() -> Station:
         """How this station is doing."""
-        health = asdict(clerk.station.health(clerk.clock()))
-        mirrors = [name_of(mirror) for mirror in rules.mirrors[setting.me]]
+        health = clerk.station.health(clerk.clock())
+        ledgers = [
+            Ledger(
+                induct=name_of(ledger.induct),
+                replicas=list(map(name_of, ledger.replicas)),
+                protection=ledger.protection,
+                has_gap=ledger.has_gap,
+            )
+            for ledger in health.ledgers
+        ]
+        fields: dict[str, Any] = asdict(health)
+        fields.update(mirrors=list(map(name_of, health.mirrors)), ledgers=ledgers)
         time = datetime.fromtimestamp(setting.wall(), UTC)
-        return Station(name=name_of(setting.me), time=time, queue=rules.queue, mirrors=mirrors, **health)
+        return Station(name=name_of(setting.me), time=time, queue=rules.queue, **fields)
 
     @router.post("/station/accept-loss")
     async def accept_loss() -> Done:

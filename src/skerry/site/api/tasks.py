@@ -40,9 +40,7 @@ def node_or_none(name: str | None) -> NodeId | None:
     return None if name is None else id_of(name)
 
 
-def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: logic.InductRules) -> None:
-    mirrored = [induct for induct, mirrors in rules.mirrors.items() if setting.me in mirrors]
-
+def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting) -> None:
     def task_in(answer: Answer) -> Task:
         require(answer.verdict, answer.detail)
         assert answer.status is not None
@@ -97,7 +95,7 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules: lo
 
         answer = await read(id_of(induct) if induct else setting.me)
         if induct is None and answer.verdict is Verdict.NOT_FOUND:
-            for reading in asyncio.as_completed([read(other) for other in mirrored]):
+            for reading in asyncio.as_completed([read(other) for other in clerk.station.mirrored()]):
                 if (copy := await reading).verdict in (Verdict.OK, Verdict.UNAVAILABLE):
                     answer = copy  # after a 503 it may be there, so "no such task" would be a guess
                 if answer.verdict is Verdict.OK:

@@ -1,10 +1,11 @@
-"""The one keeper that numbers a ledger's tasks and outcomes: its station, or once that is retired, a mirror.
+"""The one replica that numbers a ledger's tasks and outcomes: its station, or once that is retired, a mirror.
 
-At every start it takes a new epoch, which settles before it does anything else. Serials and cursors are
-counted within the epoch, so they rise across restarts whatever became of the disk.
+At every start it takes a new epoch, which is committed before it does anything else. Serials and cursors are
+counted within the epoch, so they rise across restarts whatever became of the disk. The count starts at
+random, so that a lone station that has lost its disk does not give out its old cursors again.
 
 An outcome's cursor is written into its row. Outcomes are published in the order of their cursors, each once
-it has settled, so a client that has seen one cursor has been shown all below it, in any later life too.
+it is committed, so a client that has seen one cursor has been shown all below it, after a restart too.
 
 Rows are pruned oldest outcome first, by moving the ledger's horizon past them. A task that is still open
 would stop the horizon, so it is given a fresh number from the same counter, which moves it out of the way.
@@ -20,33 +21,37 @@ from msgspec.structs import replace
 from skerry.hub.orders import Order
 from skerry.hub.ports import Label, Setting
 from skerry.hub.task_id import NONCE_BYTES, TaskId
-from skerry.induct.ledger import Ledger
-from skerry.induct.rules import InductRules
+from skerry.ledger.replica import Replica
 from skerry.wire.entries import EPOCH_SHIFT, End, Ending, Head, Row, Terms
 
 _SALT_BYTES = 16
 _PRUNE_EVERY_S = 10.0
-_PRUNE_AGAIN_S = 1.0  # by when a renewal has settled
+_PRUNE_AGAIN_S = 1.0  # by when a renewal has been committed
 _POSITION = attrgetter("position")
 _KEPT_AT_LEAST_S = 60.0  # a full ledger refuses new tasks sooner than forget an outcome that is younger
 
 
-class Steward:
-    def __init__(self, setting: Setting, ledger: Ledger, rules: InductRules) -> None:
+class Sequencer:
+    def __init__(
+        self, setting: Setting, ledger: Replica, incarnation: int, retention_s: float, rows_max: int
+    ) -> None:
+        self._me = setting.me
         self._random = setting.random
         self._wall = setting.wall
         self._recorder = setting.recorder
         self._ledger = ledger
-        self._rules = rules
+        self._retention_s = retention_s
+        self._rows_max = rows_max
         self.epoch = max(ledger.head.epoch, ledger.head.doubt_epoch) + 1
-        self._numbered = self.epoch << EPOCH_SHIFT
+        self._term = self.epoch, incarnation
+        self._numbered = self.epoch << EPOCH_SHIFT | setting.random.getrandbits(EPOCH_SHIFT - 1)
         self._queue = deque(
             sorted((row.end.cursor, task) for task, row in ledger.rows.items() if row.end.cursor)
         )
         self._published: list[tuple[int, str]] = []
         self._finished_at: dict[str, float] = {}
         self._prune_at = -inf
-        ledger.write_head(Head(epoch=self.epoch))
+        ledger.write_head(Head(epoch=self.epoch, incarnation=incarnation))
 
     @property
     def size(self) -> int:
@@ -54,7 +59,12 @@ class Steward:
 
     @property
     def in_office(self) -> bool:
-        return self._ledger.settled_head.epoch >= self.epoch
+        return self._ledger.committed_head.term == self._term
+
+    @property
+    def deposed(self) -> bool:
+        """A change of view has chosen another sequencer, or has dropped this one's epoch."""
+        return self._ledger.sequencer != self._me or self._ledger.head.term != self._term
 
     def save(self, order: Order) -> str:
         """Writes the row of a new task, and returns its id."""
@@ -86,7 +96,7 @@ class Steward:
         while self._queue:
             cursor, task = self._queue[0]
             if task in ledger.rows and ledger.rows[task].end.cursor == cursor:  # else a receipt corrected it
-                if task not in ledger.settled or ledger.settled[task].end.cursor != cursor:
+                if task not in ledger.committed or ledger.committed[task].end.cursor != cursor:
                     break
                 self._published.append((cursor, task))
                 self._finished_at.pop(task, None)  # so that the table stays in the order of time
@@ -97,14 +107,18 @@ class Steward:
             self._prune(now)
 
     def outcomes(self, after: int, limit: int) -> list[Row]:
+        """A cursor that this ledger doesn't have says nothing of what the client has seen, so it gets all."""
         rows: list[Row] = []
-        for place in range(
-            bisect_right(self._published, after, key=lambda entry: entry[0]), len(self._published)
+        start = bisect_right(self._published, after, key=lambda entry: entry[0])
+        if not (start and self._published[start - 1][0] == after) and all(
+            cursor != after for cursor, _ in self._queue
         ):
+            start = 0
+        for place in range(start, len(self._published)):
             if len(rows) >= limit:
                 break
             cursor, task = self._published[place]
-            row = self._ledger.settled.get(task)
+            row = self._ledger.committed.get(task)
             if row and row.end.cursor == cursor and row.end.ending is not Ending.SUPERSEDED:
                 rows.append(row)
         return rows
@@ -112,14 +126,14 @@ class Steward:
     def _prune(self, now: float) -> None:
         """Moves the horizon past the oldest outcomes. Unlike deleting them, no stale copy can undo that."""
         ledger = self._ledger
-        excess = len(ledger.rows) - self._rules.rows_max * 9 // 10
-        expired_by = now - self._rules.retention_s
+        excess = len(ledger.rows) - self._rows_max * 9 // 10
+        expired_by = now - self._retention_s
         if excess <= 0 and next(iter(self._finished_at.values()), inf) > expired_by:
             return
         expendable_by = max(expired_by, now - _KEPT_AT_LEAST_S)
         horizon, in_the_way, to_renew = 0, [], 0
-        # A row that has changed since it settled may still be at its settled position on other keepers.
-        for row in sorted((ledger.settled.get(t, row) for t, row in ledger.rows.items()), key=_POSITION):
+        # A row that has changed since it committed may still be at its committed position on other replicas.
+        for row in sorted((ledger.committed.get(t, row) for t, row in ledger.rows.items()), key=_POSITION):
             current = ledger.rows[row.task]
             if current.open or current.position != row.position or row.task not in self._finished_at:
                 in_the_way.append(current)
@@ -129,7 +143,7 @@ class Steward:
             excess, to_renew = excess - 1, len(in_the_way)
             horizon = horizon if in_the_way else row.position + 1
         for row in in_the_way[:to_renew]:
-            if row.open and row == ledger.settled.get(row.task):
+            if row.open and row == ledger.committed.get(row.task):
                 self._recorder.count("row_renewed")
                 ledger.write(replace(row, renewed=self._number()))
                 self._prune_at = now + _PRUNE_AGAIN_S

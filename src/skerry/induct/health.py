@@ -1,0 +1,119 @@
+"""Whether an induct station is fit to serve, and if not, why: the words of its 503s and of its health."""
+
+from collections.abc import Iterable
+
+from skerry.hub.names import NodeId, name_of
+from skerry.induct.answers import Health, LedgerHealth, Protection
+from skerry.induct.fence import Fence
+from skerry.induct.notices import NoticeBoard
+from skerry.induct.reading import GAP
+from skerry.induct.roles import HeldLedger, Primary, TakingOver
+from skerry.induct.rules import InductRules
+from skerry.ledger.ledgers import Ledgers
+from skerry.ledger.replica import Replica
+from skerry.wire.entries import Service
+
+RETIRED = "this station has been retired; its mirrors answer for its tasks"
+DISK_FAILING = "the disk is full or failing"
+
+_NAMED_MAX = 6
+
+
+class Condition:
+    def __init__(
+        self, own: HeldLedger, ledgers: Ledgers, board: NoticeBoard, fence: Fence, rules: InductRules
+    ) -> None:
+        self._me = own.ledger.owner
+        self._own = own
+        self._ledgers = ledgers
+        self._board = board
+        self._fence = fence
+        self._rules = rules
+
+    @property
+    def retired(self) -> bool:
+        return self._me in self._board.retired
+
+    @property
+    def drained(self) -> bool:
+        return self._board.about(self._me).service is Service.DRAINED
+
+    @property
+    def serving(self) -> bool:
+        return self._own.intake is not None and not self._fence.up and not self.retired
+
+    def obstacle(self) -> str | None:
+        """Why a station that is serving can't save a new task, if it can't."""
+        ledger = self._own.ledger
+        if ledger.head.has_gap:
+            return GAP
+        if self.drained:
+            return "this station is drained"
+        if len(ledger.rows) >= self._rules.rows_max:
+            return "the ledger is at its bound"
+        if ledger.disk_failing or not ledger.in_touch:
+            return self.trouble(self._own)
+        return None
+
+    def trouble(self, held: HeldLedger) -> str:
+        """Why a request about this ledger could not be answered."""
+        ledger = held.ledger
+        if self.retired:
+            return RETIRED
+        if ledger.disk_failing:
+            return DISK_FAILING
+        if ledger.view is None:
+            awaited = _names(self._ledgers.awaited) or "its mirrors"
+            return f"looking for this station's ledger: waiting for {awaited}"
+        silent = _names(ledger.silent_peers)
+        if not ledger.recovered:
+            return f"catching up: waiting for {silent or 'the other replicas'}"
+        if held is self._own and self._fence.up:
+            return "woken from a pause: waiting for the mirrors"
+        return "too few replicas of the ledger have answered in time" + (
+            f": waiting for {silent}" if silent else ""
+        )
+
+    def health(self) -> Health:
+        own, ledger = self._own, self._own.ledger
+        protection, lacks = self._protection(ledger)
+        obstacle = self.obstacle() if self.serving else self.trouble(own)
+        rows = [] if own.pursuit is None or self.retired else own.pursuit.open_rows()
+        phase = "lost" if ledger.head.has_gap else "serving" if self.serving else "catching_up"
+        return Health(
+            ready=not obstacle,
+            phase="retired" if self.retired else phase,
+            detail="; ".join(filter(None, (obstacle, lacks))),
+            protection=protection,
+            drained=self.drained,
+            epoch=own.role.sequencer.epoch if isinstance(own.role, Primary | TakingOver) else 0,
+            waiting=sum(not row.picked for row in rows),
+            carried=sum(row.picked for row in rows),
+            overdue=sum(row.sighting.overdue for row in rows),
+            mirrors=tuple(ledger.peers),
+            mirrors_in_step=len(ledger.peers_in_step),
+            ledgers=tuple(
+                LedgerHealth(owner, held.view.replicas, self._protection(held)[0], held.head.has_gap)
+                for owner, held in sorted(self._ledgers.replicas.items())
+                if held.view and held.is_member
+            ),
+        )
+
+    def _protection(self, ledger: Replica) -> tuple[Protection, str]:
+        """And what is lacking, in words."""
+        if (view := ledger.view) is None:
+            return Protection.DEGRADED, ""
+        lacks = self._ledgers.placement.shortfall(view.replicas)
+        behind = set(view.members) - {self._me, *ledger.peers_in_step}
+        if behind or view.previous or not ledger.recovered:
+            why = f"replicas that are not in step: {_names(behind)}" if behind else "the ledger is moving"
+            return Protection.DEGRADED, "; ".join(filter(None, (why if ledger.recovered else "", lacks)))
+        if len(view.replicas) == 1:
+            return Protection.NONE, lacks
+        return Protection.REDUCED if lacks else Protection.FULL, lacks
+
+
+def _names(stations: Iterable[NodeId]) -> str:
+    names = [name_of(station) for station in sorted(stations)]
+    more = f" and {len(names) - _NAMED_MAX} more" if len(names) > _NAMED_MAX else ""
+    return ", ".join(names[:_NAMED_MAX]) + more

@@ -1,0 +1,123 @@
+"""When a ledger could not commit anything, by what the world did to its replicas (docs/ledger.md).
+
+A replica is *out* while it is stopped, off the wire or short of a working disk, and after a start until it
+has had a moment with a recovery quorum. No other station's trouble has any bearing. Which stations hold a
+ledger is the stations' own word, but they can't buy an excuse with it: a ledger on too few stations is judged
+as if it were also on those that were planned for it.
+"""
+
+import math
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import cache, cached_property
+from itertools import pairwise
+
+from skerry.hub.names import NodeId
+from skerry.judge.evidence import Evidence
+from skerry.judge.spans import Span, common, gaps, union
+
+_CATCH_UP_S = 3.0
+_RETIRING_S = 5.0  # from an operator's request until the replicas know of it
+_LOSSES_THAT_MAY_STOP_IT = 3
+
+# By the number of replicas. These are written down a second time on purpose: the checker trusts no node.
+TO_COMMIT = {1: 1, 2: 2, 3: 2, 4: 3, 5: 4}
+_TO_RECOVER = {1: 1, 2: 2, 3: 3, 4: 4, 5: 4}
+
+
+class Quorums:
+    def __init__(self, evidence: Evidence, induct: NodeId) -> None:
+        self._outages = evidence.outages
+        self._own = induct
+        mirrors_of = evidence.setup.mirrors_of if evidence.setup else {}
+        self._stations = list(mirrors_of)
+        self._planned = (induct, *mirrors_of.get(induct, ()))
+        self._views = [(-math.inf, [self._planned]), *evidence.replicas.get(induct, ())]
+        self._retired_s = {node: event.t + _RETIRING_S for node, event in evidence.retired.items()}
+        self._catching_up = cache(self._find_catching_up)
+        self.nodes = tuple(dict.fromkeys(node for _, view in self._views for group in view for node in group))
+
+    def unable_to_save(self) -> list[Span]:
+        """The station takes a task if it is in service itself, and enough of its mirrors are."""
+        own = self._own
+        drains = [outage.span for outage in self._outages.of(own) if outage.kind == "drain"]
+        return union([*self._out(own, own), *drains, *self._unable_to_commit(own), *self._damaged()])
+
+    def unable_to_clear(self, eject: NodeId) -> list[Span]:
+        """An unloading needs one replica that the eject station can reach, and a quorum that this one can."""
+        return common(*([*self._out(asked, eject), *self._unable_to_commit(asked)] for asked in self.nodes))
+
+    def _unable_to_commit(self, viewer: NodeId) -> list[Span]:
+        return self._too_few(TO_COMMIT, lambda node: self._out(node, viewer))
+
+    def _out(self, replica: NodeId, viewer: NodeId) -> list[Span]:
+        retired = self._retired_s.get(replica, math.inf) - _RETIRING_S, math.inf
+        return [*self._outages.away(replica, [viewer]), *self._catching_up(replica), retired]
+
+    def _find_catching_up(self, replica: NodeId) -> list[Span]:
+        def away(node: NodeId) -> list[Span]:
+            return self._outages.away(node, [replica])
+
+        hindered = [*self._outages.away(replica), *self._too_few(_TO_RECOVER, away)]
+        restarts = [outage.end for outage in self._outages.of(replica) if outage.kind == "crash"]
+        return [self._founding, *((start, _first_chance(hindered, start)) for start in restarts)]
+
+    @cached_property
+    def _founding(self) -> Span:
+        """A new ledger waits until all the site's stations, or all but one of five or more, have answered."""
+        absences = {node: self._outages.away(node, [self._own]) for node in self._stations}
+        may_be_silent = 1 if len(self._stations) >= max(TO_COMMIT) else 0
+
+        def hindered(t: float, away: set[NodeId]) -> bool:
+            return self._own in away or len(away - self._retired(t)) > may_be_silent
+
+        return 0.0, _first_chance(_when(hindered, absences, self._retired_s.values()), 0.0)
+
+    def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
+        def short(t: float, gone: set[NodeId]) -> bool:
+            for group in self._groups(t):
+                left = set(group) - self._retired(t)
+                if len(left - gone) < min(sizes[len(group)], len(left)):
+                    return True
+            return False
+
+        changes = [*(t for t, _ in self._views), *self._retired_s.values()]
+        return _when(short, {node: out(node) for node in self.nodes}, changes)
+
+    def _groups(self, t: float) -> list[Sequence[NodeId]]:
+        view = next(view for since, view in reversed(self._views) if since <= t)
+        planned = [node for node in self._planned if node not in self._retired(t)]
+        most = len(self._planned)
+        return [
+            list(dict.fromkeys((*group, *planned)))[: min(max(len(group), len(planned)), most)]
+            for group in view
+        ]
+
+    def _retired(self, t: float) -> set[NodeId]:
+        return {node for node, since in self._retired_s.items() if since <= t}
+
+    def _damaged(self) -> list[Span]:
+        """After too many lost disks a ledger may stay shut until an operator comes."""
+        own, *mirrors = map(self._disk_lost_s, self.nodes)
+        if len(self._planned) <= _LOSSES_THAT_MAY_STOP_IT:
+            return [(max(own, min(mirrors, default=math.inf)), math.inf)]
+        return [(sorted([own, *mirrors])[_LOSSES_THAT_MAY_STOP_IT - 1], math.inf)]
+
+    def _disk_lost_s(self, replica: NodeId) -> float:
+        losses = (outage.start for outage in self._outages.of(replica) if outage.disk != "kept")
+        return min([self._retired_s.get(replica, math.inf) - _RETIRING_S, *losses])
+
+
+def _first_chance(hindered: list[Span], start: float) -> float:
+    return next((a + _CATCH_UP_S for a, b in gaps(hindered, start) if b - a >= _CATCH_UP_S), math.inf)
+
+
+def _when(
+    holds: Callable[[float, set[NodeId]], bool], spans: Mapping[NodeId, list[Span]], changes: Iterable[float]
+) -> list[Span]:
+    """The times at which something holds of the set of nodes that are then within one of their spans."""
+    edges = {-math.inf, math.inf, *changes, *(t for its in spans.values() for span in its for t in span)}
+    return union(
+        (start, end)
+        for start, end in pairwise(sorted(edges))
+        if holds(start, {node for node, its in spans.items() if any(a <= start < b for a, b in its)})
+    )

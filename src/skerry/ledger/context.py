@@ -1,0 +1,53 @@
+"""What all the replicas on one station share."""
+
+from dataclasses import dataclass
+
+from skerry.hub.names import NodeId
+from skerry.hub.ports import Setting
+from skerry.ledger.failure_detector import FailureDetector
+from skerry.ledger.placement import Placement
+from skerry.ledger.quorum import can_commit
+from skerry.wire.messages import Wire
+from skerry.wire.replication import View
+
+
+@dataclass(frozen=True, slots=True)
+class Context:
+    setting: Setting
+    wire: Wire
+    placement: Placement
+    detector: FailureDetector
+    retired: set[NodeId]  # only `Ledgers` adds to it
+
+    @property
+    def me(self) -> NodeId:
+        return self.setting.me
+
+    def leads(self, view: View) -> bool:
+        """Only the first replica that answers moves a ledger, so that two opinions don't take turns."""
+        answering = [node for node in view.members if node not in self.detector.silent | self.retired]
+        return answering[:1] == [self.me] and can_commit(view, answering, self.retired)
+
+    def wanted_replicas(
+        self, owner: NodeId, current: tuple[NodeId, ...], willing: set[NodeId] | None = None
+    ) -> tuple[NodeId, ...]:
+        """Who should hold a ledger now. If `willing` is given, no other station may be added.
+
+        A replica keeps its place until it has long been silent, and even then unless another can take it.
+        The owner keeps its place until it is retired, and a sequencer stays one while it has a place.
+        """
+        detector, size = self.detector, self.placement.size(self.retired)
+
+        def usable(station: NodeId) -> bool:
+            if station in self.retired:
+                return False
+            if station == owner:
+                return owner in current or not current
+            if station in current:
+                return station not in detector.absent
+            return station not in detector.silent if willing is None else station in willing
+
+        chosen = self.placement.choose(owner, size, usable)
+        spare = [station for station in current if station not in chosen and station not in self.retired]
+        ranked = sorted(chosen, key=lambda station: station != owner and station not in current[:1])
+        return (*ranked, *spare)[:size]

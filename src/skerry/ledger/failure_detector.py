@@ -1,0 +1,57 @@
+"""Which induct stations have left this one's requests unanswered, and for how long.
+
+There are no heartbeats: a station is only suspected once something has been asked of it, and is then greeted
+until it answers. No right answer depends on this. It decides whom to ask, and when to replace a replica.
+"""
+
+from math import inf
+
+from skerry.hub.names import NodeId
+from skerry.wire.messages import Wire
+from skerry.wire.replication import Hello
+
+SILENT_S = 1.0
+_GREET_EVERY_S = 0.5
+_GREETINGS_AT_ONCE = 32
+
+
+class FailureDetector:
+    def __init__(self, wire: Wire, replace_after_s: float) -> None:
+        self._wire = wire
+        self._replace_after_s = replace_after_s
+        self._asked_at: dict[NodeId, float] = {}  # the oldest unanswered request; next to be greeted first
+        self._due = inf
+        self.silent: set[NodeId] = set()  # for over a second
+        self.absent: set[NodeId] = set()  # for so long that its replicas should move
+        self.revision = 0  # rises whenever either set changes
+
+    def asked_at(self, station: NodeId) -> float:
+        """When the oldest request was made that it has not answered. Infinite if there is none."""
+        return self._asked_at.get(station, inf)
+
+    def expect(self, station: NodeId, now: float) -> None:
+        self._asked_at.setdefault(station, now)
+        self._due = min(self._due, now + _GREET_EVERY_S)
+
+    def clear(self, station: NodeId) -> None:
+        """It has been heard, or retired."""
+        self._asked_at.pop(station, None)
+        if station in self.silent:
+            self.silent.discard(station)
+            self.absent.discard(station)
+            self.revision += 1
+
+    def step(self, now: float) -> float:
+        if not self._asked_at:
+            self._due = inf
+        elif now >= self._due:
+            self._due = now + _GREET_EVERY_S
+            waits = {station: now - at for station, at in self._asked_at.items()}
+            silent = {station for station, wait_s in waits.items() if wait_s >= SILENT_S}
+            absent = {station for station in silent if waits[station] >= self._replace_after_s}
+            if (silent, absent) != (self.silent, self.absent):
+                self.silent, self.absent, self.revision = silent, absent, self.revision + 1
+            for station in [station for station in waits if station in silent][:_GREETINGS_AT_ONCE]:
+                self._asked_at[station] = self._asked_at.pop(station)
+                self._wire.send(station, Hello())
+        return self._due

@@ -1,0 +1,128 @@
+"""All the replicas on one station, and how the station finds out which those are.
+
+A disk may be old or empty, so at its start a station greets every other. Each answers with the views that
+name the newcomer, and says whether it knows the newcomer's own ledger. That ledger is founded only if nobody
+does: the plan says where a ledger ought to be, never that it doesn't exist.
+"""
+
+from collections.abc import Mapping
+from math import inf
+
+from skerry.hub.names import NodeId
+from skerry.hub.ports import Disk, Setting
+from skerry.ledger.context import Context
+from skerry.ledger.failure_detector import FailureDetector
+from skerry.ledger.placement import REPLICAS, Hosts, Placement
+from skerry.ledger.replica import Replica
+from skerry.ledger.storage import LedgerStorage, owners_in
+from skerry.wire.messages import Wire
+from skerry.wire.replication import Hello, LedgerMessage, Welcome
+
+_GREETINGS_AT_ONCE = 32
+_FIRST_RETRY_S = 0.05
+_LAST_RETRY_S = 2.0
+
+
+class Ledgers:
+    def __init__(
+        self,
+        setting: Setting,
+        wire: Wire,
+        disk: Disk,
+        stored: Mapping[str, bytes],
+        hosts: Hosts,
+        replace_after_s: float,
+    ) -> None:
+        self.placement = Placement(hosts)
+        self._context = Context(setting, wire, self.placement, FailureDetector(wire, replace_after_s), set())
+        self._disk = disk
+        self._replicas: dict[NodeId, Replica] = {}
+        self.replicas: Mapping[NodeId, Replica] = self._replicas
+        """By owner. Some hold only a promise, or the view to which their ledger has moved."""
+        for owner in sorted(owners_in(stored) | {setting.me}):
+            self._open(owner, stored)
+        self.own = self._replicas[setting.me]
+        # Those that have not answered the greeting, the nearest in the ring first.
+        self._awaited = dict.fromkeys(self.placement.ring_from(setting.me)[1:])
+        self._greeted_back: set[NodeId] = set()
+        self._greet_at = -inf
+        self._retry_s = _FIRST_RETRY_S
+        self._consider_founding()
+
+    @property
+    def awaited(self) -> list[NodeId]:
+        """Stations that have yet to say whether they hold this station's ledger."""
+        return sorted(self._awaited)
+
+    @property
+    def disk_failing(self) -> bool:
+        return any(replica.disk_failing for replica in self._replicas.values())
+
+    def size(self) -> int:
+        """How many replicas a ledger should have."""
+        return self.placement.size(self._context.retired)
+
+    def retire(self, station: NodeId) -> None:
+        context = self._context
+        context.retired.add(station)
+        context.detector.clear(station)
+        self._awaited.pop(station, None)
+        self._consider_founding()
+        for replica in self._replicas.values():
+            replica.on_retired()
+
+    def on_message(self, sender: NodeId, incarnation: int, message: LedgerMessage, now: float) -> None:
+        context = self._context
+        if sender not in self.placement.hosts:
+            return
+        if isinstance(message, Hello):
+            self._on_hello(sender)
+        elif isinstance(message, Welcome):
+            context.detector.clear(sender)
+            if self.own.view or not message.knows_your_ledger:
+                self._awaited.pop(sender, None)
+                self._consider_founding()
+        elif context.setting.floor.knows(owner := message.owner):
+            context.detector.clear(sender)
+            (self._replicas.get(owner) or self._open(owner, {})).on_message(sender, incarnation, message, now)
+
+    def step(self, now: float) -> float:
+        if self._awaited and now >= self._greet_at:
+            self._greet(now)
+        wake = min(replica.step(now) for replica in self._replicas.values())
+        revision, wake = self._context.detector.revision, min(wake, self._context.detector.step(now))
+        if self._context.detector.revision != revision:
+            return now
+        return min(wake, self._greet_at) if self._awaited else wake
+
+    def _on_hello(self, sender: NodeId) -> None:
+        """A station whose disk is failing is of no use as a replica, so it stays silent and is replaced."""
+        if self.disk_failing:
+            return
+        wire, theirs = self._context.wire, self._replicas.get(sender)
+        for replica in self._replicas.values():
+            replica.on_greeting(sender)
+        wire.send(sender, Welcome(theirs is not None and theirs.view is not None))
+        if sender in self._awaited and sender not in self._greeted_back:
+            self._greeted_back.add(sender)  # it has only just started: no need to wait for the timer
+            wire.send(sender, Hello())
+
+    def _greet(self, now: float) -> None:
+        many = len(self._awaited) > _GREETINGS_AT_ONCE
+        for station in list(self._awaited)[:_GREETINGS_AT_ONCE]:
+            self._awaited[station] = self._awaited.pop(station)
+            self._context.wire.send(station, Hello())
+            self._context.detector.expect(station, now)
+        self._greet_at = now + self._retry_s
+        self._retry_s = self._retry_s if many else min(2 * self._retry_s, _LAST_RETRY_S)
+
+    def _consider_founding(self) -> None:
+        """Four disks know of a ledger with five replicas. If two are lost, one other may still be silent."""
+        may_be_silent = 1 if len(self.placement.hosts) >= REPLICAS else 0
+        if self.own.view is None and len(self._awaited) <= may_be_silent:
+            self.own.allow_founding()
+
+    def _open(self, owner: NodeId, stored: Mapping[str, bytes]) -> Replica:
+        storage = LedgerStorage(self._context.setting.recorder, self._disk, stored, owner)
+        replica = self._replicas[owner] = Replica(self._context, owner, storage)
+        return replica

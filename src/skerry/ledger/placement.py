@@ -1,0 +1,109 @@
+"""Where a ledger's replicas ought to be. Where they *are* is the ledger's own state: its view.
+
+The induct stations form a ring in which neighbours are on different hosts. A ledger belongs on its owner and
+the next stations round the ring, skipping those that are unavailable and hosts that it already uses.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping, Set
+
+from skerry.hub.names import NodeId
+
+Hosts = Mapping[NodeId, str]
+"""The host of each induct station in the site's plan."""
+
+Mirrors = Mapping[NodeId, tuple[NodeId, ...]]
+
+REPLICAS = 5
+EVERYWHERE = 3
+"""From this try on, a node that looks for a ledger also asks stations on which it was not planned."""
+
+_HOSTS_WORTH_KEEPING_APART = 3
+_FURTHER_A_TRY = 8
+
+
+class Placement:
+    def __init__(self, hosts: Hosts) -> None:
+        self.hosts = hosts
+        sharing: dict[str, list[NodeId]] = {}
+        for station in sorted(hosts):
+            sharing.setdefault(hosts[station], []).append(station)
+        order = {
+            node: (rank / len(group), group[0])
+            for group in sharing.values()
+            for rank, node in enumerate(group)
+        }
+        self._ring = sorted(hosts, key=order.__getitem__)
+        self._planned: dict[NodeId, tuple[NodeId, ...]] = {}
+
+    def size(self, retired: Set[NodeId] = frozenset()) -> int:
+        """Three or four hosts get one replica each, so that a ledger outlives the loss of any one host."""
+        hosts = [host for station, host in self.hosts.items() if station not in retired]
+        distinct = len(set(hosts))
+        return min(REPLICAS, distinct if distinct >= _HOSTS_WORTH_KEEPING_APART else len(hosts))
+
+    def choose(self, owner: NodeId, size: int, usable: Callable[[NodeId], bool]) -> tuple[NodeId, ...]:
+        """Up to `size` usable stations. The owner comes first, if it is one of them."""
+        candidates = list(filter(usable, self.ring_from(owner)))
+        chosen: list[NodeId] = []
+        used: Counter[str] = Counter()
+        while candidates and len(chosen) < size:
+            chosen.append(min(candidates, key=lambda station: used[self.hosts[station]]))
+            candidates.remove(chosen[-1])
+            used[self.hosts[chosen[-1]]] += 1
+        return tuple(chosen)
+
+    def planned(self, owner: NodeId) -> tuple[NodeId, ...]:
+        """The replicas of a ledger while every station is in service."""
+        if owner not in self._planned:
+            self._planned[owner] = self.choose(owner, self.size(), lambda station: True)
+        return self._planned[owner]
+
+    def whom_to_ask(self, owner: NodeId, tries: int) -> tuple[NodeId, ...]:
+        """For a node that holds no replica: first the owner, then the planned replicas, and then in turn
+        every other station as well, since the ledger may have moved."""
+        planned = self.planned(owner)
+        if tries < EVERYWHERE:
+            return planned if tries else planned[:1]
+        others = [station for station in self.ring_from(owner) if station not in planned]
+        start = (tries - EVERYWHERE) * _FURTHER_A_TRY % max(len(others), 1)
+        return (*planned, *(others[start:] + others[:start])[:_FURTHER_A_TRY])
+
+    def shortfall(self, replicas: Collection[NodeId]) -> str:
+        """What a ledger on these stations gives up, in words. Empty if it gives up nothing."""
+        on_one_host = max(Counter(self.hosts.get(node, node) for node in replicas).values(), default=0)
+        lacks = [_FEWER_REPLICAS.get(len(replicas), "")]
+        if on_one_host > 1:
+            lacks.append(
+                f"{on_one_host} replicas of a ledger share a host, whose failure stops that ledger"
+                + (" and whose disks' loss may lose its tasks" if on_one_host > len(replicas) - 2 else "")
+            )
+        text = "; ".join(filter(None, lacks))
+        return text and f"{text} (full protection takes {REPLICAS} induct stations on hosts of their own)"
+
+    def ring_from(self, owner: NodeId) -> list[NodeId]:
+        """A station that has left the plan has left its place to the next in number."""
+        first = min(self._ring, key=lambda station: (station < owner, station))
+        start = self._ring.index(first)
+        return self._ring[start:] + self._ring[:start]
+
+
+def planned_mirrors(hosts: Hosts) -> Mirrors:
+    placement = Placement(hosts)
+    return {station: placement.planned(station)[1:] for station in sorted(hosts)}
+
+
+def shortfall(hosts: Hosts) -> str:
+    """What a site with these induct stations gives up, in words. Empty if it gives up nothing."""
+    placement = Placement(hosts)
+    return placement.shortfall(placement.planned(min(hosts)))
+
+
+_FEWER_REPLICAS = {
+    1: "no mirror: if this disk is lost, so are its tasks",
+    2: "one mirror only: while either station is down, nothing is saved or unloaded",
+    3: "two mirrors only: after a power cut, a dead station stops those that share its ledgers until it is "
+    "retired, and two lost disks may lose tasks",
+    4: "three mirrors only: after a power cut, a dead station stops those that share its ledgers until it "
+    "is retired",
+}

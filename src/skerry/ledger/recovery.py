@@ -1,0 +1,248 @@
+"""The proposer's side of a change of view, by which a ledger survives a restart and changes its replicas.
+
+    POLL      Who is there, and what is the latest view? This stops nobody, so a proposer that can't
+              reach a quorum does no harm.
+    PREPARE   Each promises, on its disk, to take no further part in any earlier view.
+    CONFIRM   Once all have promised, each says so again, in the same incarnation. So there was one instant
+              at which a whole quorum held the promise, and at that instant at most two of their disks were
+              lost. Without this round, disks could be lost and repaired in turn behind the proposer's back.
+    FETCH     The new view's initial state is the join of the rows of those who installed the latest view.
+
+Only those who confirmed may install the new view. New replicas are added in a joint view, which needs
+quorums of the old and of the new ones; once that is established, a further change drops the old.
+"""
+
+from collections.abc import Callable
+from enum import Enum, auto
+from math import inf
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from skerry.hub.names import NodeId, name_of
+from skerry.ledger.context import Context
+from skerry.ledger.quorum import can_commit, can_recover, commit_size, is_damaged, lost_disks
+from skerry.ledger.transfer import Snapshot, Transfer
+from skerry.wire.entries import Head
+from skerry.wire.replication import (
+    NO_BALLOT,
+    Ballot,
+    Page,
+    Poll,
+    Polled,
+    Prepare,
+    Promise,
+    ReplicaMessage,
+    ReplicaStatus,
+    View,
+)
+
+PATIENCE_S = 1.0
+"""Either side of a change of view gives it up after hearing nothing of the other for this long."""
+
+_STRAGGLER_S = 0.25  # a round that has its quorum waits this long for the others
+_FIRST_RETRY_S = 0.05
+_LAST_RETRY_S = 0.5
+_KEEP_ALIVE_S = 0.25
+
+
+class Phase(Enum):
+    POLL = auto()
+    PREPARE = auto()
+    CONFIRM = auto()
+    FETCH = auto()
+    FAILED = auto()
+
+
+class NewView(NamedTuple):
+    view: View
+    initial: Snapshot
+    confirmed: frozenset[NodeId]
+
+
+def marked_damaged(head: Head, *, gap: bool) -> Head:
+    """Rows may lack facts. If the owner's disk was lost too, there is a `gap`: whole rows may be missing."""
+    epoch = max(head.epoch, head.accepted_epoch + 1)
+    return replace(head, doubt_epoch=epoch, gap_epoch=epoch if gap else head.gap_epoch)
+
+
+class ViewChange:
+    def __init__(
+        self,
+        context: Context,
+        owner: NodeId,
+        view: View | None,
+        established: Ballot,
+        own_rows: Callable[[], Snapshot],
+        send: Callable[[NodeId, ReplicaMessage], None],
+        now: float,
+        *,
+        only_to_move: bool,
+    ) -> None:
+        """`view` is the latest that is known, or None to found the ledger. `established` is the latest view
+        that this replica has seen a quorum install. `send` also delivers to this replica itself."""
+        self._context = context
+        self._owner = owner
+        self._view = view
+        self._established = established
+        self._own_rows = own_rows
+        self._send = send
+        self._only_to_move = only_to_move
+        self._nonce = context.setting.random.getrandbits(62) + 1
+        self._incarnations: dict[NodeId, int] = {}
+        self._highest = NO_BALLOT
+        self._statuses: dict[NodeId, ReplicaStatus] = {}
+        self._asked: set[NodeId] = set()
+        self._sources: list[NodeId] = []
+        self._transfer: Transfer | None = None
+        self._merged: Snapshot | None = None
+        self.phase = Phase.POLL
+        self.ballot = NO_BALLOT
+        self.result: NewView | None = None
+        self._enter(Phase.POLL, now)
+
+    def on_polled(self, sender: NodeId, incarnation: int, polled: Polled) -> None:
+        if self.phase is Phase.POLL and polled.nonce == self._nonce and not polled.busy:
+            self._incarnations[sender] = incarnation
+            self._highest = max(self._highest, polled.promised)
+        elif polled.refused == self.ballot != NO_BALLOT:
+            self.phase = Phase.FAILED
+
+    def on_greeting(self, station: NodeId) -> None:
+        """A station that has just started need not wait for the next repeat of the poll."""
+        if self.phase is Phase.POLL and station in self._asked:
+            self._send(station, Poll(self._owner, self._nonce))
+
+    def on_promise(self, sender: NodeId, promise: Promise) -> None:
+        expected = Phase.CONFIRM if promise.confirming else Phase.PREPARE
+        if promise.ballot == self.ballot and self.phase is expected and sender in self._asked:
+            self._statuses[sender] = promise.status
+            if (view := promise.status.view) and (self._view is None or view.ballot > self._view.ballot):
+                self._view = view
+
+    def on_page(self, sender: NodeId, page: Page, now: float) -> None:
+        if self._transfer and sender == self._transfer.source:
+            self._transfer.on_page(page)
+            self._since = now
+
+    def step(self, now: float) -> float:
+        if self.phase is Phase.POLL:
+            return self._poll(now)
+        if now >= self._since + PATIENCE_S:
+            self.phase = Phase.FAILED
+        if self.phase is Phase.FAILED:
+            return inf
+        wake = self._fetch(now) if self.phase is Phase.FETCH else self._gather_promises(now)
+        return min(wake, self._since + PATIENCE_S)
+
+    def _enter(self, phase: Phase, now: float) -> None:
+        self.phase, self._since = phase, now
+        self._retry_at, self._retry_s, self._proceed_at = now, _FIRST_RETRY_S, inf
+
+    def _poll(self, now: float) -> float:
+        context, view, answered = self._context, self._view, self._incarnations.keys()
+        if now >= self._retry_at:
+            current = view.replicas if view else ()
+            candidates = context.wanted_replicas(self._owner, current) if self._may_move() else ()
+            self._asked = {*(view.members if view else ()), *candidates} - context.retired
+            self._repeat(now, lambda node: Poll(self._owner, self._nonce), self._asked - answered)
+        enough = can_commit(view, answered, context.retired) if view else self._can_found(set(answered))
+        awaited = self._asked - answered - context.detector.silent
+        if not self._may_proceed(now, enough=enough and context.me in answered, complete=not awaited):
+            return min(self._retry_at, self._proceed_at)
+        self._asked = set(answered)
+        if self._only_to_move and view and self._next_view().groups == view.groups:
+            self.phase = Phase.FAILED
+            return inf
+        self.ballot = Ballot(self._highest.number + 1, context.wire.life)
+        self._enter(Phase.PREPARE, now)
+        return now
+
+    def _gather_promises(self, now: float) -> float:
+        context, view, statuses = self._context, self._view, self._statuses
+        if now >= self._retry_at:
+            self._repeat(now, self._prepare, self._asked - statuses.keys())
+        enough = can_recover(view, statuses, context.retired) if view else self._can_found(set(statuses))
+        complete = self._asked <= statuses.keys()
+        if not self._may_proceed(now, enough=enough and context.me in statuses, complete=complete):
+            return min(self._retry_at, self._proceed_at)
+        self._asked = set(statuses)
+        if self.phase is Phase.PREPARE:
+            self._statuses = {}
+            self._enter(Phase.CONFIRM, now)
+        else:
+            latest = max(status.installed for status in statuses.values())
+            self._sources = [node for node in sorted(statuses) if statuses[node].installed == latest]
+            self._enter(Phase.FETCH, now)
+            self._retry_at = now + _KEEP_ALIVE_S
+            self._fetch_next(self._own_rows())
+        return now
+
+    def _fetch(self, now: float) -> float:
+        assert self._transfer is not None
+        if copy := self._transfer.result:
+            self._merged = self._merged.join(copy) if self._merged else copy
+            if not self._sources:
+                self.result = NewView(self._next_view(), self._judged(self._merged), frozenset(self._asked))
+                return inf
+            self._fetch_next(self._merged)
+        if now >= self._transfer.due:
+            self._send(self._transfer.source, self._transfer.request(now))
+        if now >= self._retry_at:
+            self._retry_at = now + _KEEP_ALIVE_S
+            for node in sorted(self._asked):
+                self._send(node, self._prepare(node))
+        return min(self._retry_at, self._transfer.due)
+
+    def _fetch_next(self, base: Snapshot) -> None:
+        self._transfer = Transfer(self._owner, self.ballot, self._sources.pop(), base, initial=False)
+
+    def _next_view(self) -> View:
+        view, willing = self._view, set(self._asked)
+        if view is None:
+            return View(self.ballot, self._context.wanted_replicas(self._owner, (), willing))
+        if view.previous:
+            return View(self.ballot, view.replicas, () if self._established == view.ballot else view.previous)
+        if self._may_move():
+            wanted = self._context.wanted_replicas(self._owner, view.replicas, willing)
+            joint = View(self.ballot, wanted, view.replicas)
+            if set(wanted) != set(view.replicas) and can_commit(joint, willing, self._context.retired):
+                return joint
+        return View(self.ballot, view.replicas)
+
+    def _judged(self, state: Snapshot) -> Snapshot:
+        """The state, marked if more disks were lost than the ledger can bear."""
+        context, view = self._context, self._view
+        if view is None:
+            return state
+        recorder, lost = context.setting.recorder, lost_disks(view, self._statuses)
+        for node in lost:
+            recorder.count("disk_found_old" if self._statuses[node].version.commits else "disk_found_empty")
+        if not is_damaged(view, self._statuses, context.retired):
+            return state
+        gone = lost | context.retired.intersection(view.members)
+        recorder.count("ledger_damaged")
+        recorder.event("ledger_damaged", induct=name_of(self._owner), lost=sorted(map(name_of, gone)))
+        return Snapshot(marked_damaged(state.head, gap=self._owner in gone), state.rows)
+
+    def _may_move(self) -> bool:
+        return self._view is None or self._context.leads(self._view)
+
+    def _can_found(self, willing: set[NodeId]) -> bool:
+        context = self._context
+        replicas = context.wanted_replicas(self._owner, (), willing)
+        return len(replicas) >= commit_size(context.placement.size(context.retired))
+
+    def _prepare(self, node: NodeId) -> Prepare:
+        return Prepare(self._owner, self.ballot, self._incarnations[node], self.phase is not Phase.PREPARE)
+
+    def _repeat(self, now: float, request: Callable[[NodeId], ReplicaMessage], nodes: set[NodeId]) -> None:
+        self._retry_at, self._retry_s = now + self._retry_s, min(2 * self._retry_s, _LAST_RETRY_S)
+        for node in sorted(nodes):
+            if node != self._context.me:
+                self._context.detector.expect(node, now)
+            self._send(node, request(node))
+
+    def _may_proceed(self, now: float, *, enough: bool, complete: bool) -> bool:
+        self._proceed_at = min(self._proceed_at, now + _STRAGGLER_S) if enough else inf
+        return enough and (complete or now >= self._proceed_at)

@@ -1,0 +1,286 @@
+"""A replica's work within one view: sending what it writes, and finding out what is committed.
+
+Any replica may write. It joins the change into its row, syncs its disk, and sends the row to the others, who
+join it into theirs, sync, and send back what they then hold. A value is *committed* once a quorum has held
+exactly that value. Any two quorums share a replica, whose row only grows, so
+
+    the committed values of a row form a chain: of any two, one contains the other.
+
+The writer tells the others of a commit a little later. A replica that is never told, because the writer has
+died, takes the row up itself. The members of a view never restart within it, so no disk goes back here.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from itertools import islice
+from math import inf
+
+from skerry.hub.names import NodeId
+from skerry.ledger.commits import Commits
+from skerry.ledger.context import Context
+from skerry.ledger.quorum import can_commit, can_read
+from skerry.ledger.storage import LedgerStorage
+from skerry.ledger.transfer import Snapshot, in_batches
+from skerry.wire.entries import Row
+from skerry.wire.replication import Purpose, Replicate, View
+
+_HEAD = ""  # stands for the head among the tasks
+_FIRST_RETRY_S = 0.05
+_LAST_RETRY_S = 1.0
+_IN_FLIGHT = 32
+_ANNOUNCE_S = 1.0
+_TAKE_UP_S = 3.0
+_PROBES_MAX = 1024
+
+
+class _Outbox:
+    """The tasks whose rows one peer has not acknowledged as they are now."""
+
+    def __init__(self) -> None:
+        self._unsent: dict[str, None] = {}
+        self._sent: dict[str, None] = {}
+        self._retry_s = _FIRST_RETRY_S
+        self.retry_at = inf
+
+    def __len__(self) -> int:
+        return len(self._unsent) + len(self._sent)
+
+    def add(self, task: str) -> None:
+        self.remove(task)
+        self._unsent[task] = None
+
+    def remove(self, task: str) -> None:
+        self._unsent.pop(task, None)
+        self._sent.pop(task, None)
+
+    def heard(self, now: float) -> None:
+        if self._retry_s >= _LAST_RETRY_S:
+            self.retry_at = now
+        self._retry_s = _FIRST_RETRY_S
+
+    def take_due(self, now: float) -> list[str]:
+        """The newest go first, since a client may be waiting on them. A silent peer gets one at a time."""
+        if self._sent and now >= self.retry_at:
+            self._unsent, self._sent = self._sent | self._unsent, {}
+            self._retry_s = min(2 * self._retry_s, _LAST_RETRY_S)
+        if not self._sent:
+            self.retry_at = now + self._retry_s if self._unsent else inf
+        room = (1 if self._retry_s >= _LAST_RETRY_S else _IN_FLIGHT) - len(self._sent)
+        tasks = list(islice(reversed(self._unsent), max(room, 0)))
+        for task in tasks:
+            self._sent[task] = self._unsent.pop(task)
+        return tasks
+
+
+@dataclass(slots=True)
+class _Pending:
+    """A value that is not known to be committed."""
+
+    take_up_at: float  # infinite once this replica is sending it
+    holders: set[NodeId] = field(default_factory=set)
+
+
+@dataclass(slots=True)
+class _Probe:
+    answered: set[NodeId]
+    then: Callable[[], None]
+
+
+class Replication:
+    def __init__(
+        self,
+        context: Context,
+        owner: NodeId,
+        view: View,
+        initial: Snapshot,
+        storage: LedgerStorage,
+        commits: Commits,
+    ) -> None:
+        self._context = context
+        self._owner = owner
+        self._storage = storage
+        self._commits = commits
+        self._initial: Snapshot | None = initial
+        self._outboxes = {node: _Outbox() for node in view.members if node != context.me}
+        self._pending: dict[str, _Pending] = {}
+        self._unannounced: dict[str, None] = {}
+        self._announce_at = self._take_up_at = inf
+        self._probes: dict[int, _Probe] = {}
+        self._probed = 0
+        self._recount = True
+        self.view = view
+        self.joined = {context.me}  # those known to have installed the view
+        self.send(_HEAD)
+
+    @property
+    def established(self) -> bool:
+        """A quorum has installed the view, so its initial state is committed."""
+        return self._initial is None
+
+    @property
+    def backlog(self) -> int:
+        return sum(map(len, self._outboxes.values()))
+
+    def send(self, task: str) -> None:
+        """This replica has changed the row, and wants it committed."""
+        self._pending[task] = _Pending(inf, {self._context.me})
+        self._recount |= len(self._outboxes) <= len(self._context.retired)
+        for outbox in self._outboxes.values():
+            outbox.add(task)
+
+    def send_head(self) -> None:
+        self.send(_HEAD)
+
+    def hasten(self, task: str) -> None:
+        """Somebody waits for a row that another replica wrote to be committed."""
+        if (pending := self._pending.get(task)) and pending.take_up_at < inf:
+            self.send(task)
+
+    def forget(self, task: str) -> None:
+        self._pending.pop(task, None)
+        for outbox in self._outboxes.values():
+            outbox.remove(task)
+
+    def on_retired(self) -> None:
+        self._recount = True
+
+    def probe(self, ask: str | None, then: Callable[[], None]) -> None:
+        """Asks just enough peers for a read quorum, preferring those with no request outstanding."""
+        context, asked = self._context, {self._context.me}
+        if can_read(self.view, asked, context.retired):
+            then()
+            return
+        self._probed += 1
+        self._probes[self._probed] = _Probe({context.me}, then)
+        self._probes.pop(self._probed - _PROBES_MAX, None)
+        request = self._message(Purpose.REQUEST, (), self._probed, () if ask is None else (ask,))
+        peers = [peer for peer in self._peers() if peer in self.joined]
+        for peer in sorted(peers, key=context.detector.asked_at, reverse=True):
+            self._request(peer, request, context.wire.now)
+            asked.add(peer)
+            if can_read(self.view, asked, context.retired):
+                break
+
+    def take(self, sender: NodeId, message: Replicate, now: float) -> None:
+        """The first half of receiving: joins the message's contents into this replica's own."""
+        storage = self._storage
+        storage.saw(sender, message.version)
+        if storage.join_head(message.head) and _HEAD in self._pending:
+            self.send(_HEAD)
+        for row in message.rows:
+            if not storage.join(row):
+                continue
+            if (pending := self._pending.get(row.task)) and pending.take_up_at == inf:
+                self.send(row.task)
+            else:
+                self._pending[row.task] = _Pending(now + _TAKE_UP_S, {self._context.me})
+                self._take_up_at = min(self._take_up_at, now + _TAKE_UP_S)
+
+    def acknowledge(self, sender: NodeId, message: Replicate, now: float) -> None:
+        """The second half, once the disk has been synced."""
+        storage, outbox = self._storage, self._outboxes[sender]
+        outbox.heard(now)
+        if sender not in self.joined:
+            self.joined.add(sender)
+            self._establish()
+        if message.head == storage.head:
+            self._held_by(sender, _HEAD, now)
+        for row in message.rows:
+            if message.purpose is Purpose.COMMITTED and row.task in storage.rows:
+                self._commits.add(row)
+                if storage.rows[row.task] == row:
+                    self._pending.pop(row.task, None)
+            if storage.rows.get(row.task) == row:
+                self._held_by(sender, row.task, now)
+        if message.purpose is Purpose.REQUEST:
+            self._reply(sender, message)
+        elif probe := self._probes.get(message.probe):
+            for row in message.rows:
+                self.hasten(row.task)
+            probe.answered.add(sender)
+            if can_read(self.view, probe.answered, self._context.retired):
+                self._probes.pop(message.probe).then()
+
+    def step(self, now: float) -> float:
+        """Only to be called while everything is on the disk."""
+        if now >= self._take_up_at:
+            for task in [task for task, pending in self._pending.items() if now >= pending.take_up_at]:
+                self.send(task)
+            self._take_up_at = min((pending.take_up_at for pending in self._pending.values()), default=inf)
+        if self._recount:
+            self._recount = False
+            self._establish()
+            for task in list(self._pending):
+                self._count(task, now)
+        if now >= self._announce_at:
+            self._announce()
+        wake = min(self._announce_at, self._take_up_at)
+        for peer, outbox in self._outboxes.items():
+            if outbox and peer not in self._context.retired:
+                if tasks := outbox.take_due(now):
+                    for rows in list(in_batches(self._held(tasks))) or [()]:
+                        self._request(peer, self._message(Purpose.REQUEST, rows), now)
+                wake = min(wake, outbox.retry_at)
+        return wake
+
+    def _establish(self) -> None:
+        """Every value held in this view contains the initial one, so that is part of the chain too."""
+        if self._initial and can_commit(self.view, self.joined, self._context.retired):
+            self._commits.add_head(self._initial.head)
+            for task, row in self._initial.rows.items():
+                if task in self._storage.rows:
+                    self._commits.add(row)
+            self._initial = None
+
+    def _held_by(self, peer: NodeId, task: str, now: float) -> None:
+        self._outboxes[peer].remove(task)
+        if pending := self._pending.get(task):
+            pending.holders.add(peer)
+            self._count(task, now)
+
+    def _count(self, task: str, now: float) -> None:
+        pending = self._pending[task]
+        if not can_commit(self.view, pending.holders, self._context.retired):
+            return
+        del self._pending[task]
+        if task == _HEAD:
+            self._commits.add_head(self._storage.head)
+        elif row := self._storage.rows.get(task):
+            self._commits.add(row)
+            if len(pending.holders) > 2:  # with a quorum of two, each knows by itself
+                self._unannounced[task] = None
+                self._announce_at = min(self._announce_at, now + _ANNOUNCE_S)
+
+    def _announce(self) -> None:
+        committed, silent = self._commits.rows, self._context.detector.silent
+        for rows in in_batches(committed[task] for task in self._unannounced if task in committed):
+            message = self._message(Purpose.COMMITTED, rows)
+            for peer in self._peers():
+                if peer not in silent:
+                    self._context.wire.send(peer, message)
+        self._unannounced, self._announce_at = {}, inf
+
+    def _reply(self, sender: NodeId, request: Replicate) -> None:
+        asked = filter(None, map(self._storage.index.resolve, request.asks))
+        held = self._held([*(row.task for row in request.rows), *asked])
+        for rows in list(in_batches(held)) or [()]:  # a probe asks for one row, so its reply is one message
+            self._context.wire.send(sender, self._message(Purpose.REPLY, rows, request.probe))
+
+    def _request(self, peer: NodeId, message: Replicate, now: float) -> None:
+        self._context.detector.expect(peer, now)
+        self._context.wire.send(peer, message)
+
+    def _peers(self) -> list[NodeId]:
+        return [peer for peer in self._outboxes if peer not in self._context.retired]
+
+    def _held(self, tasks: Iterable[str]) -> list[Row]:
+        rows = self._storage.rows
+        return [rows[task] for task in tasks if task in rows]
+
+    def _message(
+        self, purpose: Purpose, rows: tuple[Row, ...], probe: int = 0, asks: tuple[str, ...] = ()
+    ) -> Replicate:
+        metadata = self._storage.metadata
+        return Replicate(
+            self._owner, self.view.ballot, purpose, metadata.version, metadata.head, rows, probe, asks
+        )

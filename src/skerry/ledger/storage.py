@@ -1,0 +1,198 @@
+"""One ledger's part of a station's disk.
+
+Memory leads: a change is made there first and written by the next `flush`. A commit that failed may still
+have reached the disk, so nothing is ever taken back. It is written again until it succeeds, and until then
+the replica neither sends nor acknowledges anything.
+"""
+
+from collections.abc import Iterable, Mapping
+
+from msgspec import DecodeError, Struct, msgpack
+from msgspec.structs import replace
+
+from skerry.hub.errors import BadInput
+from skerry.hub.names import NodeId, name_of
+from skerry.hub.ports import Disk, DiskError, Recorder
+from skerry.ledger.task_index import TaskIndex
+from skerry.ledger.transfer import Snapshot
+from skerry.wire.entries import Head, Row
+from skerry.wire.replication import NO_BALLOT, Ballot, DiskVersion, View
+
+FORMAT = 2
+"""Raise it with any change to what `Metadata` or `Row` hold."""
+
+_DELETIONS_MAX = 4096
+
+
+class Metadata(Struct, frozen=True, kw_only=True):
+    format: int = FORMAT
+    head: Head = Head()
+    view: View | None = None  # the latest that is known
+    installed: Ballot = NO_BALLOT  # the view that the head and the rows belong to
+    promised: Ballot = NO_BALLOT  # it takes no part in any view before this one
+    first_promise: Ballot = NO_BALLOT
+    version: DiskVersion = DiskVersion()
+    seen: dict[NodeId, DiskVersion] = {}
+
+
+class _Format(Struct):
+    format: int = 1
+
+
+def owners_in(stored: Iterable[str]) -> set[NodeId]:
+    """Whose ledgers a disk holds, going by its keys."""
+    return {int(owner) for key in stored if (owner := key.partition("/")[0]).isdecimal()}
+
+
+class LedgerStorage:
+    def __init__(self, recorder: Recorder, disk: Disk, stored: Mapping[str, bytes], owner: NodeId) -> None:
+        self._recorder = recorder
+        self._disk = disk
+        self._prefix = f"{owner}/"
+        self.rows: dict[str, Row] = {}
+        self._seen: dict[NodeId, DiskVersion] = {}
+        self._unwritten: dict[str, None] = {}  # by task; the empty string is the metadata
+        self._changed: dict[str, None] = {}
+        self.index = TaskIndex()
+        self.metadata = Metadata()
+        self.failing = False
+        self._read(stored, owner)
+
+    @property
+    def head(self) -> Head:
+        return self.metadata.head
+
+    @property
+    def seen(self) -> dict[NodeId, DiskVersion]:
+        return dict(self._seen)
+
+    @property
+    def clean(self) -> bool:
+        return not self._unwritten
+
+    @property
+    def swamped(self) -> bool:
+        """The disk has failed for so long that a list of the rows to delete from it would grow for ever."""
+        return self.failing and len(self._unwritten) > len(self.rows) + _DELETIONS_MAX
+
+    def snapshot(self) -> Snapshot:
+        return Snapshot(self.head, self.rows)
+
+    def take_changes(self) -> dict[str, None]:
+        """The tasks whose rows have changed or gone since the last call."""
+        changed, self._changed = self._changed, {}
+        return changed
+
+    def join(self, row: Row) -> bool:
+        """True if that changed anything."""
+        held = self.rows.get(row.task)
+        if held == row:
+            return False
+        joined = held.join(row) if held else row
+        if joined == held or joined.position < self.head.horizon:
+            return False
+        self._put(joined)
+        return True
+
+    def join_head(self, head: Head) -> bool:
+        held = self.head
+        if head == held or (joined := held.join(head)) == held:
+            return False
+        self._update(head=joined)
+        if joined.horizon > held.horizon:
+            for task in [task for task, row in self.rows.items() if row.position < joined.horizon]:
+                self._drop(task)
+        return True
+
+    def promise(self, ballot: Ballot) -> None:
+        assert ballot >= self.metadata.promised
+        first = self.metadata.first_promise
+        self._update(promised=ballot, first_promise=ballot if first == NO_BALLOT else first)
+
+    def learn(self, view: View) -> None:
+        self._update(view=view, promised=max(self.metadata.promised, view.ballot))
+
+    def install(self, view: View, state: Snapshot) -> None:
+        """Replaces everything in one commit: a half-recovered disk must never look recovered."""
+        assert view.ballot == self.metadata.promised
+        self._replace_rows(state.rows)
+        self._seen = {node: version for node, version in self._seen.items() if node in view.members}
+        version = DiskVersion(view.ballot.number, self.metadata.version.commits + 1)
+        self._update(head=state.head, view=view, installed=view.ballot, version=version)
+
+    def discard(self) -> None:
+        """The ledger has moved. Only the view stays, for replicas that come back and look for it here."""
+        self._replace_rows({})
+        self._seen = {}
+        self._update(head=Head(), installed=NO_BALLOT)
+
+    def saw(self, replica: NodeId, version: DiskVersion) -> None:
+        """Written with the next change. It only serves to notice losses, so it may lag."""
+        self._seen[replica] = max(version, self._seen.get(replica, version))
+
+    def flush(self) -> bool:
+        if not self._unwritten:
+            return True
+        changes = {
+            self._prefix + task: msgpack.encode(self.rows[task]) if task in self.rows else None
+            for task in self._unwritten
+            if task
+        }
+        view_number, commits = self.metadata.version
+        version = DiskVersion(view_number, commits + bool(changes))
+        metadata = replace(self.metadata, version=version, seen=self._seen)
+        changes[self._prefix] = msgpack.encode(metadata)
+        try:
+            self._disk.commit(changes)
+        except DiskError:
+            self._recorder.count("disk_error")
+            self.failing = True
+            return False
+        self.metadata, self.failing = metadata, False
+        self._unwritten.clear()
+        return True
+
+    def _update(self, **fields: object) -> None:
+        if (metadata := replace(self.metadata, **fields)) != self.metadata:
+            self.metadata = metadata
+            self._unwritten[""] = None
+
+    def _replace_rows(self, rows: Mapping[str, Row]) -> None:
+        for task in [task for task in self.rows if task not in rows]:
+            self._drop(task)
+        for task, row in rows.items():
+            if self.rows.get(task) != row:
+                self._put(row)
+
+    def _put(self, row: Row) -> None:
+        self.rows[row.task] = row
+        self.index.add(row)
+        self._unwritten[row.task] = self._changed[row.task] = None
+
+    def _drop(self, task: str) -> None:
+        del self.rows[task]
+        self.index.discard(task)
+        self._unwritten[task] = self._changed[task] = None
+
+    def _read(self, stored: Mapping[str, bytes], owner: NodeId) -> None:
+        start = len(self._prefix)
+        mine = {key[start:]: value for key, value in stored.items() if key.startswith(self._prefix)}
+        if not mine:
+            return
+        try:
+            if (found := msgpack.decode(mine.get("", b""), type=_Format).format) != FORMAT:
+                raise BadInput(
+                    f"the ledger of {name_of(owner)} on this disk is in format {found}, and this version of "
+                    f"Skerry reads format {FORMAT}: run the version that wrote it, or move the disk away "
+                    "so that the station catches up from its mirrors"
+                )
+            metadata = msgpack.decode(mine[""], type=Metadata)
+            rows = [msgpack.decode(value, type=Row) for task, value in mine.items() if task]
+        except (DecodeError, UnicodeDecodeError):  # as good as an empty disk, and the others will see that
+            self._recorder.count("disk_unreadable")
+            self._unwritten = dict.fromkeys(mine)
+            return
+        self.metadata, self._seen = metadata, dict(metadata.seen)
+        for row in rows:
+            self.rows[row.task] = row
+            self.index.add(row)
