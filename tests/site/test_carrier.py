@@ -2,6 +2,10 @@
 
 import itertools
 import random
+import signal
+import subprocess
+import sys
+from dataclasses import replace
 from unittest.mock import Mock
 
 import pytest
@@ -11,11 +15,12 @@ from skerry.hub.names import id_of
 from skerry.hub.ports import Label, Setting
 from skerry.site.disk import SqliteDisk
 from skerry.site.hardware.bench import BenchChassis
-from skerry.site.hardware.carrier import Carrier
+from skerry.site.hardware.carrier import Carrier, CarrierDock
 from skerry.site.hardware.chassis import route
 from skerry.site.hardware.interlock import HOLD_S, Ask, Begun, Go, seal, unseal
 from skerry.site.hardware.stand import StandBelt
-from tests.site.bench import MAP
+from skerry.site.udp import bind_udp
+from tests.site.bench import ENV, MAP
 
 FLOOR = read_floor(MAP)
 ROBOT, INDUCT, EJECT = id_of("robot-0"), id_of("induct-0"), id_of("eject-1")
@@ -26,7 +31,7 @@ LOAD = Ask(b"1", INDUCT, ROBOT, "P", loading=True)
 class Rig:
     def __init__(self, memory):
         self.now = 0.0
-        setting = Setting(ROBOT, FLOOR, 1.0, b"key", random.Random(0), float, Mock())
+        self.setting = setting = Setting(ROBOT, FLOOR, 1.0, b"key", random.Random(0), float, Mock())
         chassis = BenchChassis(FLOOR, FLOOR.cell_of(INDUCT), 2.0, 1.0)
         self.carrier = Carrier(setting, chassis, memory, Mock(), lambda: self.now)
         self.run(0.1)
@@ -120,3 +125,31 @@ def test_a_belt_hands_a_parcel_over_once_across_restarts(memory):
     belt.admit(LABEL)
     assert belt.scan() == [] and not belt.hand_over("P", ROBOT, "token")
     stand.go.assert_called_once()
+
+
+def test_an_incarnation_that_ends_for_a_new_plan_first_takes_the_parcel_that_it_held_still_for(memory):
+    rig = Rig(memory)
+    with bind_udp(("127.0.0.1", 0)) as robot, bind_udp(("127.0.0.1", 0)) as station:
+        dock = CarrierDock(robot, rig.setting, {INDUCT: station.getsockname()}, rig.carrier)
+        hold = rig.carrier.on_signal(LOAD).hold
+        station.sendto(
+            seal(Go(b"2", hold, LABEL), replace(rig.setting, me=INDUCT), ROBOT), robot.getsockname()
+        )
+        dock.finish_transfer()
+    assert Rig(memory).state.deck == LABEL
+
+
+def test_sigterm_waits_for_a_transfer():
+    program = """if True:
+        import signal, time
+        from skerry.site.hardware import termination
+        termination.install()
+        termination.defer(60)
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(0.1)
+        print("transferred", flush=True)
+        termination.defer(0)
+        time.sleep(60)
+    """
+    done = subprocess.run([sys.executable, "-c", program], env=ENV, capture_output=True, check=False)
+    assert (done.stdout, done.returncode) == (b"transferred\n", -signal.SIGTERM)

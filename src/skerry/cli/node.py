@@ -9,6 +9,7 @@ from pathlib import Path
 import click
 
 from skerry.hub.errors import BadInput, RunFailed
+from skerry.site.hardware import termination
 from skerry.site.init import write_site
 from skerry.site.launch import launch_eject, launch_induct, launch_robot
 
@@ -18,6 +19,7 @@ _config = click.argument("config", type=click.Path(path_type=Path))
 def _run(launch: Callable[[Path], None], config: Path) -> None:
     # Whatever a node has promised is on its disk already, so being killed is the one way to stop.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
+    termination.install()
     try:
         launch(config)
     except (BadInput, RunFailed):

@@ -107,6 +107,7 @@ def launch_robot(path: Path) -> NoReturn:
         carrier = Carrier(setting, chassis, memory, bell, monotonic)
         sock = opened.enter_context(bind_udp(config.docks[setting.me]))
         dock, radio = CarrierDock(sock, setting, config.docks, carrier), _radio(config, node, opened)
+        opened.callback(dock.finish_transfer)
         log.info("started", extra={"plan_version": config.version})
         run_robot(
             setting, config.strategy, config.robot_rules, radio=radio, dock=dock, vehicle=carrier, disk=disk

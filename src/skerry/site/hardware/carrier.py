@@ -6,7 +6,9 @@ file of its own before a lift starts, which stands in for a scanner: after a res
 carries, and finishes a lift that was under way.
 """
 
+import logging
 import secrets
+import select
 import socket
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -19,10 +21,13 @@ from skerry.hub.floor import Cell
 from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.hub.ports import Disk, Label, Setting, VehicleState
 from skerry.site.drivers import Clock
+from skerry.site.hardware import termination
 from skerry.site.hardware.bell import Bell
 from skerry.site.hardware.chassis import Chassis, Lift, Pose
 from skerry.site.hardware.interlock import HOLD_S, MARK, Ask, Begun, Go, Held, seal, unseal
 from skerry.site.udp import DATAGRAM_BYTES, DRAIN_LIMIT, Address, UdpInbox
+
+log = logging.getLogger(__name__)
 
 _REPORT_S = 0.5
 _KEY = "deck"
@@ -123,6 +128,11 @@ class Carrier:
             return None
         return pose.cell
 
+    @property
+    def held(self) -> bool:
+        """A station has its word that it will take a `Go`."""
+        return self._hold is not None and self._clock() <= self._hold.until
+
     def on_signal(self, signal: Ask | Go) -> Held | Begun | None:
         if isinstance(signal, Ask):
             return self._on_ask(signal) if signal.robot == self._setting.me else None
@@ -131,6 +141,7 @@ class Carrier:
             cell = self._floor.cell_of(ask.station)
             lift = Lift(signal.hold.hex(), "pick" if ask.loading else "drop", cell, name_of(ask.station))
             self._begin(signal.deck, lift)
+            termination.defer(0)
         begun = self._deck.lift and self._deck.lift.id == signal.hold.hex()
         return Begun(signal.nonce) if begun else None
 
@@ -142,12 +153,15 @@ class Carrier:
             if not (fits and 0 <= place < len(stations) and self.standing_at == stations[place]):
                 return Held(ask.nonce, None)
             self._hold = _Hold(ask, secrets.token_bytes(8), self._clock() + HOLD_S)
+            termination.defer(HOLD_S)
         return Held(ask.nonce, self._hold.hold)
 
     def _carries(self, task: str) -> bool:
         return self._deck.label is not None and self._deck.label.task == task
 
     def _begin(self, label: Label | None, lift: Lift, rejected: Label | None = None) -> None:
+        parcel = label or self._deck.label
+        log.info(lift.action, extra={"task": parcel and parcel.task, "at": lift.station})
         self._write(Deck(label, lift, self._deck.cell, rejected))
         self._bell.ring()
 
@@ -194,6 +208,12 @@ class CarrierDock(UdpInbox):
             return
         if answer := self._carrier.on_signal(signal):
             self._send(seal(answer, self._setting, here[0]), address)
+
+    def finish_transfer(self) -> None:
+        """Before this incarnation ends for a new plan, since the next would not know of a hold."""
+        while self._carrier.held:
+            select.select([self._sock], [], [], _REPORT_S)
+            self.drain()
 
     def _station(self) -> tuple[NodeId, Address] | None:
         cell = self._carrier.cell

@@ -16,7 +16,8 @@ from msgspec import Struct, msgpack
 
 from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.hub.ports import Disk, DiskError, Label, Setting
-from skerry.site.hardware.interlock import Ask, Begun, Go, Held, seal, unseal
+from skerry.site.hardware import termination
+from skerry.site.hardware.interlock import HOLD_S, Ask, Begun, Go, Held, seal, unseal
 from skerry.site.udp import DATAGRAM_BYTES, Address
 
 log = logging.getLogger(__name__)
@@ -51,12 +52,15 @@ class Stand:
         if time.monotonic() < self._berths_free_at[0] or robot not in self._docks:
             return None
         answer = self._call(robot, Ask(secrets.token_bytes(8), self._setting.me, robot, task, loading))
-        return answer.hold if isinstance(answer, Held) else None
+        hold = answer.hold if isinstance(answer, Held) else None
+        termination.defer(HOLD_S if hold else 0)
+        return hold
 
     def go(self, task: str, robot: NodeId, hold: bytes, deck: Label | None) -> None:
         self._berths_free_at = [*self._berths_free_at[1:], time.monotonic() + self._setting.handling_s]
         if self._call(robot, Go(secrets.token_bytes(8), hold, deck)) is None:
             log.error("transfer_unconfirmed", extra={"task": task, "robot": name_of(robot)})
+        termination.defer(0)
 
     def _call(self, robot: NodeId, signal: Ask | Go) -> Held | Begun | None:
         deadline = time.monotonic() + _ANSWER_S
