@@ -95,7 +95,7 @@ def test_a_wheel_has_the_scenarios_and_runs_the_demo(tmp_path: Path) -> None:
 
     assert re.fullmatch(r"skerry \d+\.\d+\.\d+\n", output("--version"))
     assert "other/shed" in output("scenarios")
-    for folder in ("scenarios", "live/static"):
+    for folder in ("scenarios", "console/static"):
         shipped = {path.name for path in (installed / "skerry" / folder).rglob("*")}
         assert shipped == {path.name for path in (ROOT / "src" / "skerry" / folder).rglob("*")}
     # The demo's scenario is cut to a few seconds: its full length is run by the fleet's own tests.

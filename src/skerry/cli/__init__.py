@@ -27,6 +27,7 @@ _COMMANDS = {
     "plan": "plan",
     "keys": "keys",
     "token": "keys",
+    "console": "console",
     "submit": "client",
     "status": "client",
     "cancel": "client",

@@ -21,6 +21,9 @@ from skerry.hub.task_id import NEWEST
 
 _PAGE = 500
 
+Among = Sequence[str] | None
+"""The only stations that are to be asked, for a caller who knows which are down."""
+
 
 class Found(NamedTuple):
     tasks: list[Task]  # by station, and there the newest attempt first
@@ -52,15 +55,16 @@ class Client(Transport):
         when = {"cutoff": cutoff.astimezone().isoformat()} if cutoff else {}
         return self.insist(induct, "POST", "/v1/tasks", body | when).as_type(Task)
 
-    def task(self, barcode: str, induct: str, attempt: int = NEWEST) -> Task:
+    def task(self, barcode: str, induct: str, attempt: int = NEWEST, among: Among = None) -> Task:
         """One task as it is now. While its station is down, a replica answers."""
-        return self.patiently(lambda: self.ask_ledger(induct, task_path(barcode, attempt))).as_type(Task)
+        path = task_path(barcode, attempt)
+        return self.patiently(lambda: self.ask_ledger(induct, path, among)).as_type(Task)
 
-    def find(self, barcode: str, inducts: Sequence[str] | None = None) -> Found:
+    def find(self, barcode: str, inducts: Sequence[str] | None = None, among: Among = None) -> Found:
         """Every task with this barcode, at every station or at those named."""
 
         def read(induct: str) -> Reply:
-            return self.patiently(lambda: self.ask_ledger(induct, task_path(barcode)))
+            return self.patiently(lambda: self.ask_ledger(induct, task_path(barcode), among))
 
         found = Found([], [])
         for induct, reply in self.each(read, inducts).items():
@@ -70,11 +74,8 @@ class Client(Transport):
                 found.tasks.extend([reply.as_type(Task), *reply.as_type(_Earlier).earlier])
         return found
 
-    def tasks(self, induct: str, among: Sequence[str] | None = None, **filters: str | bool) -> Iterator[Task]:
-        """One station's tasks. Filters are `state`, `open`, `eject`, `robot` and `overdue`.
-
-        `among` limits the stations that are asked for them.
-        """
+    def tasks(self, induct: str, among: Among = None, **filters: str | bool) -> Iterator[Task]:
+        """One station's tasks. Filters are `state`, `open`, `eject`, `robot` and `overdue`."""
         after: str | None = ""
         while after is not None:
             page = self._page(induct, urlencode({**filters, "limit": _PAGE, "after": after}), among)
@@ -120,7 +121,7 @@ class Client(Transport):
         """
         return hub_outcomes(self, cursor, follow)
 
-    def _page(self, induct: str, query: str, among: Sequence[str] | None) -> _Page:
+    def _page(self, induct: str, query: str, among: Among) -> _Page:
         return self.patiently(lambda: self.ask_ledger(induct, f"/v1/tasks?{query}", among)).as_type(_Page)
 
 

@@ -1,4 +1,4 @@
-"""The live floor: one page that shows a fleet as it runs, or a recorded run again.
+"""The live floor: the console's page, showing an emulated fleet as it runs, or a recorded run again.
 
 It only watches. `tail` follows the run's history, `film` keeps it by the second, `stations` asks the API as
 any client would, and `referee` runs the checker now and then. All of that happens only while a page is open,

@@ -14,14 +14,18 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from skerry.console.trends import trends
+from skerry.console.view import UNKNOWN, Alert, Frame, StationState
 from skerry.history import events
 from skerry.hub.floor import Cell
 from skerry.hub.names import NOBODY, Kind, NodeId, name_of
+from skerry.hub.telemetry import Activity
 from skerry.judge.parcels import Parcel
 
 WINDOW_S = 60.0
-_TREND_S = 300
-_TREND_STEP_S = 5
+TREND_S = 300.0
+_ALERTS = 200
+_DOWN_IN_WORDS = {"crash": "has crashed", "pause": "is paused", "flat": "has a flat battery"}
 _NO_GROUPS = events.Groups(b"", b"")
 
 
@@ -32,6 +36,7 @@ class Still:
     loaded: NDArray[np.bool_]
     groups: events.Groups
     down: dict[NodeId, str]
+    charges: events.Charges | None
 
 
 class Mark(Struct):
@@ -42,25 +47,6 @@ class Mark(Struct):
     nodes: int
     start: float
     end: float | None = None
-
-
-class Frame(Struct, frozen=True):
-    t: float
-    first: float
-    last: float
-    cells: list[Cell]  # these three by robot
-    loaded: list[int]
-    islands: list[int]  # 0 is the largest group; -1 is none
-    induct_islands: list[int]
-    island_sizes: list[int]  # in robots
-    down: dict[str, str]
-    queues: list[int]
-    longest_wait_s: float
-    wait_p50_s: float | None  # of the parcels picked up in the last `WINDOW_S`
-    wait_p99_s: list[float | None]  # likewise, for the last minutes; the last is now
-    deliveries_an_hour: list[float]  # likewise
-    delivered: int
-    refused: int
 
 
 class Film:
@@ -75,6 +61,7 @@ class Film:
         self.inducts: list[Cell] = []
         self.ejects: list[Cell] = []
         self._groups = _NO_GROUPS
+        self._charges: events.Charges | None = None
         self._down: dict[NodeId, str] = {}
         self._times: NDArray[np.float64] | None = None
         self._forgotten: Counter[str] = Counter()
@@ -91,6 +78,8 @@ class Film:
                     self.ended = True
                 case events.Groups():
                     self._groups = event
+                case events.Charges():
+                    self._charges = event
                 case events.Down():
                     self._down = self._down | {event.node: event.kind}
                 case events.Up():
@@ -111,13 +100,13 @@ class Film:
         """Bounds what a fleet that runs for days leaves here. Gives the tasks that were dropped."""
         del self.stills[: max(0, self._index(t))]
         self.marks = {number: mark for number, mark in self.marks.items() if mark.end is None or mark.end > t}
-        over = [task for task, parcel in self.parcels.items() if _over(parcel) < t]
-        for task in over:
+        ended = [task for task, parcel in self.parcels.items() if over(parcel) < t]
+        for task in ended:
             parcel = self.parcels.pop(task)
             self._forgotten.update(delivered=bool(parcel.delivery), refused=bool(parcel.refuse))
             self.notes.pop(task, None)
             self._times = None
-        return over
+        return ended
 
     def still(self, t: float) -> Still:
         return self.stills[max(0, self._index(t))]
@@ -128,26 +117,42 @@ class Film:
         induct, came, left, picked, delivered, refused = self._parcel_times()
         waiting = (came <= t) & (t < left)
         islands, sizes = self._islands(still)
-        ends = [t - back for back in range(_TREND_S, -1, -_TREND_STEP_S) if back <= t or not back]
-        waits = [(picked[last] - came[last]) for end in ends for last in [_within(picked, end)]]
+        figures = trends(came, picked, delivered, t, WINDOW_S, TREND_S)
+        queues = np.bincount(induct[waiting].astype(int), minlength=len(self.inducts)).tolist()
+        charges, charging = _batteries(still)
+        down = {name_of(robot): "flat" for robot, charge in enumerate(charges) if charge == 0}
+        down |= {name_of(node): kind for node, kind in sorted(still.down.items())}
+        stations_first = sorted(down.items(), key=lambda item: item[0].startswith("robot"))
         return Frame(
             t=t,
             first=self.stills[0].t,
             last=self.stills[-1].t,
             cells=still.cells.tolist(),
             loaded=still.loaded.astype(int).tolist(),
+            charges=charges,
+            activities=[Activity.CHARGING if is_charging else "" for is_charging in charging],
             islands=islands[: len(still.cells)].tolist(),
             induct_islands=islands[Kind.INDUCT :][: len(self.inducts)].tolist(),
             island_sizes=sizes,
-            down={name_of(node): kind for node, kind in still.down.items()},
-            queues=np.bincount(induct[waiting].astype(int), minlength=len(self.inducts)).tolist(),
+            down=down,
+            alerts=[
+                Alert(node, _DOWN_IN_WORDS[kind], kind != "pause") for node, kind in stations_first[:_ALERTS]
+            ],
+            queues=queues,
+            stations=[self._state_of(still, Kind.INDUCT + n, queue) for n, queue in enumerate(queues)],
             longest_wait_s=float((t - came[waiting]).max(initial=0.0)),
-            wait_p50_s=_percentile(waits[-1], 50),
-            wait_p99_s=[_percentile(wait, 99) for wait in waits],
-            deliveries_an_hour=[3600 / WINDOW_S * int(_within(delivered, end).sum()) for end in ends],
+            wait_p50_s=figures.wait_p50_s,
+            wait_p99_s=figures.wait_p99_s,
+            deliveries_an_hour=figures.deliveries_an_hour,
             delivered=int((delivered <= t).sum()) + self._forgotten["delivered"],
             refused=int((refused <= t).sum()) + self._forgotten["refused"],
         )
+
+    def _state_of(self, still: Still, induct: NodeId, queue: int) -> StationState:
+        if induct in still.down:
+            return StationState("crashed" if still.down[induct] == "crash" else "paused", "bad")
+        is_full = self.start is not None and queue >= self.start.queue
+        return StationState("full", "bad") if is_full else StationState("running", "good")
 
     def _index(self, t: float) -> int:
         return bisect_right(self.stills, t, key=attrgetter("t")) - 1
@@ -161,7 +166,7 @@ class Film:
             cells, loaded = np.zeros(self.setup.robots, np.uint32), np.zeros(self.setup.robots, bool)
         robots, cells_now, loaded_now = positions.arrays()
         cells[robots], loaded[robots] = cells_now, loaded_now
-        self.stills.append(Still(positions.t, cells, loaded, self._groups, self._down))
+        self.stills.append(Still(positions.t, cells, loaded, self._groups, self._down, self._charges))
 
     def _islands(self, still: Still) -> tuple[NDArray[np.intp], list[int]]:
         """Each node's group, by rank of size, and the groups' robots."""
@@ -191,22 +196,22 @@ class Film:
         return self._times
 
 
+def _batteries(still: Still) -> tuple[list[int], list[bool]]:
+    """Each robot's charge in percent, and whether it is on a charger."""
+    if still.charges is None:
+        return [UNKNOWN] * len(still.cells), [False] * len(still.cells)
+    percent, charging = still.charges.arrays()
+    return percent.tolist(), charging.tolist()
+
+
 def came(parcel: Parcel) -> float:
     """A task that was sent by hand shows first when its parcel comes onto the belt."""
     return _first(parcel.submit, parcel.admit)
 
 
-def _over(parcel: Parcel) -> float:
+def over(parcel: Parcel) -> float:
     return _first(*parcel.drops, parcel.divert, *parcel.outcomes, None if parcel.admit else parcel.refuse)
 
 
 def _first(*happenings: events.Event | None) -> float:
     return min((event.t for event in happenings if event), default=math.inf)
-
-
-def _within(times: NDArray[np.float64], end: float) -> NDArray[np.bool_]:
-    return (end - WINDOW_S < times) & (times <= end)
-
-
-def _percentile(values: NDArray[np.float64], percent: int) -> float | None:
-    return float(np.percentile(values, percent, method="inverted_cdf")) if len(values) else None

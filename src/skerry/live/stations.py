@@ -12,8 +12,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 from yarl import URL
 
+from skerry.console.view import Standing
 from skerry.hub.task_id import parse_task
-from skerry.live.stories import Standing
 
 _ASK_EVERY_S = 4.0
 

@@ -1,38 +1,18 @@
 """One parcel in words: what became of it step by step, and where it stands at a given time."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
-from msgspec import Struct
+from msgspec.structs import replace
 
+from skerry.client import Place
+from skerry.console.trends import NEAR_CUTOFF_S
+from skerry.console.view import Standing, Step
 from skerry.hub.names import NOBODY, NodeId, name_of
 from skerry.hub.orders import State
 from skerry.judge.parcels import Parcel
-from skerry.live.film import Film, came
+from skerry.live.film import Film, came, over
 
 _LISTED = 200
-
-
-class Place(Struct, frozen=True):
-    x: int
-    y: int
-
-
-class Standing(Struct):
-    """The fields of the stations' own answer, so that either can fill them."""
-
-    id: str
-    state: str
-    induct: str | None = None
-    eject: str | None = None
-    robot: str | None = None
-    overdue: bool = False
-    last_seen: Place | None = None
-    reason: str | None = None
-
-
-class Step(Struct, frozen=True):
-    t: float
-    text: str
 
 
 def steps(film: Film, parcel: Parcel, claims: Sequence[tuple[float, NodeId]]) -> list[Step]:
@@ -103,6 +83,17 @@ def troubles(film: Film, t: float) -> list[Standing]:
         if parcel.task in film.notes or any(read.state == State.UNDELIVERABLE for read in parcel.reads)
     )
     return [now for now in suspects if now.overdue or now.state == State.UNDELIVERABLE][:_LISTED]
+
+
+def near_cutoff(film: Film, t: float, listed: Collection[str]) -> list[Standing]:
+    """Parcels on a belt or a robot whose cutoff is near or past, the nearest first."""
+    found = []
+    for parcel in film.parcels.values():
+        if (submit := parcel.submit) and submit.cutoff_s is not None and parcel.admit and submit.t <= t:
+            left_s = submit.t + submit.cutoff_s - t
+            if left_s < NEAR_CUTOFF_S and t < over(parcel) and parcel.task not in listed:
+                found.append(replace(standing(film, parcel, t), cutoff_in_s=round(left_s)))
+    return sorted(found, key=lambda near: near.cutoff_in_s or 0)[:_LISTED]
 
 
 def search(film: Film, text: str, t: float, limit: int) -> list[Standing]:

@@ -1,6 +1,6 @@
-// The buttons. The token comes from its field, or from the link that the command printed (#token=...).
+// The buttons that make trouble in an emulated fleet.
 
-import { $, ask } from "./page.js";
+import { $, attempt, send } from "./page.js";
 
 const SPLIT_S = 90;
 const CRASH_S = 30;
@@ -10,32 +10,26 @@ export class Controls {
   #pressedAt = 0;
 
   constructor(plan, floor, parcels) {
-    const { robots } = plan.setup;
+    const robots = plan.robots.length;
     $("controls").hidden = false;
-    const token = new URLSearchParams(location.hash.slice(1)).get("token");
-    if (token) {
-      sessionStorage.token = token;
-      history.replaceState(null, "", location.pathname);
-    }
-    $("token").value = sessionStorage.token ?? "";
 
     this.#button("split", async () => {
       if (this.#split != null) {
-        await this.#send("DELETE", `faults/${this.#split}`);
+        await send("DELETE", `faults/${this.#split}`);
         this.#showSplit(null);
         return "The two sides can hear each other again.";
       }
       const count = Math.ceil(robots / 3);
-      this.#showSplit((await this.#send("POST", "faults", { kind: "split", count, for_s: SPLIT_S })).number);
+      this.#showSplit((await send("POST", "faults", { kind: "split", count, for_s: SPLIT_S })).number);
       return `The ${count} robots farthest west are cut off for ${SPLIT_S} s.`;
     });
     this.#button("crash", async () => {
-      const nodes = floor.chosen ? [floor.chosen] : [];
-      const hit = await this.#send("POST", "faults", { kind: "crash", for_s: CRASH_S, nodes });
+      const nodes = floor.chosen?.startsWith("robot") ? [floor.chosen] : [];
+      const hit = await send("POST", "faults", { kind: "crash", for_s: CRASH_S, nodes });
       return hit.nodes.length ? `${hit.nodes[0]} is down for ${CRASH_S} s.` : "No running robot was hit.";
     });
     this.#button("burst", async () => {
-      const { tasks } = await this.#send("POST", "bursts", { tasks: Math.ceil(robots / 3) });
+      const { tasks } = await send("POST", "bursts", { tasks: Math.ceil(robots / 3) });
       setTimeout(() => parcels.refresh(), 300);
       return `${tasks.length} parcels are on their way in.`;
     });
@@ -55,18 +49,8 @@ export class Controls {
   #button(id, press) {
     $(id).addEventListener("click", async () => {
       this.#pressedAt = Infinity;
-      try {
-        Object.assign($("said"), { textContent: await press(), className: "" });
-      } catch (error) {
-        const textContent = error.status === 401 ? "That needs the fleet's token." : error.message;
-        Object.assign($("said"), { textContent, className: "error" });
-      }
+      await attempt(press);
       this.#pressedAt = performance.now();
     });
-  }
-
-  #send(method, path, body) {
-    const headers = { Authorization: `Bearer ${$("token").value.trim()}` };
-    return ask(path, {}, { method, headers, body: JSON.stringify(body) });
   }
 }

@@ -1,4 +1,4 @@
-// Draws the floor. Stills come once a second; between them each robot glides from where it was drawn to
+// Draws the floor. Frames come every second or two; between them each robot glides from where it was drawn to
 // where it now is. The shelving is drawn once for each size and zoom, and copied under every picture.
 
 const ISLANDS = ["#4da3ff", "#ffa63d", "#e879f9", "#a3e635", "#5fd8ea", "#fde047", "#b39dff", "#fb8fa5"];
@@ -6,7 +6,13 @@ const NO_ISLAND = "#66738a";
 const STATION = "#e3e9f2";
 const BAD = "#ff6474";
 const QUEUE = "#ffc552";
-const MARGIN_PX = 16;
+const MOODS = { good: STATION, warn: QUEUE, bad: BAD, off: NO_ISLAND };
+const CHARGING = "#4cd7a0";
+const OLD_NEWS = "#4d6280";
+const OLD_NEWS_S = 20;
+const LOW_PERCENT = 5;
+const NAMES_FROM_PX = 14; // when a cell is this wide, every node is labelled
+const MARGIN_PX = 26;
 const TURN = 2 * Math.PI;
 const GOLDEN_ANGLE = 2.4;
 
@@ -17,6 +23,9 @@ export function islandColours({ islands, island_sizes: sizes }) {
     return ISLANDS[2 + (Math.max(0, islands.indexOf(rank)) % (ISLANDS.length - 2))];
   });
 }
+
+/** From red to green, in ten steps. */
+export const chargeColour = (percent) => `hsl(${14 * Math.min(9, Math.floor(percent / 10))} 75% 58%)`;
 
 /** Sizes a canvas for the screen's pixels, and gives a context that counts in CSS pixels. */
 export function sharp(canvas, width = canvas.clientWidth, height = canvas.clientHeight) {
@@ -32,8 +41,9 @@ export class Floor {
   followed = null;
   /** The parcels whose last known places are marked. */
   troubles = [];
-  /** The robot that was clicked. */
+  /** The name of the node that was clicked. */
   chosen = null;
+  colourByCharge = false;
 
   #view = { zoom: 1, x: 0, y: 0 };
   #ground = document.createElement("canvas");
@@ -41,9 +51,10 @@ export class Floor {
 
   constructor(canvas, plan, { onPoint, onChoose }) {
     Object.assign(this, { canvas, plan });
-    this.rows = plan.setup.rows;
+    this.rows = plan.rows;
+    this.robots = new Map(plan.robots.map((name, robot) => [name, robot]));
     this.columns = this.rows[0].length;
-    this.from = new Float32Array(2 * plan.setup.robots);
+    this.from = new Float32Array(2 * plan.robots.length);
     this.at = this.from.slice();
     this.to = this.from.slice();
     new ResizeObserver(() => this.#lay()).observe(canvas);
@@ -55,12 +66,15 @@ export class Floor {
     // Robots that share a cell, as they do at a dock, are fanned out round it so that all can be seen.
     const sharing = new Map();
     frame.cells.forEach((cell, robot) => {
+      if (cell < 0) return this.to.set([NaN, NaN], 2 * robot); // never seen; nothing is drawn there
       const before = sharing.get(cell) ?? 0;
       sharing.set(cell, before + 1);
       const [x, y] = this.#xy(cell);
       const [away, angle] = [0.8 * Math.sqrt(before), before * GOLDEN_ANGLE];
       this.to.set([x + away * Math.cos(angle), y + away * Math.sin(angle)], 2 * robot);
     });
+    this.from.forEach((value, i) => Number.isNaN(value) && (this.from[i] = this.to[i]));
+    this.outOfService = new Set(frame.out_of_service);
     this.colours = islandColours(frame);
     this.#glide = { began: performance.now(), ms: this.frame ? glideMs : 0 };
     this.frame = frame;
@@ -75,6 +89,7 @@ export class Floor {
     this.#drawInducts();
     this.#drawRobots();
     this.#drawMarks();
+    if (this.scale >= NAMES_FROM_PX) this.#drawNames();
   }
 
   #xy(cell) {
@@ -85,11 +100,11 @@ export class Floor {
     return [this.left + x * this.scale, this.top + y * this.scale];
   }
 
-  /** Where on the screen a node is, by its name. */
+  /** Where on the screen a node is, by its name. Not a number, if it has no known place. */
   #find(name) {
-    const [kind, number] = name.split("-");
-    if (kind === "robot") return this.#screen(this.at.subarray(2 * number, 2 * number + 2));
-    return this.#screen(this.#xy(this.plan[`${kind}s`][number]));
+    const robot = this.robots.get(name);
+    if (robot != null) return this.#screen(this.at.subarray(2 * robot, 2 * robot + 2));
+    return this.#screen(this.#xy(this.plan.inducts[name] ?? this.plan.ejects[name] ?? NaN));
   }
 
   #lay() {
@@ -108,23 +123,39 @@ export class Floor {
     pen.scale(scale, scale);
     pen.fillStyle = "#131b2a";
     pen.fillRect(0, 0, this.columns, this.rows.length);
-    for (const [letters, colour] of [[/@+/g, "#27334a"], [/S/g, "#2f7a68"]]) {
-      pen.beginPath();
-      this.rows.forEach((row, y) => {
-        for (const run of row.matchAll(letters)) pen.rect(run.index, y, run[0].length, 1);
-      });
-      pen.fillStyle = colour;
-      pen.fill();
+    pen.beginPath();
+    this.rows.forEach((row, y) => {
+      for (const run of row.matchAll(/@+/g)) pen.rect(run.index, y, run[0].length, 1);
+    });
+    pen.fillStyle = "#27334a";
+    pen.fill();
+    pen.fillStyle = "#2f7a68";
+    for (const [x, y] of Object.values(this.plan.ejects).map((cell) => this.#xy(cell))) pen.fillRect(x - 0.5, y - 0.5, 1, 1);
+    pen.strokeStyle = "#7f9a45";
+    pen.lineWidth = Math.max(0.08, 1 / scale);
+    for (const [x, y] of this.plan.chargers.map((cell) => this.#xy(cell))) {
+      pen.stroke(new Path2D(`M${x} ${y - 0.9}l0.9 0.9l-0.9 0.9l-0.9 -0.9z`));
     }
     this.draw(performance.now());
+  }
+
+  #colourOf(name, robot) {
+    const { frame } = this;
+    const charge = frame.charges[robot];
+    if (frame.down[name] || this.outOfService.has(name)) return NO_ISLAND;
+    if (this.colourByCharge && charge >= 0) return chargeColour(charge);
+    if (frame.activities[robot] === "charging") return CHARGING;
+    if (charge >= 0 && charge < LOW_PERCENT) return QUEUE;
+    if (this.plan.mode === "site") return frame.ages_s[robot] > OLD_NEWS_S ? OLD_NEWS : ISLANDS[0];
+    return this.colours[frame.islands[robot]] ?? NO_ISLAND;
   }
 
   #drawRobots() {
     const { pen, frame, radius } = this;
     // One path for each colour and fill, since thousands of separate strokes would stutter.
     const paths = new Map();
-    frame.islands.forEach((rank, robot) => {
-      const key = (this.colours[rank] ?? NO_ISLAND) + frame.loaded[robot];
+    this.plan.robots.forEach((name, robot) => {
+      const key = this.#colourOf(name, robot) + frame.loaded[robot];
       if (!paths.has(key)) paths.set(key, new Path2D());
       const x = this.left + this.at[2 * robot] * this.scale;
       const y = this.top + this.at[2 * robot + 1] * this.scale;
@@ -143,18 +174,25 @@ export class Floor {
     const { pen, frame, radius } = this;
     const half = 1.9 * radius;
     pen.lineWidth = Math.max(1, 0.4 * radius);
-    pen.font = `600 ${Math.max(10, 2.6 * radius)}px system-ui, sans-serif`;
+    const fontPx = Math.min(13, Math.max(10, 2.6 * radius));
+    pen.font = `600 ${fontPx}px system-ui, sans-serif`;
     pen.textBaseline = "middle";
-    this.plan.inducts.forEach((cell, number) => {
+    Object.entries(this.plan.inducts).forEach(([name, cell], number) => {
       const [x, y] = this.#screen(this.#xy(cell));
       const [queue, rank] = [frame.queues[number], frame.induct_islands[number]];
-      pen.strokeStyle = rank > 0 ? this.colours[rank] : STATION;
+      pen.strokeStyle = rank > 0 ? this.colours[rank] : MOODS[frame.stations[number].mood];
       pen.beginPath();
       pen.roundRect(x - half, y - half, 2 * half, 2 * half, half / 3);
       pen.stroke();
+      // Its number stands on the side of the nearest wall, and its belt, as long as its queue, runs along that wall.
+      const [width, height] = [this.columns * this.scale, this.rows.length * this.scale];
+      const upright = Math.min(x - this.left, this.left + width - x) < 4 * this.scale;
+      const outwards = (upright ? x - this.left < width / 2 : y - this.top < height / 2) ? -1 : 1;
+      pen.fillStyle = pen.strokeStyle;
+      pen.textAlign = !upright ? "center" : outwards < 0 ? "right" : "left";
+      const [dx, dy] = upright ? [outwards * (half + 3), 0] : [0, outwards * (half + fontPx / 2 + 2)];
+      if (this.scale > 2) pen.fillText(this.scale < NAMES_FROM_PX || upright ? name.split("-")[1] : name, x + dx, y + dy + 1);
       if (!queue) return;
-      // The belt runs along the nearest wall, towards the middle, and is as long as its queue.
-      const upright = Math.min(x - this.left, this.left + this.columns * this.scale - x) < 4 * this.scale;
       const length = half * (1 + (7 * queue) / this.plan.queue);
       pen.fillStyle = queue >= this.plan.queue ? BAD : QUEUE;
       pen.textAlign = upright ? "center" : "left";
@@ -172,38 +210,54 @@ export class Floor {
       pen.arc(x, y, r, 0, TURN);
       pen.stroke();
     };
-    pen.lineWidth = 1.5;
+    pen.lineWidth = 2;
     for (const [name, kind] of Object.entries(this.frame.down)) {
       const [x, y] = this.#find(name);
-      const arm = 1.3 * radius;
-      pen.strokeStyle = kind === "crash" ? BAD : QUEUE;
+      if (Number.isNaN(x)) continue;
+      const arm = Math.max(5, 1.3 * radius);
+      pen.strokeStyle = kind === "pause" ? QUEUE : this.outOfService.has(name) ? NO_ISLAND : BAD;
       pen.stroke(new Path2D(`M${x - arm} ${y - arm}l${2 * arm} ${2 * arm}m0 ${-2 * arm}l${-2 * arm} ${2 * arm}`));
     }
-    for (const { last_seen: place, overdue } of this.troubles) {
+    pen.lineWidth = 1.5;
+    for (const { last_seen: place, overdue, state } of this.troubles) {
       pen.strokeStyle = overdue ? QUEUE : BAD;
-      if (place) ring(this.#screen([place.x + 0.5, place.y + 0.5]), 2 * radius + 4);
+      if (place && (overdue || state === "undeliverable")) ring(this.#screen([place.x + 0.5, place.y + 0.5]), 2 * radius + 4);
     }
     pen.strokeStyle = "#fff";
-    if (this.chosen) ring(this.#find(this.chosen), radius + 4);
+    if (this.chosen) ring(this.#find(this.chosen), 2 * radius + 7);
     if (!this.followed) return;
     const { state, robot, induct, eject } = this.followed;
     const names = { claimed: [robot, induct, eject], picked_up: [robot, eject], delivered: [eject] }[state];
-    const stops = (names ?? [induct, eject]).filter(Boolean).map((name) => this.#find(name));
+    const stops = (names ?? [induct, eject]).map((name) => this.#find(name)).filter(([x]) => !Number.isNaN(x));
     stops.forEach((stop) => ring(stop, 2 * radius + 4));
     pen.setLineDash([3, 5]);
     pen.stroke(new Path2D(stops.map((stop, i) => `${i ? "L" : "M"}${stop}`).join("")));
     pen.setLineDash([]);
   }
 
+  #drawNames() {
+    const { pen, radius, canvas } = this;
+    pen.font = "11px system-ui, sans-serif";
+    pen.textAlign = "center";
+    pen.fillStyle = "#8a97ab";
+    const label = (name, text, below) => {
+      const [x, y] = this.#find(name);
+      if (x > 0 && y > 0 && x < canvas.clientWidth && y < canvas.clientHeight) pen.fillText(text, x, y + below * (radius + 8));
+    };
+    for (const name of Object.keys(this.plan.ejects)) label(name, name.split("-")[1], 1);
+    this.plan.robots.forEach((name, robot) => {
+      const charge = this.frame.charges[robot];
+      label(name, name.split("-")[1] + (charge < 0 ? "" : ` · ${charge}%`), -1);
+    });
+  }
+
   #nearest(x, y) {
-    let [best, least] = [null, 10];
-    const counts = { robot: this.plan.setup.robots, induct: this.plan.inducts.length, eject: this.plan.ejects.length };
-    for (const [kind, count] of Object.entries(counts)) {
-      for (let number = 0; number < count; number++) {
-        const [nodeX, nodeY] = this.#find(`${kind}-${number}`);
-        const distance = Math.hypot(nodeX - x, nodeY - y);
-        if (distance <= least) [best, least] = [`${kind}-${number}`, distance];
-      }
+    let [best, least] = [null, Math.max(10, 2 * this.radius)];
+    if (!this.frame) return null;
+    for (const name of [...this.plan.robots, ...Object.keys(this.plan.ejects), ...Object.keys(this.plan.inducts)]) {
+      const [nodeX, nodeY] = this.#find(name);
+      const distance = Math.hypot(nodeX - x, nodeY - y);
+      if (distance <= least) [best, least] = [name, distance];
     }
     return best;
   }
@@ -235,9 +289,7 @@ export class Floor {
       pan(event.movementX / this.scale, event.movementY / this.scale);
     });
     canvas.addEventListener("click", (event) => {
-      if (dragged) return;
-      const name = this.#nearest(event.offsetX, event.offsetY);
-      onChoose((this.chosen = name?.startsWith("robot") ? name : null));
+      if (!dragged) onChoose(this.#nearest(event.offsetX, event.offsetY));
     });
   }
 }

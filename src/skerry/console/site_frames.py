@@ -1,0 +1,120 @@
+"""Turns what the stations said into what the page shows."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from math import inf
+
+import numpy as np
+
+from skerry.client import FloorPlan, HubStatus, Place, Station
+from skerry.client.problems import Trouble
+from skerry.console.task_table import Entry
+from skerry.console.trends import trends
+from skerry.console.view import UNKNOWN, Alert, Frame, Layout, StationState, Step
+from skerry.hub.floor import Cell
+from skerry.hub.orders import State
+from skerry.hub.telemetry import Activity
+
+WINDOW_S = 300.0
+TREND_S = 3600.0
+
+_ALERTS = 200
+_MILD = (Trouble.PARCELS_OVERDUE, Trouble.ROBOT_ESTOPPED, Trouble.ROBOT_LOW, Trouble.REPLICA_BEHIND)
+
+
+def layout_of(name: str, floor: FloorPlan, stations: Sequence[Station]) -> Layout:
+    return Layout(
+        mode="site",
+        name=name,
+        strategy=floor.strategy,
+        version=floor.version,
+        rows=floor.rows,
+        queue=max(1, *(station.queue for station in stations)),
+        robots=floor.robots,
+        inducts={induct: _cell(place, floor) for induct, place in floor.inducts.items()},
+        ejects={eject: _cell(place, floor) for eject, place in floor.ejects.items()},
+        chargers=[_cell(place, floor) for place in floor.chargers],
+        window_s=WINDOW_S,
+        trend_s=TREND_S,
+    )
+
+
+def frame_of(t: float, floor: FloorPlan, status: HubStatus, entries: Sequence[Entry], age_s: float) -> Frame:
+    answered = {station.name: station for station in status.stations}
+    unlisted = "endpoints.json has no address for it"
+    stations = [
+        answered.get(name, Station(name=name, phase="down", detail=unlisted)) for name in floor.inducts
+    ]
+    on_belts = [entry for entry in entries if entry.task.state in (State.WAITING, State.CLAIMED)]
+    queues = Counter(entry.task.induct for entry in on_belts)
+    saved, picked_up, delivered = np.array([_times(entry) for entry in entries]).reshape(-1, 3).T
+    figures = trends(saved, picked_up, delivered, t, WINDOW_S, TREND_S)
+    robots, ejects = status.robots, status.ejects
+    return Frame(
+        t=t,
+        first=t,
+        last=t,
+        version=floor.version,
+        cells=[_cell(robot.place, floor) for robot in robots],
+        loaded=[int(robot.loaded) for robot in robots],
+        charges=[UNKNOWN if robot.charge is None else round(100 * robot.charge) for robot in robots],
+        activities=[robot.activity or "" for robot in robots],
+        ages_s=[_whole(robot.age_s) for robot in robots],
+        queues=[queues[station.name] if station.down else station.waiting for station in stations],
+        stations=[_state_of(station) for station in stations],
+        down={robot.name: "silent" for robot in robots if robot.silent}
+        | {eject.name: "silent" for eject in ejects if eject.silent}
+        | {robot.name: "flat" for robot in robots if robot.activity is Activity.FLAT}
+        | {station.name: "down" for station in stations if station.down},
+        out_of_service=[robot.name for robot in robots if robot.drained]
+        + [station.name for station in stations if station.drained]
+        + [eject.name for eject in ejects if eject.closed],
+        eject_ages_s=[_whole(eject.age_s) for eject in ejects],
+        alerts=[Alert(one.node, one.text, one.kind not in _MILD) for one in status.problems[:_ALERTS]],
+        news_age_s=age_s,
+        longest_wait_s=max([0.0, *(t - entry.saved for entry in on_belts)]),
+        wait_p50_s=figures.wait_p50_s,
+        wait_p99_s=figures.wait_p99_s,
+        deliveries_an_hour=figures.deliveries_an_hour,
+        delivered=int(((t - TREND_S < delivered) & (delivered < inf)).sum()),
+    )
+
+
+def steps_of(entry: Entry) -> Iterator[Step]:
+    task, saved, picked_up, ended = entry
+    if saved < inf:
+        yield Step(saved, f"saved at {task.induct}, for {task.eject}")
+    if picked_up < inf:
+        waited = f" after {picked_up - saved:.1f} s" if saved < inf else ""
+        yield Step(picked_up, f"picked up by {task.robot}{waited}")
+    if task.state is State.DELIVERED:
+        yield Step(ended, f"delivered at {task.eject}")
+    elif task.ended:
+        yield Step(ended, f"{task.state}: {task.reason.replace('_', ' ')}" if task.reason else task.state)
+
+
+def _times(entry: Entry) -> tuple[float, float, float]:
+    """A parcel whose arrival has no time has no belt wait either."""
+    delivered = entry.ended if entry.task.state is State.DELIVERED else inf
+    return entry.saved, entry.picked_up if entry.saved < inf else inf, delivered
+
+
+def _state_of(station: Station) -> StationState:
+    phase = station.phase.replace("_", " ")
+    if station.phase == "retired" or station.drained:
+        return StationState(phase if station.phase == "retired" else "drained", "off", station.detail)
+    if not station.ready:
+        return StationState("not ready" if station.phase == "serving" else phase, "bad", station.detail)
+    if station.waiting >= station.queue:
+        return StationState("full", "bad", station.detail)
+    if station.mirrors_in_step < len(station.mirrors):
+        return StationState("mirror behind", "warn", station.detail)
+    return StationState(phase, "good", station.detail)
+
+
+def _cell(place: Place | None, floor: FloorPlan) -> Cell:
+    return UNKNOWN if place is None else place.y * len(floor.rows[0]) + place.x
+
+
+def _whole(age_s: float | None) -> int:
+    return UNKNOWN if age_s is None else round(age_s)

@@ -1,0 +1,184 @@
+"""The page's source for a real site. Two threads ask the stations in rounds, whether or not a page is open.
+
+One surveys the stations, robots and eject stations, and makes a frame of each round. The other reads the
+tasks, so that slow reads never delay the news that a node is silent. The last hour's frames are kept, for the
+page's slider. Nothing is stored: after a restart the stations' retained outcomes fill the trends again.
+"""
+
+import asyncio
+import heapq
+import logging
+import threading
+import time
+import zlib
+from bisect import bisect_right
+from collections.abc import Callable
+from math import inf
+from operator import itemgetter
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from skerry.client import Client, HubStatus
+from skerry.client.problems import duration_in_words
+from skerry.client.survey import Survey
+from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of
+from skerry.console.task_table import Entry
+from skerry.console.task_watch import TaskWatch
+from skerry.console.trends import NEAR_CUTOFF_S
+from skerry.console.view import Frame, Layout, NotYet, Standing, Status, Story
+from skerry.hub.orders import State
+from skerry.hub.task_id import is_barcode
+
+log = logging.getLogger(__name__)
+
+_ROUND_S = 2.0
+_STALE_S = 10.0
+_LOOK_UP_AGAIN_S = 5.0
+_LISTED = 200
+
+
+class SiteView:
+    def __init__(self, name: str, client: Client) -> None:
+        self._name = name
+        self._client = client
+        # Unix time that never jumps, so that frames stay in order.
+        self._origin = time.time() - time.monotonic()
+        self.survey = Survey(client, self._now)
+        self.tasks = TaskWatch(client, self._now)
+        self._status = HubStatus([], [], [], [])
+        self._layout: Layout | None = None
+        self._frames: list[tuple[float, bytes]] = []  # replaced whole, so that readers need no lock
+        self._looked_up = ("", -inf)
+
+    @property
+    def answering(self) -> list[str]:
+        return [station.name for station in self._status.stations if not station.down]
+
+    def start(self, stopped: threading.Event) -> None:
+        for chore in (self.survey_once, self.read_tasks_once):
+            threading.Thread(target=_repeat, args=(chore, stopped), daemon=True).start()
+
+    def survey_once(self) -> None:
+        self._client.reload()
+        self.survey.ask_all()
+        self._status = status = self.survey.status()
+        if (floor := self.survey.floor) is None:
+            return
+        for station in status.stations:
+            if station.time is not None:
+                offset_s = self.survey.answered_at[station.name] - station.time.timestamp()
+                self.tasks.clock_offsets_s[station.name] = offset_s
+        kept = self._frames
+        if self._layout is None or self._layout.version != floor.version:
+            self._layout, kept = layout_of(self._name, floor, status.stations), []
+        now = self._now()
+        age_s = now - max(self.survey.answered_at.values())
+        frame = frame_of(now, floor, status, self.tasks.table.entries(), age_s)
+        kept = kept[bisect_right(kept, now - TREND_S, key=itemgetter(0)) :]
+        self._frames = [*kept, (now, zlib.compress(msgpack.encode(frame), 1))]
+
+    def read_tasks_once(self) -> None:
+        self.tasks.read_all(self.answering)
+        self.tasks.table.prune(self._now() - TREND_S - WINDOW_S, self._client.inducts)
+
+    # What the page asks. Parcels are always shown as they are now.
+
+    def layout(self) -> Layout:
+        if self._layout is None or not self._frames:
+            details = [station.detail for station in self._status.stations]
+            raise NotYet(f"no station has answered yet ({details[0]})" if details else "asking the stations")
+        return self._layout
+
+    def latest_t(self) -> float:
+        self.layout()
+        return self._frames[-1][0]
+
+    def frame(self, t: float) -> Frame:
+        self.layout()
+        frames = self._frames
+        _, packed = frames[max(0, bisect_right(frames, t, key=itemgetter(0)) - 1)]
+        return replace(
+            msgpack.decode(zlib.decompress(packed), type=Frame), first=frames[0][0], last=frames[-1][0]
+        )
+
+    async def status(self, t: float) -> Status:
+        entries = self.tasks.table.entries()
+        failed = [entry for entry in entries if entry.task.state is State.UNDELIVERABLE]
+        unended = [entry for entry in entries if not entry.task.ended]
+        urgent = [
+            entry for entry in unended if _cutoff_in_s(entry) < NEAR_CUTOFF_S and not entry.task.overdue
+        ]
+        troubles = [
+            *[entry for entry in unended if entry.task.overdue][:_LISTED],
+            *heapq.nsmallest(_LISTED, urgent, key=_cutoff_in_s),
+            *heapq.nlargest(_LISTED, failed, key=lambda entry: entry.ended),
+        ]
+        silent = [induct for induct in self._client.inducts if self._unread_s(induct) > _STALE_S]
+        return Status(troubles=[self._standing(entry) for entry in troubles], silent=silent)
+
+    async def search(self, text: str, t: float, limit: int) -> list[Standing]:
+        """The newest first, after those with exactly this barcode."""
+        await self._look_up(text)
+        wanted = text.lower()
+        matches = (entry for entry in self.tasks.table.entries() if wanted in entry.task.id.lower())
+        found = heapq.nlargest(limit, matches, key=lambda entry: (entry.task.id == text, entry.saved))
+        return [self._standing(entry) for entry in found]
+
+    async def story(self, task: str, t: float) -> Story | None:
+        entry = self.tasks.table.get(task)
+        return None if entry is None else Story(self._standing(entry), list(steps_of(entry)))
+
+    async def _look_up(self, barcode: str) -> None:
+        """A station that is down streams no outcomes, so the table may lack its tasks that have ended."""
+        answering = self.answering
+        down = [induct for induct in self._client.inducts if induct not in answering]
+        last, at = self._looked_up
+        if down and is_barcode(barcode) and (barcode != last or self._now() > at + _LOOK_UP_AGAIN_S):
+            self._looked_up = barcode, self._now()
+            await asyncio.to_thread(self.tasks.look_up, barcode, down, answering)
+
+    def _standing(self, entry: Entry) -> Standing:
+        task, cutoff_in_s = entry.task, _cutoff_in_s(entry)
+        return Standing(
+            id=task.uid,
+            barcode=task.id,
+            attempt=task.attempt,
+            state=task.state,
+            induct=task.induct,
+            eject=task.eject,
+            robot=task.robot,
+            overdue=task.overdue,
+            last_seen=task.last_seen,
+            reason=task.reason,
+            cutoff_in_s=None if cutoff_in_s == inf else round(cutoff_in_s),
+            note=self._provenance(entry),
+        )
+
+    def _provenance(self, entry: Entry) -> str:
+        induct = entry.task.induct
+        if not entry.task.ended and _STALE_S < (unread_s := self._unread_s(induct)) < inf:
+            return f"No station answers for {induct}. This is {duration_in_words(unread_s)} old."
+        return "" if induct in self.answering else f"{induct} is down. This is from a mirror of its ledger."
+
+    def _unread_s(self, induct: str) -> float:
+        return self._now() - self.tasks.read_at.get(induct, -inf)
+
+    def _now(self) -> float:
+        return self._origin + time.monotonic()
+
+
+def _cutoff_in_s(entry: Entry) -> float:
+    task = entry.task
+    return inf if task.ended or task.cutoff is None else task.cutoff.timestamp() - time.time()
+
+
+def _repeat(chore: Callable[[], None], stopped: threading.Event) -> None:
+    while not stopped.is_set():
+        began = time.monotonic()
+        try:
+            chore()
+        except Exception:  # the page says that its news is old, and the next round may succeed
+            if threading.main_thread().is_alive():
+                log.exception("a round of questions to the stations failed")
+        stopped.wait(max(_ROUND_S / 4, began + _ROUND_S - time.monotonic()))

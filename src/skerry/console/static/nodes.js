@@ -1,0 +1,91 @@
+// The induct stations by name, the list of what is wrong, and the card of the node that was chosen.
+
+import { $, duration, element, list, operate } from "./page.js";
+
+const DOWN = { crash: "crashed", pause: "paused", flat: "flat battery", silent: "silent" };
+const ACTIVITIES = { handling: "loading or unloading", estopped: "under an emergency stop", flat: "", drained: "parked" };
+
+export class Nodes {
+  constructor(plan, floor) {
+    Object.assign(this, { plan, floor });
+    const numbered = (names) => new Map(names.map((name, number) => [name, number]));
+    this.robots = numbered(plan.robots);
+    this.inducts = numbered(Object.keys(plan.inducts));
+    this.ejects = numbered(Object.keys(plan.ejects));
+    // These buttons are made once and then changed, since one that is replaced under the pointer loses clicks.
+    this.chips = [...this.inducts.keys()].map((name) =>
+      element("button", { onclick: () => this.choose(name) }, element("span", {}, name), element("span", {})),
+    );
+    $("stations").replaceChildren(...this.chips.map((chip) => element("li", {}, chip)));
+    $("unchoose").addEventListener("click", () => this.choose(null));
+    $("by-charge").addEventListener("change", () => (floor.colourByCharge = $("by-charge").checked));
+    $("drain").addEventListener("click", () => {
+      const [node, on] = [floor.chosen, !this.frame.out_of_service.includes(floor.chosen)];
+      if (on && this.inducts.has(node) && !confirm(`Drain ${node}? It will take no new task.`)) return;
+      operate({ command: "drain", node, on });
+    });
+  }
+
+  has(name) {
+    return this.robots.has(name) || this.inducts.has(name) || this.ejects.has(name);
+  }
+
+  choose(name) {
+    this.floor.chosen = name;
+    $("crash").textContent = `Crash ${this.robots.has(name) ? name : "a robot"}`;
+    this.#showCard();
+  }
+
+  show(frame) {
+    this.frame = frame;
+    frame.stations.forEach(({ state, mood, detail }, number) => {
+      const [chip, queue] = [this.chips[number], frame.queues[number]];
+      Object.assign(chip, { className: mood, title: [state, detail].filter(Boolean).join(": ") });
+      chip.style.setProperty("--full", `${(100 * queue) / this.plan.queue}%`);
+      chip.lastChild.textContent = mood === "good" || mood === "warn" ? queue : state;
+    });
+    $("alerts-count").textContent = frame.alerts.length || "";
+    // Only the nodes decide when the list is made anew. Their texts hold ages, and change all the time.
+    list($("alerts"), frame.alerts.map(({ node, severe }) => [node, severe]), ([node, severe]) => {
+      const properties = { className: severe ? "severe" : "mild", onclick: () => this.choose(node) };
+      const spans = [element("span", {}, node), " ", element("span", { className: "faint" })];
+      return element("li", {}, element("button", properties, ...spans));
+    });
+    $("alerts").querySelectorAll(".faint").forEach((span, number) => (span.textContent = frame.alerts[number].text));
+    this.#showCard();
+  }
+
+  /** What is known of a node, in short phrases, the most telling first. */
+  facts(name) {
+    const { frame } = this;
+    if (!frame) return [];
+    const outOfService = frame.out_of_service.includes(name) && (this.ejects.has(name) ? "closed" : "drained");
+    const heard = (age) => age != null && (age < 0 ? "not heard yet" : `heard ${duration(age)} ago`);
+    const place = (cell) => cell >= 0 && `at x=${cell % this.floor.columns}, y=${Math.floor(cell / this.floor.columns)}`;
+    if (this.inducts.has(name)) {
+      const number = this.inducts.get(name);
+      const { state, detail } = frame.stations[number];
+      return [state, `${frame.queues[number]} of ${this.plan.queue} waiting`, place(this.plan.inducts[name]), detail].filter(Boolean);
+    }
+    const trouble = [DOWN[frame.down[name]], outOfService].filter(Boolean);
+    if (this.ejects.has(name)) {
+      const age = frame.eject_ages_s[this.ejects.get(name)];
+      return [trouble.join(", "), heard(age), place(this.plan.ejects[name])].filter(Boolean);
+    }
+    const robot = this.robots.get(name);
+    const [activity, charge, cell] = [frame.activities[robot], frame.charges[robot], frame.cells[robot]];
+    const doing = [...trouble, ACTIVITIES[activity] ?? activity, cell >= 0 && (frame.loaded[robot] ? "loaded" : "empty")];
+    const facts = [doing.filter(Boolean).join(", "), charge >= 0 && `${charge}% charge`, heard(frame.ages_s[robot]), place(cell)];
+    return facts.filter(Boolean);
+  }
+
+  #showCard() {
+    const name = this.floor.chosen;
+    $("node").hidden = !name;
+    if (!name || !this.frame) return;
+    $("node-name").textContent = name;
+    $("drain").hidden = this.plan.mode !== "site" || this.ejects.has(name);
+    $("drain").textContent = this.frame.out_of_service.includes(name) ? "Put back in service" : "Drain";
+    list($("node-facts"), this.facts(name), (fact) => element("li", {}, fact));
+  }
+}

@@ -1,0 +1,95 @@
+// Small words for the page and for its server. Text from the fleet only ever becomes text, never markup.
+
+export const $ = (id) => document.getElementById(id);
+
+export function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
+}
+
+const PATIENCE_MS = 20_000;
+const SAID_MS = 15_000;
+const shown = new WeakMap();
+
+/** Fills a list, unless it shows these items already: a list that is replaced under the pointer loses clicks. */
+export function list(parent, items, render) {
+  const key = JSON.stringify(items);
+  if (shown.get(parent) === key) return;
+  shown.set(parent, key);
+  parent.replaceChildren(...items.map(render));
+}
+
+export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+export const count = (number) => Math.round(number).toLocaleString("en");
+export const seconds = (s) => (s == null ? "–" : `${s.toFixed(s < 100 ? 1 : 0)} s`);
+
+export function duration(s) {
+  if (s < 120) return `${Math.round(s)} s`;
+  return s < 7200 ? `${Math.round(s / 60)} min` : `${Math.round(s / 3600)} h`;
+}
+
+/** A site's times are Unix times, shown as the time of day. A run's are counted from its start. */
+export function clock(t, decimals = 0) {
+  if (document.body.classList.contains("site")) return new Date(1000 * t).toLocaleTimeString("en-GB");
+  const whole = Math.floor(Math.max(0, t) * 10 ** decimals) / 10 ** decimals;
+  return `${Math.floor(whole / 60)}:${(whole % 60).toFixed(decimals).padStart(decimals ? 3 + decimals : 2, "0")}`;
+}
+
+export async function ask(path, query = {}, options = {}) {
+  const given = Object.entries(query).filter(([, value]) => value != null);
+  const token = $("token").value.replace(/[^!-~]/g, "");
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const answer = await fetch(`api/${path}?${new URLSearchParams(given)}`, {
+    headers,
+    signal: AbortSignal.timeout(PATIENCE_MS),
+    ...options,
+  });
+  const body = await answer.json();
+  if (!answer.ok) throw Object.assign(new Error(body.detail), { status: answer.status });
+  return body;
+}
+
+/** The token comes from its field, or from the link that a command printed (#token=...). The tab keeps it. */
+export function keepToken() {
+  const linked = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (linked) {
+    sessionStorage.token = linked;
+    history.replaceState(null, "", location.pathname);
+  }
+  $("token").value = sessionStorage.token ?? "";
+  $("token").addEventListener("input", () => (sessionStorage.token = $("token").value));
+}
+
+let unsay;
+
+/** Carries out a command, and shows for a while the words that it returns, or why it failed. */
+export async function attempt(command) {
+  let said;
+  try {
+    said = { textContent: await command(), className: "" };
+  } catch (error) {
+    const textContent = error.status === 401 ? "That needs the fleet's token. Enter it above." : error.message;
+    said = { textContent, className: "error" };
+  }
+  Object.assign($("said"), said);
+  clearTimeout(unsay);
+  unsay = setTimeout(() => ($("said").textContent = ""), SAID_MS);
+}
+
+export const send = (method, path, body) => ask(path, {}, { method, body: JSON.stringify(body) });
+export const operate = (command) => attempt(async () => (await send("POST", "commands", command)).detail);
+
+/** Does a chore again and again while the page is in sight, whether or not the server answered. */
+export async function keepOn(chore, gapMs) {
+  for (;;) {
+    try {
+      if (document.hidden) await sleep(500);
+      else await chore();
+    } catch (error) {
+      console.warn(error);
+      await sleep(1000);
+    }
+    await sleep(gapMs);
+  }
+}

@@ -1,0 +1,94 @@
+// The side panel's parcels: the search, one parcel's story with its commands, and the parcels in trouble.
+
+import { $, ask, clock, duration, element, list, operate } from "./page.js";
+
+const words = (text) => text.replaceAll("_", " ");
+const title = ({ id, barcode, attempt }) => (barcode ? barcode + (attempt > 1 ? ` (attempt ${attempt})` : "") : id);
+const cutoff = (s) => (s < 0 ? `cutoff missed by ${duration(-s)}` : `cutoff in ${duration(s)}`);
+
+export class Parcels {
+  #followed = null;
+  #standing = null;
+
+  /** `time()` gives the time on show, or null for now. */
+  constructor(plan, floor, nodes, time) {
+    Object.assign(this, { plan, floor, time });
+    $("search").addEventListener("input", () => {
+      if (nodes.has($("search").value.trim())) nodes.choose($("search").value.trim());
+      this.follow(null).catch(console.warn);
+    });
+    $("search").addEventListener("keydown", async ({ key }) => {
+      if (key === "Enter") this.follow((await this.#search())[0]?.id ?? null);
+    });
+    $("close").addEventListener("click", () => this.follow(null));
+    $("eject-names").replaceChildren(...Object.keys(plan.ejects).map((value) => element("option", { value })));
+    const which = () => (({ barcode, induct, attempt }) => ({ barcode, induct, attempt }))(this.#standing);
+    $("cancel").addEventListener("click", () => {
+      const task = which();
+      if (confirm(`Cancel ${title(this.#standing)} at ${task.induct}? There is no undo.`)) operate({ command: "cancel", ...task });
+    });
+    $("parcel-commands").addEventListener("submit", (event) => {
+      event.preventDefault();
+      operate({ command: "redirect", ...which(), eject: $("to").value.trim() });
+    });
+  }
+
+  follow(id) {
+    this.#followed = id;
+    return this.refresh();
+  }
+
+  async refresh() {
+    const [id, text, t] = [this.#followed, $("search").value, this.time()];
+    const unlessForgotten = (error) => (error.status === 404 ? null : Promise.reject(error));
+    const story = id == null ? null : await ask("parcel", { id, t }).catch(unlessForgotten);
+    const found = story ? [] : await this.#search();
+    if (id !== this.#followed || text !== $("search").value) return; // overtaken by the visitor
+    $("story").hidden = !story;
+    $("found").hidden = !!story;
+    this.floor.followed = this.#standing = story?.standing;
+    if (!story) return this.#list($("found"), found, (parcel) => `${parcel.induct}, ${words(parcel.state)}`);
+
+    const { state, overdue, reason, induct, eject, robot, cutoff_in_s: cutoffIn, note } = story.standing;
+    $("story-id").textContent = title(story.standing);
+    $("state").textContent = overdue ? "overdue" : words(state) + (reason ? `: ${words(reason)}` : "");
+    $("state").className = overdue ? "overdue" : state;
+    const route = [eject && `${induct} to ${eject}`, robot, cutoffIn != null && cutoff(cutoffIn)];
+    $("route").textContent = route.filter(Boolean).join(" · ");
+    $("note").textContent = note;
+    $("parcel-commands").hidden = this.plan.mode !== "site" || !["waiting", "claimed"].includes(state);
+    const steps = story.steps.map((step) => ({ ...step, later: t != null && step.t > t }));
+    list($("steps"), steps, (step) => {
+      const time = element("time", { className: "faint" }, clock(step.t, 1));
+      return element("li", { className: step.later ? "later" : "" }, time, step.text);
+    });
+  }
+
+  showTroubles(troubles, silent) {
+    this.floor.troubles = troubles;
+    const kindOf = (parcel) => (parcel.state === "undeliverable" ? "undeliverable" : parcel.overdue ? "overdue" : "urgent");
+    for (const kind of ["overdue", "urgent", "undeliverable"]) {
+      const parcels = troubles.filter((parcel) => kindOf(parcel) === kind);
+      $(`${kind}-count`).textContent = parcels.length || "";
+      this.#list($(kind), parcels, ({ state, robot, induct, last_seen: place, reason, cutoff_in_s: cutoffIn }) => {
+        if (kind === "urgent") return `${words(state)}; ${cutoff(cutoffIn)}`;
+        const where = `${robot ?? induct}${place ? ` at ${place.x}, ${place.y}` : ""}`;
+        return reason ? `${words(reason)}; ${where}` : where;
+      });
+    }
+    const some = silent.slice(0, 5).join(", ") + (silent.length > 5 ? ` and ${silent.length - 5} more` : "");
+    $("silent").textContent = silent.length ? `No news of the parcels of ${some}.` : "";
+  }
+
+  async #search() {
+    return (await ask("parcels", { search: $("search").value.trim(), t: this.time() })).found;
+  }
+
+  #list(parent, parcels, describe) {
+    list(parent, parcels.map((parcel) => [parcel.id, title(parcel)]), ([id, text]) => {
+      const spans = [element("span", {}, text), element("span", { className: "faint" })];
+      return element("li", {}, element("button", { onclick: () => this.follow(id) }, ...spans));
+    });
+    parent.querySelectorAll(".faint").forEach((span, number) => (span.textContent = describe(parcels[number])));
+  }
+}
