@@ -1,40 +1,26 @@
 """The page itself, in headless Chromium."""
 
-import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, expect
 
 from skerry.history import events, read_history
+from tests.console.browser import chromium_page
 from tests.harness.corner import PATIENCE_S, Command, eventually, scenario_in
 
 pytestmark = pytest.mark.full
 
-_OFFLINE = [
-    "--disable-gpu",
-    "--disable-quic",
-    "--disable-background-networking",
-    "--disable-component-update",
-]
 _NO_FADES = "[radio]\nfade_share = 0.0\n"
 
 
 @pytest.fixture
 def page() -> Iterator[Page]:
-    chromium = shutil.which("chromium") or shutil.which("chromium-browser")
-    assert chromium, "these tests need chromium on PATH"
-    expect.set_options(timeout=1000 * PATIENCE_S)
-    with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=chromium, args=_OFFLINE).new_page()
-        errors: list[object] = []
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("request", lambda request: "//127.0.0.1:" in request.url or errors.append(request.url))
+    with chromium_page(PATIENCE_S) as page:
         yield page
-        assert not errors
 
 
 def islands(page: Page) -> list[int]:

@@ -54,7 +54,7 @@ def duration_in_words(seconds: float) -> str:
 def _of_station(station: Station) -> Iterator[Problem]:
     name = station.name
     if station.down:
-        yield Problem(Trouble.STATION_DOWN, name, f"is down ({station.detail})")
+        yield Problem(Trouble.STATION_DOWN, name, f"is down: {station.detail.replace(f' from {name}', '')}")
     if station.down or station.phase == "retired":
         return
     if not station.ready and not station.drained:

@@ -19,7 +19,7 @@ from operator import itemgetter
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from skerry.client import Client, HubStatus
+from skerry.client import Client, HubStatus, Place
 from skerry.client.problems import duration_in_words
 from skerry.client.survey import Survey
 from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of
@@ -47,6 +47,7 @@ class SiteView:
         self.survey = Survey(client, self._now)
         self.tasks = TaskWatch(client, self._now)
         self._status = HubStatus([], [], [], [])
+        self._carried_to: dict[str | None, Place | None] = {}  # where each loaded robot was last seen
         self._layout: Layout | None = None
         self._frames: list[tuple[float, bytes]] = []  # replaced whole, so that readers need no lock
         self._looked_up = ("", -inf)
@@ -63,6 +64,7 @@ class SiteView:
         self._client.reload()
         self.survey.ask_all()
         self._status = status = self.survey.status()
+        self._carried_to = {robot.name: robot.place for robot in status.robots if robot.loaded}
         if (floor := self.survey.floor) is None:
             return
         for station in status.stations:
@@ -118,10 +120,14 @@ class SiteView:
         return Status(troubles=[self._standing(entry) for entry in troubles], silent=silent)
 
     async def search(self, text: str, t: float, limit: int) -> list[Standing]:
-        """The newest first, after those with exactly this barcode."""
+        """The newest first, after those with exactly this barcode. A node's name finds its parcels."""
         await self._look_up(text)
         wanted = text.lower()
-        matches = (entry for entry in self.tasks.table.entries() if wanted in entry.task.id.lower())
+        matches = (
+            entry
+            for entry in self.tasks.table.entries()
+            if wanted in entry.task.id.lower() or text in (entry.task.robot, entry.task.induct, entry.task.eject)
+        )
         found = heapq.nlargest(limit, matches, key=lambda entry: (entry.task.id == text, entry.saved))
         return [self._standing(entry) for entry in found]
 
@@ -149,7 +155,7 @@ class SiteView:
             eject=task.eject,
             robot=task.robot,
             overdue=task.overdue,
-            last_seen=task.last_seen,
+            last_seen=self._carried_to.get(task.robot, task.last_seen) if task.overdue else task.last_seen,
             reason=task.reason,
             cutoff_in_s=None if cutoff_in_s == inf else round(cutoff_in_s),
             note=self._provenance(entry),

@@ -11,7 +11,7 @@ const CHARGING = "#4cd7a0";
 const OLD_NEWS = "#4d6280";
 const OLD_NEWS_S = 20;
 const LOW_PERCENT = 5;
-const NAMES_FROM_PX = 14; // when a cell is this wide, every node is labelled
+const NAMES_FROM_PX = 14; // when a cell is this wide, robots and eject stations are labelled
 const MARGIN_PX = 26;
 const TURN = 2 * Math.PI;
 const GOLDEN_ANGLE = 2.4;
@@ -145,7 +145,7 @@ export class Floor {
     if (frame.down[name] || this.outOfService.has(name)) return NO_ISLAND;
     if (this.colourByCharge && charge >= 0) return chargeColour(charge);
     if (frame.activities[robot] === "charging") return CHARGING;
-    if (charge >= 0 && charge < LOW_PERCENT) return QUEUE;
+    if (charge >= 0 && charge < LOW_PERCENT) return BAD;
     if (this.plan.mode === "site") return frame.ages_s[robot] > OLD_NEWS_S ? OLD_NEWS : ISLANDS[0];
     return this.colours[frame.islands[robot]] ?? NO_ISLAND;
   }
@@ -240,9 +240,15 @@ export class Floor {
     pen.font = "11px system-ui, sans-serif";
     pen.textAlign = "center";
     pen.fillStyle = "#8a97ab";
+    // A label is left out where it would run into another, or into an induct station's crowd.
+    const taken = Object.keys(this.plan.inducts).map((name) => [...this.#find(name), 45, 42]);
     const label = (name, text, below) => {
-      const [x, y] = this.#find(name);
-      if (x > 0 && y > 0 && x < canvas.clientWidth && y < canvas.clientHeight) pen.fillText(text, x, y + below * (radius + 8));
+      const [x, nodeY] = this.#find(name);
+      const [y, reach] = [nodeY + below * (radius + 8), pen.measureText(text).width / 2];
+      if (!(x > 0 && y > 0 && x < canvas.clientWidth && y < canvas.clientHeight)) return;
+      if (taken.some(([tx, ty, across, down]) => Math.abs(x - tx) < across + reach && Math.abs(y - ty) < down)) return;
+      taken.push([x, y, reach + 3, 12]);
+      pen.fillText(text, x, y);
     };
     for (const name of Object.keys(this.plan.ejects)) label(name, name.split("-")[1], 1);
     this.plan.robots.forEach((name, robot) => {

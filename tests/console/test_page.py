@@ -1,0 +1,83 @@
+"""`skerry console` in headless Chromium, on a site of real processes with no emulator."""
+
+import re
+import signal
+import time
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from playwright.sync_api import expect
+
+from skerry.client import Client
+from tests.console.browser import chromium_page
+from tests.site.bench import SKERRY, bench, eventually
+
+pytestmark = pytest.mark.full
+
+SHOWN_WITHIN_S = 60
+
+
+def follow(page, barcode):
+    page.fill("#search", barcode)
+    page.locator("#found").get_by_role("button", name=barcode).click()
+    expect(page.locator("#story-id")).to_have_text(barcode)
+
+
+def test_an_operator_sees_the_dead_follows_a_parcel_and_gives_commands(tmp_path):
+    with bench(tmp_path, inducts=3, ejects=2, robots=2) as site, chromium_page(90) as page:
+        hub = Client(site.folder, patience_s=90)
+        site.spawn("console", [*SKERRY, "console", str(site.folder), "--port", "0"])
+        page.goto(eventually(lambda: re.search(r"Console: (\S+)", site.log("console")))[1])
+        expect(page.locator("#about")).to_contain_text("no station has answered yet")
+        site.start(*site.names)
+        expect(page.locator("#news")).to_contain_text("3 of 3 induct stations answer")
+        eventually(lambda: all(node.age_s is not None for node in [*hub.status().robots, *hub.status().ejects]))
+        expect(page.locator("#working")).to_have_text("2")
+
+        site.kill("robot-1", "eject-1")
+        killed_at = time.monotonic()
+
+        # Meanwhile, the commands. With its one living robot drained, parcels stay on their belts.
+        page.on("dialog", lambda dialog: dialog.accept())
+        page.fill("#search", "robot-0")
+        page.click("#drain")
+        expect(page.locator("#said")).to_contain_text("needs the fleet's token")
+        page.fill("#token", site.token)
+        page.click("#drain")
+        expect(page.locator("#node-facts")).to_contain_text("drained")
+        eventually(lambda: hub.status().robots[0].activity == "drained")
+        hub.submit("<b>1</b>", "induct-0", "eject-0", cutoff=datetime.now(UTC) + timedelta(minutes=4))
+        hub.submit("second", "induct-0", "eject-1")
+        expect(page.locator("#urgent")).to_contain_text("<b>1</b>")
+        follow(page, "<b>1</b>")
+        page.click("#cancel")
+        expect(page.locator("#state")).to_have_text("cancelled")
+        follow(page, "second")
+        page.fill("#to", "eject-0")
+        page.click("#redirect")
+        expect(page.locator("#route")).to_contain_text("induct-0 to eject-0")
+        assert hub.task("second", "induct-0").eject == "eject-0"
+
+        for node in ("robot-1", "eject-1"):
+            left_ms = max(1, 1000 * (killed_at + SHOWN_WITHIN_S - time.monotonic()))
+            expect(page.locator("#alerts")).to_contain_text(f"{node} is silent", timeout=left_ms)
+        expect(page.locator("#alerts li")).to_have_count(2)
+
+        # The parcel is picked up, its station dies, and only then can it be unloaded.
+        site.running["eject-0"].send_signal(signal.SIGSTOP)
+        page.get_by_role("button", name="Put back in service").click()
+        expect(page.locator("#state")).to_have_text("picked up")
+        eventually(lambda: hub.ask("induct-1", "GET", "/v1/tasks/second").body.get("state") == "picked_up")
+        site.kill("induct-0")
+        expect(page.locator("#note")).to_contain_text("induct-0 is down")
+        expect(page.locator("#stations .bad")).to_contain_text("induct-0")
+        site.running["eject-0"].send_signal(signal.SIGCONT)
+        expect(page.locator("#state")).to_have_text("delivered")
+        expect(page.locator("#steps")).to_contain_text("picked up by robot-0")
+        expect(page.locator("#delivered")).to_contain_text("1 delivered")
+
+        site.kill("induct-1", "induct-2")
+        expect(page.locator("#news")).to_contain_text("No news for")
+        expect(page.locator("#state")).to_have_text("delivered")
+        site.kill("console")
+        expect(page.locator("#about")).to_contain_text("no answer from the console")
