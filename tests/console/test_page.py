@@ -31,7 +31,9 @@ def test_an_operator_sees_the_dead_follows_a_parcel_and_gives_commands(tmp_path)
         expect(page.locator("#about")).to_contain_text("no station has answered yet")
         site.start(*site.names)
         expect(page.locator("#news")).to_contain_text("3 of 3 induct stations answer")
-        eventually(lambda: all(node.age_s is not None for node in [*hub.status().robots, *hub.status().ejects]))
+        eventually(
+            lambda: all(node.age_s is not None for node in [*hub.status().robots, *hub.status().ejects])
+        )
         expect(page.locator("#working")).to_have_text("2")
 
         site.kill("robot-1", "eject-1")

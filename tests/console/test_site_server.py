@@ -45,7 +45,10 @@ def test_a_console_that_starts_while_a_station_is_down_finds_its_parcels(tmp_pat
             answers = [console.get("floor", headers=afar | token).status_code for token in ({}, wrong, right)]
             assert answers == [401, 401, 200]
         cancel = {"command": "cancel", "barcode": "twin", "induct": "induct-1", "attempt": 1}
-        assert [console.post("commands", json=cancel, headers=h).status_code for h in ({}, wrong)] == [401, 401]
+        assert [console.post("commands", json=cancel, headers=h).status_code for h in ({}, wrong)] == [
+            401,
+            401,
+        ]
         for bad in ({"command": "drain", "node": "eject-0", "on": True}, cancel | {"induct": "x"}, []):
             assert console.post("commands", json=bad, headers=right).status_code == 422
         assert hub.task("twin", "induct-1").state == "waiting"

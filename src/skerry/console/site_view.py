@@ -126,7 +126,8 @@ class SiteView:
         matches = (
             entry
             for entry in self.tasks.table.entries()
-            if wanted in entry.task.id.lower() or text in (entry.task.robot, entry.task.induct, entry.task.eject)
+            if wanted in entry.task.id.lower()
+            or text in (entry.task.robot, entry.task.induct, entry.task.eject)
         )
         found = heapq.nlargest(limit, matches, key=lambda entry: (entry.task.id == text, entry.saved))
         return [self._standing(entry) for entry in found]
