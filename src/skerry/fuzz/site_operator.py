@@ -366,3 +366,4 @@ class SiteOperator:
         self.counts[
             f"site operator: {what}" + ("" if node is None else f": {kind_of(node).name.lower()}")
         ] += 1
+        self._simulation.writer.write(events.Note(self._stations()[0] if node is None else node, what, {}))
