@@ -130,7 +130,7 @@ def test_a_belt_hands_a_parcel_over_once_across_restarts(memory):
 def test_an_incarnation_that_ends_for_a_new_plan_first_takes_the_parcel_that_it_held_still_for(memory):
     rig = Rig(memory)
     with bind_udp(("127.0.0.1", 0)) as robot, bind_udp(("127.0.0.1", 0)) as station:
-        dock = CarrierDock(robot, rig.setting, {INDUCT: station.getsockname()}, rig.carrier)
+        dock = CarrierDock(robot, rig.setting, {INDUCT: station.getsockname()}, rig.carrier, b"stamp")
         hold = rig.carrier.on_signal(LOAD).hold
         station.sendto(
             seal(Go(b"2", hold, LABEL), replace(rig.setting, me=INDUCT), ROBOT), robot.getsockname()
@@ -153,3 +153,14 @@ def test_sigterm_waits_for_a_transfer():
     """
     done = subprocess.run([sys.executable, "-c", program], env=ENV, capture_output=True, check=False)
     assert (done.stdout, done.returncode) == (b"transferred\n", -signal.SIGTERM)
+
+
+def test_a_robot_whose_station_has_another_address_by_now_asks_the_others_for_their_plan(memory):
+    rig = Rig(memory)
+    with bind_udp(("127.0.0.1", 0)) as robot, bind_udp(("127.0.0.1", 0)) as other:
+        docks = {INDUCT: ("127.0.0.1", 9), EJECT: other.getsockname()}
+        dock = CarrierDock(robot, rig.setting, docks, rig.carrier, b"stamp")
+        for _ in range(60):
+            dock.send(INDUCT, b"ready")
+        other.settimeout(60)
+        assert other.recv(100) == b"stamp"

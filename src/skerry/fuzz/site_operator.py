@@ -123,12 +123,12 @@ class SiteOperator:
             if patience and self._has_parcels(node):
                 self._later(1, partial(remove, patience - 1))
             elif self._can_spare(node):
+                if kind is Kind.INDUCT:  # removal retires it
+                    simulation.client.retire(node, self._now)
                 if careful and simulation.physics.health.running(node):
                     simulation.strike(FaultSpec(kind="crash"), [node])
                 del self._nodes[node]
                 self._outage("removed", [node], None)
-                if kind is Kind.INDUCT:
-                    simulation.client.retire(node, simulation.timeline.now)
                 self._apply()
                 self._count("remove carefully" if careful else "remove carelessly", node)
 

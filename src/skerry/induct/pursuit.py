@@ -12,6 +12,7 @@ too when the eject station is gone. Parcels still on the belt for it are then di
 
 from collections.abc import Callable, Container
 from dataclasses import dataclass
+from functools import partial
 from math import inf
 
 from msgspec.structs import replace
@@ -218,11 +219,14 @@ class Pursuit:
 
     def _drive_s(self, row: Row) -> float:
         floor = self._setting.floor
-        if not floor.knows(row.eject):
+        if not floor.has(row.eject):
             return 0.0
         speeds = (other.speed_m_s for other in self._ledger.rows.values() if other.speed_m_s)
         speed_m_s = row.speed_m_s or min(speeds, default=self._rules.slow_m_s)
-        return self._setting.travel.induct_s(floor.cell_of(row.eject), self._ledger.owner, speed_m_s)
+        trip_s = partial(self._setting.travel.induct_s, floor.cell_of(row.eject), speed_m_s=speed_m_s)
+        # The floor has no distances for a station that has been removed, so allow for a long way.
+        owner = self._ledger.owner
+        return trip_s(owner) if floor.has(owner) else 2 * max(map(trip_s, floor.induct_ids))
 
     def _trail(self, drive_s: float, now: float) -> _Trail:
         rules = self._rules

@@ -68,6 +68,7 @@ class PlanExchange:
     def __init__(self, me: NodeId, signed: SignedPlan, recorder: Recorder, random: Random) -> None:
         self.binding = bytes([PROTOCOL]) + signed.digest
         self.has = signed.plan.has
+        self.stamp = encode(stamp_of(signed, me, is_reply=False))
         self._me = me
         self._signed = signed
         self._recorder = recorder
@@ -124,7 +125,7 @@ class PlanExchange:
         if now >= self._stamp_at and not self._fetched:
             self._stamped_at, self._stamp_at = now, now + self._stamp_gap_s * self._random.uniform(0.5, 1.5)
             self._stamp_gap_s = min(1.5 * self._stamp_gap_s, _STAMP_GAP_MAX_S)
-            self._radio.send(encode(stamp_of(self._signed, self._me, is_reply=False)), urgent=False)
+            self._radio.send(self.stamp, urgent=False)
         if now >= self._broadcast_at:
             self._broadcast(self._radio, now)
         return others

@@ -124,10 +124,14 @@ class Deployment:
             self._carry(line, sender, to, plan.nodes[to].dock, message)
 
     def _carry(self, line: SimLine, sender: _Process, to: NodeId, address: str, message: bytes) -> None:
-        """To each copy of the node that listens at this address."""
-        if (process := self._processes.get(to)) and process.address == address:
+        """To each copy of the node that listens at this address. A dock link needs no addresses."""
+
+        def hears(process: _Process) -> bool:
+            return line.port == "dock" or process.address == address
+
+        if (process := self._processes.get(to)) and hears(process):
             line.carry(sender.node, to, self._datagram(line, sender, process, message))
-        if to in self._old_copies and (old := self._old_copies[to])[0].address == address:
+        if to in self._old_copies and hears((old := self._old_copies[to])[0]):
             physics, ends = self._simulation.physics, (sender.node, to)
             datagram = self._datagram(line, sender, old[0], message)
             if line.port == "wire" and all(map(physics.health.wired, ends)):

@@ -106,7 +106,10 @@ def launch_robot(path: Path) -> NoReturn:
                     log.warning("battery_unmanaged", extra={"why": why})
         carrier = Carrier(setting, chassis, memory, bell, monotonic)
         sock = opened.enter_context(bind_udp(config.docks[setting.me]))
-        dock, radio = CarrierDock(sock, setting, config.docks, carrier), _radio(config, node, opened)
+        dock, radio = (
+            CarrierDock(sock, setting, config.docks, carrier, config.exchange.stamp),
+            _radio(config, node, opened),
+        )
         opened.callback(dock.finish_transfer)
         log.info("started", extra={"plan_version": config.version})
         run_robot(

@@ -31,6 +31,7 @@ log = logging.getLogger(__name__)
 
 _REPORT_S = 0.5
 _KEY = "deck"
+_UNANSWERED_MAX = 3
 
 
 class Deck(Struct, frozen=True):
@@ -172,14 +173,25 @@ class Carrier:
 
 
 class CarrierDock(UdpInbox):
-    """The robot's end of the dock link. It also carries the interlock's signals to the carrier."""
+    """The robot's end of the dock link. It also carries the interlock's signals to the carrier.
+
+    Unlike a link that is short by physics, this one has addresses, and a station may have a newer one than
+    the robot's plan says. So a robot that gets no answer shows its plan's `stamp` to the other stations.
+    """
 
     def __init__(
-        self, sock: socket.socket, setting: Setting, docks: Mapping[NodeId, Address], carrier: Carrier
+        self,
+        sock: socket.socket,
+        setting: Setting,
+        docks: Mapping[NodeId, Address],
+        carrier: Carrier,
+        stamp: bytes,
     ) -> None:
         super().__init__(sock)
         self._setting = setting
         self._carrier = carrier
+        self._stamp = stamp
+        self._unanswered = 0
         self._stations = {
             setting.floor.cell_of(node): (node, address)
             for node, address in docks.items()
@@ -189,6 +201,9 @@ class CarrierDock(UdpInbox):
     def send(self, to: NodeId, message: bytes) -> None:
         if (station := self._station()) and station[0] == to:
             self._send(message, station[1])
+            self._unanswered += 1
+            if self._unanswered > _UNANSWERED_MAX:
+                self._send(self._stamp, secrets.choice(list(self._stations.values()))[1])
 
     def drain(self) -> list[bytes]:
         messages: list[bytes] = []
@@ -198,6 +213,7 @@ class CarrierDock(UdpInbox):
                 if datagram.startswith(MARK):
                     self._answer_signal(datagram, sender)
                 elif self._station():
+                    self._unanswered = 0
                     messages.append(self._answerable(datagram, sender))
         return messages
 
