@@ -3,6 +3,9 @@
 Tasks are dealt out by their names. A task whose machine is out of contact passes to the next that isn't,
 which submits it if it has no answer yet and else follows it. So the load does not ease off when a machine is
 lost. Submitting twice is safe, and `gather` keeps one record of it.
+
+A task that has its answer passes on only when its machine has been away for a while. Otherwise a busy machine
+that heard nobody for a moment would read every open task of the fleet from then on, and get busier still.
 """
 
 import copy
@@ -22,6 +25,7 @@ from skerry.world.facts import Admitted, Hit
 from skerry.world.load import Arrival, Load
 
 _AHEAD_S = 0.2
+_FOLLOW_AFTER_S = 2.0
 _NOT_SAVED = (Verdict.FULL, Verdict.INVALID, Verdict.CONFLICT)
 
 
@@ -54,6 +58,8 @@ class Shares:
         self._standings: dict[str, _Standing] = {}
         self._open: set[str] = set()
         self._present: Sequence[int] = ()
+        self._lately_present: Sequence[int] = ()
+        self._seen_s: dict[int, float] = {}
         nothing = copy.copy(load)
         nothing.arrivals = []
         self.client = Client(nothing, stage.mirrors, _Relay(self._now, self._record))
@@ -75,15 +81,17 @@ class Shares:
         dealt = []
         while self._coming and self._coming[0].at_s <= self._now() + _AHEAD_S:
             dealt.append(self._enter(self._coming.popleft()))
-        if present != self._present:
-            self._present, dealt = present, list(self._standings.values())
+        self._seen_s |= dict.fromkeys(present, now := self._now())
+        lately = sorted(machine for machine, seen_s in self._seen_s.items() if seen_s > now - _FOLLOW_AFTER_S)
+        if (present, lately) != (self._present, self._lately_present):
+            self._present, self._lately_present, dealt = present, lately, list(self._standings.values())
         for standing in dealt:
-            if not standing.over and self._falls_to_me(standing):
+            if not standing.over and self._falls_to_me(standing, lately if standing.answered else present):
                 self._take(standing)
 
     def read_all(self) -> None:
         for standing in self._standings.values():
-            if standing.saved and self._falls_to_me(standing):
+            if standing.saved and self._falls_to_me(standing, self._present):
                 self._take(standing)
         self.client.read_all(self._now())
 
@@ -108,7 +116,7 @@ class Shares:
         if is_news and not ours:
             standing.answered = True
             task, t = arrival.task, arrival.at_s
-            if not self._present or self._falls_to_me(standing):
+            if not self._present or self._falls_to_me(standing, self._present):
                 self._publish(events.Submit(task, arrival.induct, arrival.eject, outside=True, t=t))
                 self._publish(events.Ack(task, t=t))
                 self._take(standing)
@@ -139,9 +147,9 @@ class Shares:
             self._open.add(arrival.task)
         return self._standings[arrival.task]
 
-    def _falls_to_me(self, standing: _Standing) -> bool:
+    def _falls_to_me(self, standing: _Standing, present: Sequence[int]) -> bool:
         home = zlib.crc32(standing.arrival.task.encode()) % self._machines.count
-        return next((m for m in self._present if m >= home), self._present[0]) == self._machines.place
+        return next((m for m in present if m >= home), present[0]) == self._machines.place
 
     def _take(self, standing: _Standing) -> None:
         if standing.mine:

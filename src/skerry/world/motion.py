@@ -35,6 +35,8 @@ class Motion:
         """When each robot comes to a stand."""
         self._phases = [phases_of(trip, 0.0, 0.0) for trip in self.trips]
         self._changes_s = [[0.0]] * len(self.trips)  # when each phase but the first starts
+        self._last_cells = np.array(cast.start_cells, np.int32)
+        self._starts_s = np.zeros(len(self.trips))  # infinite for a trip that is halted
         self._rows = np.arange(len(self.trips))
         # Each way ends with its last cell twice, so that there is always a next cell.
         self._ways = np.repeat(np.array(cast.start_cells, np.int32)[:, None], 2, axis=1)
@@ -48,6 +50,8 @@ class Motion:
         self._phases[robot] = phases = phases_of(trip, self._accel, self._turn_s)
         self._changes_s[robot] = [phase.start_s for phase in phases[1:]]
         self.ends_s[robot] = phases[-1].start_s
+        self._last_cells[robot] = way[-1]
+        self._starts_s[robot] = trip.t if trip.steps_s or not steps else math.inf
         if steps + 2 > self._ways.shape[1]:
             self._ways = np.pad(self._ways, ((0, 0), (0, steps)))
         self._ways[robot, : steps + 2] = [*way, way[-1]]
@@ -67,6 +71,12 @@ class Motion:
         """None while it drives, and if an emergency stop caught it between two cells."""
         done = self.done(robot, now)
         return None if self.moving(robot, now) or done % 1 else self.ways[robot][int(done)]
+
+    def standing_on(self, cell: Cell, now: float) -> list[NodeId]:
+        """In the order of their numbers."""
+        # Only a robot at the end of its way, or one that is yet to set out, can be standing.
+        maybe = np.flatnonzero((self._last_cells == cell) | (self._starts_s > now)).tolist()
+        return [robot for robot in maybe if self.stands_on(robot, now) == cell]
 
     def positions(self, now: float) -> tuple[NDArray[np.float64], NDArray[np.int32]]:
         """Every robot's x and y, in cells (two rows), and its cell."""

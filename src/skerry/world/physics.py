@@ -321,7 +321,7 @@ class Physics:
     def _in_dock(self, station: NodeId, now: float) -> list[NodeId]:
         """With no swap time."""
         busy, cell = self._busy(station, now), self._cells[station]
-        line = [r for r in self.cast.robots if r not in busy and self.motion.stands_on(r, now) == cell]
+        line = [robot for robot in self.motion.standing_on(cell, now) if robot not in busy]
         return [*busy, *sorted(line, key=self.motion.ends_s.__getitem__)][
             : max(self._berths[station], len(busy))
         ]

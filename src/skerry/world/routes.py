@@ -51,18 +51,27 @@ def route(floor: Floor, origin: Cell, goal: Cell) -> bytes:
     box = _box(floor, origin, goal)
     (x, y), (goal_x, goal_y) = floor.xy(origin), floor.xy(goal)
     across, down = goal_x - x, goal_y - y
-    moves = bytearray()
-    for left in range(box.steps.item(y - box.top, x - box.left) - 1, -1, -1):
-        options = [
-            (abs((goal_x - x - dx) * down - (goal_y - y - dy) * across), move)
-            for move, (dx, dy) in enumerate(_STEPS)
-            if box.leads_on(x + dx, y + dy, left)
-        ]
-        if not options:
+    x, y = x - box.left, y - box.top
+    (height, width), steps = box.steps.shape, box.steps.data
+    # `aside` is in proportion to the distance from the straight line, and each move adds a constant to it.
+    options = [(move, dx, dy, dy * across - dx * down) for move, (dx, dy) in enumerate(_STEPS)]
+    moves, aside = bytearray(), 0
+    for left in range(steps[y, x] - 1, -1, -1):
+        best = None
+        for option in options:
+            _, dx, dy, change = option
+            if (
+                (best is None or abs(aside + change) < abs(aside + best[3]))
+                and 0 <= x + dx < width
+                and 0 <= y + dy < height
+                and steps[y + dy, x + dx] == left
+            ):
+                best = option
+        if best is None:
             return b""
-        move = min(options)[1]
+        move, dx, dy, change = best
         moves.append(move)
-        x, y = x + _STEPS[move][0], y + _STEPS[move][1]
+        x, y, aside = x + dx, y + dy, aside + change
     return bytes(moves)
 
 
