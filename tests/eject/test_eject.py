@@ -74,3 +74,18 @@ def test_a_receipt_outlasts_a_restart_and_is_pruned_once_it_is_filed() -> None:
     hall.run(901)
     assert (len(hall.nodes[EJECT]._book), list(hall.fittings[EJECT].table)) == (0, ["lives"])
     assert hall.nodes[EJECT].step(0.0, ()) == hall.nodes[EJECT]._telemetry._send_at  # its only timer
+
+
+def test_the_note_of_an_unused_clearance_outlasts_a_long_emergency_stop() -> None:
+    """Found by the fuzzer: it was pruned before the ledger asked, which made a certain loss `unconfirmed`."""
+    hall = Hall(give_up_s=1500)
+    hall.fittings[EJECT].busy_until = 30
+    hall.submit("p")
+    hall.run(16)
+    hall.crash(0)
+    hall.run(5)
+    hall.restart(EJECT)
+    hall.run(1550)
+    assert hall.outcome("p") == "carrier_lost"
+    hall.run(1000)
+    assert len(hall.nodes[EJECT]._book) == 0

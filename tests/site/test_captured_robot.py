@@ -15,6 +15,7 @@ import pytest
 from skerry import dock
 from skerry.hub.names import id_of
 from skerry.hub.ports import Setting
+from skerry.hub.task_id import TaskId
 from skerry.plan import NodeKeyring, PlanExchange, keys
 from skerry.radio.mac import mac_for
 from skerry.site.config import address_of, read_keys
@@ -23,6 +24,8 @@ from skerry.site.hardware.interlock import MARK, Ask, Begun, Held, seal, unseal
 from skerry.site.hardware.radio import UdpRadio
 from skerry.site.udp import UdpLine, bind_udp
 from skerry.wire import messages as wire
+from skerry.wire.entries import Head, Row, Terms
+from skerry.wire.replication import DiskVersion, Poll, Polled, Purpose, Replicate
 from tests.site.bench import bench, eventually, skerry
 
 HOME, CAPTURED = id_of("induct-0"), "robot-2"
@@ -149,6 +152,25 @@ def test_it_can_neither_take_a_parcel_in_anothers_name_nor_forge_its_receipt(sit
         assert state_of(site, "P") == "picked_up"
         assert all(ask_on_the_wire(line, setting_of(site, "eject-1", "eject-1"), *step, 60) for step in steps)
     assert state_of(site, "P") == "delivered"
+
+
+def test_it_cannot_write_a_row(site):
+    assert site.submit("P").status_code == 201
+    site.kill("induct-2")
+    entitled = setting_of(site, "induct-2", "induct-2")
+    with line_at(site, "wire", "induct-2") as line:
+        # The attacker is told all that the wire would let it overhear.
+        ballot = ask_on_the_wire(line, entitled, Poll(HOME, 1), Polled, 60).view.ballot
+        row = Row(str(TaskId("forged", 1, HOME, "00")), Terms(id_of("eject-0")), 1 << 60, b"salt")
+        write = Replicate(HOME, ballot, Purpose.REQUEST, DiskVersion(), Head(), (row,))
+
+        def holds_it(setting, within_s):
+            ask_on_the_wire(line, setting, write, Replicate, within_s)
+            return state_of(site, "forged") is not None
+
+        for guise in (*guises(site, "induct-2"), setting_of(site, CAPTURED, CAPTURED)):
+            assert not holds_it(guise, REFUSED_S / 2)
+        assert holds_it(entitled, 60)
 
 
 def test_it_cannot_pose_as_a_station_to_another_robot(site):

@@ -60,11 +60,11 @@ def test_the_integration_guide_and_the_runbook_are_true(tmp_path):
         # The runbook: a drained robot gets no parcel, and a saved one outlives a change of keys.
         time.sleep(3)  # it is back on the dock, where the station already counts on it
         assert site.insist("PUT", "/v1/nodes/robot-0/drain").is_success
-        assert site.submit("P-3").status_code == 201
+        assert site.submit("P-4").status_code == 201
         time.sleep(3)
-        assert site.insist("GET", "/v1/tasks/P-3").json()["state"] in ("waiting", "claimed")
+        assert site.insist("GET", "/v1/tasks/P-4").json()["state"] in ("waiting", "claimed")
         site.kill(*site.names)
         assert skerry("keys", "rotate", "--site", site.folder).returncode == 0
         site.start(*site.names)
         assert skerry("drain", "robot-0", "--undo", "--patience", 90, "--site", site.folder).returncode == 0
-        site.await_state("P-3", "delivered")
+        site.await_state("P-4", "delivered")

@@ -1,8 +1,9 @@
 """An eject station's book: the parcels that it took, the tokens that it voided, the clearances left unused.
 
 A receipt is sent to the ledger's replicas until one says that it is filed, and is never dropped before.
-Everything else stays for the retention time. The book only ever states what did happen, and nothing is
-concluded from what it lacks, so an old or empty disk can make an outcome `unconfirmed` but never untrue.
+Everything else stays for the retention time, and a note on a parcel that is still undecided for an hour at
+least. The book only ever states what did happen, and nothing is concluded from what it lacks, so an old or
+empty disk can make an outcome `unconfirmed` but never untrue.
 """
 
 from collections.abc import Iterator
@@ -17,6 +18,7 @@ from skerry.hub.ports import Disk, DiskError, Label, Recorder
 from skerry.wire.entries import Clearances, join_clearances
 
 ENTRIES_MAX = 4096
+_UNDECIDED_KEPT_S = 3600.0  # longer than a ledger waits for a carrier, even through an emergency stop
 _FIRST_RETRY_S = 0.15
 _LAST_RETRY_S = 5.0
 _LIVES_KEY = "lives"
@@ -60,6 +62,7 @@ class Book:
             if entry.taken_from is not None and not entry.filed
         }
         self._expiry: dict[Label, float] = {}  # of all the others, soonest first
+        self._undecided_until: dict[Label, float] = {}  # of those that are kept past the retention time
         self._unwritten: dict[str, bytes | None] = {}
         if self.unfiled:
             recorder.count("receipt_recovered", len(self.unfiled))
@@ -122,7 +125,13 @@ class Book:
             if now < expires_at and len(self._expiry) <= ENTRIES_MAX:
                 prune_at = expires_at
                 break
-            del self._expiry[label], self._entries[label]
+            del self._expiry[label]
+            entry, until = self._entries[label], self._undecided_until.pop(label, now + _UNDECIDED_KEPT_S)
+            decided = entry.void or entry.filed
+            if not decided and now < until and len(self._expiry) < ENTRIES_MAX:
+                self._expiry[label], self._undecided_until[label] = now + self._retention_s, until
+                continue
+            del self._entries[label]
             self._unwritten[_key(label)] = None
             pruned = True
         if pruned and not self._expiry:  # otherwise a later commit takes the deletions along
