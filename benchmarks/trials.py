@@ -10,6 +10,7 @@ import ast
 import gc
 from concurrent.futures import ProcessPoolExecutor
 from itertools import product
+from math import inf
 from pathlib import Path
 from statistics import fmean
 
@@ -41,23 +42,39 @@ def trial(path: Path, seed: int, setting: str, drain_s: float) -> Record:
     return record_of(simulate(read_scenario(path, seed), strategy_of(setting), drain_s))
 
 
+def batteries(records: list[Record]) -> str:
+    figures = [record.figures.batteries for record in records if record.figures.batteries]
+    if not figures:
+        return ""
+    gains = [100 * (each.mean_charge_at_duration - each.mean_charge_at_warmup) for each in figures]
+    return (
+        f" | charge {fmean(gains):+.1f} points (worst {min(gains):+.1f}),"
+        f" least {min(each.least_charge for each in figures):.2f},"
+        f" {sum(each.flat_robots for each in figures)} flat"
+    )
+
+
 def line(records: list[Record]) -> str:
     def shown(value: float | None, digits: int = 1) -> str:
         return "-" if value is None else f"{value:.{digits}f}"
 
-    service = Service.of([fare for record in records for fare in record.measured_fares])
+    fares = [fare for record in records for fare in record.measured_fares]
+    service = Service.of(fares)
+    waits_s = [fare.belt_wait_s for fare in fares if fare.belt_wait_s < inf]
     wait, allocation = service.belt_wait_s, service.allocation_s
     merges = [merge for record in records for merge in record.figures.merges]
     broken = [violation for record in records for violation in record.judgement.violations]
     return (
-        f"wait p50 {shown(wait.p50)} p99 {shown(wait.p99)} max {shown(wait.max)}"
+        f"wait mean {fmean(waits_s):.2f} p50 {shown(wait.p50)} p99 {shown(wait.p99)} max {shown(wait.max)}"
         f" (bound {shown(service.dock_bound_s.p99)})"
         f" | allocation p50 {shown(allocation.p50, 2)} p99 {shown(allocation.p99, 2)}"
         f" | changes {shown(service.settled_changes_in_5_s, 2)}, kept {shown(service.claims_kept, 3)}"
         f" | {fmean(record.figures.flow.deliveries_an_hour or 0 for record in records):.0f}/h"
         f" | {fmean(record.cost.robot_tx_bytes_s or 0 for record in records):.0f} B/s"
         f" ({fmean(record.cost.robot_air_bytes_s or 0 for record in records):.0f} on the air)"
-        + "".join(f" | merge {merge.merge_s:.2f} s of {merge.conflicting_claims}" for merge in merges)
+        + (f" | {len(fares) - len(waits_s)} not fetched" if len(fares) > len(waits_s) else "")
+        + batteries(records)
+        + "".join(f" | merge {merge.merge_s:.2f} s of {merge.conflicting_claims}" for merge in merges[:6])
         + "".join(f"\n    BROKEN: {violation}" for violation in broken[:3])
     )
 

@@ -207,7 +207,7 @@ def test_idle_robots_share_themselves_out_by_demand() -> None:
 
 
 def test_one_robot_goes_to_look_at_a_station_that_nobody_hears() -> None:
-    rig = hall(0, 1, 20, halted=False, calls=False)
+    rig = hall(0, 1, 20, halted=False, rebalance=False)
     robots = [rig.members[robot].party for robot in range(3)]
     rig.run(200)
     assert [robot.goal for robot in robots] == [None] * 3

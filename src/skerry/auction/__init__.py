@@ -9,13 +9,13 @@ from functools import partial
 
 from skerry.auction.auctioneer import Auctioneer
 from skerry.auction.bidder import AuctionBidder
-from skerry.auction.calls import calls_for
 from skerry.auction.config import AuctionConfig
+from skerry.auction.rebalancing.value import table_for
 from skerry.hub.strategy import Strategy
 
 
 def tuned(config: AuctionConfig) -> Strategy:
-    calls_for(config.rebalancing)  # made now, so that robots forked from this process share one table
+    table_for(config.rebalancing)  # made now, so that robots forked from this process share one table
     return Strategy(
         "auction",
         partial(AuctionBidder, config=config),

@@ -17,14 +17,13 @@ from itertools import chain
 from math import inf
 
 from skerry.auction.config import AuctionConfig
-from skerry.auction.consensus.claim import LAST_COUNT, SLOTS, TENTHS, UNBEATABLE, Claim
+from skerry.auction.consensus.claim import LAST_COUNT, SLOTS, TENTHS, UNBEATABLE, Claim, bid_key_of
 from skerry.auction.consensus.claim_table import ClaimTable
-from skerry.auction.consensus.leases import interval_at
-from skerry.auction.demand import Demand
+from skerry.auction.consensus.leases import first_lease, interval_at
 from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.dock_sync import read_note, write_note
-from skerry.auction.notices import RENEW_S, Notice, Notices, expecting
-from skerry.auction.trips import nearest
+from skerry.auction.rebalancing.adverts import Adverts, RobotIntent
+from skerry.auction.rebalancing.demand import DemandAdvertiser
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Radio, Setting
 from skerry.radio.clock import LAST_TIME_S
@@ -32,12 +31,10 @@ from skerry.radio.clock import LAST_TIME_S
 _UNLISTED = 1 << 56
 """Marks the task key of a parcel that is awarded before it is listed: only the station ever names it."""
 _UNLISTED_AWARD_S = 0.05
-_COUNT_EVERY_S = 0.5
-_WAITING_NEWS_GAP_S = 2.0
 _LATE_NOTE_S = 4.0
 _MOST_LATE = 64
-_FRESH_BID_S = 7.0
-"""What is left of an older bid's lease is too short to renew it in."""
+_FRESH_BID_S = 6.0
+_FRESH_HALTED_BID_S = 3.0
 _INCARNATIONS_APART = 8
 """An incarnation keeps to epochs that leave the same remainder as its ledger's. Otherwise the next one, which
 knows nothing of them, could begin in one of them and give its task keys to other parcels."""
@@ -66,8 +63,7 @@ class Auctioneer:
         self._config = config
         self._me = setting.me
         self._recorder = setting.recorder
-        self._near = nearest(setting.floor, setting.floor.cell_of(setting.me), config.rebalancing.reach)
-        self._demand: Demand | None = None
+        self._opened = False
         self._started = inf
         self._opening = False
         """The ledger is ready, and its epoch is to begin once the fleet stirs."""
@@ -84,27 +80,24 @@ class Auctioneer:
         self._parcels: dict[str, _Parcel] = {}
         self._list_at = inf
         self._unlisted_until = 0.0
-        self._loaded: deque[NodeId] = deque(maxlen=2 * setting.equipment.berths)
-        """The last robots served, whose adverts may not say so yet."""
         self._late: deque[NodeId] = deque(maxlen=_MOST_LATE)
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
         self._any_closed = False
         self._awards = setting.random.getrandbits(32)
-        self._posted = -inf
-        self._post_at = inf
         self._start()
 
     def _start(self) -> None:
         """Makes everything that holds a logical time."""
         setting = self._setting
         self._table = ClaimTable(setting.floor, setting.recorder.view)
-        self._adverts = Notices(setting.random)
+        self._adverts = Adverts(setting.floor, setting.random)
         self._gossip = Gossip(setting, self._radio, self._config.gossip, self._table, self._adverts)
+        self._demand = DemandAdvertiser(setting, self._adverts, self._gossip, self._config.rebalancing)
         self._gossip.neighbours.move_to(setting.floor, setting.floor.cell_of(setting.me))
 
     def open(self, epoch: int, now: float) -> None:
         self._ledger_epoch, self._opening = epoch, True
-        late = self._demand is None and now >= self._started + _JUST_STARTED_S
+        late = not self._opened and now >= self._started + _JUST_STARTED_S
         if late and self._fleet_stands(self._gossip.clock.at(now)):
             self._recorder.count("auction_opening_put_off")
             self._deferring = True
@@ -129,8 +122,8 @@ class Auctioneer:
             if parcel.listed is not None:
                 self._put_up(task, parcel.listed, now)
         self._list_at = min(self._list_at, now)
-        if fresh and self._demand is not None:
-            self._demand.arrive(now)
+        if fresh:
+            self._demand.on_arrival()
 
     def close(self, task: str, now: float) -> None:
         if (parcel := self._parcels.pop(task, None)) is None:
@@ -168,7 +161,7 @@ class Auctioneer:
         parcel = self._parcels[task]
         self._end_unlisted_award(parcel)
         parcel.awarded = robot
-        self._loaded.append(robot)
+        self._demand.on_served(robot, self._gossip.clock.at(now))
         if parcel.listed is not None:
             self._name_winner(parcel.listed, robot, self._gossip.clock.at(now))
         else:
@@ -203,7 +196,7 @@ class Auctioneer:
             self._resume(now)
         changes = self._table.take_changes()
         self._started = min(self._started, now)
-        if self._demand is None:
+        if not self._opened:
             self._list_at = self._epoch_at = inf
         else:
             if self._epoch_at == inf and any(c.induct == self._me and self._is_foreign(c) for c in changes):
@@ -213,8 +206,8 @@ class Auctioneer:
             self._list_at = max(self._list_at, self._started + _LISTEN_S)
             if now >= self._list_at:
                 self._list(now, logical_now_s)
-            if now >= self._post_at:
-                self._post(self._demand.rate(now), now, logical_now_s)
+            if self._demand.is_due(logical_now_s):
+                self._advertise(now, logical_now_s)
         # What is not urgent waits for the step that the next beacon brings.
         return min(self._list_at, now + self._gossip.send(now, logical_now_s) - logical_now_s + 1e-6)
 
@@ -227,8 +220,7 @@ class Auctioneer:
 
     def _open_if_put_off(self, now: float) -> None:
         if self._opening:
-            self._demand = self._demand or Demand(self._config.rebalancing, now)
-            self._post_at = now
+            self._opened = True
             self._begin_epoch(self._gossip.clock.at(now))
             self._opening = False
 
@@ -236,24 +228,17 @@ class Auctioneer:
         """Whether there is word of robots, and all of it says that they are halted."""
         claims = (claim for listing in self._table.listings.values() for claim in listing.parcels.values())
         halted = [claim.halted for claim in claims if claim.robot != NOBODY]
-        halted += [notice.halted for notice in self._adverts.of_robots(logical_now_s)]
+        halted += [intent.halted for intent in self._adverts.recent_intents(logical_now_s)]
         return bool(halted) and all(halted)
 
-    def _post(self, rate: float, now: float, logical_now_s: float) -> None:
-        """Counts the stock, and says so if it has changed or has not been said for a while."""
-        gossip, adverts = self._gossip, self._adverts
-        self._post_at = now + _COUNT_EVERY_S
-        stock = adverts.at_dock(self._me, logical_now_s) - len(self._parcels)
-        gap_s = _WAITING_NEWS_GAP_S if self._parcels else RENEW_S
-        if stock == adverts.stocks.get(self._me) and now < self._posted + gap_s:
-            return
-        self._posted = now
-        adverts.move_near(self._near, logical_now_s)
-        advert = expecting(self._me, adverts.next_stamp(self._me, logical_now_s), rate, stock)
-        gossip.advertise(advert.pack(), logical_now_s)
-        if not gossip.neighbours.count:
+    def _advertise(self, now: float, logical_now_s: float) -> None:
+        waited_s = now - min((parcel.rank_s for parcel in self._parcels.values()), default=now)
+        if (
+            self._demand.update(len(self._parcels), waited_s, logical_now_s)
+            and not self._gossip.neighbours.count
+        ):
             # If it is deaf, it is heard, so nobody comes to look, but it can't hear what they lack.
-            gossip.resend(claim.key for claim in self._slots if claim.eject != NOBODY)
+            self._gossip.resend(claim.key for claim in self._slots if claim.eject != NOBODY)
 
     def _is_foreign(self, claim: Claim) -> bool:
         if claim.epoch != self._epoch or claim.slot >= len(self._slots):
@@ -310,18 +295,24 @@ class Auctioneer:
         if parcel.awarded is not None:
             self._name_winner(parcel.listed, parcel.awarded, logical_now_s)
         elif self._config.bidding.list_with_bid and (bid := self._next_inbound(logical_now_s)) is not None:
-            self._gossip.publish(bid.as_claim(parcel.listed), logical_now_s)
+            # The bid is the robot's own, so its lease runs from when the robot made it.
+            bid_key = bid_key_of(bid.remaining_s(bid.stamp_s), bid.stamp_s, halted=bid.halted)
+            claim = parcel.listed.claimed(bid.robot, bid_key, first_lease(bid.stamp_s, halted=bid.halted))
+            self._gossip.publish(claim, logical_now_s)
 
-    def _next_inbound(self, logical_now_s: float) -> Notice | None:
+    def _next_inbound(self, logical_now_s: float) -> RobotIntent | None:
         """The first robot that is bound for this station and has no parcel yet. Its bid goes out with the
         parcel, so the fleet hears one change instead of an offer and a scramble."""
         listing = self._table.listings.get(self._me)
         taken = {claim.robot for claim in listing.parcels.values()} if listing else set()
-        for _, robot in self._adverts.line(self._me, logical_now_s):
-            bid = self._adverts.of(robot)
-            fresh = bid.stamp / TENTHS > logical_now_s - _FRESH_BID_S
-            if fresh and robot not in taken and robot not in self._loaded:
-                return bid
+        for _, robot in self._demand.line(logical_now_s):
+            if robot not in taken:
+                intent = self._adverts.intents[robot]
+                # An older intent leaves too little of a lease, so that robot is left to bid for itself.
+                is_fresh = intent.stamp_s > logical_now_s - (
+                    _FRESH_HALTED_BID_S if intent.halted else _FRESH_BID_S
+                )
+                return intent if is_fresh else None
         return None
 
     def _name_winner(self, listed: Claim, robot: NodeId, logical_now_s: float) -> None:

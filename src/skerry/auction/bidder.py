@@ -8,8 +8,8 @@ from skerry.auction.config import AuctionConfig
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.dock_sync import read_note, write_note
-from skerry.auction.notices import Notices, found_silent
-from skerry.auction.plan import Plan
+from skerry.auction.planner import Planner
+from skerry.auction.rebalancing.adverts import Adverts
 from skerry.hub.floor import Cell
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Radio, Setting
@@ -20,9 +20,6 @@ _LISTEN_S = 0.5
 """After a start, so that the first bids are made on what the neighbours know."""
 _REVIEW_S = 1.0
 """The mean time between reviews that nothing calls for. They wait for a step, and cause none."""
-_GIVE_UP_ON_DOCK_S = 30.0
-"""Longer than a station takes to restart: its line should still be there when it does."""
-_SILENCE_BROKEN_S = 15.0
 
 
 class AuctionBidder:
@@ -34,18 +31,16 @@ class AuctionBidder:
         self._config = config
         self._outlook: Outlook | None = None
         self._started = inf
-        self._silent_dock: NodeId | None = None
-        self._silent_since = self._silent_last = 0.0
         self._start()
 
     def _start(self) -> None:
         """Makes everything that holds a logical time."""
         setting, config = self._setting, self._config
         self._table = table = ClaimTable(setting.floor, setting.recorder.view)
-        self._adverts = adverts = Notices(setting.random)
+        self._adverts = adverts = Adverts(setting.floor, setting.random)
         self._gossip = gossip = Gossip(setting, self._radio, config.gossip, table, adverts)
         self._bundle = Bundle(setting, table, adverts, gossip, config.bidding)
-        self._plan = Plan(setting, self._bundle, adverts, gossip, config)
+        self._planner = Planner(setting, self._bundle, adverts, gossip, config)
         self._review_s = self._renew_s = 0.0
         self._bid_s = inf
 
@@ -68,14 +63,14 @@ class AuctionBidder:
     def on_outlook(self, outlook: Outlook, now: float) -> None:
         before = self._outlook
         if before is None:
-            self._started = now
+            self._started, self._review_s = now, 0.0
         elif (
             outlook.halted != before.halted or outlook.free_in_s > before.free_in_s + self._setting.handling_s
         ):
             self._review_s = 0.0
         elif outlook.halted:
             return  # it can fetch nothing anyway, and only a pickup may stir a fleet that stands still
-        elif outlook.available != before.available:
+        elif (outlook.available, outlook.docking) != (before.available, before.docking):
             self._review_s = 0.0
         self._outlook = outlook
 
@@ -83,14 +78,7 @@ class AuctionBidder:
         self._gossip.reports.add(packed)
 
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
-        if induct != self._silent_dock or now > self._silent_last + _SILENCE_BROKEN_S:
-            self._silent_dock, self._silent_since = induct, now
-        self._silent_last = now
-        if now >= self._silent_since + _GIVE_UP_ON_DOCK_S and induct not in self._adverts.silent:
-            self._setting.recorder.count("auction_dock_given_up")
-            logical_now_s = self._gossip.clock.at(now)
-            advert = found_silent(induct, self._adverts.next_stamp(induct, logical_now_s))
-            self._gossip.advertise(advert.pack(), logical_now_s)
+        self._planner.on_silent_dock(induct, now, self._gossip.clock.at(now))
 
     def note(self, now: float) -> bytes:
         me = self._setting.me
@@ -102,13 +90,15 @@ class AuctionBidder:
 
     def _review(self, now: float, logical_now_s: float) -> None:
         if self._outlook is None or now < self._started + _LISTEN_S:
-            self._adverts.listening_since_s = logical_now_s
+            if self._outlook is not None:
+                self._planner.listen(self._outlook, logical_now_s)
+                self.charger = self._planner.charger
             self._bid_s = self._review_s = logical_now_s + _LISTEN_S / 4
             return
         self._gossip.neighbours.move_to(self._setting.floor, self._outlook.cell)
-        self._bid_s = self._plan.review(self._outlook, logical_now_s)
+        self._bid_s = self._planner.review(self._outlook, logical_now_s)
         self._review_s = logical_now_s + _REVIEW_S * (0.5 + self._setting.random.random())
-        self.goal = self._plan.goal
+        self.goal, self.charger = self._planner.goal, self._planner.charger
         self._renew(now, logical_now_s)
 
     def _renew(self, now: float, logical_now_s: float) -> None:

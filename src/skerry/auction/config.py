@@ -3,7 +3,7 @@
 from dataclasses import dataclass, fields
 from typing import Any, Self
 
-from skerry.auction.tuning import Tuning
+from skerry.auction.rebalancing.config import RebalancingConfig
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,7 +55,7 @@ class GossipConfig:
 class AuctionConfig:
     bidding: BiddingConfig = BiddingConfig()
     gossip: GossipConfig = GossipConfig()
-    rebalancing: Tuning = Tuning()  # noqa: RUF009
+    rebalancing: RebalancingConfig = RebalancingConfig()  # noqa: RUF009
 
     @classmethod
     def of(cls, **settings: Any) -> Self:

@@ -3,36 +3,45 @@
 from skerry.auction.consensus.claim import Claim
 from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind, NodeId
+from skerry.hub.ports import Setting
 
 _FIRST_INDUCT = int(Kind.INDUCT)
 
 
 class Trips:
-    __slots__ = ("_floor", "_handling_s", "_speed_m_s", "_step_s", "_steps", "free_in_s")
+    __slots__ = ("_drives_s", "_setting", "cell", "free_in_s", "speed_m_s")
 
-    def __init__(
-        self, floor: Floor, cell: Cell, free_in_s: float, speed_m_s: float, handling_s: float
-    ) -> None:
+    def __init__(self, setting: Setting, cell: Cell, free_in_s: float, speed_m_s: float) -> None:
+        self.cell = cell
         self.free_in_s = free_in_s
-        self._floor = floor
-        self._speed_m_s = speed_m_s
-        self._handling_s = handling_s
-        self._step_s = floor.cell_m / speed_m_s
-        self._steps: list[int] = floor.to_inducts[cell].tolist()
+        self.speed_m_s = speed_m_s
+        self._setting = setting
+        self._drives_s: list[float] = []
+
+    def drive_s(self, induct: NodeId) -> float:
+        if not self._drives_s:
+            self._drives_s = self._setting.travel.to_inducts_s(self.cell, self.speed_m_s).tolist()
+        return self._drives_s[induct - _FIRST_INDUCT]
 
     def cost_s(self, induct: NodeId) -> float:
-        return self.free_in_s + self._steps[induct - _FIRST_INDUCT] * self._step_s
+        return self.free_in_s + self.drive_s(induct)
+
+    def delayed(self, free_in_s: float) -> "Trips":
+        """The same drives, from another time."""
+        trips = Trips(self._setting, self.cell, free_in_s, self.speed_m_s)
+        trips._drives_s = self._drives_s
+        return trips
 
     def after(self, parcel: Claim) -> "Trips":
         """The same, once this parcel too has been fetched and delivered."""
-        eject = self._floor.cell_of(parcel.eject)
-        carry_s = self._floor.induct_m(eject, parcel.induct) / self._speed_m_s
-        free_in_s = self.cost_s(parcel.induct) + carry_s + 2 * self._handling_s
-        return Trips(self._floor, eject, free_in_s, self._speed_m_s, self._handling_s)
+        setting = self._setting
+        trips = Trips(setting, setting.floor.cell_of(parcel.eject), 0.0, self.speed_m_s)
+        trips.free_in_s = self.cost_s(parcel.induct) + trips.drive_s(parcel.induct) + 2 * setting.handling_s
+        return trips
 
 
 def nearest(floor: Floor, cell: Cell, count: int) -> list[NodeId]:
     """The induct stations nearest to a cell, nearest first."""
     count = min(count, len(floor.induct_ids))  # removed stations sort last
-    order: list[int] = floor.to_inducts[cell].argsort(kind="stable")[:count].tolist()
-    return [_FIRST_INDUCT + number for number in order]
+    order: list[int] = (floor.to_inducts[cell].argsort(kind="stable")[:count] + _FIRST_INDUCT).tolist()
+    return order

@@ -6,7 +6,7 @@ losing a parcel releases nothing: those after it have only come nearer, and are 
 keeps one lost parcel from setting off a cascade.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Sequence
 from math import inf
 
 from skerry.auction.bidding.damping import Damping
@@ -16,7 +16,7 @@ from skerry.auction.consensus.claim import Claim, bid_key_of
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S, first_lease
 from skerry.auction.gossip import Publisher
-from skerry.auction.notices import Notices
+from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.trips import Trips
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import LEASE_S, Setting
@@ -33,7 +33,7 @@ class Bundle:
         self,
         setting: Setting,
         table: ClaimTable,
-        adverts: Notices,
+        adverts: Adverts,
         publisher: Publisher,
         config: BiddingConfig,
     ) -> None:
@@ -94,14 +94,14 @@ class Bundle:
         return self._changed or any(listing and listing.has_unclaimed() for listing in listings)
 
     def revise(
-        self, trips: Trips, unreachable: Collection[NodeId], logical_now_s: float, *, halted: bool
+        self, trips: Trips, is_barred: Callable[[NodeId], bool], logical_now_s: float, *, halted: bool
     ) -> float:
         """Renews, reprices, trades and bids. Returns the time of any bid that is not due yet."""
         selection = self._selection
         selection.look(logical_now_s, halted=halted)
         held = self.claims()
         before, self._claims, self._legs, self._changed = self._claims, {}, [trips], False
-        for claim in [claim for claim in held if claim.induct in unreachable]:
+        for claim in [claim for claim in held if is_barred(claim.induct)]:
             held.remove(claim)
             self._withdraw(claim, logical_now_s)
         again_s = inf
@@ -111,7 +111,7 @@ class Bundle:
             if mine and tradable and self._has_fallen_behind(mine, trips, logical_now_s):
                 self._withdraw(mine, logical_now_s)  # the robot's plans have changed, so others get a fair go
                 continue
-            if tradable and (choice := selection.choose(trips, mine, unreachable, first=not self._claims)):
+            if tradable and (choice := selection.choose(trips, mine, is_barred, first=not self._claims)):
                 if choice.due_s > logical_now_s:
                     again_s = min(again_s, choice.due_s)
                 else:
@@ -160,7 +160,7 @@ class Bundle:
             return inf
         cost_s = self._legs[0].cost_s(induct)
         if not self._claims:
-            return 0.0 if self._adverts.bound.get(self._me) == induct else self._selection.backoff_s(cost_s)
+            return 0.0 if self._adverts.target_of(self._me) == induct else self._selection.backoff_s(cost_s)
         if cost_s >= self._legs[0].cost_s(next(iter(self._claims.values())).induct):
             if len(self._claims) >= self._config.bundle:
                 return inf

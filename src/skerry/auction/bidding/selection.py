@@ -7,7 +7,7 @@ and mostly hears a better bid first. A claim is outbid only by a margin, and onl
 While the robot is halted, no cost or preference depends on the time, so that a still fleet comes to rest.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
@@ -15,7 +15,7 @@ from skerry.auction.bidding.damping import Damping
 from skerry.auction.config import BiddingConfig
 from skerry.auction.consensus.claim import TENTHS, Claim
 from skerry.auction.consensus.claim_table import ClaimTable
-from skerry.auction.notices import Notices
+from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.trips import Trips
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Setting
@@ -34,7 +34,7 @@ class Choice(NamedTuple):
 
 class Selection:
     def __init__(
-        self, setting: Setting, table: ClaimTable, adverts: Notices, damping: Damping, config: BiddingConfig
+        self, setting: Setting, table: ClaimTable, adverts: Adverts, damping: Damping, config: BiddingConfig
     ) -> None:
         self._now_s = 0.0
         self._halted = False
@@ -65,12 +65,12 @@ class Selection:
         return self._config.backoff_s * cost_s / (cost_s + _HALF_BACKOFF_COST_S)
 
     def choose(
-        self, trips: Trips, mine: Claim | None, unreachable: Collection[NodeId], *, first: bool
+        self, trips: Trips, mine: Claim | None, is_barred: Callable[[NodeId], bool], *, first: bool
     ) -> Choice | None:
         """The best parcel that can be won at one position of the bundle, if it is better than `mine`."""
         listings, cost_of = self._table.listings, trips.cost_s
-        bound = self._adverts.bound.get(self._me, NOBODY)
-        if first and bound in listings and bound not in unreachable and not self._halted:
+        bound = self._adverts.target_of(self._me)
+        if first and bound in listings and not is_barred(bound) and not self._halted:
             cost_s = cost_of(bound)
             if cost_s <= self._config.approach_s and (earlier := self._earlier(bound, cost_s, mine)):
                 return earlier
@@ -84,7 +84,7 @@ class Selection:
             if scores[induct] >= limit:
                 break
             cost_s, listing = cost_of(induct), listings[induct]
-            if induct in unreachable or self._now_s + cost_s + least_margin_s >= listing.weakest_s():
+            if self._now_s + cost_s + least_margin_s >= listing.weakest_s() or is_barred(induct):
                 continue
             if induct != bound and not self._in_touch(induct):
                 continue
@@ -98,7 +98,7 @@ class Selection:
     def _in_touch(self, induct: NodeId) -> bool:
         """Otherwise every island would send its own robots after parcels that left long ago."""
         since_s = self._now_s - self._config.stale_s
-        if self._halted or self._adverts.heard_s.get(induct, 0.0) > since_s:
+        if self._halted or self._adverts.heard_s(induct) > since_s:
             return True
         return self._table.listings[induct].in_order()[-1].rank > since_s * TENTHS
 

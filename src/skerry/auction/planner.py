@@ -1,0 +1,150 @@
+"""A robot's plan: where it goes once its deck is empty, and the advert that says so.
+
+In order of precedence, a robot
+    1. recharges, if it could not finish a parcel and still reach a charger;
+    2. goes to look at a station that has been out of touch for longer than its own parcel has waited;
+    3. fetches the parcels in its bundle;
+    4. goes where the rebalancer sends it: to a dock, or to a charger.
+A robot that is bound for a charger makes no bids. The rebalancer calls it back when parcels need it.
+"""
+
+from math import inf
+
+from skerry.auction.bidding.bundle import Bundle
+from skerry.auction.config import AuctionConfig
+from skerry.auction.consensus.claim import TENTHS
+from skerry.auction.gossip import Publisher
+from skerry.auction.rebalancing.adverts import Adverts, Target
+from skerry.auction.rebalancing.chargers import chargers_of
+from skerry.auction.rebalancing.charging import Charging
+from skerry.auction.rebalancing.intent import IntentAdvertiser
+from skerry.auction.rebalancing.reachability import StationReachability
+from skerry.auction.rebalancing.rebalancer import Rebalancer
+from skerry.auction.trips import Trips, nearest
+from skerry.hub.floor import Cell
+from skerry.hub.names import NOBODY, NodeId
+from skerry.hub.ports import Setting
+from skerry.hub.strategy import Outlook
+
+
+class Planner:
+    def __init__(
+        self, setting: Setting, bundle: Bundle, adverts: Adverts, publisher: Publisher, config: AuctionConfig
+    ) -> None:
+        self._setting = setting
+        self._bundle = bundle
+        self._adverts = adverts
+        self._config = config.rebalancing
+        self._approach_s = config.bidding.approach_s
+        self._charger_cells = chargers_of(setting.floor).cells
+        self._reachability = StationReachability(setting, adverts, publisher)
+        self._charging = Charging(setting, adverts, publisher, config.rebalancing)
+        self._rebalancer = Rebalancer(setting, adverts, self._charging, config.rebalancing)
+        self._advertiser = IntentAdvertiser(setting, adverts, publisher)
+        self._target: Target = NOBODY
+        self._sought: NodeId | None = None
+        self._silent: frozenset[NodeId] = frozenset()
+        self._trips: Trips | None = None
+        self._look_s = 0.0
+
+    @property
+    def goal(self) -> NodeId | None:
+        return None if self._target == NOBODY or self._target in self._charger_cells else self._target
+
+    @property
+    def charger(self) -> Cell | None:
+        return self._charger_cells.get(self._target)
+
+    def on_silent_dock(self, induct: NodeId, now: float, logical_now_s: float) -> None:
+        self._reachability.on_silent_dock(induct, now, logical_now_s)
+
+    def listen(self, outlook: Outlook, logical_now_s: float) -> None:
+        """Takes the place of `review` just after a start, when the robot knows only its own battery. It stays
+        on its charger, and leaves a dock if it could not finish what it might be given there."""
+        self._reachability.listening_since_s = logical_now_s
+        trips = self._follow(outlook)
+        self._charging.observe(outlook, trips, logical_now_s)
+        if (held := self._charging.held) is not None:
+            self._target = held
+        elif self._charging.recharging:
+            self._target = self._charging.soonest_charger(self._target, logical_now_s)
+
+    def review(self, outlook: Outlook, logical_now_s: float) -> float:
+        """Decides anew, and returns the time of a bid that is not due yet."""
+        trips, charging = self._follow(outlook), self._charging
+        charging.observe(outlook, trips, logical_now_s)
+        looking = logical_now_s >= self._look_s and not outlook.halted
+        if looking:
+            self._look_round(outlook, trips, logical_now_s)
+        if not outlook.halted:  # a fleet that stands still must not change its claims
+            self._silent = frozenset(self._adverts.unusable)
+
+        bid_s = inf
+        if charging.recharging:
+            if looking or self.charger is None or charging.is_unusable(self._target):
+                self._target = charging.soonest_charger(self._target, logical_now_s)
+        elif not outlook.available:
+            self._target = NOBODY
+        elif self._sought is not None and not self._is_barred(self._sought):
+            self._target = self._sought
+        elif self.charger is None:
+            bid_s = self._bundle.revise(trips, self._is_barred, logical_now_s, halted=outlook.halted)
+            if claims := self._bundle.claims():
+                self._target = claims[0].induct
+            else:
+                self._rebalance(trips, logical_now_s, looking=looking)
+        elif not outlook.halted:
+            self._rebalance(trips, logical_now_s, looking=looking)
+            bid_s = logical_now_s if self.charger is None else inf
+        if self.goal is None or self._target == self._sought:
+            self._bundle.withdraw_all(logical_now_s)
+        self._advertise(trips, logical_now_s, halted=outlook.halted)
+        return bid_s
+
+    def _follow(self, outlook: Outlook) -> Trips:
+        """Takes the robot's new place, and notices when it has taken a parcel or delivered one."""
+        before = self._trips
+        if before and (before.cell, before.speed_m_s) == (outlook.free_cell, outlook.speed_m_s):
+            self._trips = before.delayed(outlook.free_in_s)
+        else:
+            self._trips = Trips(self._setting, outlook.free_cell, outlook.free_in_s, outlook.speed_m_s)
+        if (
+            before
+            and outlook.free_in_s > before.free_in_s + self._setting.handling_s
+            and not before.free_in_s
+        ):
+            self._target, self._sought = NOBODY, None
+        elif before and before.free_in_s and not outlook.free_in_s:
+            self._look_s = 0.0  # the last moment at which a change of target costs no driving
+        return self._trips
+
+    def _look_round(self, outlook: Outlook, trips: Trips, logical_now_s: float) -> None:
+        config, setting = self._config, self._setting
+        # Robots that looked in step would all see the same shortage.
+        gap_s = config.loaded_review_s if trips.free_in_s else config.review_s
+        self._look_s = logical_now_s + gap_s * (0.5 + setting.random.random())
+        self._adverts.move_near(nearest(setting.floor, outlook.cell, config.reach), logical_now_s)
+        first = next(iter(self._bundle.claims()), None)
+        if first is None or trips.cost_s(first.induct) > self._approach_s:
+            waited_s = logical_now_s - first.rank / TENTHS if first else 0.0
+            self._sought = self._reachability.search(self._sought, trips, waited_s, logical_now_s)
+
+    def _rebalance(self, trips: Trips, logical_now_s: float, *, looking: bool) -> None:
+        if not self._config.rebalance or trips.free_in_s > self._config.commit_s:
+            self._target = NOBODY
+        else:
+            self._target = self._rebalancer.choose(
+                self._target, trips, self._is_barred, logical_now_s, looking=looking
+            )
+
+    def _is_barred(self, induct: NodeId) -> bool:
+        return induct in self._silent or not self._charging.can_work_at(induct)
+
+    def _advertise(self, trips: Trips, logical_now_s: float, *, halted: bool) -> None:
+        if self.charger is not None:
+            cost_s = trips.free_in_s + self._charging.drive_s(self._target)
+        else:
+            cost_s = 0.0 if self._target == NOBODY else trips.cost_s(self._target)
+        self._advertiser.update(
+            self._target, cost_s, logical_now_s, halted=halted, recharging=self._charging.recharging
+        )

@@ -1,0 +1,199 @@
+"""A robot's battery: what work it can still finish, what charging is worth, and which chargers it may take.
+
+The guard is safety, and needs no radio. A robot goes to a dock only if it could take a parcel from there to
+the farthest eject station, since the dock may give it any, and then reach a charger, with an allowance for
+waiting. If not even the nearest dock passes, the robot is *recharging*: it does no work until it has a good
+margin again.
+
+Everything else is economy. A second on a charger has a price, which falls as the battery fills, and the
+rebalancer weighs it against the waiting that the robot could save meanwhile. So robots charge where and when
+they are least missed, and those on chargers are their stations' reserve.
+
+A charger belongs to the robot that will be there first, by the intents, except that one that is recharging
+displaces one that is not. A robot that finds a charger held by a robot that says nothing tells the others.
+"""
+
+import math
+from functools import lru_cache
+
+import numpy as np
+
+from skerry.auction.gossip import Publisher
+from skerry.auction.rebalancing.adverts import Adverts, Target, Unusable
+from skerry.auction.rebalancing.chargers import FIRST_CHARGER, chargers_of
+from skerry.auction.rebalancing.config import RebalancingConfig
+from skerry.auction.trips import Trips
+from skerry.hub.floor import Floor
+from skerry.hub.names import Kind, NodeId
+from skerry.hub.ports import Docking, Setting
+from skerry.hub.strategy import Outlook
+
+_ALLOWANCE_S = 300.0
+_MOST_ALLOWANCE = 0.15
+"""Kept for queues, a silent eject station and a taken charger: so much work, or so much of a battery."""
+_MOST_NEEDED = 0.9
+"""A site whose longest errand needs more than this is beyond its batteries. Its robots work when full."""
+_FULL = 0.99
+_NEARLY_FULL = 0.9
+_USUAL_CHARGE = 0.6
+_MAKE_WAY_S = 8.0
+"""A robot leaves its charger this long before a recharging one is due there."""
+_TOO_SHORT_A_STAY_S = 30.0
+_SWITCH_GAIN_S = 10.0
+_CHARGERS_WEIGHED = 16
+_LAST_RESORT_S = 1e5
+
+
+class Charging:
+    """Its methods answer for the moment of the last `observe`."""
+
+    def __init__(
+        self, setting: Setting, adverts: Adverts, publisher: Publisher, config: RebalancingConfig
+    ) -> None:
+        self.recharging = False
+        self.held: Target | None = None
+        """The charger that the robot is on."""
+        self._setting = setting
+        self._battery = setting.equipment.battery
+        self._adverts = adverts
+        self._publisher = publisher
+        self._config = config
+        self._ids = {cell: charger for charger, cell in chargers_of(setting.floor).cells.items()}
+        self._trips: Trips
+        self._charge = 1.0
+        """When the robot is next free."""
+        self._recharge_to = 0.0
+        self._waiting_at: Target | None = None
+        self._charging_from_s = 0.0
+        self._started = False
+        self._drives: tuple[tuple[int, float], list[float]] = (-1, 0.0), []
+
+    def observe(self, outlook: Outlook, trips: Trips, logical_now_s: float) -> None:
+        if (battery := self._battery) is None:
+            return
+        self._trips, self._charge = trips, outlook.charge - battery.used(trips.free_in_s)
+        here = self._ids.get(outlook.cell)
+        held = here if outlook.docking is Docking.ON_CHARGER else None
+        if held is not None and held != self.held:
+            self._charging_from_s = logical_now_s + battery.plug_s
+        self.held, self._waiting_at = held, here if outlook.docking is Docking.WAITING_FOR_CHARGER else None
+        self._tell_of_charger(logical_now_s)
+        self._started = True
+
+        if self.recharging:
+            self.recharging = self._charge < self._recharge_to
+        else:
+            nearest = Kind.INDUCT + int(self._setting.floor.to_inducts[trips.cell].argmin())
+            if not self.can_work_at(nearest):
+                self._setting.recorder.count("auction_recharging")
+                self.recharging = True
+                self._recharge_to = min(_FULL, self._needed_at(nearest) + self._config.recharge)
+        self.recharging = self.recharging and outlook.charge > 0
+
+    def can_work_at(self, induct: NodeId) -> bool:
+        return self._battery is None or self._charge >= self._needed_at(induct)
+
+    def price(self) -> float:
+        """What a second on a charger is worth."""
+        room = min(1.0, (1 - self._charge) / (1 - _NEARLY_FULL))
+        config = self._config
+        return config.charge_price * math.exp(config.charge_urgency * (_USUAL_CHARGE - self._charge)) * room
+
+    def drive_s(self, charger: Target) -> float:
+        origin = self._trips.cell, self._trips.speed_m_s
+        if origin != self._drives[0]:
+            self._drives = origin, self._setting.travel.to_chargers_s(*origin).tolist()
+        return self._drives[1][charger - FIRST_CHARGER]
+
+    def plug_s(self, charger: Target, logical_now_s: float) -> float:
+        """From the robot's arrival at a charger until it charges."""
+        assert self._battery is not None
+        return (
+            max(0.0, self._charging_from_s - logical_now_s) if charger == self.held else self._battery.plug_s
+        )
+
+    def is_unusable(self, charger: Target) -> bool:
+        return charger != self.held and charger in self._adverts.unusable
+
+    def may_top_up_at(self, charger: Target, logical_now_s: float, *, chosen: bool) -> bool:
+        """Whether a robot that is not recharging may have this charger. `chosen`: it is bound for it."""
+        if self._battery is None or self._charge >= (_FULL if charger == self.held else _NEARLY_FULL):
+            return False
+        if charger == self._waiting_at or self.is_unusable(charger):
+            return False
+        cost_s = self._trips.free_in_s + self.drive_s(charger)
+        for other in self._adverts.inbound(charger).values():
+            if charger == self.held:
+                within_s = _MAKE_WAY_S if other.recharging else -math.inf
+            else:
+                within_s = cost_s + (0.0 if chosen and not other.recharging else _TOO_SHORT_A_STAY_S)
+            if other.remaining_s(logical_now_s) < within_s and other.robot != self._setting.me:
+                return False
+        return True
+
+    def soonest_charger(self, target: Target, logical_now_s: float) -> Target:
+        """For a robot that is recharging: the charger on which it could begin soonest."""
+        if self.held is not None:
+            return self.held
+        chargers = sorted(self._ids.values(), key=self.drive_s)
+        usable = [charger for charger in chargers if not self.is_unusable(charger)]
+        weighed = chargers[:1] + usable[:_CHARGERS_WEIGHED]
+        return min(weighed, key=lambda charger: self._start_in_s(charger, charger == target, logical_now_s))
+
+    def _start_in_s(self, charger: Target, chosen: bool, logical_now_s: float) -> float:
+        assert self._battery is not None
+        drive_s = self.drive_s(charger)
+        cost_s = self._trips.free_in_s + drive_s
+        mine = self._adverts.intents.get(self._setting.me)
+        turn_s = mine.remaining_s(logical_now_s) if chosen and mine and mine.target == charger else cost_s
+        ahead = sum(
+            other.recharging and other.robot != self._setting.me and other.remaining_s(logical_now_s) < turn_s
+            for other in self._adverts.inbound(charger).values()
+        )
+        stay_s = self._battery.plug_s + self._config.recharge * self._battery.charge_s
+        out_of_range = self._battery.used(drive_s) > self._charge / 2
+        last_resort_s = _LAST_RESORT_S * (
+            self.is_unusable(charger) + 2 * (self._battery.used(drive_s) > self._charge)
+        )
+        return cost_s + ahead * stay_s + last_resort_s + stay_s * out_of_range - _SWITCH_GAIN_S * chosen
+
+    def _needed_at(self, induct: NodeId) -> float:
+        """The charge with which the robot may set out for a dock."""
+        battery, trips, setting = self._battery, self._trips, self._setting
+        assert battery is not None
+        steps, legs = _longest_errand(setting.floor, induct, setting.equipment.has_body)
+        errand_s = steps * setting.floor.cell_m / trips.speed_m_s + 2 * setting.handling_s
+        errand_s += legs * setting.equipment.leg_overhead_s(trips.speed_m_s)
+        allowance = min(_MOST_ALLOWANCE, battery.used(_ALLOWANCE_S))
+        return min(_MOST_NEEDED, battery.used(trips.drive_s(induct) + errand_s) + allowance)
+
+    def _tell_of_charger(self, logical_now_s: float) -> None:
+        adverts = self._adverts
+        if self.held is not None and (self.held in adverts.unusable or not self._started):
+            # It was taken for dead, or has just come back to life.
+            advert = Unusable(self.held, adverts.next_stamp_s(self.held, logical_now_s), withdrawn=True)
+            self._publisher.advertise(advert.pack(), logical_now_s)
+        elif (charger := self._waiting_at) is not None and charger not in adverts.unusable:
+            others = (other for other in adverts.inbound(charger).values() if other.robot != self._setting.me)
+            if not any(other.remaining_s(logical_now_s) < _MAKE_WAY_S for other in others):
+                self._setting.recorder.count("auction_charger_unusable")
+                advert = Unusable(charger, adverts.next_stamp_s(charger, logical_now_s))
+                self._publisher.advertise(advert.pack(), logical_now_s)
+
+
+@lru_cache(maxsize=1024)
+def _longest_errand(floor: Floor, induct: NodeId, has_body: bool) -> tuple[int, int]:
+    """The most steps, and the most legs, from a station to an eject station and on to a charger."""
+    ejects, steps, legs = _ejects_to_chargers(floor, has_body)
+    steps = steps + floor.to_inducts[ejects, induct - Kind.INDUCT]
+    if has_body:
+        legs = legs + floor.legs_to_inducts[ejects, induct - Kind.INDUCT]
+    return int(steps.max()), int(legs.max())
+
+
+@lru_cache(maxsize=2)
+def _ejects_to_chargers(floor: Floor, has_body: bool) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    ejects = np.array([floor.cell_of(eject) for eject in floor.eject_ids])
+    chargers = np.array([floor.to_chargers[cell].argmin() for cell in ejects])
+    legs = floor.legs_to_chargers[ejects, chargers] if has_body else np.zeros(1)
+    return ejects, floor.to_chargers[ejects, chargers].astype(int), legs.astype(int)

@@ -1,0 +1,108 @@
+"""A station's side of rebalancing: it estimates its rate of arrivals, counts its robots, and advertises both.
+
+A station at peak sees a parcel every 5 to 20 s, so any estimate is rough, and the long waits come where a
+rate has risen unnoticed. So the station keeps odds for a ladder of rates. This is the forward pass of a
+hidden Markov model: arrivals are Poisson, and now and then the rate is drawn afresh from around that of the
+other stations. A steady rate is thus averaged over a long time, and a jump is still noticed within a few
+parcels.
+"""
+
+import math
+from statistics import fmean
+
+import numpy as np
+
+from skerry.auction.gossip import Publisher
+from skerry.auction.rebalancing.adverts import RENEW_S, Adverts, StationDemand
+from skerry.auction.rebalancing.config import RebalancingConfig
+from skerry.auction.trips import nearest
+from skerry.hub.names import NodeId
+from skerry.hub.ports import Setting
+
+USUAL_RATE = 0.05
+"""Parcels a second, for a station of which nothing is known."""
+
+_RATES = np.geomspace(0.0025, 0.5, 24)
+_LOG_RATES = np.log(_RATES)
+_SPREAD = 0.55
+"""How far stations are expected to differ: the standard deviation of the logarithm of their rates."""
+_BATCH = 3
+"""More arrivals than this at once are a batch, which says little of the rate."""
+_COUNT_EVERY_S = 0.5
+_WAITING_RENEW_S = 3.0
+"""Robots bid for a station's older parcels only while they hear it, so with parcels it speaks more often."""
+_LONGEST_GAP_S = 60.0
+
+
+class RateEstimator:
+    def __init__(self, steady_s: float) -> None:
+        self._steady_s = steady_s
+        self._evidence = np.ones(_RATES.size)
+        """The odds of each rate relative to the prior, so that the prior may move under them."""
+
+    def update(self, arrivals: int, elapsed_s: float, usual_rate: float) -> float:
+        """Takes the arrivals since the last update, and returns the expected rate."""
+        deviations = (_LOG_RATES - math.log(usual_rate)) / _SPREAD + _SPREAD / 2
+        prior = (1 + deviations**2 / 8) ** -4.5  # Student's t: one station may have many times the usual rate
+        prior /= prior.sum()
+        evidence = self._evidence * np.exp(min(arrivals, _BATCH) * _LOG_RATES - _RATES * elapsed_s)
+        steady = math.exp(-elapsed_s / self._steady_s)
+        self._evidence = evidence * (steady / (evidence @ prior)) + (1 - steady)
+        return float((self._evidence * prior) @ _RATES)
+
+
+class DemandAdvertiser:
+    def __init__(
+        self, setting: Setting, adverts: Adverts, publisher: Publisher, config: RebalancingConfig
+    ) -> None:
+        self._me = setting.me
+        self._adverts = adverts
+        self._publisher = publisher
+        self._near = nearest(setting.floor, setting.floor.cell_of(setting.me), config.reach)
+        self._estimator = RateEstimator(config.steady_s)
+        self._arrivals = 0
+        self._last: StationDemand | None = None
+        self._count_s = 0.0
+        self._served_s: dict[NodeId, float] = {}
+        """The robots that were loaded lately, and when. Their intents may not say so yet."""
+
+    def on_arrival(self) -> None:
+        self._arrivals += 1
+
+    def on_served(self, robot: NodeId, logical_now_s: float) -> None:
+        self._served_s = {r: at_s for r, at_s in self._served_s.items() if at_s > logical_now_s - 2 * RENEW_S}
+        self._served_s[robot] = logical_now_s
+
+    def line(self, logical_now_s: float) -> list[tuple[float, NodeId]]:
+        """As `Adverts.line`, without the robots that have just been loaded."""
+        intents = self._adverts.intents
+        return [
+            (remaining_s, robot)
+            for remaining_s, robot in self._adverts.line(self._me, logical_now_s)
+            if intents[robot].arrival_s > self._served_s.get(robot, -math.inf) + RENEW_S
+        ]
+
+    def is_due(self, logical_now_s: float) -> bool:
+        return logical_now_s >= self._count_s
+
+    def update(self, parcels: int, waited_s: float, logical_now_s: float) -> bool:
+        """Counts, and advertises if robots could not have foreseen the count. Says whether it did."""
+        self._count_s = logical_now_s + _COUNT_EVERY_S
+        adverts, last = self._adverts, self._last
+        surplus = sum(remaining_s <= 0 for remaining_s, _ in self.line(logical_now_s)) - parcels
+        elapsed_s = min(_LONGEST_GAP_S, logical_now_s - last.stamp_s) if last else 0.0
+        if (
+            last
+            and elapsed_s < (_WAITING_RENEW_S if parcels else RENEW_S)
+            and self._me not in adverts.unusable
+        ):
+            inbound = adverts.inbound(self._me).values()
+            if surplus == last.surplus + sum(last.stamp_s < i.arrival_s <= logical_now_s for i in inbound):
+                return False
+        heard = [adverts.demands[induct].rate for induct in self._near if induct in adverts.demands]
+        rate = self._estimator.update(self._arrivals, max(0.0, elapsed_s), fmean([USUAL_RATE, *heard]))
+        stamp_s = adverts.next_stamp_s(self._me, logical_now_s)
+        self._arrivals, self._last = 0, StationDemand(self._me, stamp_s, rate, surplus, waited_s)
+        adverts.move_near(self._near, logical_now_s)
+        self._publisher.advertise(self._last.pack(), logical_now_s)
+        return True

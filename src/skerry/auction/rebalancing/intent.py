@@ -1,0 +1,47 @@
+"""When a robot advertises its intent: when that changes, and again only for those who depend on it."""
+
+from skerry.auction.gossip import Publisher
+from skerry.auction.rebalancing.adverts import CHARGER_RENEW_S, RENEW_S, SLIP_S, Adverts, RobotIntent, Target
+from skerry.auction.rebalancing.chargers import FIRST_CHARGER
+from skerry.hub.names import NOBODY
+from skerry.hub.ports import Setting
+
+_SLIP_SHARE = 0.1
+_NEAR_DOCK_S = 10.0
+"""From here on the station can hear the robot, counts it, and may list a parcel with its bid."""
+_REVIEW_GAP_S = 1.5
+"""A renewal is made this early, since the next review may be that far off."""
+_HALTED_RENEW_S = RENEW_S / 2
+
+
+class IntentAdvertiser:
+    def __init__(self, setting: Setting, adverts: Adverts, publisher: Publisher) -> None:
+        self._me = setting.me
+        self._adverts = adverts
+        self._publisher = publisher
+        self._last = RobotIntent(setting.me, 0.0, NOBODY, 0.0)
+
+    def update(
+        self, target: Target, cost_s: float, logical_now_s: float, *, halted: bool, recharging: bool
+    ) -> None:
+        last = self._last
+        if (target, halted, recharging) == (last.target, last.halted, last.recharging):
+            promised_s = last.remaining_s(logical_now_s)
+            if cost_s == 0 and not halted:
+                cost_s = min(0.0, promised_s)  # it keeps its place among those who have arrived
+            slipped = target != NOBODY and abs(cost_s - promised_s) > SLIP_S + _SLIP_SHARE * max(0.0, cost_s)
+            if not slipped and not self._is_due(cost_s, logical_now_s):
+                return
+        stamp_s = self._adverts.next_stamp_s(self._me, logical_now_s)
+        self._last = RobotIntent(self._me, stamp_s, target, stamp_s + cost_s, halted, recharging)
+        self._publisher.advertise(self._last.pack(), logical_now_s)
+
+    def _is_due(self, cost_s: float, logical_now_s: float) -> bool:
+        last = self._last
+        if last.halted:  # a station must be able to tell that the fleet stands still
+            return logical_now_s >= last.stamp_s + _HALTED_RENEW_S
+        if last.target >= FIRST_CHARGER:
+            return (
+                last.target != NOBODY and logical_now_s >= max(last.stamp_s, last.arrival_s) + CHARGER_RENEW_S
+            )
+        return cost_s < _NEAR_DOCK_S and logical_now_s >= last.stamp_s + RENEW_S - _REVIEW_GAP_S

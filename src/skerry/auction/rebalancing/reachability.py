@@ -1,0 +1,73 @@
+"""Stations that are out of reach: one that doesn't answer at its dock, and one that nobody hears by radio.
+
+The first is down or drained. The robot that finds it so tells the fleet, and its robots go elsewhere. The
+second may only have a dead radio, with parcels waiting, so one robot goes to look. The dock link then puts it
+in touch.
+"""
+
+from skerry.auction.gossip import Publisher
+from skerry.auction.rebalancing.adverts import SLIP_S, UNHEARD_PERIODS, Adverts, Unusable
+from skerry.auction.trips import Trips
+from skerry.hub.names import NodeId
+from skerry.hub.ports import Setting
+
+_GIVE_UP_ON_DOCK_S = 30.0
+"""Longer than a station takes to restart: its robots should still be there when it does."""
+_SILENCE_BROKEN_S = 15.0
+_BUSY_PATIENCE_S = 240.0
+
+
+class StationReachability:
+    def __init__(self, setting: Setting, adverts: Adverts, publisher: Publisher) -> None:
+        self.listening_since_s = 0.0
+        self._setting = setting
+        self._adverts = adverts
+        self._publisher = publisher
+        self._unheard_s = UNHEARD_PERIODS * adverts.site_wide_s
+        self._loaded_s = 0.0
+        """When the robot last had a parcel."""
+        self._silent_dock: NodeId | None = None
+        self._silent_since = self._silent_last = 0.0
+
+    def on_silent_dock(self, induct: NodeId, now: float, logical_now_s: float) -> None:
+        if induct != self._silent_dock or now > self._silent_last + _SILENCE_BROKEN_S:
+            self._silent_dock, self._silent_since = induct, now
+        self._silent_last = now
+        if now >= self._silent_since + _GIVE_UP_ON_DOCK_S and induct not in self._adverts.unusable:
+            self._setting.recorder.count("auction_dock_given_up")
+            advert = Unusable(induct, self._adverts.next_stamp_s(induct, logical_now_s))
+            self._publisher.advertise(advert.pack(), logical_now_s)
+
+    def search(
+        self, sought: NodeId | None, trips: Trips, waited_s: float, logical_now_s: float
+    ) -> NodeId | None:
+        """A station that has been unheard for too long, and that nobody nearer has gone to look at.
+
+        The nearest robot notices first, since each adds its own drive to "too long". So does one whose own
+        parcel has waited for `waited_s`. In a partitioned fleet most stations are unheard and well served,
+        so a robot that has just had work is slow to leave it.
+        """
+        if sought is not None and self._age_s(sought, logical_now_s) > self._unheard_s:
+            return (
+                None if self._is_overtaken(sought, trips.cost_s(sought) - SLIP_S, logical_now_s) else sought
+            )
+        if trips.free_in_s > self._setting.handling_s:
+            self._loaded_s = logical_now_s
+            return None
+        idle_s = logical_now_s - max(self._loaded_s, self.listening_since_s)
+        best, best_s = None, self._unheard_s + waited_s + max(0.0, _BUSY_PATIENCE_S - 2 * idle_s)
+        if logical_now_s - self.listening_since_s <= best_s:
+            return None
+        for induct in self._adverts.unheard_since(logical_now_s - best_s):
+            cost_s = trips.cost_s(induct)
+            overdue_s = self._age_s(induct, logical_now_s) - cost_s
+            if overdue_s > best_s and not self._is_overtaken(induct, cost_s, logical_now_s):
+                best, best_s = induct, overdue_s
+        return best
+
+    def _age_s(self, induct: NodeId, logical_now_s: float) -> float:
+        return logical_now_s - max(self._adverts.heard_s(induct), self.listening_since_s)
+
+    def _is_overtaken(self, induct: NodeId, cost_s: float, logical_now_s: float) -> bool:
+        line = self._adverts.line(induct, logical_now_s)
+        return any(remaining_s <= cost_s and robot != self._setting.me for remaining_s, robot in line)
