@@ -1,0 +1,153 @@
+"""Charging with no centre: stories in a corridor with a charger beside its one station, and another far off."""
+
+from dataclasses import replace
+
+from skerry.hub.equipment import Battery, Equipment
+from skerry.hub.floor import Cell, parse_floor
+from skerry.hub.ports import Docking
+from skerry.hub.strategy import Bidder, Outlook
+from tests.auction.rig import INDUCT, Member, Rig
+
+FLOOR = parse_floor("type octile\nheight 1\nwidth 101\nmap\nE..C" + "." * 36 + "C" + "." * 59 + "S")
+NEAR, FAR = FLOOR.chargers
+BATTERY = Battery(run_s=1000, charge_s=100)
+"""At 1 m/s the longest errand, to the eject station and back to FAR, takes 16.6% of it. 15% is kept in hand."""
+
+
+def hall() -> Rig:
+    rig = Rig(floor=FLOOR)
+    rig.station()
+    return rig
+
+
+def robot(rig: Rig, me: int, cell: Cell, charge: float, docking: Docking = Docking.NONE) -> Bidder:
+    member = rig.members[me] = Member(rig, me)
+    member.setting = replace(member.setting, equipment=Equipment(battery=BATTERY))
+    member.party = bidder = rig.strategy.bidder(member.setting, member)
+    report(rig, me, cell, charge, docking)
+    return bidder
+
+
+def report(
+    rig: Rig, me: int, cell: Cell, charge: float, docking: Docking = Docking.NONE, *, available: bool = True
+) -> None:
+    member = rig.members[me]
+    member.party.on_outlook(Outlook(cell, 1.0, cell, 0.0, False, available, charge, docking), member.now)
+    member.wake = 0.0
+
+
+def stock_the_dock(rig: Rig) -> None:
+    for me in (10, 11, 12):
+        robot(rig, me, 0, 1.0)
+    rig.run(3)
+
+
+def test_a_robot_takes_no_work_that_it_could_not_finish() -> None:
+    rig = hall()
+    low = robot(rig, 0, 10, 0.32)
+    rig.offer("a")
+    rig.run(5)
+    assert (low.goal, low.charger, rig.agreed()) == (None, NEAR, {})
+
+
+def test_with_a_little_more_charge_it_takes_the_work() -> None:
+    rig = hall()
+    rig.offer("a")
+    enough = robot(rig, 0, 10, 0.34)
+    rig.run(5)
+    assert (enough.goal, enough.charger, rig.agreed()) == (INDUCT, None, {"a": 0})
+
+
+def test_a_robot_that_starts_at_a_dock_with_too_little_charge_leaves_before_it_is_loaded() -> None:
+    rig = hall()
+    low = robot(rig, 0, 0, 0.1)
+    rig.run(0.01)
+    assert low.charger == NEAR
+
+
+def test_a_robot_that_had_to_stop_work_goes_back_only_with_a_good_margin() -> None:
+    rig = hall()
+    low = robot(rig, 0, NEAR, 0.2, Docking.ON_CHARGER)
+    rig.offer(*"abc")
+    for charge, charger in ((0.2, NEAR), (0.5, NEAR), (0.53, None)):
+        report(rig, 0, NEAR, charge, Docking.ON_CHARGER)
+        rig.run(8)
+        assert low.charger == charger
+
+
+def test_a_spare_robot_tops_up_until_its_station_needs_it() -> None:
+    rig = hall()
+    stock_the_dock(rig)
+    spare = robot(rig, 0, 1, 0.6)
+    rig.run(10)
+    assert spare.charger == NEAR
+    report(rig, 0, NEAR, 0.6, Docking.ON_CHARGER)
+    rig.run(15)
+    assert spare.charger == NEAR
+    rig.offer(*"abcd")
+    rig.run(3)
+    assert (spare.goal, spare.charger) == (INDUCT, None)
+
+
+def test_a_full_robot_leaves_its_charger() -> None:
+    rig = hall()
+    stock_the_dock(rig)
+    full = robot(rig, 0, NEAR, 1.0, Docking.ON_CHARGER)
+    rig.run(3)
+    assert full.charger is None
+
+
+def test_robots_that_need_charge_at_once_share_the_chargers() -> None:
+    rig = hall()
+    robots = [robot(rig, me, 18 + me, 0.2) for me in range(2)]
+    rig.run(15)
+    assert [each.charger for each in robots] == [NEAR, FAR]
+
+
+def test_a_robot_that_is_topping_up_makes_way_for_one_that_must_charge() -> None:
+    rig = hall()
+    stock_the_dock(rig)
+    spare = robot(rig, 0, NEAR, 0.6, Docking.ON_CHARGER)
+    low = robot(rig, 1, 20, 0.2)
+    rig.run(3)
+    assert (spare.charger, low.charger) == (NEAR, NEAR)
+    report(rig, 1, 8, 0.2)
+    rig.run(3)
+    assert spare.charger != NEAR == low.charger
+
+
+def test_a_dead_robot_on_a_charger_costs_one_look_and_frees_it_by_coming_back() -> None:
+    rig = hall()
+    first = robot(rig, 0, 5, 0.2)
+    listener = robot(rig, 1, 5, 1.0)
+    rig.run(2)
+    assert first.charger == NEAR
+    report(rig, 0, NEAR, 0.2, Docking.WAITING_FOR_CHARGER)
+    rig.run(1)
+    assert first.charger == FAR
+    report(rig, 0, FAR, 0.2, Docking.ON_CHARGER)
+    report(rig, 1, 5, 0.2)
+    rig.run(2)
+    assert (listener.charger, rig.counts["auction_charger_unusable"]) == (FAR, 1)
+    robot(rig, 2, NEAR, 1.0, Docking.ON_CHARGER)
+    rig.run(8)
+    assert listener.charger == NEAR
+
+
+def test_a_robot_that_is_cut_off_tries_each_charger_and_then_waits_its_turn() -> None:
+    rig = hall()
+    alone = robot(rig, 0, 5, 0.2)
+    rig.split([0])
+    for cell, then in ((NEAR, FAR), (FAR, FAR)):
+        report(rig, 0, cell, 0.2, Docking.WAITING_FOR_CHARGER)
+        rig.run(8)
+        assert alone.charger == then
+
+
+def test_a_drained_robot_still_charges_when_it_must() -> None:
+    rig = hall()
+    drained = robot(rig, 0, 1, 0.5)
+    for charge, charger in ((0.5, None), (0.2, NEAR)):
+        report(rig, 0, 1, charge, available=False)
+        rig.run(3)
+        assert (drained.goal, drained.charger) == (None, charger)

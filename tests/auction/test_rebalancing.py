@@ -1,0 +1,162 @@
+"""Adverts, the value of a robot at a station, and what old news is worth in a partitioned fleet."""
+
+from random import Random
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from skerry.auction.rebalancing.adverts import Adverts, RobotIntent, StationDemand, Unusable
+from skerry.auction.rebalancing.charging import Charging
+from skerry.auction.rebalancing.config import RebalancingConfig
+from skerry.auction.rebalancing.demand import RateEstimator
+from skerry.auction.rebalancing.rebalancer import Rebalancer
+from skerry.auction.rebalancing.value import Supply, table_for
+from skerry.auction.trips import Trips
+from skerry.hub.names import NOBODY, NodeId
+from tests.auction.rig import CORRIDOR, INDUCT, OTHER_INDUCT, Member, Rig
+
+NOW_S = 100.0
+MIDDLE = 100
+CONFIG = RebalancingConfig()
+
+
+def near_both() -> Adverts:
+    adverts = Adverts(CORRIDOR, Random(1))
+    adverts.move_near([INDUCT, OTHER_INDUCT], NOW_S)
+    return adverts
+
+
+def count(adverts: Adverts, induct: NodeId, surplus: int, age_s: float) -> bool:
+    return adverts.merge(StationDemand(induct, NOW_S - age_s, 0.1, surplus).pack(), NOW_S)
+
+
+def send(adverts: Adverts, robot: NodeId, induct: NodeId, arrival_s: float, age_s: float = 15) -> bool:
+    return adverts.merge(RobotIntent(robot, NOW_S - age_s, induct, arrival_s).pack(), NOW_S)
+
+
+def choice(adverts: Adverts) -> NodeId:
+    """Of a robot that is ten seconds from both stations."""
+    setting = Member(Rig(), 0).setting
+    rebalancer = Rebalancer(setting, adverts, Charging(setting, adverts, None, CONFIG), CONFIG)
+    return rebalancer.choose(NOBODY, Trips(setting, MIDDLE, 0.0, 10.0), lambda _: False, NOW_S, looking=True)
+
+
+@pytest.mark.parametrize(
+    "supply",
+    [Supply(0.1, 2, 0.0, [8.0, 30.0]), Supply(0.2, 0, 0.0, []), Supply(0.05, -2, 12.0, [15.0, 40.0])],
+)
+def test_a_robots_value_is_the_discounted_harm_that_it_saves_in_simulated_arrivals(supply: Supply) -> None:
+    dice, arrival_s, runs, saved = Random(1), 5, 1500, 0.0
+    for _ in range(runs):
+        rate = dice.gammavariate(CONFIG.rate_prior_shape, supply.rate / CONFIG.rate_prior_shape)
+        waiting = max(0, -supply.surplus)
+        came_s, at_s = [-supply.waited_s * (waiting - k) / waiting for k in range(waiting)], 0.0
+        for _ in range(6):
+            came_s.append(at_s := at_s + dice.expovariate(rate))
+        for second in range(arrival_s, 300):
+            robots = max(0, supply.surplus) + sum(other_s <= second for other_s in supply.arrivals_s)
+            if (age_s := second + 0.5 - came_s[robots]) > 0:
+                weight = 2.71828 ** (-(second + 0.5) / CONFIG.horizon_s) + CONFIG.discount_floor
+                saved += weight * (1 + age_s / CONFIG.tail_s)
+    assert table_for(CONFIG).value(supply, arrival_s) == pytest.approx(saved / runs, rel=0.08)
+
+
+def test_a_surplus_that_was_counted_long_ago_has_probably_been_used() -> None:
+    for stale, fresh in ((INDUCT, OTHER_INDUCT), (OTHER_INDUCT, INDUCT)):
+        adverts = near_both()
+        count(adverts, fresh, surplus=2, age_s=0)
+        count(adverts, stale, surplus=2, age_s=15)
+        assert choice(adverts) == stale
+
+
+@pytest.mark.parametrize(("arrived_s_ago", "chosen"), [(12, INDUCT), (8, OTHER_INDUCT)])
+def test_robots_add_to_a_count_only_if_they_came_after_it(arrived_s_ago: float, chosen: NodeId) -> None:
+    adverts = near_both()
+    count(adverts, INDUCT, surplus=2, age_s=10)
+    count(adverts, OTHER_INDUCT, surplus=3, age_s=10)
+    for robot in (1, 2):
+        send(adverts, robot, INDUCT, NOW_S - arrived_s_ago)
+    assert choice(adverts) == chosen
+
+
+@pytest.mark.parametrize(("age_s", "carried"), [(1, set()), (12, {INDUCT, 2})])
+def test_only_in_a_partition_is_a_count_carried_with_those_still_to_come(
+    age_s: float, carried: set[NodeId]
+) -> None:
+    adverts = near_both()
+    count(adverts, INDUCT, surplus=1, age_s=age_s)
+    send(adverts, 1, INDUCT, NOW_S - 14)
+    send(adverts, 2, INDUCT, NOW_S + 20)
+    adverts.move_near([INDUCT], NOW_S)
+    said = {packed for _ in range(20) for packed in adverts.refresher(NOW_S)}
+    assert said == {adverts.own(node) for node in carried}
+
+
+@pytest.mark.parametrize(("carrying", "chosen"), [(True, OTHER_INDUCT), (False, INDUCT)])
+def test_a_shortage_that_was_met_in_one_island_is_not_met_again_in_the_next(
+    carrying: bool, chosen: NodeId, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    if not carrying:
+        monkeypatch.setattr(Adverts, "refresher", lambda self, logical_now_s: ())
+    courier, latecomer, crowd = 0, 1, range(2, 8)
+    rig = Rig()
+    rig.station()
+    rig.robot(courier, 20, halted=False)
+    for robot in crowd:
+        rig.robot(robot, 10, halted=False)
+    rig.run(20)
+    rig.split([courier, latecomer])
+    rig.robot(latecomer, 90, halted=False)
+    rig.run(8)
+    assert rig.members[latecomer].party.goal == chosen
+
+
+def test_an_intent_is_passed_on_when_it_changes_and_not_when_it_is_renewed() -> None:
+    adverts = near_both()
+    count(adverts, INDUCT, surplus=0, age_s=0)
+    assert send(adverts, 1, INDUCT, NOW_S + 8, age_s=9)
+    assert not send(adverts, 1, INDUCT, NOW_S + 9, age_s=6)
+    assert send(adverts, 1, INDUCT, NOW_S + 20, age_s=3)
+    assert send(adverts, 1, NOBODY, NOW_S, age_s=0)
+    assert adverts.line(INDUCT, NOW_S) == []
+
+
+def test_adverts_go_only_as_far_as_they_matter_but_for_one_in_each_period() -> None:
+    adverts = near_both()
+    adverts.move_near([OTHER_INDUCT], NOW_S)
+    assert sum(count(adverts, INDUCT, surplus=0, age_s=age_s) for age_s in range(60, -1, -5)) == 1 + 3
+    assert not send(adverts, 1, INDUCT, NOW_S + 20)
+
+
+def test_a_station_that_speaks_again_overrules_the_robot_that_found_it_silent() -> None:
+    adverts = near_both()
+    assert adverts.merge(Unusable(INDUCT, NOW_S - 5).pack(), NOW_S)
+    assert not count(adverts, INDUCT, surplus=0, age_s=6)
+    assert INDUCT in adverts.unusable
+    assert count(adverts, INDUCT, surplus=0, age_s=4)
+    assert not adverts.unusable
+
+
+sources = st.sampled_from([0, 1, INDUCT, OTHER_INDUCT, INDUCT + 2, NOBODY]).map(lambda id_: id_.to_bytes(2))
+stamps = st.sampled_from([0, 900, 1000, 2**32 - 1]).map(lambda stamp: stamp.to_bytes(4))
+rests = st.one_of(st.binary(max_size=6), st.tuples(sources, st.binary(min_size=3, max_size=3)).map(b"".join))
+
+
+@given(st.lists(st.one_of(st.binary(max_size=12), st.tuples(sources, stamps, rests).map(b"".join))))
+def test_any_bytes_are_survived_and_all_but_a_stations_demand_expires(heard: list[bytes]) -> None:
+    adverts = near_both()
+    for packed in heard:
+        adverts.merge(packed, NOW_S)
+    adverts.refresher(NOW_S)
+    assert choice(adverts) in (INDUCT, OTHER_INDUCT)
+    adverts.expire(NOW_S + 10_000)
+    assert (adverts.intents, adverts.unusable, adverts.line(INDUCT, NOW_S)) == ({}, {}, [])
+    assert len(adverts.current) <= 2
+
+
+def test_a_rate_is_averaged_while_it_is_steady_and_a_jump_is_noticed_within_a_minute() -> None:
+    estimator = RateEstimator(CONFIG.steady_s)
+    steady = [estimator.update(second % 20 == 0, 1.0, 0.08) for second in range(1000)]
+    assert 0.04 < min(steady[500:]) < max(steady[500:]) < 0.07
+    assert [estimator.update(second % 4 == 0, 1.0, 0.08) for second in range(60)][-1] > 3 * 0.05
