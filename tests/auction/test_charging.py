@@ -11,7 +11,7 @@ from tests.auction.rig import INDUCT, Member, Rig
 FLOOR = parse_floor("type octile\nheight 1\nwidth 101\nmap\nE..C" + "." * 36 + "C" + "." * 59 + "S")
 NEAR, FAR = FLOOR.chargers
 BATTERY = Battery(run_s=1000, charge_s=100)
-"""At 1 m/s the longest errand, to the eject station and back to FAR, takes 16.6% of it. 15% is kept in hand."""
+"""At 1 m/s the longest errand, to the eject station and back to FAR, takes 16.6%. 15% is kept in hand."""
 
 
 def hall() -> Rig:

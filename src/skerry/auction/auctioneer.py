@@ -24,6 +24,7 @@ from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.dock_sync import read_note, write_note
 from skerry.auction.rebalancing.adverts import Adverts, RobotIntent
 from skerry.auction.rebalancing.demand import DemandAdvertiser
+from skerry.auction.rebalancing.intent import NEAR_DOCK_S
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Radio, Setting
 from skerry.radio.clock import LAST_TIME_S
@@ -34,7 +35,8 @@ _UNLISTED_AWARD_S = 0.05
 _LATE_NOTE_S = 4.0
 _MOST_LATE = 64
 _FRESH_BID_S = 6.0
-_FRESH_HALTED_BID_S = 3.0
+_FRESH_HALTED_BID_S = 3.5
+"""What is left of an older bid's lease is too short to renew it in."""
 _INCARNATIONS_APART = 8
 """An incarnation keeps to epochs that leave the same remainder as its ledger's. Otherwise the next one, which
 knows nothing of them, could begin in one of them and give its task keys to other parcels."""
@@ -305,14 +307,14 @@ class Auctioneer:
         parcel, so the fleet hears one change instead of an offer and a scramble."""
         listing = self._table.listings.get(self._me)
         taken = {claim.robot for claim in listing.parcels.values()} if listing else set()
-        for _, robot in self._demand.line(logical_now_s):
-            if robot not in taken:
-                intent = self._adverts.intents[robot]
-                # An older intent leaves too little of a lease, so that robot is left to bid for itself.
-                is_fresh = intent.stamp_s > logical_now_s - (
-                    _FRESH_HALTED_BID_S if intent.halted else _FRESH_BID_S
-                )
-                return intent if is_fresh else None
+        for remaining_s, robot in self._demand.line(logical_now_s):
+            if robot in taken:
+                continue
+            intent = self._adverts.intents[robot]
+            if intent.stamp_s > logical_now_s - (_FRESH_HALTED_BID_S if intent.halted else _FRESH_BID_S):
+                return intent
+            if remaining_s > NEAR_DOCK_S and not intent.halted:
+                break  # no renewal was due, so the robot is probably well, and will bid for itself
         return None
 
     def _name_winner(self, listed: Claim, robot: NodeId, logical_now_s: float) -> None:

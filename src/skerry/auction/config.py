@@ -22,6 +22,8 @@ class BiddingConfig:
     """The wait before a bid grows with its cost, up to this, so that the best bid is mostly heard first."""
     patience_s: float = 0.2
     """How long a parcel is left to the robots that are bound for its station."""
+    poach: bool = True
+    idle_patience_s: float = 0.2
     hold_down_s: float = 1.0
     """How long a new claim is left in peace, so that a group hears one name at a time."""
     churn_limit: float = 50.0

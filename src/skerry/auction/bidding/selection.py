@@ -90,8 +90,8 @@ class Selection:
                 continue
             parcels = listing.in_order()
             if unclaimed := [claim for claim in parcels if claim.robot == NOBODY]:
-                return self._in_turn(parcels, unclaimed, cost_s, first=first)
-            if self._trading and (choice := self._outbid(parcels, cost_s)):
+                return self._in_turn(parcels, unclaimed, cost_s, first=first, idle=not trips.free_in_s)
+            if self._trading and (choice := self._outbid(parcels, cost_s, inbound=induct == bound)):
                 return choice
         return None
 
@@ -113,7 +113,7 @@ class Selection:
                 return Choice(claim, self._now_s) if self._now_s >= self.tradable_from_s(claim) else None
         return None
 
-    def _in_turn(self, parcels: list[Claim], unclaimed: list[Claim], cost_s: float, *, first: bool) -> Choice:
+    def _in_turn(self, parcels: list[Claim], unclaimed: list[Claim], cost_s: float, *, first: bool, idle: bool) -> Choice:
         served = {claim.robot for claim in parcels}
         inbound = [
             robot for _, robot in self._adverts.line(parcels[0].induct, self._now_s) if robot not in served
@@ -123,7 +123,7 @@ class Selection:
         if ahead >= len(unclaimed):
             claim, wait_s = (
                 unclaimed[ahead % len(unclaimed)],
-                self._config.patience_s + self.backoff_s(cost_s),
+                (self._config.idle_patience_s if idle and not is_inbound and not self._halted else self._config.patience_s) + self.backoff_s(cost_s),
             )
         elif is_inbound:
             claim, wait_s = unclaimed[ahead], 0.0
@@ -131,7 +131,7 @@ class Selection:
             claim, wait_s = self._random.choice(unclaimed[ahead:]), self.backoff_s(cost_s)
         return Choice(claim, self._table.named_s[claim.key] + wait_s)
 
-    def _outbid(self, parcels: list[Claim], cost_s: float) -> Choice | None:
+    def _outbid(self, parcels: list[Claim], cost_s: float, *, inbound: bool) -> Choice | None:
         """The weakest of the other robots' claims, if this robot beats it by the margin."""
         theirs = [c for c in parcels if c.robot != self._me and (c.halted or not self._halted)]
         if not theirs:
@@ -139,6 +139,6 @@ class Selection:
         weakest = min(theirs, key=lambda claim: claim.bid_key)
         theirs_s = weakest.remaining_s(self._now_s)
         stuck = weakest.halted and self._now_s > self._halted_s + _RESTART_GRACE_S
-        if stuck or theirs_s > cost_s + self.margin_s(theirs_s):
+        if stuck or ((inbound or self._halted or self._config.poach) and theirs_s > cost_s + self.margin_s(theirs_s)):
             return Choice(weakest, self.tradable_from_s(weakest) + self.backoff_s(cost_s))
         return None

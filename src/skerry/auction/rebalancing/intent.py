@@ -7,11 +7,11 @@ from skerry.hub.names import NOBODY
 from skerry.hub.ports import Setting
 
 _SLIP_SHARE = 0.1
-_NEAR_DOCK_S = 10.0
+NEAR_DOCK_S = 10.0
 """From here on the station can hear the robot, counts it, and may list a parcel with its bid."""
 _REVIEW_GAP_S = 1.5
 """A renewal is made this early, since the next review may be that far off."""
-_HALTED_RENEW_S = RENEW_S / 2
+_HALTED_RENEW_S = 2.0
 
 
 class IntentAdvertiser:
@@ -44,4 +44,4 @@ class IntentAdvertiser:
             return (
                 last.target != NOBODY and logical_now_s >= max(last.stamp_s, last.arrival_s) + CHARGER_RENEW_S
             )
-        return cost_s < _NEAR_DOCK_S and logical_now_s >= last.stamp_s + RENEW_S - _REVIEW_GAP_S
+        return cost_s < NEAR_DOCK_S and logical_now_s >= last.stamp_s + RENEW_S - _REVIEW_GAP_S
