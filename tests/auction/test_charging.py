@@ -1,4 +1,4 @@
-"""Charging with no centre: stories in a corridor with a charger beside its one station, and another far off."""
+"""Charging with no centre: stories in a corridor with one charger beside its station and one far off."""
 
 from dataclasses import replace
 

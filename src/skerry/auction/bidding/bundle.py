@@ -171,10 +171,17 @@ class Bundle:
         """Says the robot's bid again, in the round of a far worse one that has pushed it out.
 
         A later round wins whatever its bid, so that a robot can take a bid back. But rounds that were run up
-        in one island say nothing about the bids in another. In the same round the better bid wins.
+        in one island say nothing about the bids in another. In the same round the better bid wins. A far
+        worse bid also gets in if the robot's lease ends because islands meet and its clock jumps ahead.
         """
-        if held is None or held.round <= mine.round or held[:4] != mine[:4]:
+        if held is None or held[:4] != mine[:4]:
             return
+        if held.round <= mine.round:
+            is_first = self._legs and mine.key == next(iter(self._claims))
+            if held.robot == NOBODY or held.bid_key >= mine.bid_key or not is_first:
+                return
+            bid_key = bid_key_of(self._legs[0].cost_s(mine.induct), logical_now_s, halted=mine.halted)
+            mine = mine._replace(bid_key=bid_key, expiry=first_lease(logical_now_s, halted=mine.halted))
         margin_s = self._config.halted_margin_s if mine.halted else self._config.outbid_margin_s
         tolerable_s = mine.remaining_s(logical_now_s) + margin_s
         if held.bid_key < bid_key_of(tolerable_s, logical_now_s, halted=mine.halted):

@@ -113,7 +113,9 @@ class Selection:
                 return Choice(claim, self._now_s) if self._now_s >= self.tradable_from_s(claim) else None
         return None
 
-    def _in_turn(self, parcels: list[Claim], unclaimed: list[Claim], cost_s: float, *, first: bool, idle: bool) -> Choice:
+    def _in_turn(
+        self, parcels: list[Claim], unclaimed: list[Claim], cost_s: float, *, first: bool, idle: bool
+    ) -> Choice:
         served = {claim.robot for claim in parcels}
         inbound = [
             robot for _, robot in self._adverts.line(parcels[0].induct, self._now_s) if robot not in served
@@ -123,7 +125,12 @@ class Selection:
         if ahead >= len(unclaimed):
             claim, wait_s = (
                 unclaimed[ahead % len(unclaimed)],
-                (self._config.idle_patience_s if idle and not is_inbound and not self._halted else self._config.patience_s) + self.backoff_s(cost_s),
+                (
+                    self._config.idle_patience_s
+                    if idle and not is_inbound and not self._halted
+                    else self._config.patience_s
+                )
+                + self.backoff_s(cost_s),
             )
         elif is_inbound:
             claim, wait_s = unclaimed[ahead], 0.0
@@ -139,6 +146,8 @@ class Selection:
         weakest = min(theirs, key=lambda claim: claim.bid_key)
         theirs_s = weakest.remaining_s(self._now_s)
         stuck = weakest.halted and self._now_s > self._halted_s + _RESTART_GRACE_S
-        if stuck or ((inbound or self._halted or self._config.poach) and theirs_s > cost_s + self.margin_s(theirs_s)):
+        if stuck or (
+            (inbound or self._halted or self._config.poach) and theirs_s > cost_s + self.margin_s(theirs_s)
+        ):
             return Choice(weakest, self.tradable_from_s(weakest) + self.backoff_s(cost_s))
         return None
