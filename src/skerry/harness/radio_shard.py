@@ -41,6 +41,7 @@ from skerry.hub.ports import RADIO_GAP_S
 from skerry.world import links
 from skerry.world.air import Air
 from skerry.world.csma import SharedAir
+from skerry.world.csma_native import shared_air
 
 TICK_S = 0.001
 BACKGROUND_HOLD_S = 0.040
@@ -75,7 +76,7 @@ class RadioShard:
         self._stage = stage
         self._sock = sock
         self._air: Air | SharedAir[tuple[bytes, bool, int]] = (
-            SharedAir(spec, radios, Random()) if spec.mac == "csma" else Air(stage.cast, Random(), receivers)
+            shared_air(spec, radios, Random()) if spec.mac == "csma" else Air(stage.cast, Random(), receivers)
         )
         self._downlink = Downlink(stage)
         self._egress = RadioEgress(stage, sock, senders)

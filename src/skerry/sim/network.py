@@ -14,6 +14,7 @@ from skerry.sim.host import Host
 from skerry.sim.timeline import Agenda, Timeline
 from skerry.world.air import OVERHEAD_BYTES, Air
 from skerry.world.csma import SharedAir
+from skerry.world.csma_native import shared_air
 from skerry.world.physics import Physics
 
 _Deliveries = Agenda[tuple[Host, bytes]]
@@ -30,9 +31,9 @@ class Network:
         cast = physics.cast
         spec, dice = cast.scenario.radio, cast.scenario.dice("air")
         self.air: Air | SharedAir[tuple[_Deliveries, bytes]] = (
-            SharedAir(spec, len(cast.radios), dice) if spec.mac == "csma" else Air(cast, dice)
+            shared_air(spec, len(cast.radios), dice) if spec.mac == "csma" else Air(cast, dice)
         )
-        self._phase = dice.random
+        self._phase = cast.scenario.dice("phases").random
         self._sending_at_us: dict[NodeId, int] = {}
         self.wakes: Agenda[Host] = Agenda(timeline)
         self.hosts = {
