@@ -27,6 +27,8 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [21](21-physics.md) Physics as a stream of facts.
 - [22](22-virtual-time.md) The same nodes on virtual time.
 - [23](23-fuzzer.md) The fuzzer, and what it found.
+- [24](24-bodies.md) Bodies and batteries in a world that still doesn't tick.
+- [25](25-a-line-that-nobody-sees.md) Berths with a swap time: a line that nobody sees.
 
 **The checker**
 - [30](30-history.md) Recording a run.
@@ -52,6 +54,8 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 **The yardsticks**
 - [60](60-fair-baseline.md) What the textbook algorithm needed to be a fair baseline.
 - [61](61-central.md) The all-knowing dispatcher.
+- [62](62-central-charges.md) Central on the real floor: a price for charging.
+- [63](63-sizing-hallbrook.md) How many robots, berths and chargers Hallbrook needs.
 
 **The audit**
 - [90](90-audit.md) The promises, checked from outside.

@@ -100,7 +100,22 @@ def test_a_carrier_that_cannot_be_cleared_gives_way_to_one_that_can():
     simulation.run(each_second=lose_requests_for_the_first_parcel)
     second, first = simulation.writer.history().of(events.Drop)
     assert (second.robot, second.at) == (1, Kind.EJECT) and second.t < 35
-    assert (first.robot, first.at) == (0, None) and first.t < 20 + 1.5 * HASTY.eject["clearance_patience_s"]
+    assert (first.robot, first.at) == (0, None) and first.t < 20 + 2 * HASTY.eject["clearance_patience_s"]
+
+
+def test_a_carrier_that_loses_one_turn_is_not_turned_away_for_the_time_that_it_then_stands_in_line():
+    toml = "duration_s = 10\nstations = {berths = 12, swap_s = 3}\nburst = [{at_s = 5, tasks = 12}]"
+    simulation = simulation_of(toml, [(0, 0)] * 12)
+
+    def cut_the_wire_for_one_turn(second):
+        if second == 13:
+            simulation.strike(FaultSpec(kind="wire_cut", for_s=6), [INDUCT])
+
+    history, _ = judged(simulation, cut_the_wire_for_one_turn)
+    last = history.of(events.Drop)[-1]
+    assert last.robot == history.of(events.Handover)[0].robot
+    assert last.t > 20 + HASTY.eject["clearance_patience_s"]
+    assert outcomes(history) == {"delivered": 12}
 
 
 def test_a_robot_with_nowhere_to_go_leaves_the_eject_stations_berth():

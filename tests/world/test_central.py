@@ -6,10 +6,11 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from skerry.hub.equipment import Battery, Equipment
 from skerry.hub.errors import BadInput
-from skerry.hub.floor import parse_floor
+from skerry.hub.floor import Floor, parse_floor
 from skerry.hub.names import NOBODY, Kind, NodeId
-from skerry.hub.ports import Setting
+from skerry.hub.ports import Docking, Setting
 from skerry.hub.strategy import Outlook, Party
 from skerry.world.central import STRATEGY, Dispatcher, any_strategy
 from skerry.world.central.demand import Demand
@@ -21,12 +22,13 @@ WEST, EAST = Kind.INDUCT + 0, Kind.INDUCT + 1
 class Corridor:
     """Robots stay where they are put: only their goals are looked at."""
 
-    def __init__(self, cells: list[int]) -> None:
+    def __init__(self, cells: list[int], floor: Floor = FLOOR, equipment: Equipment | None = None) -> None:
+        self.floor, self.equipment = floor, equipment or Equipment()
         self.now = 0.0
         self.up: list[bytes] = []
         self.down: dict[NodeId, list[bytes]] = {}
         self.recorder = Mock()
-        self.dispatcher = Dispatcher(FLOOR, 3.0, self)
+        self.dispatcher = Dispatcher(floor, 3.0, self, equipment)
         radio = Mock(send=self.up.append)
         self.robots = [STRATEGY.bidder(self.setting(robot), radio) for robot in range(len(cells))]
         self.desks = {induct: STRATEGY.desk(self.setting(induct), radio) for induct in (WEST, EAST)}
@@ -38,7 +40,9 @@ class Corridor:
         self.goals_after(120)  # until it has learnt that the hall is quiet, it expects many parcels
 
     def setting(self, me: NodeId) -> Setting:
-        return Setting(me, FLOOR, 3.0, b"", Random(me), lambda: 0.0, self.recorder)
+        return Setting(
+            me, self.floor, 3.0, b"", Random(me), lambda: 0.0, self.recorder, equipment=self.equipment
+        )
 
     def send(self, to: NodeId, message: bytes) -> None:
         self.down.setdefault(to, []).append(message)
@@ -127,6 +131,49 @@ def test_a_desk_names_the_robot_at_the_dock_for_its_most_urgent_parcel() -> None
     lot = hall.recorder.lot.call_args.args[0]
     desk.close("urgent", hall.now)
     assert [call.args for call in hall.recorder.view.call_args_list] == [(lot, 7), (lot, NOBODY)]
+
+
+def corridor_with_chargers(*charges: float) -> Corridor:
+    """The chargers are on the cells 2 and 58, and the robots on cell 5."""
+    floor = parse_floor("type octile\nheight 1\nwidth 61\nmap\nE.C" + "." * 27 + "S" + "." * 27 + "C.E")
+    hall = Corridor([5] * len(charges), floor, Equipment(battery=Battery()))
+    for robot, charge in zip(hall.robots, charges, strict=True):
+        robot.on_outlook(Outlook(5, 1.0, 5, 0.0, False, True, charge), hall.now)
+    return hall
+
+
+def test_robots_that_are_too_low_get_a_charger_each_and_no_parcel() -> None:
+    hall = corridor_with_chargers(0.03, 0.03, 0.03)
+    hall.offer("a", WEST, waited_s=100)
+    assert hall.goals_after(2) == [None] * 3
+    assert sorted(robot.charger or 0 for robot in hall.robots) == [0, 2, 58]
+
+
+def test_a_charger_that_a_silent_robot_holds_is_given_to_nobody() -> None:
+    hall = corridor_with_chargers(0.03, 0.03)
+    hall.robots[0].on_outlook(Outlook(2, 1.0, 2, 0.0, False, True, 0.03, Docking.ON_CHARGER), hall.now)
+    hall.goals_after(2)
+    del hall.running[0]
+    hall.goals_after(2)
+    assert hall.robots[1].charger == 58
+
+
+def test_a_spare_robot_tops_up_and_leaves_its_charger_for_a_parcel() -> None:
+    hall = corridor_with_chargers(0.8)
+    hall.goals_after(600)
+    assert hall.robots[0].charger == 2
+    hall.offer("a", WEST)
+    assert (hall.goals_after(2), hall.robots[0].charger) == ([WEST], None)
+
+
+def test_two_berths_have_a_use_for_two_robots_at_once() -> None:
+    def goals(berths: int) -> list[NodeId | None]:
+        hall = Corridor([0, 0], equipment=Equipment(berths=berths, swap_s=80))
+        for task, induct in (("a", WEST), ("b", WEST), ("c", EAST)):
+            hall.offer(task, induct)
+        return sorted(hall.goals_after(2), key=str)
+
+    assert (goals(1), goals(2)) == ([WEST, EAST], [WEST, WEST])
 
 
 def test_a_rate_is_learnt_and_learnt_again_when_it_changes() -> None:

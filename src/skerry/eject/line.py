@@ -23,7 +23,7 @@ class WaitingLine:
         # arrives.
         self._longest_gap_s = setting.handling_s + 2 * (PUSH_CLEAR_S + swap_s) + _GREETING_S
         self._heard_at = inf
-        self._first_asked: dict[NodeId, tuple[Label, float]] = {}
+        self._held_s: dict[NodeId, tuple[Label, float]] = {}
 
     def heard(self, now: float) -> None:
         """A robot has spoken from the berth."""
@@ -34,12 +34,13 @@ class WaitingLine:
             self._heard_at = now
         return self._hidden and now < self._heard_at + self._longest_gap_s
 
-    def held_s(self, robot: NodeId, label: Label, now: float) -> float:
-        """For how long the robot has been coming back to the berth for a clearance to unload this parcel."""
+    def hold(self, robot: NodeId, label: Label, for_s: float) -> float:
+        """Adds to the time that a robot has waited in the berth for a clearance, over all its turns with this
+        parcel, and gives the sum. Time in line doesn't count, since nobody was asked for a clearance then."""
         if not self._hidden:
             return 0.0
-        known, since = self._first_asked.pop(robot, (None, now))
-        self._first_asked[robot] = label, (since := since if known == label else now)
-        if len(self._first_asked) > _ROBOTS_REMEMBERED:
-            del self._first_asked[next(iter(self._first_asked))]
-        return now - since
+        known, held_s = self._held_s.pop(robot, (None, 0.0))
+        self._held_s[robot] = label, (held_s := held_s + for_s if known == label else for_s)
+        if len(self._held_s) > _ROBOTS_REMEMBERED:
+            del self._held_s[next(iter(self._held_s))]
+        return held_s

@@ -167,14 +167,15 @@ class Eject:
 
     def _ask(self, robot: NodeId, visit: _Visit, now: float) -> float:
         if now >= visit.ask_at:
-            held_s = max(visit.asks * _LAST_RETRY_S, self._line.held_s(robot, visit.label, now))
+            retry_s = min(_FIRST_RETRY_S * 2 ** min(visit.asks, 8), _LAST_RETRY_S)
+            held_s = max(visit.asks * _LAST_RETRY_S, self._line.hold(robot, visit.label, retry_s))
             if held_s > self._rules.clearance_patience_s:
                 self._turn_away(robot, visit.label, "clearance_never_came", now)
                 return inf
             self._book.sign()
             clear = wired.Clear(visit.label, robot, visit.token, visit.number)
             self._tell_replicas(visit.label, clear, visit.asks)
-            visit.ask_at = now + min(_FIRST_RETRY_S * 2 ** min(visit.asks, 8), _LAST_RETRY_S)
+            visit.ask_at = now + retry_s
             visit.asks += 1
         return visit.ask_at
 

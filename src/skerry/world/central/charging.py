@@ -18,13 +18,13 @@ from skerry.hub.floor import Floor
 from skerry.hub.travel import TravelTimes
 from skerry.world.central.demand import Floats
 
-LEAST_PRICE = 0.01
+LEAST_PRICE = 0.05
 """Of a second of charging, where a second of a new parcel's wait costs 1."""
 
 RESERVE = 0.75
 """The mean charge that is defended, once the fleet has reached it."""
 
-SLACK = 0.06
+SLACK = 0.1
 """The price grows by a factor of e for this many whole batteries missing, times the root of the fleet's
 size."""
 
@@ -34,6 +34,7 @@ PREFERENCE = 0.5
 FULL = 0.995
 
 _MOST_PRICE = 100.0
+_MOST_NEEDED = 0.45  # a battery that is too small for the floor's worst case must still do some work
 _URGENT_PRICE = 1e4
 _LONGEST_STAND_S = 400.0  # at an eject station that doesn't answer
 
@@ -54,14 +55,21 @@ class ChargingPolicy:
         missing = max(self._defended - mean, 0.0) * sqrt(len(charges)) / SLACK
         self.price = min(LEAST_PRICE * exp(min(missing, 100.0)), _MOST_PRICE)
 
-    def too_low(self, charges: Floats, speeds_m_s: Floats) -> NDArray[np.bool_]:
-        """Which robots might not finish another parcel and still reach a charger."""
+    def too_low(
+        self, charges: Floats, speeds_m_s: Floats, on_charger: NDArray[np.bool_]
+    ) -> NDArray[np.bool_]:
+        """Which robots might not finish another parcel and still reach a charger. One that is charging needs
+        twice as much, or it would be too low again as soon as it had left."""
         job_s = np.array([self._longest_job_s(speed_m_s) for speed_m_s in speeds_m_s.tolist()])
         needed = self._battery.used(1.0) * job_s + self._battery.used(0.0, _LONGEST_STAND_S)
-        return np.asarray(charges < np.minimum(needed, RESERVE))
+        return np.asarray(charges < np.minimum(needed, _MOST_NEEDED) * (1 + on_charger))
 
-    def worth_a_second(self, charges: Floats, too_low: NDArray[np.bool_]) -> Floats:
+    def worth_a_second(
+        self, charges: Floats, too_low: NDArray[np.bool_], on_charger: NDArray[np.bool_]
+    ) -> Floats:
+        """A robot that is too low keeps its charger against any other, or they would do nothing but swap."""
         room = np.where(charges < FULL, 1 - charges, 0.0)
+        room[too_low & on_charger] = 1.0
         return np.where(too_low, _URGENT_PRICE, self.price) * room**PREFERENCE
 
     def _longest_job_s(self, speed_m_s: float) -> float:

@@ -109,17 +109,19 @@ class Dispatcher:
         numbers = [number for number, cell in enumerate(self._floor.chargers) if cell not in blocked]
         cells = [self._floor.chargers[number] for number in numbers]
         columns: dict[Cell | None, int] = {cell: column for column, cell in enumerate(cells)}
-        held = [columns.get(o.cell, -1) if o.docking is Docking.ON_CHARGER else -1 for o in outlooks.values()]
+        held = np.array(
+            [columns.get(o.cell, -1) if o.docking is Docking.ON_CHARGER else -1 for o in outlooks.values()]
+        )
         charges = np.array([o.charge - self._battery.used(o.free_in_s) for o in outlooks.values()]).clip(
             min=0
         )
-        too_low = self._charging.too_low(charges, speeds_m_s)
+        too_low = self._charging.too_low(charges, speeds_m_s, held >= 0)
         free_cells = [outlook.free_cell for outlook in outlooks.values()]
         return cells, Chargers(
             drive_s=self._travel.to_chargers_s(free_cells, speeds_m_s[:, None])[:, numbers],
-            plug_s=self._battery.plug_s * (np.array(held)[:, None] != np.arange(len(cells))),
+            plug_s=self._battery.plug_s * (held[:, None] != np.arange(len(cells))),
             goals=np.array([columns.get(self._errands[robot].charger, -1) for robot in outlooks]),
-            worth_a_second=self._charging.worth_a_second(charges, too_low),
+            worth_a_second=self._charging.worth_a_second(charges, too_low, held >= 0),
             may_fetch=~too_low & np.array([outlook.available for outlook in outlooks.values()]),
         )
 

@@ -9,7 +9,7 @@ A parcel's pain is 0 until it arrives, and then grows with its wait, because the
 weight fades with t, because a shortage that is far off can still be mended by a later plan, with robots that
 are not free yet. For parcels to come, the expectation is over the arrivals and over the station's rate.
 
-A charger is one more column. It is worth the price of a second of charging (`charging`), under the same
+A charger is one more column. It is worth the price of a second of charging (`charging`), under a like
 integral, from when the robot would be plugged in.
 """
 
@@ -26,7 +26,8 @@ from skerry.world.central.demand import Floats
 FORESIGHT_S = 40.0
 """The weight of waiting falls by a factor of e over this long."""
 
-CHARGING_FORESIGHT_S = 40.0
+CHARGING_FORESIGHT_S = 120.0
+"""The same for charging. It is longer, so that a low robot counts for more than one that is merely near."""
 
 DOUBLE_PAIN_S = 20.0
 """After this long, a parcel's every further second hurts twice as much as its first."""
