@@ -158,12 +158,13 @@ def test_a_charger_that_a_silent_robot_holds_is_given_to_nobody() -> None:
     assert hall.robots[1].charger == 58
 
 
-def test_a_spare_robot_tops_up_and_leaves_its_charger_for_a_parcel() -> None:
-    hall = corridor_with_chargers(0.8)
-    hall.goals_after(600)
+def test_the_emptiest_spare_robot_tops_up_and_leaves_its_charger_when_parcels_need_it() -> None:
+    hall = corridor_with_chargers(0.6, *[0.9] * 7)
+    hall.goals_after(120)
     assert hall.robots[0].charger == 2
-    hall.offer("a", WEST)
-    assert (hall.goals_after(2), hall.robots[0].charger) == ([WEST], None)
+    for task in "abcdefgh":
+        hall.offer(task, WEST)
+    assert (hall.goals_after(2)[0], hall.robots[0].charger) == (WEST, None)
 
 
 def test_two_berths_have_a_use_for_two_robots_at_once() -> None:

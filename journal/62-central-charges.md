@@ -1,0 +1,1 @@
+# 62. Central on the real floor
