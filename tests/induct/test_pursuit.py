@@ -396,3 +396,24 @@ def test_a_parcel_for_an_eject_station_that_has_left_the_plan_gets_an_outcome_an
     hall.run(300)
     outcomes = [hall.outcome(task, FIRST) for task in ("done", "waiting", "rescued")]
     assert (outcomes, len(hall.handovers)) == (["delivered", "eject_down", "delivered"], 2)
+
+
+def test_a_late_receipt_corrects_an_outcome_whose_task_is_older_than_all_that_is_retained() -> None:
+    """The receipt takes the row's cursor away for a moment, which must not put it behind the horizon."""
+    hall = loaded(retention_s=200)
+
+    def fate(point: Point) -> float:
+        if hall.delivered and point == (EJECT, "after disk", None):
+            hall.fate = lambda point: 0.0
+            hall.crash(0)
+            raise PowerCut(for_s=400)
+        return 0.0
+
+    hall.fate = fate
+    hall.run(150)
+    hall.submit("q", OTHER_EJECT)
+    hall.ask(HOME, "cancel", "q")
+    hall.run(230)
+    assert (hall.outcome("p"), hall.counts["ledger_pruned"]) == ("unconfirmed", 1)
+    hall.run(50)
+    assert hall.outcome("p") == "delivered"

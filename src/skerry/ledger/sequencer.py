@@ -153,7 +153,8 @@ class Sequencer:
             self._published = [entry for entry in self._published if entry[1] in ledger.rows]
 
     def _stamp(self, row: Row, end: End) -> None:
-        self._ledger.write(replace(row, end=end._replace(cursor=(cursor := self._number()))))
+        cursor = self._number()
+        self._ledger.write(replace(row, end=end._replace(cursor=cursor), renewed=cursor))
         self._queue.append((cursor, row.task))
 
     def _salt(self) -> bytes:

@@ -88,7 +88,7 @@ class Row(Struct, frozen=True, array_like=True):
     end: End = End()
     rejected: bool = False  # its carrier has put it into a reject lane
     route: Route = Route()
-    renewed: int = 0  # a later number, given to a task that has been open for long
+    renewed: int = 0  # the latest number that it was given: its cursor, or one for being open so long
     saved_at: float = 0.0  # Unix times; 0 if not known
     picked_up_at: float = 0.0
 
@@ -98,8 +98,8 @@ class Row(Struct, frozen=True, array_like=True):
 
     @property
     def position(self) -> int:
-        """Rows are pruned in this order. Serials, renewals and cursors are drawn from one counter."""
-        return max(self.serial, self.renewed, self.end.cursor)
+        """Rows are pruned in this order. It only grows, even while a late receipt has yet to get a cursor."""
+        return max(self.serial, self.renewed)
 
     @property
     def open(self) -> bool:
