@@ -175,15 +175,14 @@ def test_a_parcel_whose_redirection_has_not_settled_is_not_handed_over() -> None
     assert (hall.outcome("p"), hall.status("p").order.eject) == ("delivered", OTHER_EJECT)
 
 
-def test_a_mirror_that_missed_a_redirection_still_clears_the_parcel() -> None:
-    hall = Hall(inducts=6, late=[0])
+def test_a_mirror_that_missed_a_redirection_does_not_turn_the_parcel_away() -> None:
+    hall = Hall(inducts=6, late=[0], trip_m=8)
     hall.submit("p")
     hall.run(1)
-    hall.cut.add(FIRST)
+    hall.parted |= {frozenset((FIRST, other)) for other in hall.inducts}
     assert hall.ask(HOME, "redirect", "p", OTHER_EJECT).verdict is Verdict.OK
     hall.start(0)
     hall.run(2)
-    hall.crash(HOME)
-    hall.cut.clear()
-    hall.run(30)
+    hall.parted.add(frozenset((HOME, OTHER_EJECT)))  # so the eject station asks the mirrors
+    hall.run(20)
     assert (hall.delivered, hall.rejected) == (["p"], [])
