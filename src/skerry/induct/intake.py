@@ -33,12 +33,15 @@ _Key = TypeVar("_Key")
 
 
 def fault_in(order: Order, floor: Floor) -> str | None:
-    """What is wrong with an order, if no station could ever have saved it."""
+    """What is wrong with an order, if no station could ever have saved it.
+
+    An eject station that this plan lacks is no such fault: until it has caught up, its plan may be old.
+    """
     if not is_barcode(order.barcode):
         return "id: expected 1 to 64 printable ASCII characters"
     if not 1 <= order.attempt <= ATTEMPT_MAX:
         return f"attempt: expected 1 to {ATTEMPT_MAX}"
-    if kind_of(order.eject) is not Kind.EJECT or not floor.knows(order.eject):
+    if kind_of(order.eject) is not Kind.EJECT:
         return _fault_in_eject(order.eject, floor)
     if order.cutoff is not None and not isfinite(order.cutoff):
         return "cutoff: expected a time"

@@ -3,6 +3,9 @@
 A disk may be old or empty, so at its start a station greets every other. Each answers with the views that
 name the newcomer, and says whether it knows the newcomer's own ledger. That ledger is founded only if nobody
 does: the plan says where a ledger ought to be, never that it doesn't exist.
+
+A station that stands alone in its plan has nobody to greet, but its plan file may be from before the site
+grew. So it first calls the eject stations, any of which would give it a newer plan.
 """
 
 from collections.abc import Mapping
@@ -15,12 +18,13 @@ from skerry.ledger.failure_detector import FailureDetector
 from skerry.ledger.placement import REPLICAS, Hosts, Placement
 from skerry.ledger.replica import Replica
 from skerry.ledger.storage import LedgerStorage, owners_in
-from skerry.wire.messages import Wire
+from skerry.wire.messages import Ping, Wire
 from skerry.wire.replication import Hello, LedgerMessage, Welcome
 
 _GREETINGS_AT_ONCE = 32
 _FIRST_RETRY_S = 0.05
 _LAST_RETRY_S = 2.0
+_PLAN_CHECK_S = 5.0  # a lone station waits this long for eject stations that are silent
 
 
 class Ledgers:
@@ -44,6 +48,9 @@ class Ledgers:
         self.own = self._replicas[setting.me]
         # Those that have not answered the greeting, the nearest in the ring first.
         self._awaited = dict.fromkeys(self.placement.ring_from(setting.me)[1:])
+        alone = setting.membership is not None and len(hosts) == 1 and self.own.view is None
+        self._plan_witnesses = set(setting.floor.eject_ids[:_GREETINGS_AT_ONCE] if alone else ())
+        self._plan_check_ends = inf
         self._greeted_back: set[NodeId] = set()
         self._greet_at = -inf
         self._retry_s = _FIRST_RETRY_S
@@ -52,7 +59,7 @@ class Ledgers:
     @property
     def awaited(self) -> list[NodeId]:
         """Stations that have yet to say whether they hold this station's ledger."""
-        return sorted(self._awaited)
+        return sorted({*self._awaited, *self._plan_witnesses})
 
     @property
     def disk_failing(self) -> bool:
@@ -71,6 +78,12 @@ class Ledgers:
         for replica in self._replicas.values():
             replica.on_retired()
 
+    def on_heard(self, station: NodeId) -> None:
+        """Whoever is heard on the wire holds the same plan."""
+        if station in self._plan_witnesses:
+            self._plan_witnesses.remove(station)
+            self._consider_founding()
+
     def on_message(self, sender: NodeId, incarnation: int, message: LedgerMessage, now: float) -> None:
         context = self._context
         if sender not in self.placement.hosts:
@@ -87,13 +100,13 @@ class Ledgers:
             (self._replicas.get(owner) or self._open(owner, {})).on_message(sender, incarnation, message, now)
 
     def step(self, now: float) -> float:
-        if self._awaited and now >= self._greet_at:
+        if (self._awaited or self._plan_witnesses) and now >= self._greet_at:
             self._greet(now)
         wake = min(replica.step(now) for replica in self._replicas.values())
         revision, wake = self._context.detector.revision, min(wake, self._context.detector.step(now))
         if self._context.detector.revision != revision:
             return now
-        return min(wake, self._greet_at) if self._awaited else wake
+        return min(wake, self._greet_at) if self._awaited or self._plan_witnesses else wake
 
     def _on_hello(self, sender: NodeId) -> None:
         """A station whose disk is failing is of no use as a replica, so it stays silent and is replaced."""
@@ -108,6 +121,12 @@ class Ledgers:
             wire.send(sender, Hello())
 
     def _greet(self, now: float) -> None:
+        self._plan_check_ends = min(self._plan_check_ends, now + _PLAN_CHECK_S)
+        for eject in sorted(self._plan_witnesses):
+            if now < self._plan_check_ends:
+                self._context.wire.send(eject, Ping())
+            else:
+                self.on_heard(eject)
         many = len(self._awaited) > _GREETINGS_AT_ONCE
         for station in list(self._awaited)[:_GREETINGS_AT_ONCE]:
             self._awaited[station] = self._awaited.pop(station)
@@ -119,7 +138,7 @@ class Ledgers:
     def _consider_founding(self) -> None:
         """Four disks know of a ledger with five replicas. If two are lost, one other may still be silent."""
         may_be_silent = 1 if len(self.placement.hosts) >= REPLICAS else 0
-        if self.own.view is None and len(self._awaited) <= may_be_silent:
+        if self.own.view is None and len(self._awaited) <= may_be_silent and not self._plan_witnesses:
             self.own.allow_founding()
 
     def _open(self, owner: NodeId, stored: Mapping[str, bytes]) -> Replica:

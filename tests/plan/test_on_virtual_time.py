@@ -1,0 +1,130 @@
+"""Whole sites whose plans change, on virtual time. The fuzzer found most of these stories."""
+
+from msgspec.structs import replace
+
+from skerry.auction import STRATEGY
+from skerry.fuzz.case import HASTY
+from skerry.history import MemoryWriter, events
+from skerry.hub.names import Kind, id_of, kind_of
+from skerry.hub.orders import Order, Verdict
+from skerry.plan import Draft, Member, SignedPlan, successor
+from skerry.plan.record import Layout
+from skerry.sim import Simulation
+from skerry.sim.deployment import Deployment, Machine
+from skerry.world.scenario import FaultSpec
+from tests.plan.sites import KEY, SETTINGS
+from tests.world.floors import cast_of
+
+HOME, EJECT, OTHER_EJECT = id_of("induct-0"), id_of("eject-0"), id_of("eject-1")
+
+
+class Site:
+    """The world has every station on the map. Each plan leaves some out."""
+
+    def __init__(self, row, *without, toml=""):
+        self.simulation = Simulation(cast_of([row], toml, [(0, 0)]), STRATEGY, MemoryWriter, HASTY)
+        self.plans = []
+        first, nodes = self.sign(*without), self.simulation.cast.nodes
+        self.machines = {node: Machine(first, f"host-{node}:1") for node in nodes}
+        self.deployment = Deployment(self.simulation, self.machines, lambda node, error: self._off_s(error))
+        self.simulation.start()
+        self.run(8)
+
+    def sign(self, *without):
+        cast, nodes = self.simulation.cast, {}
+        for node in set(cast.nodes) - set(map(id_of, without)):
+            nodes[node] = Member(dock=f"host-{node}:1")
+            if kind_of(node) is not Kind.ROBOT:
+                nodes[node] = replace(nodes[node], wire=nodes[node].dock, cell=cast.floor.cell_of(node))
+        draft = Draft(Layout.of(cast.floor), nodes, SETTINGS)
+        self.plans.append(SignedPlan.sign(successor(draft, [signed.plan for signed in self.plans]), KEY))
+        return self.plans[-1]
+
+    def apply(self, *without):
+        signed = self.sign(*without)
+        for node, machine in self.machines.items():
+            machine.plan_file = signed
+            if kind_of(node) is not Kind.ROBOT:
+                self.deployment.push(node, signed)
+
+    def replace_with_a_spare(self, node):
+        """Its disk is empty, and its plan file is the site's first."""
+        self.machines[node].plan_file = self.plans[0]
+        self.simulation.strike(FaultSpec(kind="crash", for_s=0.01, disk="empty"), [node])
+        self.run(0.011)
+
+    def run(self, seconds):
+        self.simulation.run_until(self.simulation.timeline.now + seconds)
+
+    def ask(self, call, at=HOME):
+        answers = []
+        self.simulation.hosts[at].call(lambda station, now: call(station, now, answers.append))
+        self.run(0.1 if answers else 3)
+        return answers[0] if answers else None
+
+    def submit(self, barcode, eject):
+        answer = self.ask(lambda station, now, reply: station.submit(Order(barcode, eject), now, reply))
+        return answer.verdict if answer else Verdict.UNAVAILABLE
+
+    def read(self, barcode, at=HOME):
+        return self.ask(lambda station, now, reply: station.read(HOME, barcode, now, reply), at)
+
+    def _off_s(self, error):
+        return None if "removed" in str(error) else 1.0
+
+
+def test_a_spare_with_an_old_plan_does_not_call_a_saved_task_invalid():
+    site = Site("EEE..S.S", "eject-1")
+    site.apply()
+    site.run(5)
+    assert site.submit("P", OTHER_EJECT) is Verdict.SAVED
+    site.replace_with_a_spare(HOME)
+    assert site.submit("P", OTHER_EJECT) in (Verdict.OK, Verdict.UNAVAILABLE)
+    site.run(5)
+    assert site.submit("P", OTHER_EJECT) is Verdict.OK
+
+
+def test_a_spare_with_the_plan_of_when_it_stood_alone_does_not_start_a_new_ledger():
+    site = Site("E" + "." * 40 + "EE.S", "induct-1", "induct-2", toml="radio.range_m = 0.5")
+    site.apply()
+    site.run(30)
+    assert site.submit("OLD", EJECT) is Verdict.SAVED
+    site.run(60)
+    site.replace_with_a_spare(HOME)
+    assert (answer := site.read("OLD")) is None or answer.verdict is not Verdict.NOT_FOUND
+    site.run(10)
+    assert site.read("OLD").status.state == "delivered"
+
+
+def test_a_lone_station_with_an_empty_disk_and_an_old_plan_copes_with_what_is_on_its_belt():
+    site = Site("E..S.S", "eject-1")
+    site.apply()
+    site.run(5)
+    site.simulation.strike(FaultSpec(kind="crash", for_s=30), [0, EJECT, OTHER_EJECT])
+    assert site.submit("P", OTHER_EJECT) is Verdict.SAVED
+    site.replace_with_a_spare(HOME)
+    site.run(20)
+    assert site.read("P").status.state == "waiting"
+    site.run(40)
+    assert site.read("P").status.state == "delivered"
+
+
+def test_a_parcel_on_its_way_to_a_chute_that_is_removed_goes_to_anothers_reject_lane():
+    site = Site("E.S" + "." * 30 + "S")
+    assert site.submit("P", OTHER_EJECT) is Verdict.SAVED
+    site.run(8)
+    assert site.read("P").status.state == "picked_up"
+    site.apply("eject-1")
+    site.run(90)
+    assert [drop.at for drop in site.simulation.writer.history().of(events.Drop)] == [None]
+    assert site.read("P").status.state == "undeliverable"
+
+
+def test_a_lost_parcel_of_a_removed_station_gets_its_outcome_in_the_usual_time():
+    site = Site("EEE" + "." * 20 + "S")
+    assert site.submit("P", EJECT) is Verdict.SAVED
+    site.run(5)
+    site.simulation.strike(FaultSpec(kind="crash"), [0])
+    site.apply("induct-0")
+    site.run(120)
+    assert site.read("P", at=HOME + 1).status.reason == "carrier_lost"
