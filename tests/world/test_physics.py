@@ -32,11 +32,11 @@ def reports_until(physics, until_s, now=0.0):
     return told
 
 
-def test_a_vehicle_reports_at_the_start_twice_a_second_and_on_arrival():
+def test_a_vehicle_reports_at_the_start_once_a_second_and_on_arrival():
     physics, _ = world((0, 0))
     physics.drive(0, 2, 0.0)
     told = [(at_s, state.cell, state.goal, state.to_go_m) for at_s, state in reports_until(physics, 60)]
-    assert told == [(0, 0, 2, 2), (0.5, 1, 2, 1.25), (1, 2, 2, 0.5), (1.333, 2, None, 0)]
+    assert told == [(0, 0, 2, 2), (1, 2, 2, 0.5), (1.333, 2, None, 0)]
     assert (physics.empty_m, physics.loaded_m) == (2, 0)
 
 

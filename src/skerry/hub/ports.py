@@ -115,7 +115,7 @@ class Docking(IntEnum):
 
 
 class VehicleState(Struct, frozen=True):
-    """A vehicle's report: at start, at every change, twice a second while it moves, and every few seconds
+    """A vehicle's report: at start, at every change, once a second while it moves, and every few seconds
     while it stands, if it has a battery."""
 
     cell: Cell

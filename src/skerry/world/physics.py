@@ -32,7 +32,7 @@ from skerry.world.motion import Motion
 from skerry.world.parcels import Parcels
 from skerry.world.places import Places
 
-REPORT_S = 0.5
+REPORT_S = 1.0
 STANDING_REPORT_S = 2.0
 _LEAST_WAIT_S = 1e-6
 

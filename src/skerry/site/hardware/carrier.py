@@ -29,7 +29,7 @@ from skerry.site.udp import DATAGRAM_BYTES, DRAIN_LIMIT, Address, UdpInbox
 
 log = logging.getLogger(__name__)
 
-_REPORT_S = 0.5
+_REPORT_S = 1.0
 _KEY = "deck"
 _UNANSWERED_MAX = 3
 
