@@ -8,13 +8,13 @@ from pathlib import Path
 
 import pytest
 
-from tests.site.bench import bench, eventually, own_address
+from tests.site.bench import MAP, bench, eventually, own_address
 
 pytestmark = pytest.mark.full
 
 AGV = Path(__file__).parent / "agv" / "agv.js"
 STOPPED = ["cancel", "stands"]
-INDUCT_XY, EJECT_XY = (10, 20), (18, 16)
+INDUCT_XY, EJECT_XY, CHARGER_XY = (10, 20), (18, 16), (13, 19)
 
 
 def start_broker(site, port):
@@ -84,3 +84,25 @@ def test_a_parcel_is_carried_by_a_third_partys_agv(tmp_path, version, upset):
         eventually(lambda: deeds(site, "dropped"))
         assert deeds(site, "picked", "dropped") == [("picked", INDUCT_XY), ("dropped", EJECT_XY)]
         assert "validationError" not in site.log("agv")
+
+
+def test_an_agv_at_3_percent_charges_before_it_takes_a_parcel(tmp_path):
+    """A full battery is good for 400 m, and it stops at 1%. So it has 8 m left, for a trip of 15."""
+    rows = MAP.read_text().splitlines()
+    rows[5] = "...C....."
+    (floor := tmp_path / "charger.map").write_text("\n".join(rows))
+    with bench(tmp_path, inducts=1, ejects=2, floor=floor) as site:
+        with site.editing("site") as config:
+            config["equipment"] = {"battery": {"run_s": 200, "idle_share": 0, "charge_s": 18, "plug_s": 1}}
+        battery = {"initialBatteryCharge": 3, "batteryMaxReach": 400, "fullBatteryChargeTime": 18 / 3600}
+        start_agv(site, "2.1.0", **battery)
+        site.start(*(name for name in site.names if name != "robot-0"))
+        assert site.submit("P", "eject-1").status_code == 201
+        site.start("robot-0")
+
+        assert site.await_state("P", "delivered", "undeliverable")["state"] == "delivered"
+        eventually(lambda: deeds(site, "dropped"))
+        story = deeds(site, "charges", "unplugged", "picked", "dropped")
+        assert story[:2] == [("charges", CHARGER_XY), ("unplugged", CHARGER_XY)]
+        assert deeds(site, "picked", "dropped") == [("picked", INDUCT_XY), ("dropped", EJECT_XY)]
+        assert not deeds(site, "errors")

@@ -124,9 +124,9 @@ class _Connection(Struct, rename="camel"):
 
 
 def instant(action: str) -> Body:
+    """None of them blocks: a vehicle must answer `stateRequest` while it plugs in, or it counts as silent."""
     action_id = f"{action}-{secrets.token_hex(6)}"
-    blocking = "HARD" if action in _PLUGGING else "NONE"
-    return {"actions": [{"actionType": action, "actionId": action_id, "blockingType": blocking}]}
+    return {"actions": [{"actionType": action, "actionId": action_id, "blockingType": "NONE"}]}
 
 
 class Pilot:
