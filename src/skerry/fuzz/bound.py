@@ -1,18 +1,21 @@
-"""The failure bound: of a station and its mirrors, only one may lose its disk until it has caught up.
+"""The failure bound: how many of a ledger's replicas may have lost their disks and not yet caught up.
 
-On these small floors every two induct stations share a ledger, so it is one for the whole site. A station
-that is retired takes its disk with it, and so uses up the allowance for good; a lone station has none. A
-crash that would go beyond the bound still happens, with the disk kept. Robots and eject stations are not
-bound.
+It is one, or two on a fixed site with five induct stations or more, where answers must still be right. On
+these small floors nearly every two induct stations share a ledger, so it is counted over the whole site. A
+station that is retired takes its disk with it, and so uses up one for good; a lone station has none until
+another has joined it. A crash that would go beyond the bound still happens, with the disk kept. Robots and
+eject stations are not bound.
 """
 
 import math
+from collections.abc import Sequence
 
 from skerry.fuzz.case import Case
 from skerry.hub.names import NodeId
 from skerry.hub.orders import Verdict
-from skerry.induct import Induct
+from skerry.induct import Induct, Protection
 from skerry.induct.answers import Query
+from skerry.ledger.placement import REPLICAS
 from skerry.sim import Simulation
 from skerry.world.scenario import DiskFate
 
@@ -23,39 +26,51 @@ class Bound:
     def __init__(self, simulation: Simulation, case: Case) -> None:
         self._simulation = simulation
         self._inducts = simulation.cast.inducts
-        self._spent = len(self._inducts) == 1 or case.loses_a_station
-        self._behind: NodeId | None = None
+        self._allowed = 2 if len(self._inducts) >= REPLICAS else 1
+        self._alone = len(self._inducts) == 1
+        self._spent = int(case.loses_a_station)
+        self._behind: set[NodeId] = set()
         self._well_since_s = math.inf
+
+    def begin_with(self, inducts: Sequence[NodeId]) -> None:
+        """The site is going to change, and its first plan has only these stations."""
+        self._allowed, self._alone = 1, len(inducts) == 1
 
     def allow(self, node: NodeId, fate: DiskFate) -> DiskFate:
         if node not in self._inducts or fate == "kept":
             return fate
-        if self._spent or self._behind not in (None, node):
+        if self._alone or self._spent + len(self._behind | {node}) > self._allowed:
             return "kept"
-        self._behind, self._well_since_s = node, math.inf
+        self._behind.add(node)
+        self._well_since_s = math.inf
         return fate
 
     def spend(self) -> bool:
-        """Whether a station may be lost for good now. If so, it has used up the allowance."""
-        allowed = not self._spent and self._behind is None
-        self._spent |= allowed
+        """Whether a station may be lost for good now. If so, it has used up one of the allowance."""
+        allowed = not self._alone and self._spent + len(self._behind) < self._allowed
+        self._spent += allowed
         return allowed
 
     def watch(self) -> None:
-        """Call it every second. One has caught up once all are ready, and answer for their mirrors."""
-        if self._behind is None:
+        """Call it every second. They have caught up once all are ready, and answer for their mirrors."""
+        if len(self._inducts) == 1 or not (self._behind or self._alone):
             return
         now = self._simulation.timeline.now
         self._well_since_s = min(self._well_since_s, now) if all(map(self._well, self._inducts)) else math.inf
         if now >= self._well_since_s + _NOTICE_S:
-            self._behind = None
+            self._behind, self._alone = set(), False
 
     def _well(self, induct: NodeId) -> bool:
         host = self._simulation.hosts[induct]
         if host.paused or not isinstance(host.node, Induct):
             return False
         station, now = host.node, host.clock()
-        return station.health(now).ready and all(
-            station.page(Query(induct=owner, limit=1), now).verdict is Verdict.OK
-            for owner in station.mirrored()
+        health = station.health(now)
+        return (
+            health.ready
+            and health.protection is not Protection.DEGRADED
+            and all(
+                station.page(Query(induct=owner, limit=1), now).verdict is Verdict.OK
+                for owner in station.mirrored()
+            )
         )

@@ -64,6 +64,8 @@ class SiteOperator:
         self.counts = self._deployment.counts
         for node in self._nodes:
             self._set_up(node)
+        bound.begin_with([node for node in self._nodes if kind_of(node) is Kind.INDUCT])
+        simulation.writer.write(events.Note(cast.inducts[0], "replanned", {}))
         self._schedule()
 
     def watch(self, second: int) -> None:

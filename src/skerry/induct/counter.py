@@ -102,7 +102,7 @@ class Counter:
 
     def read(self, induct: NodeId, barcode: str, now: float, reply: Reply, attempt: int = NEWEST) -> None:
         """A task of this station or of one that it mirrors: 200, 404, 422 (no mirror of it) or 503."""
-        if (held := self._member_of(induct)) is None:
+        if (held := self._held_for(induct)) is None:
             reply(self._no_mirror_of(induct))
         elif not is_barcode(barcode):
             reply(Answer(Verdict.NOT_FOUND, detail="no task can have this id"))
@@ -151,7 +151,7 @@ class Counter:
             reply(Answer(Verdict.INVALID, detail=f"the site's plan has no robot {name_of(robot)}"))
 
     def page(self, query: Query, now: float) -> Page:
-        held = self._member_of(self._setting.me if query.induct is None else query.induct)
+        held = self._held_for(self._setting.me if query.induct is None else query.induct)
         if held is None:
             return Page(Verdict.INVALID, detail=self._no_mirror_of(query.induct or 0).detail)
         if self._condition.retired or not (
@@ -168,7 +168,7 @@ class Counter:
 
     def outcomes(self, after: int, limit: int, now: float, induct: NodeId | None = None) -> Outcomes:
         """Outcomes with a cursor above `after` (0: all that are retained). Cheap when there are none."""
-        held = self._member_of(self._setting.me if induct is None else induct)
+        held = self._held_for(self._setting.me if induct is None else induct)
         if held is None:
             return Outcomes(Verdict.INVALID, detail=self._no_mirror_of(induct or 0).detail)
         if (view := held.ledger.view) and (sequencer := view.replicas[0]) != self._setting.me:
@@ -185,11 +185,10 @@ class Counter:
 
     def mirrored(self) -> list[NodeId]:
         """The other stations whose ledgers this one holds now."""
-        return [owner for owner in self._held if owner != self._setting.me and self._member_of(owner)]
+        return [owner for owner in self._held if owner != self._setting.me and self._held_for(owner)]
 
-    def _member_of(self, owner: NodeId) -> HeldLedger | None:
-        held = self._held.get(owner)
-        return held if held and (held is self._own or held.ledger.is_member) else None
+    def _held_for(self, owner: NodeId) -> HeldLedger | None:
+        return self._held[owner] if self._ledgers.belongs_here(owner) else None
 
     def _stir(self, now: float) -> None:
         """Something has happened, so the next step has work to do."""

@@ -62,6 +62,8 @@ class Condition:
             return RETIRED
         if ledger.disk_failing:
             return DISK_FAILING
+        if held is not self._own and not ledger.is_member:
+            return f"catching up: the ledger of {name_of(ledger.owner)} is on its way here"
         if ledger.view is None:
             awaited = _names(self._ledgers.awaited) or "its mirrors"
             return f"looking for this station's ledger: waiting for {awaited}"

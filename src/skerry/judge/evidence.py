@@ -64,6 +64,11 @@ class Evidence:
                 moves.setdefault(id_of(note.fields["induct"]), []).append((note.t, groups))
         return moves
 
+    @cached_property
+    def replanned(self) -> bool:
+        """An operator has changed the site's stations or hosts, so they are not those of the setup."""
+        return any(note.what == "replanned" for note in self.history.of(Note))
+
     @property
     def speeds_m_s(self) -> list[float]:
         """The slowest and the fastest that a robot may be, if the history says."""

@@ -2,12 +2,12 @@
 
 A replica is *out* while it is stopped, off the wire or short of a working disk, and after a start until it
 has had a moment with a recovery quorum. No other station's trouble has any bearing. Which stations hold a
-ledger is the stations' own word, but they can't buy an excuse with it: a ledger on too few stations is judged
-as if it were also on those that were planned for it.
+ledger is the stations' own word, but they can't buy an excuse with it: unless the site's plan has changed,
+a ledger that has had time to grow to its planned size is judged as if it had.
 """
 
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cache, cached_property
 from itertools import pairwise
 
@@ -15,7 +15,11 @@ from skerry.hub.names import NodeId
 from skerry.judge.evidence import Evidence
 from skerry.judge.spans import Span, common, gaps, union
 
+View = tuple[float, list[tuple[NodeId, ...]]]
+"""From when a ledger was on which stations: two groups of them while it moved."""
+
 _CATCH_UP_S = 3.0
+_GROWING_S = 10.0
 _RETIRING_S = 5.0  # from an operator's request until the replicas know of it
 _LOSSES_THAT_MAY_STOP_IT = 3
 
@@ -31,8 +35,10 @@ class Quorums:
         mirrors_of = evidence.setup.mirrors_of if evidence.setup else {}
         self._stations = list(mirrors_of)
         self._planned = (induct, *mirrors_of.get(induct, ()))
-        self._views = [(-math.inf, [self._planned]), *evidence.replicas.get(induct, ())]
         self._retired_s = {node: event.t + _RETIRING_S for node, event in evidence.retired.items()}
+        self._views = [(-math.inf, [self._planned]), *evidence.replicas.get(induct, ())]
+        if not evidence.replanned:
+            self._views = list(self._grown(self._views))
         self._catching_up = cache(self._find_catching_up)
         self.nodes = tuple(dict.fromkeys(node for _, view in self._views for group in view for node in group))
 
@@ -74,7 +80,7 @@ class Quorums:
 
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
         def short(t: float, gone: set[NodeId]) -> bool:
-            for group in self._groups(t):
+            for group in next(view for since, view in reversed(self._views) if since <= t):
                 left = set(group) - self._retired(t)
                 if len(left - gone) < min(sizes[len(group)], len(left)):
                     return True
@@ -83,14 +89,17 @@ class Quorums:
         changes = [*(t for t, _ in self._views), *self._retired_s.values()]
         return _when(short, {node: out(node) for node in self.nodes}, changes)
 
-    def _groups(self, t: float) -> list[Sequence[NodeId]]:
-        view = next(view for since, view in reversed(self._views) if since <= t)
-        planned = [node for node in self._planned if node not in self._retired(t)]
-        most = len(self._planned)
-        return [
-            list(dict.fromkeys((*group, *planned)))[: min(max(len(group), len(planned)), most)]
-            for group in view
-        ]
+    def _grown(self, views: list[View]) -> Iterator[View]:
+        """With the planned stations added to any view that stayed too small while they could be reached."""
+        for (since, groups), (until, _) in pairwise([*views, (math.inf, [])]):
+            yield since, groups
+            planned = [node for node in self._planned if node not in self._retired_s]
+            if len(groups[0]) < len(planned):
+                grown = tuple(dict.fromkeys((*groups[0], *planned)))[: len(self._planned)]
+                away = [span for node in grown for span in self._outages.away(node, grown)]
+                chances = (a + _GROWING_S for a, b in gaps(away, since, until) if b - a > _GROWING_S)
+                if (grown_s := next(chances, None)) is not None:
+                    yield grown_s, [grown]
 
     def _retired(self, t: float) -> set[NodeId]:
         return {node for node, since in self._retired_s.items() if since <= t}

@@ -43,7 +43,8 @@ class Ledgers:
         self._replicas: dict[NodeId, Replica] = {}
         self.replicas: Mapping[NodeId, Replica] = self._replicas
         """By owner. Some hold only a promise, or the view to which their ledger has moved."""
-        for owner in sorted(owners_in(stored) | {setting.me}):
+        planned = {owner for owner in hosts if setting.me in self.placement.planned(owner)}
+        for owner in sorted(owners_in(stored) | planned | {setting.me}):
             self._open(owner, stored)
         self.own = self._replicas[setting.me]
         # Those that have not answered the greeting, the nearest in the ring first.
@@ -65,9 +66,17 @@ class Ledgers:
     def disk_failing(self) -> bool:
         return any(replica.disk_failing for replica in self._replicas.values())
 
-    def size(self) -> int:
-        """How many replicas a ledger should have."""
-        return self.placement.size(self._context.retired)
+    def belongs_here(self, owner: NodeId) -> bool:
+        """Whether this station holds that ledger, or is about to, so that clients may look for it here."""
+        context, replica = self._context, self._replicas.get(owner)
+        if replica is None:
+            return False
+        if owner == context.me or replica.is_member:
+            return True
+        if replica.view:
+            return context.me in context.wanted_replicas(owner, replica.view.replicas)
+        others = set(self.placement.planned(owner)) - {context.me}
+        return context.me in self.placement.planned(owner) and others <= self._awaited.keys()
 
     def retire(self, station: NodeId) -> None:
         context = self._context

@@ -34,6 +34,7 @@ class Placement:
             for rank, node in enumerate(group)
         }
         self._ring = sorted(hosts, key=order.__getitem__)
+        self._full_size = self.size()
         self._planned: dict[NodeId, tuple[NodeId, ...]] = {}
 
     def size(self, retired: Set[NodeId] = frozenset()) -> int:
@@ -44,19 +45,24 @@ class Placement:
 
     def choose(self, owner: NodeId, size: int, usable: Callable[[NodeId], bool]) -> tuple[NodeId, ...]:
         """Up to `size` usable stations. The owner comes first, if it is one of them."""
-        candidates = list(filter(usable, self.ring_from(owner)))
         chosen: list[NodeId] = []
+        passed_over: list[NodeId] = []
         used: Counter[str] = Counter()
-        while candidates and len(chosen) < size:
-            chosen.append(min(candidates, key=lambda station: used[self.hosts[station]]))
-            candidates.remove(chosen[-1])
+        for station in filter(usable, self.ring_from(owner)):
+            if len(chosen) == size:
+                break
+            (passed_over if used[self.hosts[station]] else chosen).append(station)
+            used[self.hosts[station]] = 1
+        while passed_over and len(chosen) < size:
+            chosen.append(min(passed_over, key=lambda station: used[self.hosts[station]]))
+            passed_over.remove(chosen[-1])
             used[self.hosts[chosen[-1]]] += 1
         return tuple(chosen)
 
     def planned(self, owner: NodeId) -> tuple[NodeId, ...]:
         """The replicas of a ledger while every station is in service."""
         if owner not in self._planned:
-            self._planned[owner] = self.choose(owner, self.size(), lambda station: True)
+            self._planned[owner] = self.choose(owner, self._full_size, lambda station: True)
         return self._planned[owner]
 
     def whom_to_ask(self, owner: NodeId, tries: int) -> tuple[NodeId, ...]:
@@ -83,7 +89,9 @@ class Placement:
 
     def ring_from(self, owner: NodeId) -> list[NodeId]:
         """A station that has left the plan has left its place to the next in number."""
-        first = min(self._ring, key=lambda station: (station < owner, station))
+        first = (
+            owner if owner in self.hosts else min(self._ring, key=lambda station: (station < owner, station))
+        )
         start = self._ring.index(first)
         return self._ring[start:] + self._ring[:start]
 
