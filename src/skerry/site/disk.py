@@ -7,6 +7,7 @@ not survive one that is half believed.
 
 import glob
 import logging
+import os
 import sqlite3
 import time
 import zlib
@@ -19,7 +20,16 @@ from skerry.hub.ports import DiskError
 
 log = logging.getLogger(__name__)
 
-_CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+# These are the machine's faults. Any other error in opening a file is taken for damage to the file.
+_NOT_THE_FILES_FAULT = (
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_LOCKED,
+    sqlite3.SQLITE_NOMEM,
+    sqlite3.SQLITE_PERM,
+)
 _KEPT_ASIDE = 3
 _SETUP = """
 PRAGMA locking_mode = EXCLUSIVE;
@@ -28,10 +38,10 @@ PRAGMA synchronous = FULL;
 PRAGMA cache_size = -256;
 PRAGMA wal_autocheckpoint = 256;
 PRAGMA journal_size_limit = 1100000;
-CREATE TABLE IF NOT EXISTS entries (
-    key TEXT PRIMARY KEY, value BLOB NOT NULL, crc INT NOT NULL
-) WITHOUT ROWID;
 """
+_TABLE = """entries (
+    key TEXT PRIMARY KEY, value BLOB NOT NULL, crc INT NOT NULL
+) WITHOUT ROWID"""
 
 
 class _Corrupt(Exception):
@@ -82,20 +92,35 @@ def _open(path: Path) -> sqlite3.Connection:
     db = sqlite3.connect(path, isolation_level=None, timeout=1.0)
     try:
         db.executescript(_SETUP)
-        (verdict,) = db.execute("PRAGMA integrity_check(1)").fetchone()
-        # SQLite checks its own structure, but would not notice a flipped bit in a value.
-        rows = db.execute("SELECT CAST(key AS BLOB), CAST(value AS BLOB), crc FROM entries")
-        if verdict == "ok" and not all(crc == zlib.crc32(key + value) for key, value, crc in rows.fetchall()):
-            verdict = "an entry fails its checksum"
-    except sqlite3.Error as error:
+        verdict = _inspect(db)
+    except (sqlite3.Error, UnicodeDecodeError, MemoryError) as error:
         db.close()
-        if error.sqlite_errorcode & 0xFF in _CORRUPT:
-            raise _Corrupt(str(error)) from error
-        raise
+        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+        if code in _NOT_THE_FILES_FAULT or not os.access(path, os.W_OK):
+            raise
+        raise _Corrupt(str(error)) from error
     if verdict != "ok":
         db.close()
         raise _Corrupt(verdict)
     return db
+
+
+def _inspect(db: sqlite3.Connection) -> str:
+    """What is wrong with the file, or "ok". SQLite checks its structure, but not what is in it."""
+    if not db.execute("PRAGMA schema_version").fetchone()[0]:
+        db.execute(f"CREATE TABLE {_TABLE}")
+    if db.execute("SELECT sql FROM sqlite_schema").fetchall() != [(f"CREATE TABLE {_TABLE}",)]:
+        return "it does not hold the expected table"
+    if (verdict := db.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
+        return str(verdict)
+    for key, value, crc in db.execute("SELECT key, value, crc FROM entries"):
+        if not (
+            isinstance(key, str) and isinstance(value, bytes) and crc == zlib.crc32(key.encode() + value)
+        ):
+            return "an entry fails its checksum"
+    # A damaged header can make the file read-only. This write never reaches the disk, which may be full.
+    db.executescript("BEGIN; REPLACE INTO entries VALUES ('', x'', 0); ROLLBACK;")
+    return "ok"
 
 
 def _set_aside(path: Path) -> Path:

@@ -86,6 +86,9 @@ class _Entry(Struct, frozen=True, array_like=True):
 
 
 class StandBelt:
+    """Only a handover has to be on the disk before it happens. While the disk is full, a parcel that is
+    admitted or diverted is noted in memory: after a crash, the station would admit or divert it again."""
+
     def __init__(self, stand: Stand, memory: Disk) -> None:
         self._stand = stand
         self._memory = memory
@@ -93,16 +96,17 @@ class StandBelt:
         entries.sort(key=lambda entry: entry.handover)
         self._waiting = {entry.label.task: entry.label for entry in entries if not entry.handover}
         self._gone = dict.fromkeys(entry.label.task for entry in entries if entry.handover)
+        self._unwritten: dict[str, bytes | None] = {}
         self._handovers = entries[-1].handover if entries else 0
 
     def admit(self, label: Label) -> None:
         if self._waiting.get(label.task) != label and label.task not in self._gone:
-            self._memory.commit({label.task: msgpack.encode(_Entry(label))})
+            self._write({label.task: msgpack.encode(_Entry(label))})
             self._waiting[label.task] = label
 
     def divert(self, task: str) -> None:
         if task in self._waiting:
-            self._memory.commit({task: None})
+            self._write({task: None})
             del self._waiting[task]
             log.warning("parcel_diverted", extra={"task": task})
 
@@ -115,10 +119,8 @@ class StandBelt:
             return False
         forgotten = [next(iter(self._gone))] if len(self._gone) >= _REMEMBERED else []
         entry = msgpack.encode(_Entry(label, self._handovers + 1))
-        try:
-            self._memory.commit({task: entry, **dict.fromkeys(forgotten)})
-        except DiskError:
-            log.exception("handover_not_written", extra={"task": task})
+        if not self._write({task: entry, **dict.fromkeys(forgotten)}):
+            self._unwritten[task] = msgpack.encode(_Entry(label))  # a failed commit may have been written
             return False
         self._handovers += 1
         self._gone[task] = None
@@ -126,4 +128,16 @@ class StandBelt:
         for old in forgotten:
             del self._gone[old]
         self._stand.go(task, robot, hold, label)
+        return True
+
+    def _write(self, changes: Mapping[str, bytes | None]) -> bool:
+        was_failing = bool(self._unwritten)
+        self._unwritten.update(changes)
+        try:
+            self._memory.commit(self._unwritten)
+        except DiskError as error:
+            if not was_failing:
+                log.error("belt_not_written", extra={"why": str(error)})
+            return False
+        self._unwritten = {}
         return True

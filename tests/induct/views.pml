@@ -1,0 +1,251 @@
+/* The views of one ledger, as a model for spin: quorums, lost disks, and a change of replicas.
+ *
+ * ledger.pml checks what is said about a parcel, given that committed values are never lost and that a write
+ * which a new view left out never comes back. This model checks those two things, for one write.
+ *
+ * View 0 is established on the old replicas. Up to BALLOTS proposers try to form further views, all at once
+ * and in any order. Every timeout is a free choice, and so is silence: no replica ever has to take a step.
+ * An answer counts from the moment it is given, also after its sender has crashed. A lost disk goes back to
+ * the start, and nobody can tell. At most LOST disks are lost and not caught up at any one time.
+ *
+ * MOVED replicas leave, and as many join. With RETIRE, those that leave have been retired but go on running,
+ * and each quorum is counted by somebody who may or may not know that. Replicas of one kind are alike, so they
+ * are kept sorted, which makes the search up to 120 times smaller.
+ *
+ * Because of the confirm round, a view is formed from what a quorum held at one instant. So by default nothing
+ * else happens while a proposer gathers its quorum. STEPWISE drops that shortcut, and checks the round itself.
+ *
+ * -DREPLICAS, -DMOVED, -DBALLOTS, -DCRASHES, -DLOST, -DRETIRE and -DSTEPWISE set the size. The other options
+ * each plant one bug.
+ */
+#ifndef REPLICAS
+#define REPLICAS 5
+#endif
+#ifndef MOVED
+#define MOVED 0
+#endif
+#ifndef BALLOTS
+#define BALLOTS 2
+#endif
+#ifndef CRASHES
+#define CRASHES 2
+#endif
+#ifndef LOST
+#define LOST 2
+#endif
+
+#ifdef COMMIT_ON_THREE
+#define TO_COMMIT 3
+#else
+#define TO_COMMIT (REPLICAS - 1)
+#endif
+#ifdef RECOVER_FROM_THREE
+#define TO_RECOVER 3
+#else
+#define TO_RECOVER (REPLICAS == 5 -> 4 : REPLICAS)
+#endif
+#define COVERING 2 /* so many that have certainly kept their disks are enough too */
+
+#define STAYING (REPLICAS - MOVED)
+#define NODES (REPLICAS + MOVED)
+#define kind(n) ((n) < STAYING -> 0 : ((n) < REPLICAS -> 1 : 2)) /* staying, leaving, joining */
+
+/* A tally of votes has one octal digit for each kind. */
+#define vote(n) (1 << 3 * kind(n))
+#define staying(t) ((t) & 7)
+#define among_old(t) (staying(t) + ((t) >> 3 & 7))
+#define among_new(t) (staying(t) + ((t) >> 6 & 7))
+#ifdef RETIRE
+#define old_quorum(t, size) (among_old(t) >= (size) || staying(t) == STAYING)
+#define GONE MOVED
+#else
+#define old_quorum(t, size) (among_old(t) >= (size))
+#define GONE 0
+#endif
+
+#define OLD 1
+#define NEW 2
+#define JOINT 3
+#define quorum(g, t, size) ((!((g) & OLD) || old_quorum(t, size)) && (!((g) & NEW) || among_new(t) >= (size)))
+#define is_member(n, g) (kind(n) == 0 || (g) & kind(n))
+
+/* A replica is one number, so that replicas can be sorted. The first three fields are on its disk. */
+#define PROMISED 0
+#define INSTALLED 3
+#define HAS_WRITE 6
+#define MODE 9
+#define IS_LOST 12
+#define RECOVERED 15
+#define get(n, field) (node[n] >> field & 7)
+#define set(n, field, value) node[n] = node[n] & ~(7 << field) | (value) << field
+
+#define OUTSIDE 0
+#define PREPARED 1
+#define CONFIRMED 2
+#define ACTIVE 3
+#define RUNNING_IN_VIEW_0 (ACTIVE << MODE | (REPLICAS < 5) << RECOVERED)
+
+#define PREPARING 0
+#define CONFIRMING 1
+#define FORMED 2
+
+int node[NODES];
+byte crashes, lost = GONE;
+byte gathering; /* the ballot for which all else waits */
+
+byte phase[BALLOTS + 1];
+byte base[BALLOTS + 1];   /* the latest view that any of those who confirmed had installed */
+short votes[BALLOTS + 1]; /* of those who confirmed; once the view is formed, of those who installed it */
+short sure[BALLOTS + 1];  /* of those who confirmed and had not restarted since they installed a view */
+byte groups[BALLOTS + 1];
+bool initial_has_write[BALLOTS + 1];
+
+bool written;
+byte written_in;
+short holders;
+
+#define established(b) ((b) == 0 || (phase[b] == FORMED && quorum(groups[b], votes[b], TO_COMMIT)))
+#define committed_where_written (written && quorum(groups[written_in], holders, TO_COMMIT))
+
+hidden byte i, j;
+hidden int swap;
+
+inline finish_step() {
+    for (i : 1 .. NODES - 1) {
+        j = i;
+        do
+        :: j > 0 && kind(j) == kind(j - 1) && node[j] < node[j - 1] ->
+            swap = node[j]; node[j] = node[j - 1]; node[j - 1] = swap; j--
+        :: else -> break
+        od
+    }
+    for (j : 1 .. BALLOTS) {
+        if
+        :: phase[j] == FORMED ->
+            /* What is committed is in every later view. */
+            assert(initial_has_write[j] || !committed_where_written || j <= written_in);
+            for (i : 0 .. j - 1) {
+                assert(initial_has_write[j] || !(established(i) && initial_has_write[i]));
+                /* What an established view left out is in no later view. */
+                assert(!initial_has_write[j] || !established(i) || initial_has_write[i] || i <= written_in)
+            }
+        :: else
+        fi
+    }
+    skip
+}
+
+inline report(n, b) {
+    set(n, MODE, CONFIRMED);
+    votes[b] = votes[b] + vote(n);
+    sure[b] = sure[b] + (get(n, RECOVERED) && !(GONE && kind(n) == 1) -> vote(n) : 0);
+#ifdef JOIN_THE_ROWS_OF_ALL_VIEWS
+    initial_has_write[b] = initial_has_write[b] || get(n, HAS_WRITE);
+    base[b] = (get(n, INSTALLED) > base[b] -> get(n, INSTALLED) : base[b])
+#else
+    if
+    :: get(n, INSTALLED) > base[b] -> base[b] = get(n, INSTALLED); initial_has_write[b] = get(n, HAS_WRITE)
+    :: get(n, INSTALLED) == base[b] -> initial_has_write[b] = initial_has_write[b] || get(n, HAS_WRITE)
+    :: else
+    fi
+#endif
+}
+
+inline form(b, g) {
+    phase[b] = FORMED; groups[b] = g; votes[b] = 0; sure[b] = 0; base[b] = 0; gathering = 0;
+    finish_step()
+}
+
+/* One replica's part in one ballot. */
+proctype promiser(byte n; byte b) {
+end:
+    do
+    :: d_step {
+        phase[b] == PREPARING && get(n, PROMISED) < b && (!gathering || gathering == b) ->
+        set(n, PROMISED, b);
+        set(n, MODE, PREPARED);
+#ifndef STEPWISE
+        gathering = b;
+#endif
+#if !defined(STEPWISE) || defined(NO_CONFIRM_ROUND)
+        report(n, b);
+#endif
+        finish_step()
+       }
+    :: d_step { phase[b] == CONFIRMING && get(n, PROMISED) == b && get(n, MODE) == PREPARED -> report(n, b); finish_step() }
+    :: d_step {
+        !gathering && phase[b] == FORMED &&
+        get(n, PROMISED) == b && get(n, MODE) == CONFIRMED && is_member(n, groups[b]) ->
+        set(n, INSTALLED, b); set(n, HAS_WRITE, initial_has_write[b]); set(n, MODE, ACTIVE);
+        set(n, RECOVERED, REPLICAS < 5);
+        lost = lost - get(n, IS_LOST); set(n, IS_LOST, 0);
+        votes[b] = votes[b] + vote(n);
+        finish_step()
+       }
+    od
+}
+
+proctype replica(byte n) {
+end:
+    do
+    :: d_step {
+        !gathering &&
+        get(n, MODE) == ACTIVE && !get(n, HAS_WRITE) && (!written || written_in == get(n, INSTALLED)) ->
+        written = true; written_in = get(n, INSTALLED);
+        set(n, HAS_WRITE, 1);
+        holders = holders + vote(n);
+        finish_step()
+       }
+    /* A crash with the disk kept is left out: a silent replica can do all that a restarted one can. */
+    :: d_step {
+        !gathering && crashes < CRASHES &&
+        node[n] && (lost < LOST || get(n, IS_LOST) || (GONE && kind(n) == 1)) ->
+        crashes++;
+        if
+        :: GONE && kind(n) == 1 -> node[n] = 0
+        :: else -> lost = lost + 1 - get(n, IS_LOST); node[n] = 1 << IS_LOST
+        fi;
+#ifdef TRUST_THE_DISK_AFTER_A_START
+        set(n, MODE, ACTIVE);
+#endif
+        finish_step()
+       }
+    od
+}
+
+#define known groups[base[b]]
+#define enough(g) (quorum(g, votes[b], TO_RECOVER) || (quorum(g, votes[b], TO_COMMIT) && quorum(g, sure[b], COVERING)))
+#define may_form (phase[b] != FORMED && (!(known & OLD) || enough(OLD)) && (!(known & NEW) || enough(NEW)))
+
+proctype proposer(byte b) {
+end:
+    do
+#ifdef STEPWISE
+    :: d_step { phase[b] == PREPARING -> phase[b] = CONFIRMING }
+#endif
+    :: d_step { may_form -> form(b, known) }
+#ifdef NO_JOINT_VIEW
+    :: d_step { MOVED && may_form && known == OLD -> form(b, NEW) }
+#else
+    :: d_step { MOVED && may_form && known == OLD -> form(b, JOINT) }
+#endif
+#ifdef DROP_THE_OLD_REPLICAS_TOO_SOON
+    :: d_step { may_form && known == JOINT -> form(b, NEW) }
+#else
+    :: d_step { may_form && known == JOINT && established(base[b]) -> form(b, NEW) }
+#endif
+    od
+}
+
+init {
+    byte n, b;
+    atomic {
+        groups[0] = OLD;
+        for (n : 0 .. NODES - 1) {
+            node[n] = (n < REPLICAS -> RUNNING_IN_VIEW_0 : 0);
+            run replica(n);
+            for (b : 1 .. BALLOTS) { run promiser(n, b) }
+        }
+        for (b : 1 .. BALLOTS) { run proposer(b) }
+    }
+}
