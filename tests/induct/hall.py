@@ -13,6 +13,8 @@ from functools import partial
 from random import Random
 from typing import Any
 
+from msgspec.structs import replace
+
 from skerry.eject import Eject, EjectRules
 from skerry.hub.floor import parse_floor
 from skerry.hub.names import Kind, NodeId, kind_of
@@ -50,16 +52,20 @@ class Hall:
         robots: int = 1,
         *,
         late: Sequence[NodeId] = (),
+        hosts: str = "",
         trip_m: int = 20,
         robot_rules: RobotRules | None = None,
         fate: Callable[[Point], float] = on_time,
         **rules: Any,
     ) -> None:
-        """Robots start on the dock of `HOME`, which is `trip_m` from `EJECT`."""
+        """Robots start on the dock of `HOME`, which is `trip_m` from `EJECT`.
+
+        `hosts` has a letter for each induct station's host. By default each has its own.
+        """
         row = ("E" * inducts).ljust(trip_m, ".") + "SS"
         self.floor = parse_floor(f"type octile\nheight 1\nwidth {len(row)}\nmap\n{row}")
         self.inducts = [Kind.INDUCT + number for number in range(inducts)]
-        self.rules = InductRules(hosts={node: str(node) for node in self.inducts}, **rules)
+        self.rules = InductRules(hosts=self._hosts(hosts), **rules)
         self.robot_rules = robot_rules
         self.fate = fate  # returns a message's delay (inf loses it), or raises PowerCut
         self.now = self.wall_error_s = 0.0
@@ -84,6 +90,13 @@ class Hall:
             if node not in late:
                 self.start(node)
         self.run(0.1)
+
+    def replan(self, hosts: str) -> None:
+        """Each station learns of it at its next start."""
+        self.rules = replace(self.rules, hosts=self._hosts(hosts))
+
+    def _hosts(self, letters: str) -> dict[NodeId, str]:
+        return dict(zip(self.inducts, letters or map(str, self.inducts), strict=True))
 
     # Time.
 
@@ -212,5 +225,5 @@ class Hall:
         status = self.status(task, at)
         return status.reason or status.state.value
 
-    def get(self, station: NodeId, verb: str, *arguments: object) -> Any:
-        return getattr(self.nodes[station], verb)(*arguments, self.now + self._origins[station])
+    def get(self, station: NodeId, verb: str, *arguments: object, **more: object) -> Any:
+        return getattr(self.nodes[station], verb)(*arguments, self.now + self._origins[station], **more)

@@ -205,9 +205,6 @@ end:
         :: GONE && kind(n) == 1 -> node[n] = 0
         :: else -> lost = lost + 1 - get(n, IS_LOST); node[n] = 1 << IS_LOST
         fi;
-#ifdef TRUST_THE_DISK_AFTER_A_START
-        set(n, MODE, ACTIVE);
-#endif
         finish_step()
        }
     od

@@ -9,6 +9,8 @@ from pathlib import Path
 import click
 
 from skerry.hub.errors import BadInput, RunFailed
+from skerry.ledger.placement import shortfall
+from skerry.site.folder import SiteFolder
 from skerry.site.hardware import termination
 from skerry.site.init import write_site
 from skerry.site.launch import launch_eject, launch_induct, launch_robot
@@ -65,4 +67,6 @@ def init(map_path: Path, out: Path, robots: int, inducts: int, ejects: int, host
     for kind, same in itertools.groupby(names, lambda name: name.partition("-")[0]):
         first, *others = same
         click.echo(f"  skerry {kind} {out / first}.toml" + (f"    # up to {others[-1]}" if others else ""))
+    if lacks := shortfall(SiteFolder(out).plan().plan.hosts()):
+        click.echo(f"What this site gives up: {lacks}.")
     click.echo(f"Then: skerry submit PARCEL-1 --induct induct-0 --eject eject-0 --site {out}")

@@ -43,7 +43,9 @@ class Stage:
         self.homes = deal(cast, machines.count)
         self.home: dict[NodeId, int] = dict(zip(cast.nodes, self.homes.tolist(), strict=True))
         self.mine = [node for node in cast.nodes if self.home[node] == machines.place]
-        hosts = {induct: f"machine-{self.home[induct]}" for induct in cast.inducts}
+        # A run on one machine stands for a site whose stations have hosts of their own.
+        one_machine = len(set(self.home.values())) == 1
+        hosts = {induct: str(induct if one_machine else self.home[induct]) for induct in cast.inducts}
         self.mirrors = planned_mirrors(hosts)
         self.induct_rules = cast.induct_rules(hosts)
         self.play = self._digest()

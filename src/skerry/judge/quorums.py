@@ -25,7 +25,7 @@ _LOSSES_THAT_MAY_STOP_IT = 3
 
 # By the number of replicas. These are written down a second time on purpose: the checker trusts no node.
 TO_COMMIT = {1: 1, 2: 2, 3: 2, 4: 3, 5: 4}
-_TO_RECOVER = {1: 1, 2: 2, 3: 3, 4: 4, 5: 4}
+TO_RECOVER = {1: 1, 2: 2, 3: 3, 4: 4, 5: 4}
 
 
 class Quorums:
@@ -63,7 +63,7 @@ class Quorums:
         def away(node: NodeId) -> list[Span]:
             return self._outages.away(node, [replica])
 
-        hindered = [*self._outages.away(replica), *self._too_few(_TO_RECOVER, away)]
+        hindered = [*self._outages.away(replica), *self._too_few(TO_RECOVER, away)]
         restarts = [outage.end for outage in self._outages.of(replica) if outage.kind == "crash"]
         return [self._founding, *((start, _first_chance(hindered, start)) for start in restarts)]
 

@@ -1,0 +1,75 @@
+"""The parts that need no station: the quorums' arithmetic, placement, and the transfer of rows."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from skerry.hub.names import Kind
+from skerry.judge.quorums import TO_COMMIT, TO_RECOVER
+from skerry.ledger.placement import Placement, shortfall
+from skerry.ledger.quorum import commit_size, read_size, recovery_size
+from skerry.ledger.transfer import Snapshot, Transfer
+from skerry.wire.entries import Head, Row, Terms
+from skerry.wire.replication import Ballot
+
+
+def hosts_of(letters: str) -> dict[int, str]:
+    return dict(enumerate(letters, Kind.INDUCT))
+
+
+@pytest.mark.parametrize("replicas", range(1, 6))
+def test_quorums_overlap_and_the_checker_knows_the_same_ones(replicas: int) -> None:
+    commit, recovery = commit_size(replicas), recovery_size(replicas)
+    assert 2 * commit > replicas and commit + read_size(replicas) > replicas
+    assert replicas < 4 or commit + recovery - replicas > 2
+    assert replicas < 5 or max(commit, recovery) < replicas
+    assert (commit, recovery) == (TO_COMMIT[replicas], TO_RECOVER[replicas])
+
+
+@given(st.text("abcdefg", min_size=1, max_size=30))
+def test_no_host_has_two_replicas_of_a_ledger_if_there_are_three_hosts(letters: str) -> None:
+    placement = Placement(hosts := hosts_of(letters))
+    for owner in hosts:
+        replicas = placement.planned(owner)
+        assert replicas[0] == owner and len(set(replicas)) == len(replicas) == placement.size()
+        assert len(set(letters)) < 3 or len({hosts[node] for node in replicas}) == len(replicas)
+
+
+@pytest.mark.parametrize("letters", ["a" * 40, "".join(sorted("abcdef" * 7))[2:], "abcde" * 8])
+def test_the_load_is_spread(letters: str) -> None:
+    placement = Placement(hosts := hosts_of(letters))
+    assert max(Counter(node for owner in hosts for node in placement.planned(owner)).values()) <= 7
+
+
+def test_a_small_site_is_told_what_it_gives_up() -> None:
+    assert shortfall(hosts_of("abcde")) == shortfall(hosts_of("aabbccddee")) == ""
+    assert "no mirror" in shortfall(hosts_of("a"))
+    assert "after a power cut" in shortfall(hosts_of("aabbccdd"))
+    assert "5 replicas of a ledger share a host" in shortfall(hosts_of("aaaaaa"))
+
+
+def test_whoever_keeps_asking_for_a_ledger_asks_every_station() -> None:
+    placement = Placement(hosts := hosts_of("a" * 40))
+    assert {node for tries in range(8) for node in placement.whom_to_ask(Kind.INDUCT, tries)} == hosts.keys()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_transfer_is_exact_whatever_is_lost_repeated_or_reordered(seed: int) -> None:
+    dice = Random(seed)
+    rows = [Row(f"p{serial}", Terms(Kind.EJECT), serial // 2, bytes(99)) for serial in range(400)]
+
+    def snapshot() -> Snapshot:
+        share = dice.choice((0, 0.5, 0.99, 1))
+        return Snapshot(Head(dice.randrange(9)), {row.task: row for row in rows if dice.random() < share})
+
+    source, transfer = snapshot(), Transfer(1, Ballot(1, 1), 2, snapshot(), initial=True)
+    on_the_way = []
+    while transfer.result is None:
+        on_the_way += [page for page in source.answer(transfer.request(0)) for _ in range(dice.randint(0, 2))]
+        dice.shuffle(on_the_way)
+        for _ in range(dice.randint(0, len(on_the_way))):
+            transfer.on_page(on_the_way.pop())
+    assert (transfer.result.head, transfer.result.rows) == (source.head, source.rows)

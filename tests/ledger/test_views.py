@@ -1,0 +1,357 @@
+"""Stories of whole stations: one dies, disks go back, hosts change, and the ledgers move with them."""
+
+import pytest
+from msgspec import msgpack
+
+from skerry.hub.errors import BadInput
+from skerry.hub.names import NodeId
+from skerry.hub.orders import Order, Verdict
+from skerry.induct import Protection, Query
+from tests.induct.fittings import DiskFate
+from tests.induct.hall import EJECT, HOME, Hall
+
+A, B, C, D, E, F = (HOME + number for number in range(1, 7))
+
+
+def restart_all(hall: Hall, *but: NodeId) -> None:
+    stations = [station for station in hall.inducts if station not in but]
+    for station in stations:
+        hall.crash(station)
+    for station in stations:
+        hall.start(station)
+
+
+def replicas(hall: Hall, at: NodeId, owner: NodeId = HOME) -> set[NodeId]:
+    return next(set(one.replicas) for one in hall.get(at, "health").ledgers if one.induct == owner)
+
+
+def protections(hall: Hall) -> set[Protection]:
+    healths = [hall.get(station, "health") for station in hall.inducts if hall.running(station)]
+    return {ledger.protection for health in healths for ledger in health.ledgers}
+
+
+def all_take_tasks(hall: Hall, barcode: str) -> bool:
+    running = [station for station in hall.inducts if hall.running(station)]
+    answers = [hall.ask(station, "submit", Order(barcode, EJECT)).verdict for station in running]
+    return set(answers) == {Verdict.SAVED}
+
+
+def verdict(hall: Hall, at: NodeId, barcode: str) -> Verdict:
+    return hall.ask(at, "read", HOME, barcode).verdict
+
+
+class TestOneDeadStation:
+    @pytest.mark.parametrize("inducts", [5, 6, 9])
+    def test_after_a_power_cut_the_others_take_tasks_and_deliver_its_parcels(self, inducts: int) -> None:
+        hall = Hall(inducts)
+        hall.submit("done")
+        hall.run(28)
+        hall.submit("moving")
+        hall.run(5, until=lambda: len(hall.handovers) == 2)
+        hall.run(0.1)
+        hall.crash(HOME)
+        restart_all(hall, HOME)
+        hall.run(2)
+        assert all_take_tasks(hall, "new")
+        assert [hall.outcome(task, D) for task in ("done", "moving")] == ["delivered", "picked_up"]
+        assert verdict(hall, D, "never") is Verdict.NOT_FOUND
+        hall.run(15)
+        assert [hall.outcome("moving", mirror) for mirror in (A, B, C, D)] == ["delivered"] * 4
+
+    @pytest.mark.parametrize("disk", ["kept", "old", "empty"])
+    def test_its_tasks_stay_readable_while_one_mirror_after_another_restarts(self, disk: DiskFate) -> None:
+        hall = Hall(5)
+        hall.back_up()
+        hall.submit("p")
+        hall.run(1)
+        hall.crash(HOME)
+        for mirror in (A, B, C, D):
+            hall.restart(mirror, disk)
+            hall.run(1.5)
+            assert hall.status("p", mirror).robot == 0
+        hall.run(10)
+        assert (hall.outcome("p", A), hall.rejected) == ("delivered", [])
+
+    def test_it_is_replaced_so_that_a_second_death_stops_nobody_and_gets_its_place_back(self) -> None:
+        hall = Hall(7, robots=0)
+        hall.crash(A)
+        assert all_take_tasks(hall, "p")
+        hall.run(2)
+        assert hall.get(HOME, "health").protection is Protection.DEGRADED
+        hall.run(22)
+        assert replicas(hall, HOME) == {HOME, B, C, D, E}
+        hall.crash(B)
+        assert all_take_tasks(hall, "q")
+        hall.start(A)
+        hall.start(B)
+        hall.run(5)
+        assert (replicas(hall, HOME), protections(hall)) == ({HOME, A, B, C, D}, {Protection.FULL})
+        assert hall.outcome("q", A) == "waiting"
+        assert [key for key in hall.fittings[E].table if key.startswith(f"{HOME}/")] == [f"{HOME}/"]
+
+    def test_a_mirror_whose_disk_is_full_is_replaced_too(self) -> None:
+        hall = Hall(6, robots=0)
+        hall.fittings[A].failing = "unwritten"
+        hall.submit("p")
+        hall.run(25)
+        assert replicas(hall, HOME) == {HOME, B, C, D, E}
+
+
+class TestHosts:
+    def test_one_host_of_six_goes_down_and_the_rest_restart(self) -> None:
+        hall = Hall(18, robots=0, hosts="aaabbbcccdddeeefff")
+        for station in (C, D, E):
+            hall.crash(station)
+        assert all_take_tasks(hall, "p")
+        restart_all(hall, C, D, E)
+        hall.run(2)
+        assert all_take_tasks(hall, "q")
+
+    def test_the_wire_parts_one_host_from_the_others(self) -> None:
+        hall = Hall(12, robots=0, hosts="aabbccddeeff")
+        hall.parted |= {
+            frozenset((near, far)) for near in (B, C) for far in hall.inducts if far not in (B, C)
+        }
+        saved = {s for s in hall.inducts if hall.ask(s, "submit", Order("p", EJECT)).verdict is Verdict.SAVED}
+        assert saved == set(hall.inducts) - {B, C}
+        hall.run(60)
+        hall.parted.clear()
+        hall.run(8)
+        assert all_take_tasks(hall, "q") and protections(hall) == {Protection.FULL}
+
+    def test_three_stations_leave_a_dead_host_for_their_own_with_empty_disks(self) -> None:
+        """The replicas used to be worked out anew from the addresses, and so were looked for elsewhere."""
+        hall = Hall(5, hosts="aaabc")
+        hall.submit("done")
+        hall.run(15)
+        hall.crash(0)
+        hall.submit("waiting")
+        assert replicas(hall, HOME) == {HOME, C, D}
+        for station in (HOME, A, B):
+            hall.crash(station, "empty")
+        hall.replan("xyzbc")
+        restart_all(hall)
+        hall.run(5)
+        assert (hall.outcome("done"), hall.outcome("waiting")) == ("delivered", "waiting")
+        assert hall.submit("done") is Verdict.OK
+        assert protections(hall) == {Protection.FULL}
+
+    def test_an_owner_with_an_empty_disk_finds_its_ledger_where_the_new_plan_would_not_put_it(self) -> None:
+        hall = Hall(13, robots=0)
+        hall.submit("p")
+        hall.replan("aaaaabbccddee")
+        hall.crash(HOME, "empty")
+        restart_all(hall, A, B, C, D)
+        for mirror in (A, B, C, D):
+            hall.crash(mirror)
+        hall.run(30)
+        assert verdict(hall, HOME, "p") is Verdict.UNAVAILABLE
+        assert "waiting for induct-1, induct-2" in hall.get(HOME, "health").detail
+        for mirror in (A, B, C, D):
+            hall.start(mirror)
+        hall.run(5)
+        assert hall.outcome("p") == "waiting" and not replicas(hall, HOME) & {A, B, C, D}
+
+    def test_a_parcel_is_delivered_though_its_ledger_has_left_every_planned_mirror(self) -> None:
+        hall = Hall(9, late=[0], replace_after_s=2.0)
+        for mirror in (A, B, C, D):
+            hall.crash(mirror)
+            hall.ask(HOME, "submit", Order(f"for-{mirror}", EJECT))
+            hall.run(5)
+        hall.start(0)
+        hall.run(2, until=lambda: hall.handovers)
+        hall.crash(HOME)
+        hall.run(20)
+        assert hall.outcome(f"for-{A}", E) == "delivered"
+
+
+class TestLostDisks:
+    @pytest.mark.parametrize("disk", ["old", "empty"])
+    @pytest.mark.parametrize(("lost", "silent"), [((HOME, A), B), ((HOME, B), D), ((A, B), HOME)])
+    def test_two_at_once_beside_a_silent_third(
+        self, lost: tuple[NodeId, ...], silent: NodeId, disk: DiskFate
+    ) -> None:
+        hall = Hall(5, robots=0)
+        hall.back_up()
+        hall.cut.add(C)
+        hall.submit("p")
+        assert hall.ask(HOME, "cancel", "p").verdict is Verdict.OK
+        hall.crash(silent)
+        for station in lost:
+            hall.crash(station, disk)
+        restart_all(hall, silent)
+        hall.cut.clear()
+        hall.run(4)
+        assert {hall.outcome("p", at) for at in hall.inducts if at != silent} == {"cancelled"}
+        assert not hall.counts["ledger_damaged"]
+
+    def test_with_three_it_waits_for_everybody(self) -> None:
+        hall = Hall(5, robots=0)
+        hall.cut.add(C)
+        hall.submit("p")
+        hall.crash(D)
+        for station in (HOME, A, B):
+            hall.crash(station, "empty", for_s=1)
+        hall.cut.clear()
+        hall.run(10)
+        assert {verdict(hall, at, "p") for at in (HOME, A, B, C)} == {Verdict.UNAVAILABLE}
+        hall.start(D)
+        hall.run(4)
+        assert (hall.outcome("p"), hall.counts["ledger_damaged"]) == ("waiting", 0)
+
+    def test_with_four_it_says_so(self) -> None:
+        hall = Hall(5, robots=0)
+        hall.back_up()
+        hall.submit("seen")
+        hall.run(2)
+        hall.cut.add(D)
+        hall.submit("forgotten")
+        hall.ask(HOME, "cancel", "forgotten")
+        for station in (HOME, A, B, C):
+            hall.crash(station, "old", for_s=1)
+        hall.cut.clear()
+        hall.run(4)
+        assert hall.get(HOME, "health").phase == "lost"
+        assert (hall.outcome("seen"), verdict(hall, A, "forgotten")) == ("waiting", Verdict.UNAVAILABLE)
+
+    def test_a_silent_fifth_says_so_when_it_finds_that_the_other_four_went_back(self) -> None:
+        hall = Hall(5, robots=0)
+        hall.back_up()
+        hall.submit("p")
+        hall.ask(HOME, "cancel", "p")
+        hall.run(2)
+        hall.cut.add(D)
+        for station in (HOME, A, B, C):
+            hall.crash(station, "old", for_s=1)
+        hall.run(4)
+        hall.cut.clear()
+        hall.run(5)
+        assert (hall.get(HOME, "health").phase, hall.outcome("p")) == ("lost", "cancelled")
+
+    def test_a_cancellation_that_reached_one_mirror_does_not_come_back_after_the_pickup(self) -> None:
+        hall = Hall(5, late=[0])
+        hall.submit("p")
+        hall.run(2)
+        hall.parted |= {frozenset((HOME, mirror)) for mirror in (A, B, C)}
+        hall.send(HOME, "cancel", "p")
+        hall.run(0.1)
+        hall.cut.add(D)
+        hall.parted.clear()
+        hall.restart(HOME, "empty")
+        hall.start(0)
+        hall.run(3)
+        assert hall.handovers
+        hall.cut.clear()
+        hall.run(5)
+        assert {hall.outcome("p", at) for at in hall.inducts} == {"picked_up"}
+
+    def test_a_station_that_missed_a_change_of_view_keeps_the_handovers_that_it_made_meanwhile(self) -> None:
+        hall = Hall(5, late=[0])
+        hall.submit("p")
+        hall.cut.add(HOME)
+        hall.start(0)
+        hall.restart(A)
+        hall.run(2)
+        hall.cut.clear()
+        hall.run(3)
+        assert hall.status("p", A).robot == 0
+
+
+class TestRetirement:
+    def retire(self, hall: Hall, *stations: NodeId) -> None:
+        for station in stations:
+            hall.crash(station)
+        for station in stations:
+            assert hall.ask(hall.inducts[-1], "retire", station).verdict is Verdict.OK
+
+    def test_every_ledger_is_fully_protected_again_with_nothing_more_to_do(self) -> None:
+        hall = Hall(7, robots=0)
+        hall.submit("p")
+        self.retire(hall, HOME)
+        hall.run(25)
+        assert (protections(hall), replicas(hall, A)) == ({Protection.FULL}, {A, B, C, D, E})
+        assert hall.outcome("p", E) == "induct_retired"
+        assert len(hall.get(A, "outcomes", 0, 10, induct=HOME).outcomes) == 1
+
+    @pytest.mark.parametrize("inducts", [5, 8])
+    def test_two_neighbours_die_together(self, inducts: int) -> None:
+        hall = Hall(inducts, robots=0)
+        hall.submit("p")
+        self.retire(hall, HOME, A)
+        restart_all(hall, HOME, A)
+        hall.run(25)
+        assert (hall.outcome("p", B), verdict(hall, B, "never")) == ("induct_retired", Verdict.NOT_FOUND)
+        assert all_take_tasks(hall, "q")
+
+    def test_the_loss_of_a_retired_stations_tasks_can_be_accepted(self) -> None:
+        hall = Hall(3, robots=0)
+        self.retire(hall, HOME, A)
+        hall.run(3)
+        assert verdict(hall, B, "never") is Verdict.UNAVAILABLE
+        assert hall.ask(B, "accept_loss").verdict is Verdict.OK
+        assert verdict(hall, B, "never") is Verdict.NOT_FOUND
+
+    def test_when_the_heir_dies_too_another_decides_the_tasks(self) -> None:
+        hall = Hall(8, robots=0)
+        hall.submit("p")
+        self.retire(hall, HOME)
+        hall.run(1)
+        hall.crash(A)
+        assert hall.outcome("p", B) == "waiting" and all_take_tasks(hall, "q")
+        hall.run(60)
+        assert hall.outcome("p", B) == "induct_retired"
+
+
+def test_a_lone_station_with_a_new_disk_streams_its_outcomes_to_a_client_with_an_old_cursor() -> None:
+    def end(*barcodes: str) -> None:
+        for barcode in barcodes:
+            hall.submit(barcode)
+            hall.ask(HOME, "cancel", barcode)
+
+    for restarts in range(3):
+        hall = Hall(1, robots=0)
+        for _ in range(restarts):
+            hall.restart(HOME)
+        end("old")
+        cursor = hall.get(HOME, "outcomes", 0, 10).outcomes[-1].cursor
+        hall.restart(HOME, "empty")
+        end("new", "newer")
+        news = hall.get(HOME, "outcomes", cursor, 10).outcomes
+        assert [outcome.status.order.barcode for outcome in news] == ["new", "newer"]
+        assert not hall.get(HOME, "outcomes", news[-1].cursor, 10).outcomes
+
+
+def test_a_mirror_that_has_just_lost_its_disk_does_not_deny_holding_a_ledger() -> None:
+    hall = Hall(6, robots=0)
+    hall.submit("p")
+    hall.cut.add(D)
+    hall.restart(D, "empty")
+    assert HOME in hall.nodes[D].mirrored()
+    assert hall.get(D, "page", Query(induct=HOME)).verdict is Verdict.UNAVAILABLE
+
+
+def test_a_restart_with_a_good_disk_copies_no_rows_and_one_with_an_empty_disk_is_quick() -> None:
+    def messages_for_a_restart() -> int:
+        sent = hall.counts["sent on the wire"]
+        hall.restart(HOME)
+        assert hall.get(HOME, "health").ready
+        return hall.counts["sent on the wire"] - sent
+
+    hall = Hall(5, robots=0, queue=2000)
+    with_no_rows = messages_for_a_restart()
+    for number in range(1000):
+        hall.send(HOME, "submit", Order(f"p{number}", EJECT))
+        hall.run(0.003)
+    hall.run(3)
+    assert messages_for_a_restart() < with_no_rows + 50
+    hall.restart(HOME, "empty")
+    assert hall.get(HOME, "health").waiting == 1000
+
+
+def test_a_disk_in_another_format_is_refused_and_left_alone() -> None:
+    hall = Hall(robots=0)
+    hall.crash(HOME)
+    hall.fittings[HOME].table = table = {f"{HOME}/": msgpack.encode({"format": 3})}
+    with pytest.raises(BadInput, match="format 3"):
+        hall.start(HOME)
+    assert hall.fittings[HOME].table == table
