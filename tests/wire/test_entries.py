@@ -95,12 +95,15 @@ def test_the_largest_messages_fit() -> None:
         1e9,
     )
     head, ballot = Head(count, big, count, count, count, big), Ballot(count, big)
+    version = DiskVersion(count, big)
+    seen = dict.fromkeys(range(node, node + 10), version)
     smallest = Row("p", Terms(node), 1, b"")
     batches = [batch for many in range(40) for batch in in_batches([row, *[smallest] * many, row, row, row])]
     batch = max(batches, key=lambda batch: len(msgpack.encode(batch)))
     for message in (
-        Replicate(node, ballot, Purpose.REPLY, DiskVersion(count, big), head, batch, big),
-        Replicate(node, ballot, Purpose.REQUEST, DiskVersion(count, big), head, (), big, (task,)),
+        Replicate(node, ballot, Purpose.COMMITTED, version, head, batch, 0, (), seen),
+        Replicate(node, ballot, Purpose.REPLY, version, head, batch, big),
+        Replicate(node, ballot, Purpose.REQUEST, version, head, (), big, (task,)),
         Page(node, ballot, True, head, (big, count), (big, count), batch),
         Report(node, (task,) * TASKS_A_MESSAGE, ()),
         Notices(True, (Notice(node, count),) * NOTICES_A_MESSAGE),

@@ -15,6 +15,8 @@ from dataclasses import dataclass, field
 from itertools import islice
 from math import inf
 
+from msgspec.structs import replace
+
 from skerry.hub.names import NodeId
 from skerry.ledger.commits import Commits
 from skerry.ledger.context import Context
@@ -165,6 +167,8 @@ class Replication:
         """The first half of receiving: joins the message's contents into this replica's own."""
         storage = self._storage
         storage.saw(sender, message.version)
+        for replica, version in message.seen.items():
+            storage.saw(replica, version)
         if storage.join_head(message.head) and _HEAD in self._pending:
             self.send(_HEAD)
         for row in message.rows:
@@ -254,7 +258,7 @@ class Replication:
     def _announce(self) -> None:
         committed, silent = self._commits.rows, self._context.detector.silent
         for rows in in_batches(committed[task] for task in self._unannounced if task in committed):
-            message = self._message(Purpose.COMMITTED, rows)
+            message = replace(self._message(Purpose.COMMITTED, rows), seen=self._storage.seen)
             for peer in self._peers():
                 if peer not in silent:
                     self._context.wire.send(peer, message)

@@ -149,6 +149,7 @@ class Replicate(_About, frozen=True, tag=59):
     rows: tuple[Row, ...]
     probe: int = 0  # echoed
     asks: tuple[str, ...] = ()  # further rows that the reply is to have, if they exist
+    seen: dict[NodeId, DiskVersion] = {}  # with commits: how far the other replicas' disks have come
 
 
 ReplicaMessage = Poll | Polled | Prepare | Promise | StartView | Fetch | Page | Replicate
