@@ -22,6 +22,7 @@ import struct
 from dataclasses import dataclass
 from hashlib import blake2b
 from hmac import compare_digest
+from math import inf
 from typing import Generic, NamedTuple, TypeVar
 
 from msgspec import DecodeError
@@ -33,12 +34,16 @@ from skerry.hub.ports import WIRE_MTU, Line, Setting
 
 M = TypeVar("M")
 
-_HEADER = struct.Struct("<HHBQQQ")  # sender, addressee, kind, life, ticket, counter
+FORMAT = 1
+"""Of every dock and wire message. Raise it with any change that an older node would misread."""
+
+_HEADER = struct.Struct("<HHBBQQQ")  # sender, addressee, format, kind, life, ticket, counter
 _MESSAGE, _CHALLENGE, _SUPERSEDED = range(3)  # the life in the last two kinds is the addressee's
 _SUPERSEDED_KEPT = 4
 _TAG_BYTES = 16
 _WINDOW = 64  # how far a packet may be overtaken
 _REPEAT_S = 1.0
+_COMPLAIN_EVERY_S = 60.0
 _NO_TICKET = 0
 _encode = Encoder().encode
 
@@ -87,6 +92,7 @@ class Channel(Generic[M]):
         self._peers: dict[NodeId, _Peer] = {}
         self._sent: dict[int, _Sent] = {}
         self._counter = 0
+        self._complain_at = -inf
         self.life = self._fresh()
         self.now = 0.0
         """Set by `receive`, and by the node before it sends of its own accord."""
@@ -109,11 +115,13 @@ class Channel(Generic[M]):
         if len(packet) < _HEADER.size + _TAG_BYTES:
             return self._unauthentic(packet, "truncated")
         signed = packet[:-_TAG_BYTES]
-        sender, addressee, kind, life, ticket, counter = _HEADER.unpack_from(signed)
+        sender, addressee, their_format, kind, life, ticket, counter = _HEADER.unpack_from(signed)
         if not compare_digest(self._tag(sender, signed), packet[-_TAG_BYTES:]):
             return self._unauthentic(packet, "forged")
         if addressee != self._me:
             return self._drop("misaddressed")
+        if their_format != FORMAT:
+            return self._other_format(sender, their_format)
         if self._membership and not self._membership.has(sender):
             return self._drop("not_in_plan")
         if kind == _CHALLENGE:
@@ -123,13 +131,13 @@ class Channel(Generic[M]):
         peer = self._peer(sender)
         if life in peer.superseded and kind_of(self._me) is not Kind.ROBOT:
             # If that life has ended, as is usual, then nobody heeds this.
-            self._emit(sender, _HEADER.pack(self._me, sender, _SUPERSEDED, life, _NO_TICKET, counter))
+            self._emit(sender, _HEADER.pack(self._me, sender, FORMAT, _SUPERSEDED, life, _NO_TICKET, counter))
             return self._drop("stale")
         if ticket == peer.offer != _NO_TICKET:
             self._accept_life(sender, peer, life)
         if ticket == _NO_TICKET or (ticket, life) != (peer.ours, peer.life):
             peer.offer = peer.offer or self._fresh()
-            self._emit(sender, _HEADER.pack(self._me, sender, _CHALLENGE, life, peer.offer, counter))
+            self._emit(sender, _HEADER.pack(self._me, sender, FORMAT, _CHALLENGE, life, peer.offer, counter))
             return self._drop("unticketed" if ticket == _NO_TICKET else "stale")
         if not _first_time(peer, counter):
             return self._drop("replayed")
@@ -140,6 +148,13 @@ class Channel(Generic[M]):
 
     def _unauthentic(self, packet: bytes, why: str) -> Received[M] | None:
         return None if self._membership and self._membership.on_unauthentic(packet) else self._drop(why)
+
+    def _other_format(self, sender: NodeId, theirs: int) -> Received[M] | None:
+        if self.now >= self._complain_at:
+            self._complain_at = self.now + _COMPLAIN_EVERY_S
+            difference = f"{name_of(sender)} sends format {theirs}, and this node reads format {FORMAT}"
+            self._recorder.event("other_format", difference=difference, remedy="run one version of Skerry")
+        return self._drop("other_format")
 
     def _accept_life(self, sender: NodeId, peer: _Peer, life: int) -> None:
         if life in peer.superseded:  # it has answered a challenge that is newer than its successor
@@ -177,7 +192,7 @@ class Channel(Generic[M]):
         ticket = self._peer(to).theirs
         self._sent[self._counter] = _Sent(to, ticket, body, at)
         self._sent.pop(self._counter - min(self._room, _WINDOW), None)
-        self._emit(to, _HEADER.pack(self._me, to, _MESSAGE, self.life, ticket, self._counter) + body)
+        self._emit(to, _HEADER.pack(self._me, to, FORMAT, _MESSAGE, self.life, ticket, self._counter) + body)
 
     def _emit(self, to: NodeId, signed: bytes) -> None:
         if tag := self._tag(to, signed):

@@ -151,3 +151,15 @@ def test_a_forgotten_peer_is_challenged_again_and_its_old_packets_stay_dead() ->
     talk(a, b, "again")
     assert b.heard == ["hello", "crowd", "crowd", "again"]
     assert len(b.channel) == 2
+
+
+def test_a_message_in_another_format_is_dropped_and_named_once(monkeypatch: pytest.MonkeyPatch) -> None:
+    a, b = End(1), End(2)
+    b.event = Mock()
+    talk(a, b, "one")
+    with monkeypatch.context() as patch:
+        patch.setattr("skerry.channel.FORMAT", 2)
+        packets = [a.packet(b, "two"), a.packet(b, "three")]
+    for packet in packets:
+        b.hear(packet)
+    assert (b.heard, b.counts["wire_other_format"], b.event.call_count) == (["one"], 2, 1)

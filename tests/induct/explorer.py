@@ -4,7 +4,7 @@ A story is deterministic, so its *points* (see `hall.Point`) can be numbered. It
 at each point, and each of those runs again for each fault at each later point, to the depth asked for.
 Messages are lost or held up. The power is cut before and after each write and each act of a belt or chute,
 and of any station between two scenes; the disk comes back kept, old or empty.
-Meanwhile a client reads at every keeper, and what it is told is held against the world.
+Meanwhile a client reads at every replica, and what it is told is held against the world.
 
     python -m tests.induct.explorer DEPTH [JOBS [STORY ...]]
 """
@@ -38,11 +38,13 @@ Plan = Mapping[int, Fault]
 
 
 class Run:
-    def __init__(self, plan: Plan) -> None:
+    def __init__(self, plan: Plan, inducts: int = 3) -> None:
         self.hall = Hall(
+            inducts,
             robots=2,
             late=[_SPARE],
             queue=2,
+            replace_after_s=20.0 if inducts == 3 else 1.0,
             trip_m=4,
             overdue_s=1.0,
             grace_s=1.0,
@@ -55,13 +57,16 @@ class Run:
         self.points: list[Point] = []
         self.struck: list[tuple[NodeId, Fault]] = []
         self.acked = False
+        self.numbering = False  # a bigger site has too many points, so its story says which part matters
         self.told: list[str] = []
         self._recent: dict[Point, float] = {}
-        self._lost: NodeId | None = None
+        self._lost: set[NodeId] = set()
 
     def _fate(self, point: Point) -> float:
         """Of a stream of messages, such as a robot's repeats, only a burst every few seconds is numbered."""
         if {OTHER_EJECT, _SPARE} & {point.node, point.to}:
+            return 0.0
+        if len(self.hall.inducts) > 3 and not self.numbering:
             return 0.0
         if point.to is not None:
             since_s = self.hall.now - self._recent.get(point, -math.inf)
@@ -78,10 +83,11 @@ class Run:
         self.struck.append((point.node, Fault(disk=disk)))
         raise PowerCut(disk)
 
-    def may_lose(self, keeper: NodeId) -> bool:
-        """The failure bound: one keeper's disk a story, as often as it likes."""
-        self._lost = keeper if self._lost is None else self._lost
-        return self._lost == keeper
+    def may_lose(self, replica: NodeId) -> bool:
+        """The failure bound: one of three replicas' disks a story, or two of five, as often as they like."""
+        if len(self._lost) < (1 if len(self.hall.inducts) == 3 else 2):
+            self._lost.add(replica)
+        return replica in self._lost
 
     def save(self) -> None:
         for _ in range(30):
@@ -93,14 +99,14 @@ class Run:
         raise AssertionError("the task was never saved")
 
     def watch(self, until: Callable[[], object]) -> None:
-        """Reads at one keeper after another. Reading is not struck: it changes nothing."""
+        """Reads at one replica after another. Reading is not struck: it changes nothing."""
         hall, end = self.hall, self.hall.now + _PATIENCE_S
         while not until():
             assert hall.now < end, f"it never ends: told {self.told}"
             hall.run(2.0, until)
             hall.fate = lambda point: 0.0 if point.to is not None else self._fate(point)
-            for keeper in hall.inducts:
-                answers = hall.send(keeper, "read", HOME, TASK)
+            for replica in hall.inducts:
+                answers = hall.send(replica, "read", HOME, TASK)
                 hall.run(0.004)
                 for answer in answers:
                     self.hear(answer)
@@ -223,6 +229,25 @@ def refusal(run: Run) -> None:
     assert verdicts.keys() & hall.fittings[HOME].belt.keys() == verdicts.keys() - refused
 
 
+def change_of_replicas(run: Run) -> None:
+    """Of six stations, a mirror is cut off and replaced. Later it is back, and the owner's disk is gone."""
+    hall = run.hall
+    hall.crash(0)
+    hall.run(2.0)
+    hall.cut.add(FIRST)
+    run.may_lose(HOME)
+    run.save()
+    run.numbering = True
+    run.hear(hall.ask(HOME, "cancel", TASK))
+    hall.run(20.0, until=lambda: hall.counts["ledger_moved"])
+    run.numbering = False
+    hall.run(1.0)
+    hall.crash(HOME, "old", for_s=1.0)
+    hall.cut.clear()
+    hall.start(0)
+    run.finish()
+
+
 Story = Callable[[Run], None]
 STORIES: tuple[Story, ...] = (
     delivery,
@@ -232,6 +257,7 @@ STORIES: tuple[Story, ...] = (
     cancel_race,
     retirement,
     refusal,
+    change_of_replicas,
 )
 
 
@@ -243,7 +269,7 @@ def faults_at(point: Point) -> list[Fault]:
 
 def explore(story: Story, depth: int, plan: Plan | None = None) -> Iterator[Run]:
     """Every run with `plan`'s faults and up to `depth` more after them. Raises if a promise is broken."""
-    run = Run(plan := plan or {})
+    run = Run(plan := plan or {}, 6 if story is change_of_replicas else 3)
     try:
         story(run)
     except AssertionError as error:

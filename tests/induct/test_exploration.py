@@ -1,7 +1,7 @@
 """The protocol explored exhaustively, twice over, and each exploration shown to catch planted bugs.
 
-The real logic is run under every placing of a few faults (`explorer`). A model of it is run under every
-interleaving (`ledger.pml`, which needs spin and a C compiler).
+The real logic is run under every placing of a few faults (`explorer`). Two models are run under every
+interleaving, which needs spin and a C compiler: `ledger.pml` for a parcel, and `views.pml` for the replicas.
 """
 
 import re
@@ -88,10 +88,10 @@ def test_a_planted_bug_is_caught(
         list(explore(story, 1))
 
 
-def spin(folder: Path, *options: str) -> str:
+def spin(folder: Path, *options: str, model_file: str = "ledger.pml") -> str:
     if not (shutil.which("spin") and shutil.which("cc")):
         pytest.skip("needs spin and a C compiler")
-    model = Path(__file__).with_name("ledger.pml")
+    model = Path(__file__).with_name(model_file)
     for command in (
         ["spin", *(f"-D{option}" for option in options), "-a", shutil.copy(model, folder)],
         ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"],
@@ -124,3 +124,28 @@ def test_the_model_keeps_the_promises_in_every_state(size: str, tmp_path: Path) 
 )
 def test_the_model_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:
     assert "pan:1: assertion violated" in spin(tmp_path, *bug.split())
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    "size", ["BALLOTS=2", "MOVED=1 CRASHES=1", "REPLICAS=3 LOST=1", "STEPWISE BALLOTS=1"]
+)
+def test_no_view_loses_a_committed_write_or_revives_a_dropped_one(size: str, tmp_path: Path) -> None:
+    report = spin(tmp_path, *size.split(), model_file="views.pml")
+    assert "errors: 0" in report
+    assert not re.search("Search not completed|too small", report)
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    "bug",
+    [
+        "COMMIT_ON_THREE",
+        "RECOVER_FROM_THREE",
+        "JOIN_THE_ROWS_OF_ALL_VIEWS",
+        "NO_CONFIRM_ROUND STEPWISE CRASHES=3",
+        "NO_JOINT_VIEW MOVED=1",
+    ],
+)
+def test_the_model_of_views_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:
+    assert "pan:1: assertion violated" in spin(tmp_path, *bug.split(), model_file="views.pml")

@@ -11,6 +11,7 @@ from skerry.history.events import (
     Fault,
     Freeze,
     Mend,
+    Note,
     Outcome,
     Positions,
     Refuse,
@@ -20,7 +21,7 @@ from skerry.history.events import (
     Submit,
     Up,
 )
-from skerry.hub.names import NodeId
+from skerry.hub.names import NodeId, name_of
 from skerry.induct import InductRules
 from tests.judge.story import EJECT, FOUR_STATIONS, INDUCT, MIRRORS, STRANGER, Story
 
@@ -222,6 +223,35 @@ class TestCannotSave:
 
         assert not losing(INDUCT, MIRRORS[0])
         assert losing(INDUCT, STRANGER) == losing(*MIRRORS) == NEEDLESS
+
+
+class TestFiveReplicas:
+    A, B, C, D, E = range(INDUCT + 1, INDUCT + 6)
+    SETUP = replace(FOUR_STATIONS, rows=["EEEEEES"], mirrors_of={INDUCT: (A, B, C, D)})
+
+    def refused(self, *events: Event) -> Broken:
+        request = Submit("b", INDUCT, EJECT, t=100), Refuse("b", 503, t=130)
+        return Story(end=1000).add(self.SETUP, *request, *events).broken()
+
+    def moved(self, t: float, *mirrors: NodeId) -> Note:
+        groups = [[name_of(node) for node in (INDUCT, *mirrors)]]
+        return Note(INDUCT, "replicas", {"induct": name_of(INDUCT), "groups": groups}, t=t)
+
+    def test_one_dead_station_excuses_nothing_whoever_restarts(self) -> None:
+        restarts = [event for node in (INDUCT, self.B, self.C, self.D) for event in crashed(node, 60, 61)]
+        assert self.refused(*crashed(self.A, 50, 900), *restarts) == NEEDLESS
+
+    def test_two_do_unless_one_was_replaced_or_retired(self) -> None:
+        two = *crashed(self.A, 20, 900), *paused(self.B, 90, 900)
+        assert not self.refused(*two)
+        assert self.refused(*two, self.moved(50, self.B, self.C, self.D, self.E)) == NEEDLESS
+        assert self.refused(*two, Retire(self.A, t=91), Retire(self.B, t=91)) == NEEDLESS
+
+    def test_two_lost_disks_excuse_nothing(self) -> None:
+        assert self.refused(*crashed(INDUCT, 10, 12, "empty"), *crashed(self.A, 10, 12, "old")) == NEEDLESS
+
+    def test_staying_on_too_few_stations_buys_no_excuse(self) -> None:
+        assert self.refused(self.moved(5, self.A), *crashed(self.A, 50, 900)) == NEEDLESS
 
 
 class TestShippedPatience:

@@ -2,18 +2,25 @@ import resource
 import signal
 import subprocess
 import sys
+from contextlib import closing
+from itertools import product
+from unittest.mock import Mock
 
 import pytest
 
 from skerry.hub.errors import BadInput
-from skerry.hub.ports import DiskError
+from skerry.hub.names import Kind
+from skerry.hub.ports import DiskError, Label
+from skerry.site import disk as disk_module
 from skerry.site.disk import SqliteDisk
+from skerry.site.hardware.stand import StandBelt
 from tests.site.bench import ENV
 
 
 def test_a_commit_survives_a_kill(tmp_path):
     script = f"""
 import os, pathlib
+from skerry.site import disk as disk_module
 from skerry.site.disk import SqliteDisk
 disk = SqliteDisk(pathlib.Path({str(tmp_path / "d")!r}))
 disk.commit({{"a": b"1", "b": b"2"}})
@@ -87,3 +94,43 @@ def test_the_write_ahead_log_shrinks_again_after_a_large_commit(tmp_path):
     disk.commit({f"key-{n}": bytes(200) for n in range(20_000)})
     disk.commit({"a": b"1"})
     assert (tmp_path / "d-wal").stat().st_size <= 1_100_000
+
+
+def test_no_flipped_bit_in_the_header_or_the_schema_prevents_a_start(tmp_path, monkeypatch):
+    monkeypatch.setattr(disk_module, "_SETUP", disk_module._SETUP.replace("FULL", "OFF"))  # for speed
+    path, table = tmp_path / "d", {f"key-{n}": bytes(90) for n in range(60)}
+    with closing(SqliteDisk(path)) as disk:
+        disk.commit(table)
+    good = path.read_bytes()
+    for offset, bit in [*product(range(110), (0, 3)), *product(range(3950, 4096), (0, 7))]:
+        path.write_bytes(good[:offset] + bytes([good[offset] ^ 1 << bit]) + good[offset + 1 :])
+        with closing(SqliteDisk(path)) as disk:
+            assert disk.load() in (table, {}), (offset, bit)
+            disk.commit({"a": b"1"})
+
+
+class FillingDisk:
+    def __init__(self):
+        self.table, self.full = {}, False
+
+    def load(self):
+        return self.table
+
+    def commit(self, changes):
+        if self.full:
+            raise DiskError("database or disk is full")
+        self.table = {key: value for key, value in (self.table | changes).items() if value is not None}
+
+
+def test_on_a_full_disk_a_belt_takes_and_diverts_parcels_but_hands_none_over():
+    """The error used to reach the station's logic, which answered 500 and exited."""
+    belt = StandBelt(stand := Mock(), disk := FillingDisk())
+    kept, diverted = (Label(task, Kind.INDUCT, Kind.EJECT) for task in ("kept", "diverted"))
+    belt.admit(diverted)
+    disk.full = True
+    belt.admit(kept)
+    belt.divert(diverted.task)
+    assert (belt.hand_over(kept.task, 0, ""), stand.go.called, belt.scan()) == (False, False, [kept])
+    disk.full = False
+    belt.admit(later := Label("later", Kind.INDUCT, Kind.EJECT))
+    assert set(StandBelt(stand, disk).scan()) == {kept, later}

@@ -53,8 +53,9 @@ class SiteOperator:
         self._own_disks: dict[NodeId, MemoryDisk] = {}  # of nodes that have been given another's
         self._not_yet_added = [
             node
-            for nodes in (cast.robots, cast.inducts, cast.ejects)
-            for node in nodes[max(1, len(nodes) - dice.choice((0, 0, 0, 1, 2))) :]
+            # A station that is lost for good while it has no mirror takes its tasks with it.
+            for nodes, least in ((cast.robots, 1), (cast.inducts, 1 + case.loses_a_station), (cast.ejects, 1))
+            for node in nodes[max(least, len(nodes) - dice.choice((0, 0, 0, 1, 2))) :]
         ]
         self._nodes = {node: self._member(node) for node in cast.nodes if node not in self._not_yet_added}
         self.plans = [self._sign([])]

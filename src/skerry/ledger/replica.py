@@ -303,6 +303,8 @@ class Replica:
         if formed := change.result:
             self._change = None
             self._context.setting.recorder.count("view_formed")
+            if self.view and self.view.previous and not formed.view.previous:
+                self._context.setting.recorder.count("ledger_moved")
             self._propose_at = now if self._context.me == formed.view.replicas[0] else now + _REST_S
             self._install(formed.view, formed.initial)
             self._offer = _Offer(formed, now + PATIENCE_S, now)
