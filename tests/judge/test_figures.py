@@ -49,6 +49,11 @@ def test_the_dock_bound_serves_arrivals_in_turn_and_refuses_when_full() -> None:
     assert list(dock_bounds(submits, handling_s=3, queue=2).values()) == [0, 2, 5, math.inf, 6, 0]
 
 
+def test_the_dock_bound_counts_berths_and_swaps() -> None:
+    submits = [Submit(str(number), INDUCT, EJECT, t=t) for number, t in enumerate([0, 1, 1, 2, 3, 20])]
+    assert list(dock_bounds(submits, 3, queue=16, berths=2, swap_s=1).values()) == [0, 0, 3, 3, 5, 0]
+
+
 def test_a_placeholder_claim_gains_nothing() -> None:
     service = figures_of(Story().delivered().view(1.1, RADIOS, 1).view(4, RADIOS, 0)).service
     assert service.allocation_in_small_groups_s.max == pytest.approx(0.09)

@@ -30,6 +30,7 @@ def page(record: Record) -> str:
         _tiles(record),
         _promises(record),
         plot_html(plots.belt_wait_over_time(record)),
+        *([plot_html(plots.batteries(record))] if record.batteries else []),
         grid_html(map(plot_html, halves)),
         grid_html(map(table_html, tables(record))),
         *_appendix(record),

@@ -162,6 +162,28 @@ def islands(record: Record) -> Figure:
     return figure
 
 
+def batteries(record: Record) -> Figure:
+    figure = Figure((_WIDE[0], 2.6), layout="constrained")
+    axes = figure.subplots()
+    samples, robots = record.batteries, record.setup.robots
+    t = [sample.t for sample in samples]
+    charging = [sample.charging / robots for sample in samples]
+    axes.fill_between(t, charging, step="post", color=GREEN, alpha=0.4, lw=0, label="robots on chargers")
+    axes.plot(t, [sample.mean for sample in samples], color=BLUE, label="mean charge")
+    axes.plot(t, [sample.least for sample in samples], color=ORANGE, lw=0.8, label="least charge")
+    if samples[-1].flat:
+        axes.step(
+            t, [sample.flat / robots for sample in samples], where="post", color=RED, label="flat robots"
+        )
+    if record.start.warmup_s:
+        axes.axvspan(0, record.start.warmup_s, color=GREY, alpha=0.1, lw=0)
+    last = max(min(record.start.duration_s, record.end_s), 1.0)
+    axes.set(title="Batteries", xlabel="seconds", xlim=(0, 1.01 * last), ylim=(0, 1))
+    axes.yaxis.set_major_formatter("{x:.0%}")
+    axes.legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=4, borderaxespad=0)
+    return figure
+
+
 def pooled_bars(title: str, pooled: Mapping[str, float], seeds: Mapping[str, Sequence[float]]) -> Figure:
     """A bar for each pool, and on it a dot for each of its runs."""
     figure = Figure(_HALF, layout="constrained")

@@ -15,7 +15,7 @@ import numpy as np
 from msgspec import Struct
 
 from skerry.history import History
-from skerry.history.events import Apart, Fault, Mend, Setup, Start
+from skerry.history.events import Apart, Battery, Fault, Mend, Setup, Start
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, kind_of
 from skerry.judge import Evidence, Judgement, judge
@@ -58,6 +58,7 @@ class Record(Struct, frozen=True):
     counters: dict[str, int]
     fares: list[Fare]  # those of the warm-up too
     islands: list[IslandSample]
+    batteries: list[Battery] = []
 
     @property
     def measured_fares(self) -> list[Fare]:
@@ -124,6 +125,7 @@ def record_of(history: History, workers: int = 1) -> Record:
         counters=dict(sorted(history.counters.items())),
         fares=all_fares,
         islands=_island_samples(evidence),
+        batteries=list(history.of(Battery)[:: 1 + len(history.of(Battery)) // _SAMPLES]),
     )
 
 
