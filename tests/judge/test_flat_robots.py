@@ -34,7 +34,8 @@ def test_a_flat_carriers_parcel_needs_an_outcome_but_not_a_hasty_one() -> None:
 
 def test_the_report_gives_the_charge_at_the_warm_up_and_at_the_duration(tmp_path: Path) -> None:
     story = Story().add(SETUP, Flat(0, t=150))
-    assert isinstance(start := story.events[0], Start)
+    start = story.events[0]
+    assert isinstance(start, Start)
     story.events[0] = replace(start, warmup_s=25, duration_s=100)
     for t, mean, charging in ((0, 0.8, 3), (50, 0.6, 1), (100, 0.5, 2), (160, 0.1, 0)):
         story.add(Battery(mean, mean / 2, charging, flat=int(t > 150), t=t))
