@@ -7,15 +7,22 @@ from collections.abc import Callable
 from pathlib import Path
 
 import click
+from msgspec import Struct
 
 from skerry.hub.errors import BadInput, RunFailed
+from skerry.hub.names import Kind, id_of, kind_of
 from skerry.ledger.placement import shortfall
+from skerry.site.config import blaming, read_file
 from skerry.site.folder import SiteFolder
 from skerry.site.hardware import termination
 from skerry.site.init import write_site
 from skerry.site.launch import launch_eject, launch_induct, launch_robot
 
 _config = click.argument("config", type=click.Path(path_type=Path))
+
+
+class _Named(Struct):
+    name: str
 
 
 def _run(launch: Callable[[Path], None], config: Path) -> None:
@@ -50,6 +57,16 @@ def induct(config: Path) -> None:
 def eject(config: Path) -> None:
     """Run one eject station from its config file."""
     _run(launch_eject, config)
+
+
+@click.command()
+@_config
+def node(config: Path) -> None:
+    """Run whichever node a config file names. One service unit can so run any of them."""
+    name = read_file(config, _Named).name
+    with blaming(config, "name"):
+        kind = kind_of(id_of(name))
+    _run({Kind.ROBOT: launch_robot, Kind.INDUCT: launch_induct, Kind.EJECT: launch_eject}[kind], config)
 
 
 @click.command(context_settings={"show_default": True})
