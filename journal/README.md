@@ -57,5 +57,11 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [62](62-central-charges.md) Central on the real floor: a price for charging.
 - [63](63-sizing-hallbrook.md) How many robots, berths and chargers Hallbrook needs.
 
+**Seeing a site**
+- [80](80-robot-status.md) Telling dead robots from quiet ones, in a few bytes a second.
+- [81](81-the-console.md) A console that is only a client, and one page for sites and runs.
+- [82](82-one-stream.md) One stream of outcomes from many ledgers, and metrics with no centre.
+- [83](83-for-researchers.md) Installing, plugins, recorded arrivals and foreign maps.
+
 **The audit**
 - [90](90-audit.md) The promises, checked from outside.

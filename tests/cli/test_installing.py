@@ -10,6 +10,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.site.bench import SKERRY, bench
+
 ROOT = Path(__file__).parents[2]
 EXAMPLE = ROOT / "examples" / "shuttle"
 
@@ -103,3 +105,13 @@ def test_a_wheel_has_the_scenarios_and_runs_the_demo(tmp_path: Path) -> None:
     small.write_text('duration_s = 2\nfloor = { map = "small.map" }\nfleet = { robots = 3 }\n')
     assert "No promise was broken" in output("demo")
     assert (away / "runs" / "demo" / "report.html").exists()
+
+
+def test_the_systemd_template_s_command_runs_every_kind_of_node(tmp_path: Path) -> None:
+    unit = (ROOT / "deploy" / "skerry@.service").read_text()
+    (command,) = re.findall(r"^ExecStart=/opt/skerry/bin/skerry (.*)$", unit, re.MULTILINE)
+    with bench(tmp_path, inducts=1) as site:
+        for name in site.names:
+            site.spawn(name, [*SKERRY, *command.replace("%S/skerry/%i", str(site.folder / name)).split()])
+        assert site.submit("P").status_code == 201
+        site.await_state("P", "delivered")

@@ -9,7 +9,7 @@ import pytest
 
 from skerry.client import Client, Full, Refused, Unknown
 from skerry.hub.errors import BadInput
-from tests.site.bench import ROOT, bench, skerry
+from tests.site.bench import ROOT, bench, eventually, skerry
 
 INDUCTS = ("induct-0", "induct-1", "induct-2")
 
@@ -85,6 +85,8 @@ def test_one_stream_resumes_across_a_restart_and_a_retirement(tmp_path):
         for outcomes in (stream, hub.outcomes(cursor)):
             ended = next(outcome.task for outcome in islice(outcomes, 10) if outcome.task.uid == stranded.uid)
             assert ended.state == "undeliverable"
+        eventually(lambda: hub.status().stations[0].phase == "retired")
+        assert "induct-0" not in [problem.node for problem in hub.status().problems]
 
 
 def test_refusals_and_bad_input(tmp_path):

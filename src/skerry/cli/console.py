@@ -1,5 +1,6 @@
 """`skerry console`."""
 
+import os
 import socket
 from pathlib import Path
 
@@ -16,7 +17,7 @@ from skerry.hub.errors import BadInput
 @click.option("--ca", type=click.Path(path_type=Path), help="Trust this certificate, for the stations' TLS.")
 def console(site: Path, listen: str, port: int, ca: Path | None) -> None:
     """Show a running site in a browser, until interrupted. SITE is an endpoints.json, or its folder."""
-    app = site_application(site, ca)
+    app = site_application(site, ca, os.environ.get("SKERRY_TOKEN"))
     try:
         listener = socket.create_server((listen, port))
     except OSError as error:

@@ -33,7 +33,11 @@ def hub_in_words(body: Any) -> str:
 
 
 def _lines(status: HubStatus) -> Iterator[str]:
-    yield from map(_station_in_words, status.stations)
+    details = {station.detail for station in status.stations if station.answers}
+    shared = details.pop() if len(details) == 1 and len(status.stations) > 1 else ""
+    yield from (_station_in_words(station, shared) for station in status.stations)
+    if shared:
+        yield f"each of them: {shared}"
     if status.robots:
         doing = Counter(
             "drained" if robot.drained else "silent" if robot.silent else robot.activity or "not heard yet"
@@ -57,14 +61,14 @@ def _lines(status: HubStatus) -> Iterator[str]:
             yield f"  and {len(problems) - _LISTED} more of this kind ({kind}); --json lists them all"
 
 
-def _station_in_words(station: Station) -> str:
-    if station.down:
-        return f"{station.name}: {station.detail}"
+def _station_in_words(station: Station, shared: str) -> str:
+    if not station.answers:
+        return f"{station.name}: {station.phase}; {station.detail}"
     line = (
         f"{station.name}: {station.phase}, {station.waiting} of {station.queue} waiting, "
         f"{station.carried} carried, {station.overdue} overdue"
     )
-    return "; ".join(filter(None, [line, station.detail]))
+    return "; ".join(filter(None, [line, "" if station.detail == shared else station.detail]))
 
 
 def _counted(states: Counter[str]) -> str:

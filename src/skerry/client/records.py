@@ -37,8 +37,13 @@ class Task(Struct, frozen=True, kw_only=True):
         return self.state in OUTCOMES
 
 
+class Ledger(Struct, frozen=True):
+    induct: str
+    replicas: tuple[str, ...]  # its own station comes first, until that is retired
+
+
 class Station(Struct, frozen=True, kw_only=True):
-    """An induct station. One that doesn't answer has the phase `down`, and `detail` says why."""
+    """An induct station. One that is silent has the phase `down`, or `retired` if its replicas say so."""
 
     name: str
     phase: str
@@ -53,11 +58,16 @@ class Station(Struct, frozen=True, kw_only=True):
     epoch: int = 0
     mirrors: tuple[str, ...] = ()
     mirrors_in_step: int = 0
+    ledgers: tuple[Ledger, ...] = ()  # of which it holds a replica
     time: datetime | None = None  # its own wall clock
 
     @property
     def down(self) -> bool:
         return self.phase == "down"
+
+    @property
+    def answers(self) -> bool:
+        return self.time is not None
 
 
 class Robot(Struct, frozen=True, kw_only=True):

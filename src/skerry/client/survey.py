@@ -88,6 +88,7 @@ class Survey:
         self._stations: dict[str, Station] = {}
         self._sightings: dict[str, Sighting] = {}
         self._expected_since: dict[str, float] = {}
+        self._retired: set[str] = set()
         self._drained: set[str] = set()
         self._ejects: dict[str, _EjectWatch] = {}
         self._robots_silent_after_s = SILENT_AFTER_S
@@ -102,6 +103,12 @@ class Survey:
             for name, answer in answers.items()
         }
         heard = {name: answer for name, answer in answers.items() if isinstance(answer, _Answers)}
+        for answer in heard.values():
+            for ledger in answer.station.ledgers:
+                if ledger.induct not in ledger.replicas:
+                    self._retired.add(ledger.induct)
+        for name in (self._retired & answers.keys()) - heard.keys():
+            self._stations[name] = Station(name=name, phase="retired", detail="its replicas answer for it")
         if not heard:
             return
         is_first = self.floor is None

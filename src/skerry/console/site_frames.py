@@ -60,7 +60,7 @@ def frame_of(t: float, floor: FloorPlan, status: HubStatus, entries: Sequence[En
         charges=[UNKNOWN if robot.charge is None else round(100 * robot.charge) for robot in robots],
         activities=[robot.activity or "" for robot in robots],
         ages_s=[_whole(robot.age_s) for robot in robots],
-        queues=[queues[station.name] if station.down else station.waiting for station in stations],
+        queues=[station.waiting if station.answers else queues[station.name] for station in stations],
         stations=[_state_of(station) for station in stations],
         down={robot.name: "silent" for robot in robots if robot.silent}
         | {eject.name: "silent" for eject in ejects if eject.silent}

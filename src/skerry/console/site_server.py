@@ -45,13 +45,14 @@ class _Redirect(_Cancel, tag="redirect"):
     eject: str
 
 
-def site_application(site: Path, ca_file: Path | None) -> web.Application:
+def site_application(site: Path, ca_file: Path | None, token: str | None) -> web.Application:
     """It starts though no station answers, but not if they refuse its token."""
-    client = Client(site, ca_file, patience_s=0.0)
+    client = Client(site, ca_file, patience_s=0.0, token=token)
     view = SiteView((site if site.is_dir() else site.parent).resolve().name, client)
     view.survey_once()
     if view.survey.floor is None and view.survey.refusal is not None:
-        raise BadInput(f"{site}: token: the stations refuse it: {view.survey.refusal}")
+        place = "SKERRY_TOKEN" if token else f"{site}: token"
+        raise BadInput(f"{place}: the stations refuse it: {view.survey.refusal}")
     visitors = _Visitors(site, ca_file, client, view)
 
     async def polling(_: web.Application) -> AsyncIterator[None]:

@@ -54,7 +54,7 @@ class SiteView:
 
     @property
     def answering(self) -> list[str]:
-        return [station.name for station in self._status.stations if not station.down]
+        return [station.name for station in self._status.stations if station.answers]
 
     def start(self, stopped: threading.Event) -> None:
         for chore in (self.survey_once, self.read_tasks_once):
@@ -166,7 +166,7 @@ class SiteView:
         induct = entry.task.induct
         if not entry.task.ended and _STALE_S < (unread_s := self._unread_s(induct)) < inf:
             return f"No station answers for {induct}. This is {duration_in_words(unread_s)} old."
-        return "" if induct in self.answering else f"{induct} is down. This is from a mirror of its ledger."
+        return "" if induct in self.answering else f"{induct} is down. This is from a replica of its ledger."
 
     def _unread_s(self, induct: str) -> float:
         return self._now() - self.tasks.read_at.get(induct, -inf)

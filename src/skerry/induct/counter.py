@@ -160,7 +160,9 @@ class Counter:
             return Page(Verdict.UNAVAILABLE, detail=self._condition.trouble(held))
         found: list[TaskStatus] = []
         for task in held.ledger.index.listed(query.after):
-            if task in held.ledger.committed and query.matches(status := held.status(task)):
+            row = held.ledger.committed.get(task)
+            # The console lists the open tasks every 2 s, and most rows have ended.
+            if row and (row.open or not query.open) and query.matches(status := held.status(task)):
                 if len(found) >= min(max(query.limit, 1), PAGE_MAX):
                     return Page(Verdict.OK, tuple(found), found[-1].task)
                 found.append(status)

@@ -97,13 +97,14 @@ async function nextFrame() {
 /** How old a site's news is. It goes on ageing while the console itself doesn't answer. */
 function showNews() {
   if (!frame) return;
-  const answering = frame.stations.filter((station) => station.state !== "down").length;
-  const stations = `${answering} of ${frame.stations.length} induct stations answer`;
+  const answering = frame.stations.filter((station) => !["down", "retired"].includes(station.state)).length;
+  const expected = frame.stations.filter((station) => station.state !== "retired").length;
+  const stations = `${answering} of ${expected} induct stations answer`;
   const age = frame.news_age_s + (performance.now() - frame.firstGot) / 1000;
   const [className, textContent] =
     t != null ? ["warn", `The floor as it was at ${clock(frame.t)}; parcels as they are now`]
     : age > OLD_NEWS_S ? ["bad", `No news for ${duration(age)}`]
-    : [answering < frame.stations.length ? "warn" : "good", `News ${duration(age)} old · ${stations}`];
+    : [answering < expected ? "warn" : "good", `News ${duration(age)} old · ${stations}`];
   Object.assign($("news"), { className, textContent });
 }
 
