@@ -25,8 +25,8 @@ import click
 import numpy as np
 from msgspec.structs import replace
 
-from skerry.auction.gossip.background import ReportRelay
 from skerry.auction.gossip.codec import ITEM_FRAMING_BYTES
+from skerry.auction.gossip.reports import ReportRelay
 from skerry.history import History, MemoryWriter, events, read_history
 from skerry.hub.names import Kind, NodeId, id_of, kind_of
 from skerry.hub.telemetry import SILENT_AFTER_S, Activity, Sighting, latest, unpack_report
@@ -134,10 +134,9 @@ def sim(path: Path, seed: int | None, duration: float, every: float) -> None:
             sighting = Sighting(report, t - (caller.f_locals["now"] - made_by))
             arrivals.append(Arrival(t, caller.f_code.co_name == "step", sighting))
 
-    def take(relay: ReportRelay, room_bytes: int, enough_copies: float) -> list[bytes]:
-        taken = real_take(relay, room_bytes, enough_copies)
-        if sys._getframe(1).f_code.co_name != "take_reports":
-            sent_bytes.append(sum(len(report) + ITEM_FRAMING_BYTES for report in taken))
+    def take(relay: ReportRelay, *arguments: Any) -> list[bytes]:
+        taken = real_take(relay, *arguments)
+        sent_bytes.append(sum(len(report) + ITEM_FRAMING_BYTES for report in taken))
         return taken
 
     real_take, sent_bytes = ReportRelay.take, []

@@ -45,7 +45,6 @@ _JUST_STARTED_S = 5.0
 """The station's return is itself news for this long, so it may open even if the fleet stands still."""
 _LISTEN_S = 0.4
 """After a start nothing is listed for this long, in case the fleet still holds records of the same epoch."""
-_ALL_REPORTS_BYTES = 1 << 16
 
 
 @dataclass(slots=True)
@@ -146,7 +145,7 @@ class Auctioneer:
         return claim.robot if claim and claim.robot != NOBODY else None
 
     def take_reports(self) -> list[bytes]:
-        return self._gossip.reports.take(_ALL_REPORTS_BYTES, inf)
+        return self._gossip.reports.collect()
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         """The first parcel in order goes: to its claimant if that is here, else to the robot here that has

@@ -75,7 +75,7 @@ class AuctionBidder:
         self._outlook = outlook
 
     def report(self, packed: bytes, now: float) -> None:
-        self._gossip.reports.add(packed)
+        self._gossip.reports.add(packed, self._gossip.clock.at(now))
 
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         self._planner.on_silent_dock(induct, now, self._gossip.clock.at(now))

@@ -61,8 +61,8 @@ class Bidder(Party, Protocol):
 
     def report(self, packed: bytes, now: float) -> None:
         """Sends the robot's status report (`hub.telemetry`) towards the nearest induct station, as best it
-        can. The first two bytes name the robot, and a newer report replaces an older one that is still
-        queued. The rest is opaque, and no decision may depend on it. A strategy may drop every report."""
+        can. The first two bytes name the robot, and the next two are a big-endian serial that wraps.
+        The rest is opaque, and no decision may depend on it. A strategy may drop every report."""
 
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         """The robot has stood at this station for some seconds and it doesn't answer, or is drained."""

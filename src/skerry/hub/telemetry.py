@@ -17,7 +17,7 @@ from typing import NamedTuple
 from skerry.hub.floor import Cell
 from skerry.hub.names import Kind, NodeId
 
-REPORT_EVERY_S = 5.0
+REPORT_EVERY_S = 6.0
 """A robot reports this often."""
 
 SILENT_AFTER_S = 50.0

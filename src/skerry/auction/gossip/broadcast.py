@@ -18,9 +18,10 @@ from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.records import RECORD_BYTES
 from skerry.auction.gossip import AdvertStore, codec
 from skerry.auction.gossip.anti_entropy import AntiEntropy
-from skerry.auction.gossip.background import RelayQueue, ReportRelay
+from skerry.auction.gossip.background import RelayQueue
 from skerry.auction.gossip.codec import BUSY, QUIET, REPLY, Message
-from skerry.auction.gossip.neighbours import FEW, UNREACHABLE_HOPS, Neighbours
+from skerry.auction.gossip.neighbours import FEW, Neighbours
+from skerry.auction.gossip.reports import ReportRelay
 from skerry.auction.gossip.send_queue import SendQueue
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Radio, Setting
@@ -119,8 +120,9 @@ class Gossip:
                 adverts += message.adverts
             if message.hello:
                 neighbours.on_hello(sender, message.hello, message.flags & QUIET > 0, logical_now_s)
-                if message.reports and relay:
-                    self.reports.receive(message.reports, nearer=neighbours.hops < neighbours.hops_of(sender))
+                if message.reports:
+                    sender_hops = neighbours.hops_of(sender)
+                    self.reports.receive(message.reports, neighbours.hops, sender_hops, relay, logical_now_s)
         if adverts:
             self.merge_adverts(adverts, logical_now_s, relay=relay)
         self._compare(messages)
@@ -202,8 +204,10 @@ class Gossip:
             self._expire_s = logical_now_s + _EXPIRE_EVERY_S
             adverts.expire(logical_now_s)
         enough = inf if neighbours.weak else self._config.advert_copies
-        if message.hello and 0 < neighbours.hops < UNREACHABLE_HOPS:
-            message.reports = self.reports.take(room_bytes // 2, enough)
+        if message.hello:
+            message.reports = self.reports.take(
+                room_bytes // 2, neighbours.hops, neighbours.count > 0, logical_now_s
+            )
             room_bytes -= sum(len(report) + codec.ITEM_FRAMING_BYTES for report in message.reports)
         if not neighbours.quiet and self._random.random() * max(FEW, neighbours.count) < FEW:
             for packed in adverts.refresher(logical_now_s):
