@@ -69,7 +69,7 @@ runs from the start and is restarted. The timing, seeds and assertion are unchan
 
 ## Where it stands (59a6c52)
 Seeds 0 to 9,999 pass. The rare paths were reached: an old disk found in 851 seeds, a late carrier meeting a voided token in 340, a handover inferred from the belt's scan in 618, an `unconfirmed` corrected in 70.
-Of 10,000 unseen seeds from 200,000, one fails, and is **open**. In 209426 an eject station crashed in the act of taking a parcel and stayed down for longer than the fuzzer's short patience, so the carrier had
+Of 10,000 unseen seeds from 200,000, one failed, and was mended later ([72](72-silent-eject-stations.md)). In 209426 an eject station crashed in the act of taking a parcel and stayed down for longer than the fuzzer's short patience, so the carrier had
 gone. The task read `unconfirmed` for 8 s, until a late word made it `delivered`. Promise 1 allows that only if the carrier stopped too.
 
 The fix for 103352 has a price, which the audit found: an eject station that restarts every 15 s or so puts off a lost parcel's outcome until it stops doing that.

@@ -63,5 +63,11 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [82](82-one-stream.md) One stream of outcomes from many ledgers, and metrics with no centre.
 - [83](83-for-researchers.md) Installing, plugins, recorded arrivals and foreign maps.
 
+**Tasks and keys**
+- [70](70-a-task-is-not-its-barcode.md) A task is not its barcode.
+- [71](71-pruning-by-outcome.md) Pruning in the order of outcomes.
+- [72](72-silent-eject-stations.md) Eject stations that are dead, keep restarting, or forget.
+- [73](73-keys.md) A key for each node, and tokens with roles.
+
 **The audit**
 - [90](90-audit.md) The promises, checked from outside.

@@ -58,6 +58,7 @@ class Run:
         self.struck: list[tuple[NodeId, Fault]] = []
         self.acked = False
         self.numbering = False  # a bigger site has too many points, so its story says which part matters
+        self.shown_eject: NodeId | None = None  # with the last outcome
         self.told: list[str] = []
         self._recent: dict[Point, float] = {}
         self._lost: set[NodeId] = set()
@@ -89,9 +90,9 @@ class Run:
             self._lost.add(replica)
         return replica in self._lost
 
-    def save(self) -> None:
+    def save(self, eject: NodeId = EJECT) -> None:
         for _ in range(30):
-            if self.hall.submit(TASK) in (Verdict.SAVED, Verdict.OK):
+            if self.hall.submit(TASK, eject) in (Verdict.SAVED, Verdict.OK):
                 self.acked = True
                 self.hall.back_up(*(node for node in self.hall.fittings if node != HOME))
                 return
@@ -127,6 +128,7 @@ class Run:
             assert (self.told[-1], said) == ("unconfirmed", "delivered"), f"{self.told[-1]}, then {said}"
         if answer.status.state in OUTCOMES:
             self.told.append(said)
+            self.shown_eject = answer.status.order.eject
         self.check()
 
     def check(self) -> None:
@@ -195,6 +197,21 @@ def cancel_race(run: Run) -> None:
     run.finish()
 
 
+def redirect_race(run: Run) -> None:
+    """The robot comes to the dock a moment after the redirection. It goes where the client is told."""
+    hall = run.hall
+    hall.crash(0)
+    hall.run(2.0)
+    run.save(OTHER_EJECT)
+    hall.at(hall.now + 0.001, lambda: hall.start(0))
+    answer = hall.ask(HOME, "redirect", TASK, EJECT)
+    run.watch(lambda: hall.vehicles[0].deck)
+    label = hall.vehicles[0].deck
+    assert label.eject == {Verdict.OK: EJECT, Verdict.CONFLICT: OTHER_EJECT}.get(answer.verdict, label.eject)
+    run.finish()
+    assert run.shown_eject == label.eject, "the outcome names another chute than the label"
+
+
 def retirement(run: Run) -> None:
     """The station is cut off and retired. It hands the parcel out all the same."""
     hall = run.hall
@@ -255,6 +272,7 @@ STORIES: tuple[Story, ...] = (
     late_carrier,
     photo_finish,
     cancel_race,
+    redirect_race,
     retirement,
     refusal,
     change_of_replicas,

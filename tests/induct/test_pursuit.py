@@ -417,3 +417,15 @@ def test_a_late_receipt_corrects_an_outcome_whose_task_is_older_than_all_that_is
     assert (hall.outcome("p"), hall.counts["ledger_pruned"]) == ("unconfirmed", 1)
     hall.run(50)
     assert hall.outcome("p") == "delivered"
+
+
+def test_questions_that_were_lost_before_any_task_came_give_no_parcel_up() -> None:
+    """Found by the fuzzer: the survey's few questions were all lost, and then came a short outage."""
+    hall = Hall(robots=0)
+    hall.cut.add(EJECT)
+    hall.run(300)
+    hall.cut.clear()
+    hall.pause(EJECT)
+    hall.submit("p")
+    hall.run(hall.rules.give_up_s - 1)
+    assert hall.outcome("p") == "waiting"

@@ -28,6 +28,7 @@ class _Watch:
     silent_s: float = 0.0
     watched_s: float = 0.0  # the last part of that, in which it had open tasks
     surveyed: bool = False  # it has had no task, so one answer ends the watch
+    surveyed_s: float = 0.0  # the first part of the silence, before it had any task
     reported_s: float = 0.0  # how much longer another station has found it silent
 
 
@@ -49,6 +50,10 @@ class Lookout:
         """Takes other stations' word too, so it may delay a parcel but must never decide an outcome."""
         return self.silent_s(eject) + (self._watches[eject].reported_s if eject in self._watches else 0.0)
 
+    def proven_s(self, eject: NodeId) -> float:
+        """Leaves out the time before its first task, when it was asked too seldom to rule out mere loss."""
+        return self.silent_s(eject) - (self._watches[eject].surveyed_s if eject in self._watches else 0.0)
+
     def watch(self, eject: NodeId, reported_s: float = 0.0) -> None:
         """Asks it at the next step, and from then on until it answers."""
         watch = self._watches.setdefault(eject, _Watch(surveyed=True))
@@ -66,7 +71,7 @@ class Lookout:
         if watch is None:
             return False
         was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
-        watch.watched_s = watch.reported_s = 0.0
+        watch.watched_s = watch.surveyed_s = watch.reported_s = 0.0
         if watch.surveyed:
             del self._watches[eject]
         return was_silent
@@ -87,6 +92,7 @@ class Lookout:
             if now >= watch.judge_at:
                 if watch.missed and self._wire_heard_at >= watch.asked_at:
                     watch.silent_s += _KEEN_S
+                    watch.surveyed_s += _KEEN_S if watch.surveyed else 0.0
                     watch.watched_s = watch.watched_s + _KEEN_S if eject in wanted else 0.0
                     silent.append(eject)
                 watch.judge_at, watch.missed = inf, True

@@ -190,7 +190,7 @@ class Pursuit:
             self._end(row, Ending.INDUCT_RETIRED, "induct_retired")
 
     def _on_silence(self, eject: NodeId, rows: list[Row]) -> None:
-        silent_s = self.lookout.silent_s(eject)
+        silent_s = self.lookout.proven_s(eject)
         if self.lookout.suspected_s(eject) >= self._rules.withhold_s:
             self._withhold(eject, True)
         if silent_s >= self._rules.give_up_s + _LOST_S and self.lookout.watched_s(eject) >= _WATCHED_S:
