@@ -25,7 +25,7 @@ T = TypeVar("T")
 LEASE_S = 10.0
 """A claim that its robot stops renewing is gone after this long."""
 
-RADIO_GAP_S = 0.010
+RADIO_GAP_S = 0.025
 """After a step that had urgent frames, a driver lets further ones gather for this long before the next."""
 
 WIRE_MTU = 1200

@@ -108,7 +108,7 @@ class ClaimTable:
         for record in records:
             key = record[:KEY_BYTES]
             if key < _FIRST_CLAIM_KEY:
-                if self.heartbeats.merge(record):
+                if self.heartbeats.merge(record, logical_now_s):
                     changed.append(key)
                 continue
             if record <= (held := held_records.get(key, b"")):
@@ -156,7 +156,7 @@ class ClaimTable:
         return not overdue and self.heartbeats.vouches_for(claim.robot, halted=claim.halted)
 
     def _put(self, key: bytes, claim: Claim, record: bytes, held: bytes, logical_now_s: float) -> None:
-        self.store.put(key, record, held)
+        self.store.put(key, record, held, logical_now_s)
         self._changes.append(claim)
         induct, _, _, slot_version, _, _, robot, _, eject, _ = claim
         if (listing := self.listings.get(induct)) is None:
@@ -186,4 +186,4 @@ class ClaimTable:
                 self._on_view(claim.task_key, NOBODY)
         prefix = induct.to_bytes(2)
         for key, held in [item for item in self.store.by_key.items() if item[0].startswith(prefix)]:
-            self.store.put(key, b"", held)
+            self.store.put(key, b"", held, 0.0)

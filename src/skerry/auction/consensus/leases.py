@@ -67,7 +67,7 @@ class HeartbeatBitmap:
         block = (robot // _BLOCK_ROBOTS).to_bytes(2)
         return [self._store.by_key[key] for key in self._keys if key.startswith(block)]
 
-    def merge(self, record: bytes) -> bool:
+    def merge(self, record: bytes, logical_now_s: float) -> bool:
         """Says whether the block had a heartbeat that was new."""
         key = record[:KEY_BYTES]
         held = self._store.by_key.get(key, b"")
@@ -76,7 +76,7 @@ class HeartbeatBitmap:
         kept = self.interval - INTERVALS_KEPT < interval <= self.interval
         if not heard & ~known or not kept or block >= _BLOCKS or remainder != interval % 256:
             return False
-        self._store.put(key, record[: _HEAD.size] + (known | heard).to_bytes(_BLOCK_BYTES), held)
+        self._store.put(key, record[: _HEAD.size] + (known | heard).to_bytes(_BLOCK_BYTES), held, logical_now_s)
         self._keys[key] = interval
         robots = heard << block * _BLOCK_ROBOTS
         self._robots[interval] = self._robots.get(interval, 0) | robots
@@ -89,7 +89,7 @@ class HeartbeatBitmap:
         self.interval = interval
         for key in [key for key, old in self._keys.items() if old <= interval - INTERVALS_KEPT]:
             del self._keys[key]
-            self._store.put(key, b"", self._store.by_key[key])
+            self._store.put(key, b"", self._store.by_key[key], interval * INTERVAL_S)
         self._robots = {
             old: robots for old, robots in self._robots.items() if old > interval - INTERVALS_KEPT
         }

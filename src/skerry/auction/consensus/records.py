@@ -1,12 +1,13 @@
 """The replicated state as gossip sees it: records of 25 bytes under keys of 3, with hashes to compare.
 
 The *digest* is the XOR of all records' hashes, and every frame carries it. Equal digests mean equal stores.
-To find out where two stores differ, keys are dealt into buckets, so that sixteen neighbouring slots of a
+To find out where two stores differ, keys are dealt into buckets, so that four neighbouring slots of a
 belt share one. A *summary* has one byte of hash for each bucket, with the buckets folded together until
 there are about as many as are in use. A salt picks which byte is used, so that no collision lasts.
 """
 
-import struct
+from array import array
+from itertools import compress
 from zlib import crc32
 
 RECORD_BYTES = 25
@@ -15,7 +16,8 @@ SALTS = 4
 
 _BUCKETS = 512
 _FEWEST_BUCKETS = 16
-_BUCKET_HASHES = struct.Struct(f">{_BUCKETS}I")
+_BYTE_ORDER = array("I", [0x03020100]).tobytes()[0]
+"""Where this processor keeps the lowest byte of a hash."""
 _SCRAMBLE = 0x9E3779B97F4A7C15
 """A CRC is linear under XOR, so that like changes to two records would cancel out. A product is not."""
 
@@ -26,16 +28,18 @@ class RecordStore:
         self.current: set[bytes] = set()
         """The values of `by_key`, so that a frame with nothing new is recognised in one call."""
         self.digest = 0
-        self._hashes = [0] * _BUCKETS
+        self._hashes = array("I", bytes(_BUCKETS * SALTS))
+        self._changed_s = array("d", [0.0]) * _BUCKETS
         self._keys: dict[int, list[bytes]] = {}
         """By bucket."""
 
-    def put(self, key: bytes, record: bytes, held: bytes) -> None:
+    def put(self, key: bytes, record: bytes, held: bytes, logical_now_s: float) -> None:
         """`held` is what the key has now. An empty record stands for none, on either side."""
-        bucket = ((key[0] << 8 | key[1]) + 67 * (key[2] >> 4)) % _BUCKETS
+        bucket = ((key[0] << 8 | key[1]) + 41 * (key[2] >> 2)) % _BUCKETS
         change = (crc32(record) * _SCRAMBLE ^ crc32(held) * _SCRAMBLE) >> 32 & 0xFFFFFFFF
         self.digest ^= change
         self._hashes[bucket] ^= change
+        self._changed_s[bucket] = logical_now_s
         if held:
             self.current.remove(held)
         else:
@@ -53,19 +57,21 @@ class RecordStore:
             width //= 2
         return bytes([salt]) + self._folded(salt, width)
 
-    def differing(self, summary: bytes) -> list[bytes]:
-        """This store's keys, in order, in the buckets in which another store's summary differs."""
+    def differing(self, summary: bytes, settled_s: float) -> list[bytes]:
+        """This store's keys, in order, in the buckets in which another store's summary differs.
+
+        A bucket that has changed since `settled_s` is left out, because that change would explain it.
+        """
         theirs, width = summary[1:], len(summary) - 1
         if width < _FEWEST_BUCKETS or _BUCKETS % width:
             return []
         mine = self._folded(summary[0] % SALTS, width)
-        unequal = [
-            keys for bucket, keys in self._keys.items() if mine[bucket % width] != theirs[bucket % width]
-        ]
-        return sorted([key for keys in unequal for key in keys])
+        unequal = (int.from_bytes(mine) ^ int.from_bytes(theirs)).to_bytes(width) * (_BUCKETS // width)
+        buckets = [bucket for bucket in compress(range(_BUCKETS), unequal) if self._changed_s[bucket] <= settled_s]
+        return sorted([key for bucket in buckets for key in self._keys.get(bucket, ())])
 
     def _folded(self, salt: int, width: int) -> bytes:
-        folded, bits = int.from_bytes(_BUCKET_HASHES.pack(*self._hashes)[salt::SALTS]), 8 * _BUCKETS
+        folded, bits = int.from_bytes(self._hashes.tobytes()[salt ^ _BYTE_ORDER :: SALTS]), 8 * _BUCKETS
         while bits > 8 * width:
             bits //= 2
             folded = folded >> bits ^ folded & ((1 << bits) - 1)

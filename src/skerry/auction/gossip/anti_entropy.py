@@ -20,10 +20,11 @@ from skerry.auction.consensus.records import SALTS, RecordStore
 from skerry.auction.gossip.codec import BUSY, REPLY, Message
 from skerry.auction.gossip.neighbours import FEW, Neighbours
 from skerry.hub.names import NodeId
+from skerry.hub.ports import RADIO_GAP_S
 
 _DIGESTS_REMEMBERED = 128
-_LEAST_ROUND_TRIP_S = 0.025
-_MOST_ROUND_TRIP_S = 0.2
+_LEAST_ROUND_TRIP_S = 1.6 * RADIO_GAP_S
+_MOST_ROUND_TRIP_S = 0.12
 _DELAY_GAIN = 0.1
 _TRIES_IN_A_ROW = 8
 _FORGOTTEN_AFTER_S = 1.0

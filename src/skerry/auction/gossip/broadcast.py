@@ -24,7 +24,7 @@ from skerry.auction.gossip.neighbours import FEW, Neighbours
 from skerry.auction.gossip.reports import ReportRelay
 from skerry.auction.gossip.send_queue import SendQueue
 from skerry.hub.names import NodeId
-from skerry.hub.ports import Radio, Setting
+from skerry.hub.ports import RADIO_GAP_S, Radio, Setting
 from skerry.radio import Transceiver
 
 _HELLO_EVERY_S = 0.4
@@ -125,10 +125,10 @@ class Gossip:
                     self.reports.receive(message.reports, neighbours.hops, sender_hops, relay, logical_now_s)
         if adverts:
             self.merge_adverts(adverts, logical_now_s, relay=relay)
-        self._compare(messages)
+        self._compare(messages, logical_now_s)
         return logical_now_s
 
-    def _compare(self, messages: list[tuple[NodeId, Message, float]]) -> None:
+    def _compare(self, messages: list[tuple[NodeId, Message, float]], logical_now_s: float) -> None:
         """Compares digests only after every frame is merged, since most differences are gone by then."""
         digest, anti_entropy, weak = self._store.digest, self._anti_entropy, self.neighbours.weak
         for sender, message, sent_s in messages:
@@ -143,7 +143,8 @@ class Gossip:
                     self._count("gossip_summary_answered")
                     self._reply_to = sender
                 if message.digest != digest:
-                    self._queue.add(self._store.differing(message.summary))
+                    settled_s = logical_now_s - anti_entropy.round_trip_s
+                    self._queue.add(self._store.differing(message.summary, settled_s))
 
     def send(self, now: float, logical_now_s: float) -> float:
         """Sends what is due, and returns the logical time at which to be called again."""
@@ -152,7 +153,7 @@ class Gossip:
             peer, summary = self._reply_to, b""
             if peer is None and len(queue.unsent) * RECORD_BYTES < self._room_bytes:
                 peer, summary = anti_entropy.question(self._room_bytes * 3 // 4, logical_now_s)
-            urgent = bool(queue.unsent) or peer is not None or logical_now_s >= queue.repeat_s
+            urgent = bool(queue.unsent) or peer is not None or logical_now_s >= queue.repeat_s - RADIO_GAP_S / 2
             if not urgent and logical_now_s < self._early_beacon_s:
                 return min(self._beacon_s, queue.repeat_s, anti_entropy.ask_s)
             self._send_frame(peer, summary, now, logical_now_s)
@@ -186,7 +187,7 @@ class Gossip:
         self._link.send(payload, now, urgent=bool(message.records) or peer is not None)
         if message.records or queue.repeat_s < inf:
             doubtful = [node for node in neighbours.weak if self._shown.get(node) != digest]
-            queue.on_sent(message.records, doubtful, logical_now_s + self._anti_entropy.round_trip_s / 2)
+            queue.on_sent(message.records, doubtful, logical_now_s + 1.25 * RADIO_GAP_S)
             self._shown.clear()
         spent_s = (len(payload) + _AIR_OVERHEAD_BYTES) / neighbours.bytes_s
         self._air_free_s = max(self._air_free_s, logical_now_s - _BURST_S) + spent_s

@@ -14,7 +14,7 @@ from math import inf
 from skerry.auction.consensus.records import KEY_BYTES, RecordStore
 from skerry.hub.names import NodeId
 
-_MOST_REPEATED = 16
+_MOST_REPEATED = 40
 
 
 class SendQueue:
