@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from itertools import chain
 from math import inf
 
+from skerry.auction.bidding.admission import Admission
 from skerry.auction.config import AuctionConfig
 from skerry.auction.consensus.claim import LAST_COUNT, SLOTS, TENTHS, UNBEATABLE, Claim, bid_key_of
 from skerry.auction.consensus.claim_table import ClaimTable
@@ -80,6 +81,8 @@ class Auctioneer:
         """What this station last wrote in each slot."""
         self._parcels: dict[str, _Parcel] = {}
         self._list_at = inf
+        self._holding_back = False
+        """Some parcels wait to be admitted to the auction."""
         self._unlisted_until = 0.0
         self._late: deque[NodeId] = deque(maxlen=_MOST_LATE)
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
@@ -90,6 +93,7 @@ class Auctioneer:
     def _start(self) -> None:
         """Makes everything that holds a logical time."""
         setting = self._setting
+        self._admission = Admission(self._config.bidding, setting.equipment.berths)
         self._table = ClaimTable(setting.floor, setting.recorder.view)
         self._adverts = Adverts(setting.floor, setting.random)
         self._gossip = Gossip(setting, self._radio, self._config.gossip, self._table, self._adverts)
@@ -165,7 +169,9 @@ class Auctioneer:
         self._demand.on_served(robot, self._gossip.clock.at(now))
         if parcel.listed is not None:
             self._name_winner(parcel.listed, robot, self._gossip.clock.at(now))
-        else:
+            if self._table.epochs.get(self._me) != self._epoch:  # overtaken since the last step
+                self._on_overtaken(now)
+        if parcel.listed is None:
             self._awards += 1
             parcel.unlisted_key = _UNLISTED | self._me << 40 | self._awards
             self._recorder.lot(parcel.unlisted_key, task)
@@ -205,7 +211,7 @@ class Auctioneer:
             if now >= self._epoch_at:
                 self._begin_epoch(logical_now_s)
             self._list_at = max(self._list_at, self._started + _LISTEN_S)
-            if now >= self._list_at:
+            if now >= self._list_at or (self._holding_back and self._may_list(logical_now_s)):
                 self._list(now, logical_now_s)
             if self._demand.is_due(logical_now_s):
                 self._advertise(now, logical_now_s)
@@ -279,11 +285,19 @@ class Auctioneer:
             return
         unused = (Claim(self._me, slot, self._epoch, 0) for slot in range(len(self._slots), SLOTS))
         free = chain([claim for claim in self._slots if claim.eject == NOBODY], unused)
-        for task, parcel in sorted(self._parcels.items(), key=lambda item: item[1].rank_s):
+        unlisted = [(parcel.rank_s, task) for task, parcel in self._parcels.items() if parcel.listed is None]
+        self._holding_back = False
+        for _, task in sorted(unlisted):
+            parcel = self._parcels[task]
             if parcel.unlisted_key is not None and now < self._unlisted_until:
                 self._list_at = self._unlisted_until
-            elif parcel.listed is None and (slot := next(free, None)) is not None:
+            elif parcel.awarded is None and (self._holding_back or not self._may_list(logical_now_s)):
+                self._holding_back = True
+            elif (slot := next(free, None)) is not None:
                 self._put_up(task, slot, now)
+
+    def _may_list(self, logical_now_s: float) -> bool:
+        return self._admission.allows(len(self._parcels), self._table.listings.get(self._me), logical_now_s)
 
     def _put_up(self, task: str, slot: Claim, now: float) -> None:
         parcel, logical_now_s = self._parcels[task], self._gossip.clock.at(now)

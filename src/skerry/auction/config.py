@@ -18,8 +18,13 @@ class BiddingConfig:
     """Each second that a parcel has waited is worth this many seconds of driving."""
     list_with_bid: bool = True
     """Whether a new parcel is listed with the bid of the next robot that is bound for its station."""
-    backoff_s: float = 0.2
-    """The wait before a bid grows with its cost, up to this, so that the best bid is mostly heard first."""
+    backoff: float = 0.05
+    """A bid waits for this many round trips of the radio for each second of its cost, so that the best bid is
+    mostly heard before the others are made."""
+    most_unclaimed: int = 12
+    """A station lists no more parcels while this many of its own have no claimant."""
+    backlog: int = 8
+    """A belt that stays this many parcels a berth deep lists new ones only once a heartbeat interval."""
     patience_s: float = 0.2
     """How long a parcel is left to the robots that are bound for its station."""
     poach: bool = True

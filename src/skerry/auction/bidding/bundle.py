@@ -46,7 +46,7 @@ class Bundle:
         self._publisher = publisher
         self._config = config
         self._damping = Damping(config)
-        self._selection = Selection(setting, table, adverts, self._damping, config)
+        self._selection = Selection(setting, table, adverts, publisher, self._damping, config)
         self._claims: dict[bytes, Claim] = {}
         """In order, by slot, as the robot last made or found them."""
         self._stated_s: dict[bytes, float] = {}

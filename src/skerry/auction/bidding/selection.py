@@ -15,13 +15,14 @@ from skerry.auction.bidding.damping import Damping
 from skerry.auction.config import BiddingConfig
 from skerry.auction.consensus.claim import TENTHS, Claim
 from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.trips import Trips
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Setting
 
 _APPROACH_MARGIN_S = 1.0
-_HALF_BACKOFF_COST_S = 60.0
+_DEAREST_BACKOFF_COST_S = 300.0
 _RESTART_GRACE_S = 2.0
 """When a halt ends it ends for many, so a halted claim gets this long to say that it moves again."""
 
@@ -34,7 +35,13 @@ class Choice(NamedTuple):
 
 class Selection:
     def __init__(
-        self, setting: Setting, table: ClaimTable, adverts: Adverts, damping: Damping, config: BiddingConfig
+        self,
+        setting: Setting,
+        table: ClaimTable,
+        adverts: Adverts,
+        publisher: Publisher,
+        damping: Damping,
+        config: BiddingConfig,
     ) -> None:
         self._now_s = 0.0
         self._halted = False
@@ -44,6 +51,7 @@ class Selection:
         self._random = setting.random
         self._table = table
         self._adverts = adverts
+        self._publisher = publisher
         self._damping = damping
         self._config = config
 
@@ -62,7 +70,7 @@ class Selection:
         return max(least_s, self._config.margin_share * cost_s)
 
     def backoff_s(self, cost_s: float) -> float:
-        return self._config.backoff_s * cost_s / (cost_s + _HALF_BACKOFF_COST_S)
+        return self._config.backoff * self._publisher.round_trip_s * min(cost_s, _DEAREST_BACKOFF_COST_S)
 
     def choose(
         self, trips: Trips, mine: Claim | None, is_barred: Callable[[NodeId], bool], *, first: bool

@@ -76,7 +76,9 @@ class HeartbeatBitmap:
         kept = self.interval - INTERVALS_KEPT < interval <= self.interval
         if not heard & ~known or not kept or block >= _BLOCKS or remainder != interval % 256:
             return False
-        self._store.put(key, record[: _HEAD.size] + (known | heard).to_bytes(_BLOCK_BYTES), held, logical_now_s)
+        self._store.put(
+            key, record[: _HEAD.size] + (known | heard).to_bytes(_BLOCK_BYTES), held, logical_now_s
+        )
         self._keys[key] = interval
         robots = heard << block * _BLOCK_ROBOTS
         self._robots[interval] = self._robots.get(interval, 0) | robots

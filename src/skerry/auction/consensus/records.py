@@ -67,7 +67,9 @@ class RecordStore:
             return []
         mine = self._folded(summary[0] % SALTS, width)
         unequal = (int.from_bytes(mine) ^ int.from_bytes(theirs)).to_bytes(width) * (_BUCKETS // width)
-        buckets = [bucket for bucket in compress(range(_BUCKETS), unequal) if self._changed_s[bucket] <= settled_s]
+        buckets = [
+            bucket for bucket in compress(range(_BUCKETS), unequal) if self._changed_s[bucket] <= settled_s
+        ]
         return sorted([key for bucket in buckets for key in self._keys.get(bucket, ())])
 
     def _folded(self, salt: int, width: int) -> bytes:

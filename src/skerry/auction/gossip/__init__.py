@@ -10,6 +10,10 @@ from skerry.hub.names import NodeId
 class Publisher(Protocol):
     """All that a robot's plan says to the fleet."""
 
+    @property
+    def round_trip_s(self) -> float:
+        """About how long a neighbour takes to answer, as things stand."""
+
     def publish(self, claim: Claim, logical_now_s: float) -> None: ...
 
     def heartbeat(self, robot: NodeId, logical_now_s: float) -> None: ...

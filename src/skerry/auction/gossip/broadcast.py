@@ -64,6 +64,10 @@ class Gossip:
         self._air_free_s = 0.0
         """The logical time up to which this node has used its share of the air."""
 
+    @property
+    def round_trip_s(self) -> float:
+        return self._anti_entropy.round_trip_s
+
     def publish(self, claim: Claim, logical_now_s: float) -> None:
         self.merge([claim.pack()], logical_now_s, relay=True)
 
@@ -153,7 +157,9 @@ class Gossip:
             peer, summary = self._reply_to, b""
             if peer is None and len(queue.unsent) * RECORD_BYTES < self._room_bytes:
                 peer, summary = anti_entropy.question(self._room_bytes * 3 // 4, logical_now_s)
-            urgent = bool(queue.unsent) or peer is not None or logical_now_s >= queue.repeat_s - RADIO_GAP_S / 2
+            urgent = (
+                bool(queue.unsent) or peer is not None or logical_now_s >= queue.repeat_s - RADIO_GAP_S / 2
+            )
             if not urgent and logical_now_s < self._early_beacon_s:
                 return min(self._beacon_s, queue.repeat_s, anti_entropy.ask_s)
             self._send_frame(peer, summary, now, logical_now_s)
