@@ -25,6 +25,12 @@ from skerry.world.links import Links, Mesh, Unlinked
 from tests.harness.corner import eventually, stage_in
 
 
+@pytest.fixture(autouse=True)
+def gap_of_10_ms(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The times in these tests are worked out for this gap between a node's wake-ups."""
+    monkeypatch.setattr("skerry.harness.radio_shard._GAP_SLOTS", 10)
+
+
 class Bench:
     """Robot 0 has a link to robot 1, and none to robot 2."""
 

@@ -19,6 +19,12 @@ from tests.world.floors import cast_of
 INDUCT, EJECT = Kind.INDUCT + 0, Kind.EJECT + 0
 
 
+@pytest.fixture(autouse=True)
+def gap_of_10_ms(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The times in these tests are worked out for this gap between a node's wake-ups."""
+    monkeypatch.setattr("skerry.sim.host._GAP_MS", 10)
+
+
 class Probe:
     def __init__(self, timeline, period_s):
         self.timeline, self.period_s, self.wake_s = timeline, period_s, -math.inf

@@ -216,7 +216,7 @@ class Auctioneer:
             if self._demand.is_due(logical_now_s):
                 self._advertise(now, logical_now_s)
         # What is not urgent waits for the step that the next beacon brings.
-        return min(self._list_at, now + self._gossip.send(now, logical_now_s) - logical_now_s + 1e-6)
+        return min(self._list_at, self._gossip.send(now, logical_now_s))
 
     def _resume(self, now: float) -> None:
         self._deferring = False

@@ -57,8 +57,7 @@ class AuctionBidder:
             self._review(now, logical_now_s)
         elif logical_now_s >= self._renew_s:
             self._renew(now, logical_now_s)
-        due_s = min(self._bid_s, bundle.due_s, self._gossip.send(now, logical_now_s))
-        return now + due_s - logical_now_s + 1e-6
+        return self._gossip.send(now, logical_now_s, min(self._bid_s, bundle.due_s))
 
     def on_outlook(self, outlook: Outlook, now: float) -> None:
         before = self._outlook

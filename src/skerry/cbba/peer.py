@@ -12,7 +12,7 @@ from msgspec import DecodeError, Raw
 from skerry.cbba.book import Book
 from skerry.cbba.page import Page, decode_pages, encode
 from skerry.hub.names import NOBODY, NodeId
-from skerry.hub.ports import RADIO_GAP_S, Radio, Setting
+from skerry.hub.ports import Radio, Setting
 from skerry.radio import Transceiver
 
 BEAT_S = 0.1
@@ -24,6 +24,7 @@ FRAME_S = 0.05
 AIR_SHARE = 0.6
 """In a crowd, nodes slow down until together they use this much of the airtime."""
 
+_FRAME_GAP_S = 0.010
 _BURST_S = 3 * FRAME_S
 _HEAD_START_S = 0.5
 _LIST_BYTES = 3
@@ -101,7 +102,7 @@ class Peer:
         self._transceiver.send(payload, now)
         my_turn_s = self._neighbours * (len(payload) + _FRAME_OVERHEAD_BYTES) / self._air_bytes_s
         self._air_spent_until = max(self._air_spent_until, now) + max(FRAME_S, my_turn_s)
-        self._quiet_until = max(now + RADIO_GAP_S, self._air_spent_until - _BURST_S)
+        self._quiet_until = max(now + _FRAME_GAP_S, self._air_spent_until - _BURST_S)
 
     def _makes_sense(self, page: Page) -> bool:
         """Frames are authentic, so this only fails for a node with another map or another strategy."""

@@ -1,7 +1,7 @@
 """The loop of a robot or an eject station: wait, hand over what came, step.
 
 An urgent frame wakes a quiet node at once. After a step that had some, the radio is left out of the wait for
-its `rest_s`, so in a storm a node steps 100 times a second, not once for each frame. Background frames are
+its `rest_s`, so in a storm a node steps 40 times a second, not once for each frame. Background frames are
 never waited for: they are collected just before each step. Hundreds of these loops may share a machine, which
 is why this is a bare `poll` and not asyncio.
 """

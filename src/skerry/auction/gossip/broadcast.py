@@ -30,8 +30,10 @@ from skerry.radio import Transceiver
 _HELLO_EVERY_S = 0.4
 _EXPIRE_EVERY_S = 2.0
 _AIR_OVERHEAD_BYTES = 76
-_BURST_S = 0.03
+_BURST_S = 0.04
 """A node that has been silent may send this much of its share of the air at once."""
+_REST_S = 1.2 * RADIO_GAP_S
+"""While records are coming in, the driver steps a node this often anyway, so no timer asks for less."""
 _EARLY_SHARE = 0.25
 """A node that is awake anyway sends its beacon up to this share of the gap early, to save a wake-up."""
 
@@ -61,7 +63,7 @@ class Gossip:
         self._reply_to: NodeId | None = None
         self._own_advert: bytes | None = None
         self._beacon_s = self._early_beacon_s = self._hello_s = self._expire_s = 0.0
-        self._air_free_s = 0.0
+        self._rested_s = self._air_free_s = 0.0
         """The logical time up to which this node has used its share of the air."""
 
     @property
@@ -117,9 +119,11 @@ class Gossip:
                 self._count("radio_malformed")
                 continue
             messages.append((sender, message, sent_s))
-            if message.records and not store.current.issuperset(message.records):
-                self._anti_entropy.on_delay(logical_now_s - sent_s)
-                self.merge(message.records, logical_now_s, relay=relay)
+            if message.records:
+                self._rested_s = logical_now_s + _REST_S
+                if not store.current.issuperset(message.records):
+                    self._anti_entropy.on_delay(logical_now_s - sent_s)
+                    self.merge(message.records, logical_now_s, relay=relay)
             if message.adverts:
                 adverts += message.adverts
             if message.hello:
@@ -150,16 +154,19 @@ class Gossip:
                     settled_s = logical_now_s - anti_entropy.round_trip_s
                     self._queue.add(self._store.differing(message.summary, settled_s))
 
-    def send(self, now: float, logical_now_s: float) -> float:
-        """Sends what is due, and returns the logical time at which to be called again."""
+    def send(self, now: float, logical_now_s: float, due_s: float = inf) -> float:
+        """Sends what is due, and says when to step next, on the node's own clock. The caller has something
+        else to do at the logical time `due_s`."""
+        due_s = max(self._rested_s, min(due_s, self._send_frames(now, logical_now_s)))
+        return now + due_s - logical_now_s + 1e-6
+
+    def _send_frames(self, now: float, logical_now_s: float) -> float:
         queue, anti_entropy = self._queue, self._anti_entropy
         while logical_now_s >= self._air_free_s:
             peer, summary = self._reply_to, b""
             if peer is None and len(queue.unsent) * RECORD_BYTES < self._room_bytes:
                 peer, summary = anti_entropy.question(self._room_bytes * 3 // 4, logical_now_s)
-            urgent = (
-                bool(queue.unsent) or peer is not None or logical_now_s >= queue.repeat_s - RADIO_GAP_S / 2
-            )
+            urgent = bool(queue.unsent) or peer is not None or logical_now_s >= queue.repeat_s - _REST_S / 2
             if not urgent and logical_now_s < self._early_beacon_s:
                 return min(self._beacon_s, queue.repeat_s, anti_entropy.ask_s)
             self._send_frame(peer, summary, now, logical_now_s)
@@ -193,7 +200,7 @@ class Gossip:
         self._link.send(payload, now, urgent=bool(message.records) or peer is not None)
         if message.records or queue.repeat_s < inf:
             doubtful = [node for node in neighbours.weak if self._shown.get(node) != digest]
-            queue.on_sent(message.records, doubtful, logical_now_s + 1.25 * RADIO_GAP_S)
+            queue.on_sent(message.records, doubtful, logical_now_s + _REST_S)
             self._shown.clear()
         spent_s = (len(payload) + _AIR_OVERHEAD_BYTES) / neighbours.bytes_s
         self._air_free_s = max(self._air_free_s, logical_now_s - _BURST_S) + spent_s
