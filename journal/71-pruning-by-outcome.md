@@ -19,3 +19,6 @@ With real processes, one parcel waited while 20,050 others were saved and cancel
 **A wrong first version.** The position was the greatest of serial, renewal and cursor, which looked as if it could only grow. But a late receipt replaces
 `unconfirmed` with a `delivered` that has no cursor yet. The position fell back behind the horizon, and the receipt was thrown away. No fuzz seed had hit it; it was found
 by rereading the claim "only grows" against the join. The cursor is now copied into the renewal, which is joined by its maximum.
+
+**The least age had a cost that we missed.** A restart begins every outcome's age anew, so a full ledger whose station restarted twice a minute could prune nothing, and refused work: three real runs of three showed it.
+Outcomes from before the start are now exempt. They have 18,000 later ones behind them, which took over two minutes at the fastest rate that we could submit and cancel.

@@ -132,6 +132,15 @@ def test_a_flooded_ledger_refuses_sooner_than_forget_a_fresh_outcome() -> None:
     assert hall.submit("more") is Verdict.SAVED
 
 
+def test_a_full_ledger_whose_station_keeps_restarting_goes_on_taking_tasks() -> None:
+    hall = Hall(robots=0, rows_max=20)
+    for number in range(40):
+        assert hall.submit(f"p{number}") is Verdict.SAVED
+        hall.ask(HOME, "cancel", f"p{number}")
+        hall.restart(HOME)
+        hall.run(15)
+
+
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_a_task_tells_when_it_was_saved_picked_up_and_ended(disk: DiskFate) -> None:
     hall = Hall(late=[0])

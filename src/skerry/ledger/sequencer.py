@@ -130,7 +130,7 @@ class Sequencer:
         expired_by = now - self._retention_s
         if excess <= 0 and next(iter(self._finished_at.values()), inf) > expired_by:
             return
-        expendable_by = max(expired_by, now - _KEPT_AT_LEAST_S)
+        expendable_by = now - _KEPT_AT_LEAST_S
         horizon, in_the_way, to_renew = 0, [], 0
         # A row that has changed since it committed may still be at its committed position on other replicas.
         for row in sorted((ledger.committed.get(t, row) for t, row in ledger.rows.items()), key=_POSITION):
@@ -138,7 +138,10 @@ class Sequencer:
             if current.open or current.position != row.position or row.task not in self._finished_at:
                 in_the_way.append(current)
                 continue
-            if self._finished_at[row.task] > (expendable_by if excess > 0 else expired_by):
+            # The age of an outcome from before this start is unknown, and waiting it out would stop the belt.
+            inherited = row.position >> EPOCH_SHIFT < self.epoch
+            expendable = excess > 0 and (inherited or self._finished_at[row.task] <= expendable_by)
+            if not expendable and self._finished_at[row.task] > expired_by:
                 break
             excess, to_renew = excess - 1, len(in_the_way)
             horizon = horizon if in_the_way else row.position + 1
