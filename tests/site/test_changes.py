@@ -3,6 +3,8 @@
 import shutil
 import signal
 
+import pytest
+
 from tests.site.bench import bench, eventually, own_address, skerry
 
 
@@ -59,7 +61,10 @@ def test_an_eject_station_is_removed_in_two_steps_and_its_tasks_can_still_be_rea
         site.await_state("DONE", "delivered")
         files = {path: path.read_bytes() for path in map(site.folder.joinpath, ("site.toml", "floor.map"))}
         signed = (site.folder / "site.plan").read_bytes()
-        plan(site, "remove", "eject-1")
+        assert "`skerry plan close eject-1`" in plan(site, "remove", "eject-1", status=2)
+        with site.editing("site") as config:
+            del config["nodes"]["eject-1"]
+        (floor := site.folder / "floor.map").write_text(floor.read_text().replace(".S\n", "..\n"))
         assert "Unsafe: eject-1 still takes tasks" in plan(site, "apply", "--yes", status=1)
         assert (site.folder / "site.plan").read_bytes() == signed
         for path, data in files.items():
@@ -152,3 +157,31 @@ def test_edits_keep_the_operators_comments_and_a_stale_folder_builds_on_the_runn
         assert "runs version 3, which was not applied from this folder" in said and "open 3 cells" in said
         assert "eject-0: version 4, Skerry" in plan(site, "status")
         assert draft.read_text().startswith("# the north hall\n")
+
+
+@pytest.mark.full
+def test_no_node_is_removed_while_a_parcel_depends_on_it_unless_by_force(tmp_path):
+    with bench(tmp_path, inducts=3, ejects=2) as site:
+        with site.editing("robot-0") as robot:
+            robot["vehicle"] |= {"start": [0, 0], "speed_m_s": 0.02}
+        site.start(*site.names)
+        site.await_ready()
+        site.submit("CARRIED", "eject-1")
+        site.await_state("CARRIED", "picked_up")
+        site.submit("WAITING", "eject-0", at="induct-2")
+        plan(site, "close", "eject-1")
+        plan(site, "apply", "--yes")
+        for name in ("robot-0", "eject-1", "induct-2"):
+            plan(site, "remove", name)
+        said = plan(site, "diff", status=1)
+        assert "robot-0 may be carrying a parcel (CARRIED of induct-0)" in said
+        assert "on its way to eject-1 (CARRIED of induct-0)" in said and "induct-2 is running" in said
+
+        site.kill("induct-2", "eject-1", "robot-0")
+        assert "induct-2 may have parcels on its belt (WAITING of induct-2)" in plan(site, "diff", status=1)
+        plan(site, "apply", "--yes", "--force")
+
+        def outcome():
+            return site.ask("GET", "/v1/tasks/WAITING?induct=induct-2").json().get("reason")
+
+        assert eventually(outcome) == "induct_retired"

@@ -12,6 +12,7 @@ from skerry.hub.access import ApiToken, Role
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import read_floor
 from skerry.hub.names import Kind, id_of, kind_of
+from skerry.plan import Status
 from skerry.site.config import SiteFile, read_file
 from skerry.site.draft import cell_at, read_draft
 from skerry.site.folder import SiteFolder, write_file
@@ -21,6 +22,9 @@ Aisle = tuple[int, int, int, int]
 
 
 def remove_node(folder: SiteFolder, name: str) -> None:
+    member = folder.plan().plan.nodes.get(node := id_of(name))
+    if kind_of(node) is Kind.EJECT and member and member.status is Status.OPEN:
+        raise BadInput(f"{name} still takes tasks: `skerry plan close {name}`, and apply that first")
     with editing(folder) as site:
         at = _table(folder, site, name).get("at")
         del site["nodes"][name]
