@@ -42,6 +42,10 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [40](40-the-shell.md) The shell round a node, and what it costs.
 - [41](41-the-api.md) The HTTP API, and what its tests found.
 - [42](42-hardware.md) A site with no emulator, and a third party's vehicle.
+- [43](43-the-site-plan.md) A site plan that is recorded, not computed.
+- [44](44-spreading-a-plan.md) How a plan reaches 600 robots.
+- [45](45-a-second-copy.md) A second live copy of a node.
+- [46](46-the-fuzzers-operator.md) The fuzzer plays an operator, and a test plays a day.
 
 **Real processes**
 - [50](50-emulator.md) The link emulator: a mast, shards, and plain Python.
