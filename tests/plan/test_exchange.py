@@ -143,7 +143,7 @@ def test_a_stamp_that_lies_about_its_plan_gains_nothing():
     (station,) = nodes(("eject-0", SECOND))
     for plan in (signed(SECOND, key=OTHER_KEY, eject_2=3), FIRST):
         pieces = (transfer.piece_of(plan, transfer.Fetch(plan.digest, index)) for index in range(9))
-        lie = transfer.Stamp(SECOND.site, 0, 99, plan.digest, transfer.PROTOCOL, "", False)
+        lie = transfer.Stamp(SECOND.site, 0, 99, plan.digest, "", False)
         station.exchange.step(0.0, [transfer.encode(message) for message in (lie, *filter(None, pieces))], 0)
     assert station.counts["plan_refused"] == 2
 

@@ -31,7 +31,6 @@ from skerry.plan.change import check_succession
 from skerry.plan.record import SignedPlan, digest_of
 from skerry.plan.transfer import (
     MARK,
-    PROTOCOL,
     Downloads,
     Fetch,
     Piece,
@@ -66,7 +65,7 @@ class PlanExchange:
     """A node's `Membership` port."""
 
     def __init__(self, me: NodeId, signed: SignedPlan, recorder: Recorder, random: Random) -> None:
-        self.binding = bytes([PROTOCOL]) + signed.digest
+        self.binding = signed.digest
         self.has = signed.plan.has
         self.stamp = encode(stamp_of(signed, me, is_reply=False))
         self._me = me
@@ -170,9 +169,6 @@ class PlanExchange:
             self._report(
                 "peer_of_other_site", difference, "stop it, or give the two sites separate addresses"
             )
-        elif peer and theirs.protocol != PROTOCOL:
-            difference = f"{peer} speaks protocol {theirs.protocol}, and this node speaks {PROTOCOL}"
-            self._report("peer_of_other_protocol", difference, "run the same release of Skerry on both")
         elif peer and theirs.version == mine.version and theirs.digest != mine.digest:
             difference = f"{peer} holds another plan that is also version {mine.version}"
             self._report("peer_on_rival_plan", difference, "run `skerry plan apply`, to replace both")

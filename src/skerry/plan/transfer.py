@@ -10,9 +10,6 @@ from skerry import __version__
 from skerry.hub.names import NodeId
 from skerry.plan.record import SignedPlan, digest_of
 
-PROTOCOL = 1
-"""Of the dock link and the wire. Releases that share it can run side by side."""
-
 MARK = b"\xff\xffplan"
 
 _PIECE_BYTES_MAX = 1024
@@ -28,7 +25,6 @@ class Stamp(Struct, frozen=True, array_like=True, tag=1):
     node: NodeId  # NOBODY for an operator's command
     version: int
     digest: bytes
-    protocol: int
     release: str
     is_reply: bool
 
@@ -77,7 +73,7 @@ class Downloads:
 
 
 def stamp_of(signed: SignedPlan, node: NodeId, *, is_reply: bool) -> Stamp:
-    return Stamp(signed.site, node, signed.version, signed.digest, PROTOCOL, __version__, is_reply)
+    return Stamp(signed.site, node, signed.version, signed.digest, __version__, is_reply)
 
 
 def piece_of(signed: SignedPlan, fetch: Fetch) -> Piece | None:

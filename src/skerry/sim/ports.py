@@ -45,7 +45,7 @@ class Machinery:
     def __init__(
         self, me: NodeId, port: Port, physics: Physics, timeline: Timeline, hazards: Hazards
     ) -> None:
-        self.attached = True  # to the node's computer
+        self.attached = True  # to the node's computer; if not, parcels still come, but no vehicle is served
         self._me = me
         self._physics = physics
         self._timeline = timeline
@@ -58,10 +58,10 @@ class Machinery:
         self._act(partial(self._physics.reject, self._me, task))
 
     def admit(self, label: Label) -> None:
-        self._act(partial(self._physics.admit, label))
+        self._act(partial(self._physics.admit, label), moves=False)
 
     def divert(self, task: str) -> None:
-        self._act(partial(self._physics.divert, self._me, task))
+        self._act(partial(self._physics.divert, self._me, task), moves=False)
 
     def scan(self) -> Sequence[Label]:
         return self._physics.scan(self._me)
@@ -72,8 +72,8 @@ class Machinery:
     def take(self, task: str, robot: NodeId) -> bool:
         return self._act(partial(self._physics.take, self._me, task, robot))
 
-    def _act(self, effect: Callable[[float], bool | None]) -> bool:
-        if not self.attached:
+    def _act(self, effect: Callable[[float], bool | None], *, moves: bool = True) -> bool:
+        if moves and not self.attached:
             return False
         self._touch()
         done = effect(self._timeline.now)

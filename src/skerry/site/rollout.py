@@ -75,7 +75,7 @@ class Rollout:
 
     def _question(self) -> bytes:
         """A stamp of version 0, so that no station asks for the operator's plan."""
-        return encode(Stamp(self._local.site, NOBODY, 0, b"", 0, "", is_reply=False))
+        return encode(Stamp(self._local.site, NOBODY, 0, b"", "", is_reply=False))
 
     def _answer(self, datagram: bytes, offer: SignedPlan | None) -> Fetch | Piece | None:
         match decode(datagram):
