@@ -33,7 +33,7 @@ class Hub:
         if path == "/v1/floor":
             floor = {"rows": ["..."], "cell_m": 1, "inducts": {}, "ejects": {"eject-0": {"x": 2, "y": 0}}}
             floor |= {"closed": [], "chargers": [], "robots": self.robots, "strategy": "", "version": version}
-            return Reply(200, floor)
+            return Reply(200, floor | {"queue": 16})
         robots = [
             {"name": robot, "age_s": self.now - came, "stamp": round(10 * made), "incarnation": 1}
             | {"place": {"x": 1, "y": 0}, "activity": "driving", "loaded": False, "charge": 0.5}

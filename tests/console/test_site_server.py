@@ -19,6 +19,9 @@ def start_console(site):
 
 def test_a_console_that_starts_while_a_station_is_down_finds_its_parcels(tmp_path):
     with bench(tmp_path, inducts=3) as site, Client(site.folder, patience_s=90) as hub:
+        reader = skerry("token", "add", "wall", "--role", "read", "--site", site.folder).stdout.strip()
+        with site.editing("site"):
+            pass  # signs the plan
         site.start("induct-0", "induct-1", "induct-2", "eject-0")
         site.await_ready()
         for induct in ("induct-0", "induct-1"):
@@ -49,6 +52,9 @@ def test_a_console_that_starts_while_a_station_is_down_finds_its_parcels(tmp_pat
             401,
             401,
         ]
+        weak = {"Authorization": f"Bearer {reader}", "Host": "console.example"}
+        assert console.get("floor", headers=weak).status_code == 200
+        assert console.post("commands", json=cancel, headers=weak).status_code == 403
         for bad in ({"command": "drain", "node": "eject-0", "on": True}, cancel | {"induct": "x"}, []):
             assert console.post("commands", json=bad, headers=right).status_code == 422
         assert hub.task("twin", "induct-1").state == "waiting"

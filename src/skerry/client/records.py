@@ -105,4 +105,5 @@ class FloorPlan(Struct, frozen=True, kw_only=True):
     chargers: list[Place]
     robots: list[str]
     strategy: str
+    queue: int
     version: str  # changes whenever any of the rest does

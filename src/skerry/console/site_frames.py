@@ -22,14 +22,14 @@ _ALERTS = 200
 _MILD = (Trouble.PARCELS_OVERDUE, Trouble.ROBOT_ESTOPPED, Trouble.ROBOT_LOW, Trouble.REPLICA_BEHIND)
 
 
-def layout_of(name: str, floor: FloorPlan, stations: Sequence[Station]) -> Layout:
+def layout_of(name: str, floor: FloorPlan) -> Layout:
     return Layout(
         mode="site",
         name=name,
         strategy=floor.strategy,
         version=floor.version,
         rows=floor.rows,
-        queue=max(1, *(station.queue for station in stations)),
+        queue=floor.queue,
         robots=floor.robots,
         inducts={induct: _cell(place, floor) for induct, place in floor.inducts.items()},
         ejects={eject: _cell(place, floor) for eject, place in floor.ejects.items()},

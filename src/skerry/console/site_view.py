@@ -19,7 +19,7 @@ from operator import itemgetter
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from skerry.client import Client, HubStatus, Place
+from skerry.client import Client, HubStatus, Place, Task
 from skerry.client.problems import duration_in_words
 from skerry.client.survey import Survey
 from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of
@@ -73,7 +73,7 @@ class SiteView:
                 self.tasks.clock_offsets_s[station.name] = offset_s
         kept = self._frames
         if self._layout is None or self._layout.version != floor.version:
-            self._layout, kept = layout_of(self._name, floor, status.stations), []
+            self._layout, kept = layout_of(self._name, floor), []
         now = self._now()
         age_s = now - max(self.survey.answered_at.values())
         frame = frame_of(now, floor, status, self.tasks.table.entries(), age_s)
@@ -120,16 +120,21 @@ class SiteView:
         return Status(troubles=[self._standing(entry) for entry in troubles], silent=silent)
 
     async def search(self, text: str, t: float, limit: int) -> list[Standing]:
-        """The newest first, after those with exactly this barcode. A node's name finds its parcels."""
+        """By a part of a barcode, or by a node's name. An exact barcode comes first, and then the newest."""
         await self._look_up(text)
         wanted = text.lower()
-        matches = (
-            entry
-            for entry in self.tasks.table.entries()
-            if wanted in entry.task.id.lower()
-            or text in (entry.task.robot, entry.task.induct, entry.task.eject)
-        )
-        found = heapq.nlargest(limit, matches, key=lambda entry: (entry.task.id == text, entry.saved))
+
+        def is_named(task: Task) -> bool:
+            return text in (task.robot, task.induct, task.eject)
+
+        def rank(entry: Entry) -> tuple[bool, bool, float]:
+            """Of a node's parcels, those that can still be redirected come first."""
+            on_belt = entry.task.state in (State.WAITING, State.CLAIMED)
+            return entry.task.id == text, on_belt and is_named(entry.task), entry.saved
+
+        entries = self.tasks.table.entries()
+        matches = (entry for entry in entries if wanted in entry.task.id.lower() or is_named(entry.task))
+        found = heapq.nlargest(limit, matches, key=rank)
         return [self._standing(entry) for entry in found]
 
     async def story(self, task: str, t: float) -> Story | None:

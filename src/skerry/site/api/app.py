@@ -43,7 +43,7 @@ def build_app(
     add_task_routes(v1, clerk, setting)
     add_outcome_routes(v1, clerk, setting.floor)
     add_station_routes(v1, clerk, setting, rules)
-    add_fleet_routes(v1, clerk, setting, strategy)
+    add_fleet_routes(v1, clerk, setting, strategy, rules.queue)
     app.include_router(v1)
     add_probe_routes(app.router, clerk, metrics, OperationsMetrics(clerk, setting, strategy))
     app.add_middleware(Gate, tokens=tokens, metrics=metrics)

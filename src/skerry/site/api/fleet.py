@@ -33,6 +33,7 @@ class FloorPlan(BaseModel):
     chargers: list[Place]
     robots: list[str]
     strategy: str
+    queue: int = Field(description="How many waiting parcels an induct station holds.")
     version: str = Field(default="", description="It changes whenever any of the rest does.")
 
 
@@ -71,7 +72,9 @@ def robots_silent_after_s(strategy: Strategy) -> float:
     return SILENT_AFTER_S if strategy.relays_reports else UNRELAYED_SILENT_AFTER_S
 
 
-def add_fleet_routes(router: APIRouter, clerk: Clerk, setting: Setting, strategy: Strategy) -> None:
+def add_fleet_routes(
+    router: APIRouter, clerk: Clerk, setting: Setting, strategy: Strategy, queue: int
+) -> None:
     floor = setting.floor
 
     def place_of(cell: Cell) -> Place:
@@ -90,6 +93,7 @@ def add_fleet_routes(router: APIRouter, clerk: Clerk, setting: Setting, strategy
             chargers=[place_of(cell) for cell in floor.chargers],
             robots=[name_of(robot) for robot in sorted(setting.robots)],
             strategy=strategy.name,
+            queue=queue,
         )
         plan.version = sha256(plan.model_dump_json().encode()).hexdigest()[:16]
         return plan
