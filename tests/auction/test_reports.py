@@ -19,15 +19,15 @@ def holding(*reports: bytes) -> ReportRelay:
 
 def said(relay: ReportRelay, hops: int, from_s: float = 0.0, for_s: float = 10.0) -> list[bytes]:
     """All that it sends on two hellos a second."""
-    return [one for n in range(int(2 * for_s)) for one in relay.take(ROOM, hops, True, from_s + n / 2)]
+    return [one for n in range(int(2 * for_s)) for one in relay.take(ROOM, hops, from_s + n / 2)]
 
 
 def test_a_report_goes_down_the_gradient_and_hearing_it_go_on_is_the_acknowledgement() -> None:
     far, near, beside, station = holding(report(1)), ReportRelay(), ReportRelay(), ReportRelay()
-    hello = far.take(ROOM, 2, True, 0.0)
+    hello = far.take(ROOM, 2, 0.0)
     near.receive(hello, 1, 2, True, 0.0)
     beside.receive(hello, 2, 2, True, 0.0)
-    hello = near.take(ROOM, 1, True, 0.5)
+    hello = near.take(ROOM, 1, 0.5)
     far.receive(hello, 2, 1, True, 0.5)
     station.receive(hello, 0, 1, True, 0.5)
     assert said(station, 0) == said(far, 2) == said(beside, 2) == []
@@ -40,19 +40,16 @@ def test_without_an_acknowledgement_it_is_tried_a_few_times() -> None:
 
 def test_two_equally_near_nodes_never_both_leave_a_report_to_the_other() -> None:
     one, two, three = (holding(report(1)) for _ in range(3))
-    hellos = one.take(ROOM, 2, True, 0.0), two.take(ROOM, 2, True, 0.0)
+    hellos = one.take(ROOM, 2, 0.0), two.take(ROOM, 2, 0.0)
     for relay, hello in ((one, hellos[1]), (two, hellos[0]), (three, hellos[0])):
         relay.receive(hello, 2, 2, True, 0.1)
     assert [bool(said(relay, 2, 1.0)) for relay in (one, two, three)] == [True, True, False]
 
 
-def test_a_robot_that_passes_through_a_shadow_carries_out_what_it_heard_there() -> None:
-    stranded, passing = holding(report(1)), ReportRelay()
-    assert stranded.take(ROOM, SHADOW, False, 0.0) == []
-    passing.receive(stranded.take(ROOM, SHADOW, True, 5.0), SHADOW, SHADOW, True, 5.0)
-    said(passing, SHADOW, 5.0, 20.0)
-    assert passing.take(ROOM, 3, True, 25.0) == [report(1)]
-    assert said(stranded, SHADOW, 60.0) == []  # too old to be of use
+def test_a_robot_carries_its_reports_through_a_shadow_until_they_are_too_old() -> None:
+    soon, late = holding(report(1)), holding(report(1))
+    assert said(soon, SHADOW, for_s=25) == said(late, SHADOW, for_s=60) == []
+    assert (soon.take(ROOM, 3, 25.0), late.take(ROOM, 3, 60.0)) == ([report(1)], [])
 
 
 def test_an_older_report_never_replaces_a_newer_one_but_a_restarted_robot_s_does() -> None:
@@ -66,5 +63,4 @@ def test_an_older_report_never_replaces_a_newer_one_but_a_restarted_robot_s_does
 def test_what_a_node_holds_and_sends_is_bounded() -> None:
     relay = holding(*map(report, range(5000)), b"", b"x")
     assert len(relay._newest) == len(relay._pending) == 256
-    assert len(said(relay, SHADOW)) <= 20
-    assert 0 < sum(map(len, relay.take(100, 2, True, 10.0))) <= 100
+    assert 0 < sum(map(len, relay.take(100, 2, 10.0))) <= 100

@@ -219,9 +219,7 @@ class Gossip:
             adverts.expire(logical_now_s)
         enough = inf if neighbours.weak else self._config.advert_copies
         if message.hello:
-            message.reports = self.reports.take(
-                room_bytes // 2, neighbours.hops, neighbours.count > 0, logical_now_s
-            )
+            message.reports = self.reports.take(room_bytes // 2, neighbours.hops, logical_now_s)
             room_bytes -= sum(len(report) + codec.ITEM_FRAMING_BYTES for report in message.reports)
         if not neighbours.quiet and self._random.random() * max(FEW, neighbours.count) < FEW:
             for packed in adverts.refresher(logical_now_s):

@@ -1,11 +1,8 @@
 """Moves robots' status reports to the induct stations, on hellos that are leaving anyway.
 
-Within reach of a station, a report goes down the gradient of hop counts. A node takes it over from a sender
-that is farther from a station. Hearing a nearer node pass it on is the sender's acknowledgement, and without
-one the sender tries again a few times.
-
-Out of reach, a node has no gradient. It then shows its neighbours the reports that it has, one at a time, and
-everybody who hears one takes a copy. Whoever first comes within reach delivers it.
+A report goes down the gradient of hop counts: a node takes it over from a sender that is farther out.
+Hearing a nearer node pass it on is the sender's acknowledgement, and without one the sender tries again a few
+times. A node that is out of every station's reach keeps its reports until it is back.
 
 A report is opaque but for its head: two bytes name the robot, and the next two are a serial that wraps.
 """
@@ -19,7 +16,6 @@ from skerry.auction.gossip.neighbours import UNREACHABLE_HOPS
 _TRIES = 3
 _TRIES_AT_LAST_HOP = 2  # a station passes nothing on, so it acknowledges nothing
 _RETRY_S = 1.0
-_SHOW_EVERY_S = 0.4
 _KEEP_S = 40.0  # by then a report could no longer keep its robot from being called silent
 _REMEMBERED = 256
 _SERIALS_BEHIND = 1200  # a serial that is farther behind than this comes from a robot that has restarted
@@ -31,7 +27,6 @@ class _Pending:
     expires_s: float
     tries: int = 0
     due_s: float = 0.0
-    shown_s: float = 0.0
 
 
 class ReportRelay:
@@ -40,7 +35,6 @@ class ReportRelay:
         """By robot: the last report that this node has taken over. It is not taken over again."""
         self._pending: dict[bytes, _Pending] = {}
         """Those of them that it has yet to pass on."""
-        self._show_s = 0.0
 
     def add(self, report: bytes, logical_now_s: float) -> None:
         robot = report[:2]
@@ -54,7 +48,7 @@ class ReportRelay:
     def receive(
         self, reports: Sequence[bytes], hops: int, sender_hops: int, relays: bool, logical_now_s: float
     ) -> None:
-        if hops < sender_hops or sender_hops >= UNREACHABLE_HOPS:
+        if hops < sender_hops:
             for report in reports if relays else ():
                 known = self._newest.get(report[:2])
                 if known != report and (known is None or not _is_behind(report, known)):
@@ -63,20 +57,22 @@ class ReportRelay:
             for report in reports:
                 pending = self._pending.get(report[:2])
                 # Of two equally near nodes, only one that has not spoken yet may leave it to the other.
-                is_relieved = pending is not None and (sender_hops < hops or not pending.tries)
-                if pending and is_relieved and not _is_behind(report, pending.report):
+                if (
+                    pending
+                    and (sender_hops < hops or not pending.tries)
+                    and not _is_behind(report, pending.report)
+                ):
                     del self._pending[report[:2]]
 
-    def take(self, room_bytes: int, hops: int, has_neighbours: bool, logical_now_s: float) -> list[bytes]:
+    def take(self, room_bytes: int, hops: int, logical_now_s: float) -> list[bytes]:
         """The reports for a hello that leaves now."""
-        if not self._pending or not hops or not has_neighbours:
+        if not self._pending or not 0 < hops < UNREACHABLE_HOPS:
             return []
-        self._pending = {robot: one for robot, one in self._pending.items() if logical_now_s < one.expires_s}
-        if hops >= UNREACHABLE_HOPS:
-            return self._show_one(room_bytes, logical_now_s)
         taken = []
         for robot, pending in list(self._pending.items()):
-            if logical_now_s >= pending.due_s:
+            if logical_now_s >= pending.expires_s:
+                del self._pending[robot]
+            elif logical_now_s >= pending.due_s:
                 room_bytes -= len(pending.report) + ITEM_FRAMING_BYTES
                 if room_bytes < 0:
                     break
@@ -90,15 +86,6 @@ class ReportRelay:
         """At a station: all that have arrived since the last call."""
         arrived, self._pending = self._pending, {}
         return [pending.report for pending in arrived.values()]
-
-    def _show_one(self, room_bytes: int, logical_now_s: float) -> list[bytes]:
-        if logical_now_s < self._show_s or not self._pending:
-            return []
-        pending = min(self._pending.values(), key=lambda one: (one.shown_s, -one.expires_s))
-        if len(pending.report) + ITEM_FRAMING_BYTES > room_bytes:
-            return []
-        self._show_s, pending.shown_s, pending.tries = logical_now_s + _SHOW_EVERY_S, logical_now_s, 0
-        return [pending.report]
 
 
 def _is_behind(report: bytes, other: bytes) -> bool:
