@@ -25,8 +25,6 @@ from skerry.sim.disk import MemoryDisk
 from skerry.sim.timeline import ms_of
 from skerry.world.scenario import DiskFate, FaultSpec
 
-SHARE_OF_CASES = 0.5
-
 _FIRST_FAULT_NUMBER = -1000  # the gremlins' are above it
 _REPEAT_PUSH_S = 7
 _REFUSALS = {
@@ -38,6 +36,11 @@ _REFUSALS = {
     "second copy": "second copy",
     "does not follow": "rival plan file",
 }
+
+
+def changes_the_site(case: Case) -> bool:
+    """True of half the cases, by dice of its own."""
+    return case.scenario.dice("site changes").random() < 0.5
 
 
 class SiteOperator:

@@ -14,7 +14,7 @@ from skerry.fuzz.case import draw_case
 from skerry.fuzz.gremlins import Gremlins
 from skerry.fuzz.operator import Operator
 from skerry.fuzz.reuse import Reuse
-from skerry.fuzz.site_operator import SHARE_OF_CASES, SiteOperator
+from skerry.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry.history import FileWriter, History, MemoryWriter, events, read_history
 from skerry.hub.names import kind_of, name_of
 from skerry.hub.orders import Verdict
@@ -59,8 +59,7 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None, site_chang
     gremlins.haunt(simulation, bound)
     operator = Operator(simulation, case)
     Reuse(simulation, gremlins.counts)
-    changing = site_changes and case.scenario.dice("site changes").random() < SHARE_OF_CASES
-    site_operator = SiteOperator(simulation, case, bound) if changing else None
+    site_operator = SiteOperator(simulation, case, bound) if site_changes and changes_the_site(case) else None
 
     def watch(second: int) -> None:
         bound.watch()
