@@ -152,6 +152,22 @@ class TestHosts:
         hall.run(5)
         assert hall.outcome("p") == "waiting" and not replicas(hall, HOME) & {A, B, C, D}
 
+    def test_the_wire_splits_between_the_old_mirrors_and_the_new_in_the_middle_of_a_move(self) -> None:
+        hall, old = Hall(13, robots=0), {A, B, C, D}
+        hall.submit("p")
+        hall.run(2)
+        hall.replan("aaaaabbccddee")
+        hall.crash(HOME)
+        hall.start(HOME)
+        hall.run(2, until=lambda: not replicas(hall, HOME) & old)
+        hall.parted |= {frozenset((one, other)) for one in old for other in set(hall.inducts) - old}
+        hall.run(4)
+        cancelled = hall.ask(HOME, "cancel", "p").verdict is Verdict.OK
+        assert not (cancelled and hall.outcome("p", A) == "waiting"), "both sides went on"
+        hall.parted.clear()
+        hall.run(5)
+        assert hall.ask(HOME, "cancel", "p").verdict is Verdict.OK and not replicas(hall, HOME) & old
+
     def test_a_parcel_is_delivered_though_its_ledger_has_left_every_planned_mirror(self) -> None:
         hall = Hall(9, late=[0], replace_after_s=2.0)
         for mirror in (A, B, C, D):
@@ -184,6 +200,21 @@ class TestLostDisks:
         hall.run(4)
         assert {hall.outcome("p", at) for at in hall.inducts if at != silent} == {"cancelled"}
         assert not hall.counts["ledger_damaged"]
+
+    def test_two_old_disks_and_a_laggard_do_not_outvote_those_who_know(self) -> None:
+        hall = Hall(5, robots=0)
+        hall.back_up()
+        hall.cut.add(B)
+        hall.submit("p")
+        hall.ask(HOME, "cancel", "p")
+        hall.cut = {C, D}
+        for station in (HOME, A):
+            hall.crash(station, "old", for_s=1)
+        hall.run(10)
+        assert {verdict(hall, at, "p") for at in (HOME, A, B)} == {Verdict.UNAVAILABLE}
+        hall.cut = {C}
+        hall.run(4)
+        assert hall.outcome("p") == "cancelled"
 
     def test_with_three_it_waits_for_everybody(self) -> None:
         hall = Hall(5, robots=0)
@@ -243,7 +274,7 @@ class TestLostDisks:
         assert hall.handovers
         hall.cut.clear()
         hall.run(5)
-        assert {hall.outcome("p", at) for at in hall.inducts} == {"picked_up"}
+        assert (told := {hall.outcome("p", at) for at in hall.inducts}) == {"picked_up"}, told
 
     def test_a_station_that_missed_a_change_of_view_keeps_the_handovers_that_it_made_meanwhile(self) -> None:
         hall = Hall(5, late=[0])
