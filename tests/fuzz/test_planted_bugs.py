@@ -16,7 +16,7 @@ from skerry.induct import Induct
 from skerry.induct.bay import Bay
 from skerry.induct.intake import Intake
 from skerry.ledger.commits import Commits
-from skerry.ledger.recovery import ViewChange
+from skerry.ledger.recovery import Proposal
 from skerry.ledger.transfer import Snapshot
 from skerry.radio.clock import FIRST_TIME_S
 from skerry.sim.exchange import START_UNIX_S
@@ -71,7 +71,7 @@ def a_lease_that_never_ends(patch):
 
 def answering_from_an_old_disk(patch):
     """Whoever proposes a view takes its own disk for the initial state."""
-    patch.setattr(ViewChange, "_judged", lambda self, state: Snapshot(state.head, self._own_rows().rows))
+    patch.setattr(Proposal, "_judged", lambda self, state: Snapshot(state.head, self._own_rows().rows))
     patch.setattr(Commits, "all_in", lambda self, state: True)
 
 

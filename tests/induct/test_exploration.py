@@ -1,7 +1,8 @@
 """The protocol explored exhaustively, twice over, and each exploration shown to catch planted bugs.
 
 The real logic is run under every placing of a few faults (`explorer`). Two models are run under every
-interleaving, which needs spin and a C compiler: `ledger.pml` for a parcel, and `views.pml` for the replicas.
+interleaving, which needs spin and a C compiler: `ledger.pml` for a parcel, and `generations.pml` for the
+replicas.
 """
 
 import re
@@ -15,7 +16,7 @@ import pytest
 from skerry.induct.bay import Bay, _Parcel
 from skerry.induct.pursuit import Pursuit
 from skerry.ledger.commits import Commits
-from skerry.ledger.recovery import ViewChange
+from skerry.ledger.recovery import Proposal
 from skerry.ledger.replica import Replica
 from skerry.ledger.transfer import Snapshot
 from skerry.wire.entries import Ending, Row
@@ -47,7 +48,7 @@ def settle_without_a_mirror(patch: pytest.MonkeyPatch) -> None:
 
 
 def trust_the_disk(patch: pytest.MonkeyPatch) -> None:
-    patch.setattr(ViewChange, "_judged", lambda self, state: Snapshot(state.head, self._own_rows().rows))
+    patch.setattr(Proposal, "_judged", lambda self, state: Snapshot(state.head, self._own_rows().rows))
     patch.setattr(Commits, "all_in", lambda self, state: True)
 
 
@@ -130,8 +131,8 @@ def test_the_model_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     "size", ["BALLOTS=2", "MOVED=1 CRASHES=1", "REPLICAS=3 LOST=1", "STEPWISE BALLOTS=1"]
 )
-def test_no_view_loses_a_committed_write_or_revives_a_dropped_one(size: str, tmp_path: Path) -> None:
-    report = spin(tmp_path, *size.split(), model_file="views.pml")
+def test_no_generation_loses_a_committed_write_or_revives_a_dropped_one(size: str, tmp_path: Path) -> None:
+    report = spin(tmp_path, *size.split(), model_file="generations.pml")
     assert "errors: 0" in report
     assert not re.search("Search not completed|too small", report)
 
@@ -142,10 +143,10 @@ def test_no_view_loses_a_committed_write_or_revives_a_dropped_one(size: str, tmp
     [
         "COMMIT_ON_THREE",
         "RECOVER_FROM_THREE",
-        "JOIN_THE_ROWS_OF_ALL_VIEWS",
+        "JOIN_THE_ROWS_OF_ALL_GENERATIONS",
         "NO_CONFIRM_ROUND STEPWISE CRASHES=3",
-        "NO_JOINT_VIEW MOVED=1",
+        "NO_JOINT_GENERATION MOVED=1",
     ],
 )
-def test_the_model_of_views_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:
-    assert "pan:1: assertion violated" in spin(tmp_path, *bug.split(), model_file="views.pml")
+def test_the_model_of_generations_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:
+    assert "pan:1: assertion violated" in spin(tmp_path, *bug.split(), model_file="generations.pml")

@@ -3,10 +3,10 @@
 import pytest
 
 from skerry.ledger import quorum
-from skerry.ledger.recovery import ViewChange
+from skerry.ledger.recovery import Proposal
 from skerry.ledger.storage import LedgerStorage
-from skerry.wire.replication import View
-from tests.ledger import test_views as stories
+from skerry.wire.replication import Generation
+from tests.ledger import test_generations as stories
 
 
 def test_quorums_of_a_bare_majority(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -16,17 +16,21 @@ def test_quorums_of_a_bare_majority(monkeypatch: pytest.MonkeyPatch) -> None:
         stories.TestLostDisks().test_two_old_disks_and_a_laggard_do_not_outvote_those_who_know()
 
 
-def test_moving_without_a_joint_view(monkeypatch: pytest.MonkeyPatch) -> None:
-    next_view = ViewChange._next_view
-    monkeypatch.setattr(ViewChange, "_next_view", lambda self: View(self.ballot, next_view(self).replicas))
+def test_moving_without_a_joint_generation(monkeypatch: pytest.MonkeyPatch) -> None:
+    next_generation = Proposal._next_generation
+    monkeypatch.setattr(
+        Proposal, "_next_generation", lambda self: Generation(self.ballot, next_generation(self).replicas)
+    )
     with pytest.raises(AssertionError, match="both sides went on"):
         stories.TestHosts().test_the_wire_splits_between_the_old_mirrors_and_the_new_in_the_middle_of_a_move()
 
 
-def test_keeping_rows_that_the_new_view_left_out(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_keeping_rows_that_the_new_generation_left_out(monkeypatch: pytest.MonkeyPatch) -> None:
     install = LedgerStorage.install
     monkeypatch.setattr(
-        LedgerStorage, "install", lambda self, view, new: install(self, view, new.join(self.snapshot()))
+        LedgerStorage,
+        "install",
+        lambda self, generation, new: install(self, generation, new.join(self.snapshot())),
     )
     with pytest.raises(AssertionError, match="cancelled"):
         stories.TestLostDisks().test_a_cancellation_that_reached_one_mirror_does_not_come_back_after_the_pickup()

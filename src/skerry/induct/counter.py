@@ -173,7 +173,7 @@ class Counter:
         held = self._held_for(self._setting.me if induct is None else induct)
         if held is None:
             return Outcomes(Verdict.INVALID, detail=self._no_mirror_of(induct or 0).detail)
-        if (view := held.ledger.view) and (sequencer := view.replicas[0]) != self._setting.me:
+        if (known := held.ledger.generation) and (sequencer := known.replicas[0]) != self._setting.me:
             return Outcomes(
                 Verdict.UNAVAILABLE, detail=f"these outcomes are streamed by {name_of(sequencer)}"
             )

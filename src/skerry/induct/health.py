@@ -64,7 +64,7 @@ class Condition:
             return DISK_FAILING
         if held is not self._own and not ledger.is_member:
             return f"catching up: the ledger of {name_of(ledger.owner)} is on its way here"
-        if ledger.view is None:
+        if ledger.generation is None:
             awaited = _names(self._ledgers.awaited) or "its mirrors"
             return f"looking for this station's ledger: waiting for {awaited}"
         silent = _names(ledger.silent_peers)
@@ -95,22 +95,22 @@ class Condition:
             mirrors=tuple(ledger.peers),
             mirrors_in_step=len(ledger.peers_in_step),
             ledgers=tuple(
-                LedgerHealth(owner, held.view.replicas, self._protection(held)[0], held.head.has_gap)
+                LedgerHealth(owner, held.generation.replicas, self._protection(held)[0], held.head.has_gap)
                 for owner, held in sorted(self._ledgers.replicas.items())
-                if held.view and held.is_member
+                if held.generation and held.is_member
             ),
         )
 
     def _protection(self, ledger: Replica) -> tuple[Protection, str]:
         """And what is lacking, in words."""
-        if (view := ledger.view) is None:
+        if (generation := ledger.generation) is None:
             return Protection.DEGRADED, ""
-        lacks = self._ledgers.placement.shortfall(view.replicas)
-        behind = set(view.members) - {self._me, *ledger.peers_in_step}
-        if behind or view.previous or not ledger.recovered:
+        lacks = self._ledgers.placement.shortfall(generation.replicas)
+        behind = set(generation.members) - {self._me, *ledger.peers_in_step}
+        if behind or generation.previous or not ledger.recovered:
             why = f"replicas that are not in step: {_names(behind)}" if behind else "the ledger is moving"
             return Protection.DEGRADED, "; ".join(filter(None, (why if ledger.recovered else "", lacks)))
-        if len(view.replicas) == 1:
+        if len(generation.replicas) == 1:
             return Protection.NONE, lacks
         return Protection.REDUCED if lacks else Protection.FULL, lacks
 

@@ -4,9 +4,9 @@
         ^            |                           |
         '------------'<--------------------------'   the ledger, or its sequencer, has moved
 
-Every replica that has recovered clears unloadings and files receipts. The view's first replica is also the
-sequencer: it commits a new epoch, and is then the primary, which pursues lost parcels. Only the owner has a
-bay and an intake. They all react to the ledger's changes, one task at a time.
+Every replica that has recovered clears unloadings and files receipts. The generation's first replica is also
+the sequencer: it commits a new epoch, and is then the primary, which pursues lost parcels. Only the owner has
+a bay and an intake. They all react to the ledger's changes, one task at a time.
 """
 
 from dataclasses import dataclass
@@ -95,7 +95,7 @@ class HeldLedger:
         return status_of(self.ledger, task, self._setting.floor, claimant)
 
     def react(self, now: float) -> None:
-        """Takes up the role that the ledger's view gives this station, and acts on what has changed."""
+        """Takes up the role that the ledger's generation gives this station, and acts on what has changed."""
         while self._role_is_out_of_date():
             self.role = self._next_role(now)
             if isinstance(self.role, Primary):

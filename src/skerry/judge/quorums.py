@@ -15,7 +15,7 @@ from skerry.hub.names import NodeId
 from skerry.judge.evidence import Evidence
 from skerry.judge.spans import Span, common, gaps, union
 
-View = tuple[float, list[tuple[NodeId, ...]]]
+Generation = tuple[float, list[tuple[NodeId, ...]]]
 """From when a ledger was on which stations: two groups of them while it moved."""
 
 _CATCH_UP_S = 3.0
@@ -36,11 +36,15 @@ class Quorums:
         self._stations = list(mirrors_of)
         self._planned = (induct, *mirrors_of.get(induct, ()))
         self._retired_s = {node: event.t + _RETIRING_S for node, event in evidence.retired.items()}
-        self._views = [(-math.inf, [self._planned]), *evidence.replicas.get(induct, ())]
+        self._generations = [(-math.inf, [self._planned]), *evidence.replicas.get(induct, ())]
         if not evidence.replanned:
-            self._views = list(self._grown(self._views))
+            self._generations = list(self._grown(self._generations))
         self._catching_up = cache(self._find_catching_up)
-        self.nodes = tuple(dict.fromkeys(node for _, view in self._views for group in view for node in group))
+        self.nodes = tuple(
+            dict.fromkeys(
+                node for _, generation in self._generations for group in generation for node in group
+            )
+        )
 
     def unable_to_save(self) -> list[Span]:
         """The station takes a task if it is in service itself, and enough of its mirrors are."""
@@ -52,12 +56,12 @@ class Quorums:
         """An unloading needs one replica that the eject station can reach, and a quorum that this one can."""
         return common(*([*self._out(asked, eject), *self._unable_to_commit(asked)] for asked in self.nodes))
 
-    def _unable_to_commit(self, viewer: NodeId) -> list[Span]:
-        return self._too_few(TO_COMMIT, lambda node: self._out(node, viewer))
+    def _unable_to_commit(self, generationer: NodeId) -> list[Span]:
+        return self._too_few(TO_COMMIT, lambda node: self._out(node, generationer))
 
-    def _out(self, replica: NodeId, viewer: NodeId) -> list[Span]:
+    def _out(self, replica: NodeId, generationer: NodeId) -> list[Span]:
         retired = self._retired_s.get(replica, math.inf) - _RETIRING_S, math.inf
-        return [*self._outages.away(replica, [viewer]), *self._catching_up(replica), retired]
+        return [*self._outages.away(replica, [generationer]), *self._catching_up(replica), retired]
 
     def _find_catching_up(self, replica: NodeId) -> list[Span]:
         def away(node: NodeId) -> list[Span]:
@@ -80,18 +84,18 @@ class Quorums:
 
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
         def short(t: float, gone: set[NodeId]) -> bool:
-            for group in next(view for since, view in reversed(self._views) if since <= t):
+            for group in next(generation for since, generation in reversed(self._generations) if since <= t):
                 left = set(group) - self._retired(t)
                 if len(left - gone) < min(sizes[len(group)], len(left)):
                     return True
             return False
 
-        changes = [*(t for t, _ in self._views), *self._retired_s.values()]
+        changes = [*(t for t, _ in self._generations), *self._retired_s.values()]
         return _when(short, {node: out(node) for node in self.nodes}, changes)
 
-    def _grown(self, views: list[View]) -> Iterator[View]:
-        """With the planned stations added to any view that stayed too small while they could be reached."""
-        for (since, groups), (until, _) in pairwise([*views, (math.inf, [])]):
+    def _grown(self, generations: list[Generation]) -> Iterator[Generation]:
+        """Adds the planned stations to any generation that stayed too small while they could be reached."""
+        for (since, groups), (until, _) in pairwise([*generations, (math.inf, [])]):
             yield since, groups
             planned = [node for node in self._planned if node not in self._retired_s]
             if len(groups[0]) < len(planned):

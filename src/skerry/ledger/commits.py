@@ -5,7 +5,7 @@ from skerry.wire.entries import Head, Row
 
 
 class Commits:
-    """It is kept in memory only, and outlasts changes of view: what is committed stays so."""
+    """It is kept in memory only, and outlasts changes of generation: what is committed stays so."""
 
     def __init__(self) -> None:
         self.rows: dict[str, Row] = {}

@@ -8,7 +8,7 @@ from skerry.ledger.failure_detector import FailureDetector
 from skerry.ledger.placement import Placement
 from skerry.ledger.quorum import can_commit
 from skerry.wire.messages import Wire
-from skerry.wire.replication import View
+from skerry.wire.replication import Generation
 
 
 @dataclass(frozen=True, slots=True)
@@ -23,10 +23,10 @@ class Context:
     def me(self) -> NodeId:
         return self.setting.me
 
-    def leads(self, view: View) -> bool:
+    def leads(self, generation: Generation) -> bool:
         """Only the first replica that answers moves a ledger, so that two opinions don't take turns."""
-        answering = [node for node in view.members if node not in self.detector.silent | self.retired]
-        return answering[:1] == [self.me] and can_commit(view, answering, self.retired)
+        answering = [node for node in generation.members if node not in self.detector.silent | self.retired]
+        return answering[:1] == [self.me] and can_commit(generation, answering, self.retired)
 
     def wanted_replicas(
         self, owner: NodeId, current: tuple[NodeId, ...], willing: set[NodeId] | None = None

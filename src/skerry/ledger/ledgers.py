@@ -1,8 +1,8 @@
 """All the replicas on one station, and how the station finds out which those are.
 
-A disk may be old or empty, so at its start a station greets every other. Each answers with the views that
-name the newcomer, and says whether it knows the newcomer's own ledger. That ledger is founded only if nobody
-does: the plan says where a ledger ought to be, never that it doesn't exist.
+A disk may be old or empty, so at its start a station greets every other. Each answers with the generations
+that name the newcomer, and says whether it knows the newcomer's own ledger. That ledger is founded only if
+nobody does: the plan says where a ledger ought to be, never that it doesn't exist.
 
 A station that stands alone in its plan has nobody to greet, but its plan file may be from before the site
 grew. So it first calls the eject stations, any of which would give it a newer plan.
@@ -42,14 +42,14 @@ class Ledgers:
         self._disk = disk
         self._replicas: dict[NodeId, Replica] = {}
         self.replicas: Mapping[NodeId, Replica] = self._replicas
-        """By owner. Some hold only a promise, or the view to which their ledger has moved."""
+        """By owner. Some hold only a promise, or the generation to which their ledger has moved."""
         planned = {owner for owner in hosts if setting.me in self.placement.planned(owner)}
         for owner in sorted(owners_in(stored) | planned | {setting.me}):
             self._open(owner, stored)
         self.own = self._replicas[setting.me]
         # Those that have not answered the greeting, the nearest in the ring first.
         self._awaited = dict.fromkeys(self.placement.ring_from(setting.me)[1:])
-        alone = setting.membership is not None and len(hosts) == 1 and self.own.view is None
+        alone = setting.membership is not None and len(hosts) == 1 and self.own.generation is None
         self._plan_witnesses = set(setting.floor.eject_ids[:_GREETINGS_AT_ONCE] if alone else ())
         self._plan_check_ends = inf
         self._greeted_back: set[NodeId] = set()
@@ -73,8 +73,8 @@ class Ledgers:
             return False
         if owner == context.me or replica.is_member:
             return True
-        if replica.view:
-            return context.me in context.wanted_replicas(owner, replica.view.replicas)
+        if replica.generation:
+            return context.me in context.wanted_replicas(owner, replica.generation.replicas)
         others = set(self.placement.planned(owner)) - {context.me}
         return context.me in self.placement.planned(owner) and others <= self._awaited.keys()
 
@@ -101,7 +101,7 @@ class Ledgers:
             self._on_hello(sender)
         elif isinstance(message, Welcome):
             context.detector.clear(sender)
-            if self.own.view or not message.knows_your_ledger:
+            if self.own.generation or not message.knows_your_ledger:
                 self._awaited.pop(sender, None)
                 self._consider_founding()
         elif context.setting.floor.knows(owner := message.owner):
@@ -124,7 +124,7 @@ class Ledgers:
         wire, theirs = self._context.wire, self._replicas.get(sender)
         for replica in self._replicas.values():
             replica.on_greeting(sender)
-        wire.send(sender, Welcome(theirs is not None and theirs.view is not None))
+        wire.send(sender, Welcome(theirs is not None and theirs.generation is not None))
         if sender in self._awaited and sender not in self._greeted_back:
             self._greeted_back.add(sender)  # it has only just started: no need to wait for the timer
             wire.send(sender, Hello())
@@ -147,7 +147,7 @@ class Ledgers:
     def _consider_founding(self) -> None:
         """Four disks know of a ledger with five replicas. If two are lost, one other may still be silent."""
         may_be_silent = 1 if len(self.placement.hosts) >= REPLICAS else 0
-        if self.own.view is None and len(self._awaited) <= may_be_silent and not self._plan_witnesses:
+        if self.own.generation is None and len(self._awaited) <= may_be_silent and not self._plan_witnesses:
             self.own.allow_founding()
 
     def _open(self, owner: NodeId, stored: Mapping[str, bytes]) -> Replica:

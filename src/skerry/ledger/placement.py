@@ -1,4 +1,4 @@
-"""Where a ledger's replicas ought to be. Where they *are* is the ledger's own state: its view.
+"""Where a ledger's replicas ought to be. Where they *are* is the ledger's own state: its generation.
 
 The induct stations form a ring in which neighbours are on different hosts. A ledger belongs on its owner and
 the next stations round the ring, skipping those that are unavailable and hosts that it already uses.

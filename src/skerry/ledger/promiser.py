@@ -1,4 +1,4 @@
-"""The other side of a change of view: a replica promises, lends its rows, and fetches the initial state."""
+"""The other side of a proposal: a replica promises, lends its rows, and fetches the initial state."""
 
 from collections.abc import Callable
 from math import inf
@@ -12,13 +12,13 @@ from skerry.wire.replication import (
     NO_BALLOT,
     Ballot,
     Fetch,
+    Generation,
     Page,
     Polled,
     Prepare,
     Promise,
     ReplicaMessage,
     ReplicaStatus,
-    View,
 )
 
 
@@ -37,20 +37,20 @@ class Promiser:
         self._ballot = NO_BALLOT  # promised in this incarnation, and not yet installed
         self._proposer = NOBODY
         self._lent: Snapshot | None = None
-        self._installing: tuple[View, Transfer] | None = None
+        self._installing: tuple[Generation, Transfer] | None = None
         self.busy_until = -inf
 
     def tell(self, node: NodeId, *, refused: Ballot = NO_BALLOT) -> None:
-        """Sends the latest view to a replica that is behind."""
+        """Sends the latest generation to a replica that is behind."""
         metadata = self._storage.metadata
-        self._send(node, Polled(self._owner, metadata.view, metadata.promised, False, 0, refused))
+        self._send(node, Polled(self._owner, metadata.generation, metadata.promised, False, 0, refused))
 
     def on_poll(self, sender: NodeId, nonce: int, now: float) -> None:
         metadata, busy = self._storage.metadata, now < self.busy_until and sender != self._proposer
-        self._send(sender, Polled(self._owner, metadata.view, metadata.promised, busy, nonce))
+        self._send(sender, Polled(self._owner, metadata.generation, metadata.promised, busy, nonce))
 
     def accept(self, sender: NodeId, prepare: Prepare, now: float) -> bool:
-        """If it returns True, the caller is to leave its view, sync the disk, and call `promise`."""
+        """If it returns True, the caller is to leave its generation, sync the disk, and call `promise`."""
         ballot, promised = prepare.ballot, self._storage.metadata.promised
         if prepare.incarnation == self._context.wire.life and ballot > promised and not prepare.confirming:
             self.finish()
@@ -65,7 +65,7 @@ class Promiser:
     def promise(self, sender: NodeId, prepare: Prepare, *, recovered: bool) -> None:
         disk = self._storage.metadata
         status = ReplicaStatus(
-            disk.view, disk.installed, disk.first_promise, recovered, disk.version, self._storage.seen
+            disk.generation, disk.installed, disk.first_promise, recovered, disk.version, self._storage.seen
         )
         self._send(sender, Promise(self._owner, prepare.ballot, prepare.confirming, status))
 
@@ -80,11 +80,14 @@ class Promiser:
             for page in self.snapshot().answer(fetch):
                 self._send(sender, page)
 
-    def on_start_view(self, sender: NodeId, view: View, now: float) -> None:
-        if self._holds(view.ballot) and not self._installing:
+    def on_install(self, sender: NodeId, generation: Generation, now: float) -> None:
+        if self._holds(generation.ballot) and not self._installing:
             self.busy_until = now + PATIENCE_S
             base = self.snapshot()
-            self._installing = view, Transfer(self._owner, view.ballot, sender, base, initial=True)
+            self._installing = (
+                generation,
+                Transfer(self._owner, generation.ballot, sender, base, initial=True),
+            )
 
     def on_page(self, page: Page, now: float) -> None:
         if self._installing and self._holds(page.ballot):
@@ -107,8 +110,8 @@ class Promiser:
             return self.busy_until
         return inf
 
-    def take_fetched(self) -> tuple[View, Snapshot] | None:
-        """The new view and its initial state, once all of that has come."""
+    def take_fetched(self) -> tuple[Generation, Snapshot] | None:
+        """The new generation and its initial state, once all of that has come."""
         if self._installing and (initial := self._installing[1].result):
             return self._installing[0], initial
         return None

@@ -1,9 +1,9 @@
-"""How many replicas it takes to commit, to read, and to form a new view.
+"""How many replicas it takes to commit, to read, and to form a new generation.
 
-If a commit takes W of N replicas and a new view reads R, they share W + R - N, and that has to exceed the
-number of disks that may have gone back in time unnoticed, which is two.
+If a commit takes W of N replicas and a new generation reads R, they share W + R - N, and that has to exceed
+the number of disks that may have gone back in time unnoticed, which is two.
 
-    replicas   commit   read   new view
+    replicas   commit   read   new generation
         5         4       3        4       works, and restarts, with one replica dead
         4         3       3        4       works with one dead, but the owner's restart may have to wait
         3         2       2        3       likewise, and the loss of two disks can only be reported
@@ -15,7 +15,7 @@ A retired station never votes. It counts as a lost disk, and no quorum is larger
 from collections.abc import Collection, Mapping, Sequence, Set
 
 from skerry.hub.names import NodeId
-from skerry.wire.replication import NO_BALLOT, ReplicaStatus, View
+from skerry.wire.replication import NO_BALLOT, Generation, ReplicaStatus
 
 LOST_DISKS_BORNE = 2
 
@@ -37,18 +37,20 @@ def read_size(replicas: int) -> int:
     return replicas // 2 + 1
 
 
-def can_commit(view: View, voters: Collection[NodeId], retired: Set[NodeId]) -> bool:
-    return all(_reaches(group, commit_size(len(group)), voters, retired) for group in view.groups)
+def can_commit(generation: Generation, voters: Collection[NodeId], retired: Set[NodeId]) -> bool:
+    return all(_reaches(group, commit_size(len(group)), voters, retired) for group in generation.groups)
 
 
-def can_read(view: View, voters: Collection[NodeId], retired: Set[NodeId]) -> bool:
-    return all(_reaches(group, read_size(len(group)), voters, retired) for group in view.groups)
+def can_read(generation: Generation, voters: Collection[NodeId], retired: Set[NodeId]) -> bool:
+    return all(_reaches(group, read_size(len(group)), voters, retired) for group in generation.groups)
 
 
-def can_recover(view: View, statuses: Mapping[NodeId, ReplicaStatus], retired: Set[NodeId]) -> bool:
-    """Whether these replicas hold all that was committed in `view`, or else nobody does."""
-    lost = lost_disks(view, statuses)
-    for group in view.groups:
+def can_recover(
+    generation: Generation, statuses: Mapping[NodeId, ReplicaStatus], retired: Set[NodeId]
+) -> bool:
+    """Whether these replicas hold all that was committed in `generation`, or else nobody does."""
+    lost = lost_disks(generation, statuses)
+    for group in generation.groups:
         size, heard = len(group), [node for node in group if node in statuses and node not in retired]
         if _reaches(group, size, heard, retired):
             continue
@@ -57,24 +59,26 @@ def can_recover(view: View, statuses: Mapping[NodeId, ReplicaStatus], retired: S
         certainly_covered = sum(statuses[node].recovered for node in heard) >= covering_size(size)
         if len(good) < covering_size(size) or not (probably_covered or certainly_covered):
             return False
-    return can_commit(view, statuses, retired)
+    return can_commit(generation, statuses, retired)
 
 
-def is_damaged(view: View, statuses: Mapping[NodeId, ReplicaStatus], retired: Set[NodeId]) -> bool:
+def is_damaged(
+    generation: Generation, statuses: Mapping[NodeId, ReplicaStatus], retired: Set[NodeId]
+) -> bool:
     """So many disks are known to be lost that something committed may have been on those alone."""
-    good = statuses.keys() - retired - lost_disks(view, statuses)
-    return any(len(good.intersection(group)) < covering_size(len(group)) for group in view.groups)
+    good = statuses.keys() - retired - lost_disks(generation, statuses)
+    return any(len(good.intersection(group)) < covering_size(len(group)) for group in generation.groups)
 
 
-def lost_disks(view: View, statuses: Mapping[NodeId, ReplicaStatus]) -> set[NodeId]:
-    """Members whose disk is newer than the view, or behind what another replica has seen of it."""
+def lost_disks(generation: Generation, statuses: Mapping[NodeId, ReplicaStatus]) -> set[NodeId]:
+    """Members whose disk is newer than the generation, or behind what another replica has seen of it."""
     return {
         node
         for node, status in statuses.items()
-        if node in view.members
+        if node in generation.members
         and not status.recovered
         and (
-            (status.installed == NO_BALLOT and status.first_promise > view.ballot)
+            (status.installed == NO_BALLOT and status.first_promise > generation.ballot)
             or any(other.seen.get(node, status.version) > status.version for other in statuses.values())
         )
     }

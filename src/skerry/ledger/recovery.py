@@ -1,15 +1,16 @@
-"""The proposer's side of a change of view, by which a ledger survives a restart and changes its replicas.
+"""The proposer's side of forming a generation, by which a ledger survives a restart and changes its replicas.
 
-    POLL      Who is there, and what is the latest view? This stops nobody, so a proposer that can't
+    POLL      Who is there, and what is the latest generation? This stops nobody, so a proposer that can't
               reach a quorum does no harm.
-    PREPARE   Each promises, on its disk, to take no further part in any earlier view.
+    PREPARE   Each promises, on its disk, to take no further part in any earlier generation.
     CONFIRM   Once all have promised, each says so again, in the same incarnation. So there was one instant
               at which a whole quorum held the promise, and at that instant at most two of their disks were
               lost. Without this round, disks could be lost and repaired in turn behind the proposer's back.
-    FETCH     The new view's initial state is the join of the rows of those who installed the latest view.
+    FETCH     The new generation's initial state is the join of the rows of those who installed the latest
+              generation.
 
-Only those who confirmed may install the new view. New replicas are added in a joint view, which needs
-quorums of the old and of the new ones; once that is established, a further change drops the old.
+Only those who confirmed may install the new generation. New replicas are added in a joint generation, which
+needs quorums of the old and of the new ones; once that is established, a further change drops the old.
 """
 
 from collections.abc import Callable
@@ -27,6 +28,7 @@ from skerry.wire.entries import Head
 from skerry.wire.replication import (
     NO_BALLOT,
     Ballot,
+    Generation,
     Page,
     Poll,
     Polled,
@@ -34,11 +36,10 @@ from skerry.wire.replication import (
     Promise,
     ReplicaMessage,
     ReplicaStatus,
-    View,
 )
 
 PATIENCE_S = 1.0
-"""Either side of a change of view gives it up after hearing nothing of the other for this long."""
+"""Either side of a change of generation gives it up after hearing nothing of the other for this long."""
 
 _STRAGGLER_S = 0.25  # a round that has its quorum waits this long for the others
 _FIRST_RETRY_S = 0.05
@@ -54,8 +55,8 @@ class Phase(Enum):
     FAILED = auto()
 
 
-class NewView(NamedTuple):
-    view: View
+class NewGeneration(NamedTuple):
+    generation: Generation
     initial: Snapshot
     confirmed: frozenset[NodeId]
 
@@ -66,12 +67,12 @@ def marked_damaged(head: Head, *, gap: bool) -> Head:
     return replace(head, doubt_epoch=epoch, gap_epoch=epoch if gap else head.gap_epoch)
 
 
-class ViewChange:
+class Proposal:
     def __init__(
         self,
         context: Context,
         owner: NodeId,
-        view: View | None,
+        generation: Generation | None,
         established: Ballot,
         own_rows: Callable[[], Snapshot],
         send: Callable[[NodeId, ReplicaMessage], None],
@@ -79,11 +80,11 @@ class ViewChange:
         *,
         only_to_move: bool,
     ) -> None:
-        """`view` is the latest that is known, or None to found the ledger. `established` is the latest view
-        that this replica has seen a quorum install. `send` also delivers to this replica itself."""
+        """`generation` is the latest that is known, or None to found the ledger. `established` is the latest
+        generation that this replica has seen a quorum install. `send` also delivers to this replica."""
         self._context = context
         self._owner = owner
-        self._view = view
+        self._generation = generation
         self._established = established
         self._own_rows = own_rows
         self._send = send
@@ -98,7 +99,7 @@ class ViewChange:
         self._merged: Snapshot | None = None
         self.phase = Phase.POLL
         self.ballot = NO_BALLOT
-        self.result: NewView | None = None
+        self.result: NewGeneration | None = None
         self._enter(Phase.POLL, now)
 
     def on_polled(self, sender: NodeId, incarnation: int, polled: Polled) -> None:
@@ -117,8 +118,10 @@ class ViewChange:
         expected = Phase.CONFIRM if promise.confirming else Phase.PREPARE
         if promise.ballot == self.ballot and self.phase is expected and sender in self._asked:
             self._statuses[sender] = promise.status
-            if (view := promise.status.view) and (self._view is None or view.ballot > self._view.ballot):
-                self._view = view
+            if (generation := promise.status.generation) and (
+                self._generation is None or generation.ballot > self._generation.ballot
+            ):
+                self._generation = generation
 
     def on_page(self, sender: NodeId, page: Page, now: float) -> None:
         if self._transfer and sender == self._transfer.source:
@@ -140,18 +143,22 @@ class ViewChange:
         self._retry_at, self._retry_s, self._proceed_at = now, _FIRST_RETRY_S, inf
 
     def _poll(self, now: float) -> float:
-        context, view, answered = self._context, self._view, self._incarnations.keys()
+        context, generation, answered = self._context, self._generation, self._incarnations.keys()
         if now >= self._retry_at:
-            current = view.replicas if view else ()
+            current = generation.replicas if generation else ()
             candidates = context.wanted_replicas(self._owner, current) if self._may_move() else ()
-            self._asked = {*(view.members if view else ()), *candidates} - context.retired
+            self._asked = {*(generation.members if generation else ()), *candidates} - context.retired
             self._repeat(now, lambda node: Poll(self._owner, self._nonce), self._asked - answered)
-        enough = can_commit(view, answered, context.retired) if view else self._can_found(set(answered))
+        enough = (
+            can_commit(generation, answered, context.retired)
+            if generation
+            else self._can_found(set(answered))
+        )
         awaited = self._asked - answered - context.detector.silent
         if not self._may_proceed(now, enough=enough and context.me in answered, complete=not awaited):
             return min(self._retry_at, self._proceed_at)
         self._asked = set(answered)
-        if self._only_to_move and view and self._next_view().groups == view.groups:
+        if self._only_to_move and generation and self._next_generation().groups == generation.groups:
             self.phase = Phase.FAILED
             return inf
         self.ballot = Ballot(self._highest.number + 1, context.wire.life)
@@ -159,10 +166,14 @@ class ViewChange:
         return now
 
     def _gather_promises(self, now: float) -> float:
-        context, view, statuses = self._context, self._view, self._statuses
+        context, generation, statuses = self._context, self._generation, self._statuses
         if now >= self._retry_at:
             self._repeat(now, self._prepare, self._asked - statuses.keys())
-        enough = can_recover(view, statuses, context.retired) if view else self._can_found(set(statuses))
+        enough = (
+            can_recover(generation, statuses, context.retired)
+            if generation
+            else self._can_found(set(statuses))
+        )
         complete = self._asked <= statuses.keys()
         if not self._may_proceed(now, enough=enough and context.me in statuses, complete=complete):
             return min(self._retry_at, self._proceed_at)
@@ -183,7 +194,9 @@ class ViewChange:
         if copy := self._transfer.result:
             self._merged = self._merged.join(copy) if self._merged else copy
             if not self._sources:
-                self.result = NewView(self._next_view(), self._judged(self._merged), frozenset(self._asked))
+                self.result = NewGeneration(
+                    self._next_generation(), self._judged(self._merged), frozenset(self._asked)
+                )
                 return inf
             self._fetch_next(self._merged)
         if now >= self._transfer.due:
@@ -197,36 +210,40 @@ class ViewChange:
     def _fetch_next(self, base: Snapshot) -> None:
         self._transfer = Transfer(self._owner, self.ballot, self._sources.pop(), base, initial=False)
 
-    def _next_view(self) -> View:
-        view, willing = self._view, set(self._asked)
-        if view is None:
-            return View(self.ballot, self._context.wanted_replicas(self._owner, (), willing))
-        if view.previous:
-            return View(self.ballot, view.replicas, () if self._established == view.ballot else view.previous)
+    def _next_generation(self) -> Generation:
+        generation, willing = self._generation, set(self._asked)
+        if generation is None:
+            return Generation(self.ballot, self._context.wanted_replicas(self._owner, (), willing))
+        if generation.previous:
+            return Generation(
+                self.ballot,
+                generation.replicas,
+                () if self._established == generation.ballot else generation.previous,
+            )
         if self._may_move():
-            wanted = self._context.wanted_replicas(self._owner, view.replicas, willing)
-            joint = View(self.ballot, wanted, view.replicas)
-            if set(wanted) != set(view.replicas) and can_commit(joint, willing, self._context.retired):
+            wanted = self._context.wanted_replicas(self._owner, generation.replicas, willing)
+            joint = Generation(self.ballot, wanted, generation.replicas)
+            if set(wanted) != set(generation.replicas) and can_commit(joint, willing, self._context.retired):
                 return joint
-        return View(self.ballot, view.replicas)
+        return Generation(self.ballot, generation.replicas)
 
     def _judged(self, state: Snapshot) -> Snapshot:
         """The state, marked if more disks were lost than the ledger can bear."""
-        context, view = self._context, self._view
-        if view is None:
+        context, generation = self._context, self._generation
+        if generation is None:
             return state
-        recorder, lost = context.setting.recorder, lost_disks(view, self._statuses)
+        recorder, lost = context.setting.recorder, lost_disks(generation, self._statuses)
         for node in lost:
             recorder.count("disk_found_old" if self._statuses[node].version.commits else "disk_found_empty")
-        if not is_damaged(view, self._statuses, context.retired):
+        if not is_damaged(generation, self._statuses, context.retired):
             return state
-        gone = lost | context.retired.intersection(view.members)
+        gone = lost | context.retired.intersection(generation.members)
         recorder.count("ledger_damaged")
         recorder.event("ledger_damaged", induct=name_of(self._owner), lost=sorted(map(name_of, gone)))
         return Snapshot(marked_damaged(state.head, gap=self._owner in gone), state.rows)
 
     def _may_move(self) -> bool:
-        return self._view is None or self._context.leads(self._view)
+        return self._generation is None or self._context.leads(self._generation)
 
     def _can_found(self, willing: set[NodeId]) -> bool:
         context = self._context

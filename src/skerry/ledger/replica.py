@@ -1,12 +1,12 @@
-"""One station's copy of one ledger, and its part in that ledger's changes of view.
+"""One station's copy of one ledger, and its part in that ledger's changes of generation.
 
-    outside --Prepare--> promised --StartView--> installing --all pages--> active
-       ^                    |                        |                       |
-       '---- the proposer falls silent, or a later view is heard of ---------'
+    outside --Prepare--> promised --Install--> installing --all pages--> active
+       ^                    |                      |                       |
+       '-- the proposer falls silent, or a later generation is heard of ---'
 
 A replica starts outside, whatever its disk says, because an old disk looks just like a good one. One that is
-outside a view of which it is a member proposes the next. So does the leading replica of an active view, if
-the ledger belongs on other stations.
+outside a generation of which it is a member proposes the next. So does the leading replica of an active
+generation, if the ledger belongs on other stations.
 """
 
 from collections import deque
@@ -19,7 +19,7 @@ from skerry.ledger.commits import Commits
 from skerry.ledger.context import Context
 from skerry.ledger.promiser import Promiser
 from skerry.ledger.quorum import can_commit
-from skerry.ledger.recovery import PATIENCE_S, NewView, Phase, ViewChange, marked_damaged
+from skerry.ledger.recovery import PATIENCE_S, NewGeneration, Phase, Proposal, marked_damaged
 from skerry.ledger.replication import Replication
 from skerry.ledger.storage import LedgerStorage
 from skerry.ledger.task_index import TaskIndex
@@ -28,6 +28,8 @@ from skerry.wire.entries import Head, Row
 from skerry.wire.replication import (
     NO_BALLOT,
     Fetch,
+    Generation,
+    Install,
     Page,
     Poll,
     Polled,
@@ -35,21 +37,19 @@ from skerry.wire.replication import (
     Promise,
     ReplicaMessage,
     Replicate,
-    StartView,
-    View,
 )
 
 _DISK_RETRY_S = 0.25
 _OFFER_AGAIN_S = 0.1
 _RETRY_S = 0.2  # at most, after losing to another proposer
-_REST_S = 1.0  # so that two replicas that can't hear each other don't change the view all the time
+_REST_S = 1.0  # so that two replicas that can't hear each other don't change the generation all the time
 
 
 @dataclass(slots=True)
 class _Offer:
-    """A view that this replica has formed, while the others fetch its initial state."""
+    """A generation that this replica has formed, while the others fetch its initial state."""
 
-    formed: NewView
+    formed: NewGeneration
     until: float
     send_at: float
 
@@ -57,14 +57,16 @@ class _Offer:
 class Replica:
     def __init__(self, context: Context, owner: NodeId, storage: LedgerStorage) -> None:
         self.owner = owner
-        self.recovered = False  # it has been in an established view since it started, and is still a member
-        self.sequencer: NodeId | None = None  # of the last view that it installed since it started
+        self.recovered = (
+            False  # it has been in an established generation since it started, and is still a member
+        )
+        self.sequencer: NodeId | None = None  # of the last generation that it installed since it started
         self._context = context
         self._storage = storage
         self._commits = Commits()
         self._promiser = Promiser(context, owner, storage, self._send)
         self._replication: Replication | None = None
-        self._change: ViewChange | None = None
+        self._change: Proposal | None = None
         self._offer: _Offer | None = None
         self._established = NO_BALLOT
         self._may_found = False
@@ -96,17 +98,17 @@ class Replica:
         return self._commits.head
 
     @property
-    def view(self) -> View | None:
-        return self._storage.metadata.view
+    def generation(self) -> Generation | None:
+        return self._storage.metadata.generation
 
     @property
     def is_member(self) -> bool:
-        return self.view is not None and self._context.me in self.view.members
+        return self.generation is not None and self._context.me in self.generation.members
 
     @property
     def peers(self) -> list[NodeId]:
         """The other members that are not retired."""
-        context, members = self._context, self.view.members if self.view else ()
+        context, members = self._context, self.generation.members if self.generation else ()
         return [node for node in members if node != context.me and node not in context.retired]
 
     @property
@@ -121,9 +123,11 @@ class Replica:
     @property
     def in_touch(self) -> bool:
         """Enough replicas answer for a write to be committed."""
-        if (view := self.view) is None:
+        if (generation := self.generation) is None:
             return False
-        return can_commit(view, set(view.members) - self._context.detector.silent, self._context.retired)
+        return can_commit(
+            generation, set(generation.members) - self._context.detector.silent, self._context.retired
+        )
 
     @property
     def disk_failing(self) -> bool:
@@ -145,7 +149,7 @@ class Replica:
     # What it does.
 
     def write(self, row: Row) -> None:
-        """During a change of view only the sequencer's writes are kept. Whoever asks the others repeats."""
+        """Between generations only the sequencer's writes are kept. Whoever asks the others repeats."""
         changed = self._storage.join(row)
         if self._replication:
             (self._replication.send if changed else self._replication.hasten)(row.task)
@@ -163,7 +167,7 @@ class Replica:
             self._replication.probe(ask, then)
 
     def allow_founding(self) -> None:
-        """No station has heard of this ledger, so its owner may form the first view."""
+        """No station has heard of this ledger, so its owner may form the first generation."""
         self._may_found, self._due = True, -inf
 
     def on_retired(self) -> None:
@@ -173,7 +177,7 @@ class Replica:
 
     def on_greeting(self, station: NodeId) -> None:
         """It may have lost its disk, so it is told of a ledger that concerns it."""
-        if self.view and (station == self.owner or station in self.view.members):
+        if self.generation and (station == self.owner or station in self.generation.members):
             self._promiser.tell(station)
         if self._change:
             self._change.on_greeting(station)
@@ -186,22 +190,22 @@ class Replica:
                 self._on_replicate(sender, message, now)
             case Poll(_, nonce) if self._flush(now):
                 self._promiser.on_poll(sender, nonce, now)
-            case Polled(_, view):
-                if view:
-                    self._learn(view)
+            case Polled(_, generation):
+                if generation:
+                    self._learn(generation)
                 if self._change:
                     self._change.on_polled(sender, incarnation, message)
             case Prepare() if self._promiser.accept(sender, message, now):
-                self._leave_views_before_promise()
+                self._leave_generations_before_promise()
                 if self._flush(now):
                     self._promiser.promise(sender, message, recovered=self.sequencer is not None)
             case Promise() if self._change:
                 self._change.on_promise(sender, message)
-            case StartView(_, view):
-                self._promiser.on_start_view(sender, view, now)
+            case Install(_, generation):
+                self._promiser.on_install(sender, generation, now)
             case Fetch(initial=False):
                 self._promiser.on_fetch(sender, message, now)
-            case Fetch() if self._offer and self._offer.formed.view.ballot == message.ballot:
+            case Fetch() if self._offer and self._offer.formed.generation.ballot == message.ballot:
                 self._offer.until = now + PATIENCE_S
                 for page in self._offer.formed.initial.answer(message):
                     self._send(sender, page)
@@ -231,15 +235,15 @@ class Replica:
         if replication := self._replication:
             wake = min(wake, replication.step(now))
             self._collect()
-            if replication.established and self._established != replication.view.ballot:
-                self._on_established(replication.view)
+            if replication.established and self._established != replication.generation.ballot:
+                self._on_established(replication.generation)
         wake = min(wake, self._step_offer(now))
         return min(wake, self._step_change(now) if self._change else self._consider_change(now, revision))
 
     def _on_replicate(self, sender: NodeId, message: Replicate, now: float) -> None:
-        replication, known = self._replication, self.view.ballot if self.view else NO_BALLOT
-        if replication and message.ballot == replication.view.ballot:
-            if sender in replication.view.members and not self._storage.swamped:
+        replication, known = self._replication, self.generation.ballot if self.generation else NO_BALLOT
+        if replication and message.ballot == replication.generation.ballot:
+            if sender in replication.generation.members and not self._storage.swamped:
                 replication.take(sender, message, now)
                 self._collect()
                 if self._flush(now):
@@ -250,44 +254,46 @@ class Replica:
         elif message.ballot > known:
             self._send(sender, Poll(self.owner))
 
-    def _learn(self, view: View) -> None:
-        if self.view and view.ballot <= self.view.ballot:
+    def _learn(self, generation: Generation) -> None:
+        if self.generation and generation.ballot <= self.generation.ballot:
             return
-        self._storage.learn(view)
+        self._storage.learn(generation)
         self._replication = self._offer = None
-        if self._change and self._change.ballot != view.ballot:
+        if self._change and self._change.ballot != generation.ballot:
             self._change = None
         if not self.is_member:
             self._storage.discard()
             self._collect()
             self._commits, self.recovered, self.sequencer = Commits(), False, None
 
-    def _leave_views_before_promise(self) -> None:
+    def _leave_generations_before_promise(self) -> None:
         promised = self._storage.metadata.promised
-        if self._replication and self._replication.view.ballot < promised:
+        if self._replication and self._replication.generation.ballot < promised:
             self._replication = self._offer = None
         if self._change and self._change.ballot != promised:
             self._change = None
 
     def _consider_change(self, now: float, revision: tuple[int, int]) -> float:
-        context, view = self._context, self.view
+        context, generation = self._context, self.generation
         if self._replication is None:
-            needed = self.is_member or (view is None and self._may_found)
+            needed = self.is_member or (generation is None and self._may_found)
         elif self._placed_at == revision or self._offer or not self._replication.established:
             return inf
         else:
-            assert view is not None
-            wanted = set(context.wanted_replicas(self.owner, view.replicas))
-            needed = context.leads(view) and (bool(view.previous) or wanted != set(view.replicas))
+            assert generation is not None
+            wanted = set(context.wanted_replicas(self.owner, generation.replicas))
+            needed = context.leads(generation) and (
+                bool(generation.previous) or wanted != set(generation.replicas)
+            )
             self._placed_at = None if needed else revision
         if not needed:
             return inf
         if now < (start_at := max(self._propose_at, self._promiser.busy_until)):
             return start_at
-        self._change = ViewChange(
+        self._change = Proposal(
             context,
             self.owner,
-            view,
+            generation,
             self._established,
             self._promiser.snapshot,
             self._send,
@@ -302,11 +308,11 @@ class Replica:
         wake = change.step(now)
         if formed := change.result:
             self._change = None
-            self._context.setting.recorder.count("view_formed")
-            if self.view and self.view.previous and not formed.view.previous:
+            self._context.setting.recorder.count("generation_formed")
+            if self.generation and self.generation.previous and not formed.generation.previous:
                 self._context.setting.recorder.count("ledger_moved")
-            self._propose_at = now if self._context.me == formed.view.replicas[0] else now + _REST_S
-            self._install(formed.view, formed.initial)
+            self._propose_at = now if self._context.me == formed.generation.replicas[0] else now + _REST_S
+            self._install(formed.generation, formed.initial)
             self._offer = _Offer(formed, now + PATIENCE_S, now)
             return now
         if change.phase is Phase.FAILED:
@@ -326,23 +332,23 @@ class Replica:
         if now >= offer.send_at:
             offer.send_at = now + _OFFER_AGAIN_S
             for node in sorted(awaited):
-                self._send(node, StartView(self.owner, offer.formed.view))
+                self._send(node, Install(self.owner, offer.formed.generation))
         return offer.send_at
 
-    def _install(self, view: View, initial: Snapshot) -> None:
+    def _install(self, generation: Generation, initial: Snapshot) -> None:
         """Rows that are not in the initial state are dropped: a later sequencer may have contradicted them,
         say by refusing that task. Only the sequencer keeps its own, if there has been no other since."""
         context, storage, mine = self._context, self._storage, self._storage.snapshot()
         self._promiser.finish()
         self._placed_at = None
-        if context.me not in view.members:  # a previous replica has formed the view that drops it
-            self._learn(view)
+        if context.me not in generation.members:  # a previous replica has formed the generation that drops it
+            self._learn(generation)
             return
-        unbroken = view.replicas[0] == context.me and mine.head.term == initial.head.term
+        unbroken = generation.replicas[0] == context.me and mine.head.term == initial.head.term
         contradicted = not self._commits.all_in(initial)
-        storage.install(view, mine.join(initial) if unbroken or contradicted else initial)
-        self.sequencer = view.replicas[0]
-        self._replication = Replication(context, self.owner, view, initial, storage, self._commits)
+        storage.install(generation, mine.join(initial) if unbroken or contradicted else initial)
+        self.sequencer = generation.replicas[0]
+        self._replication = Replication(context, self.owner, generation, initial, storage, self._commits)
         for task, row in self.rows.items():
             if initial.rows.get(task) != row:
                 self._replication.send(task)
@@ -352,11 +358,11 @@ class Replica:
             self.write_head(marked_damaged(self.head, gap=context.me != self.owner))
         self._collect()
 
-    def _on_established(self, view: View) -> None:
+    def _on_established(self, generation: Generation) -> None:
         context = self._context
-        self._established, self.recovered = view.ballot, True
-        if context.me == view.replicas[0] or self._offer:
-            groups = [list(map(name_of, group)) for group in view.groups]
+        self._established, self.recovered = generation.ballot, True
+        if context.me == generation.replicas[0] or self._offer:
+            groups = [list(map(name_of, group)) for group in generation.groups]
             context.setting.recorder.event("replicas", induct=name_of(self.owner), groups=groups)
 
     def _collect(self) -> None:

@@ -1,4 +1,4 @@
-"""A replica's work within one view: sending what it writes, and finding out what is committed.
+"""A replica's work within one generation: sending what it writes, and finding out what is committed.
 
 Any replica may write. It joins the change into its row, syncs its disk, and sends the row to the others, who
 join it into theirs, sync, and send back what they then hold. A value is *committed* once a quorum has held
@@ -7,7 +7,7 @@ exactly that value. Any two quorums share a replica, whose row only grows, so
     the committed values of a row form a chain: of any two, one contains the other.
 
 The writer tells the others of a commit a little later. A replica that is never told, because the writer has
-died, takes the row up itself. The members of a view never restart within it, so no disk goes back here.
+died, takes the row up itself. The members of a generation never restart within it, so no disk goes back here.
 """
 
 from collections.abc import Callable, Iterable
@@ -24,7 +24,7 @@ from skerry.ledger.quorum import can_commit, can_read
 from skerry.ledger.storage import LedgerStorage
 from skerry.ledger.transfer import Snapshot, in_batches
 from skerry.wire.entries import Row
-from skerry.wire.replication import Purpose, Replicate, View
+from skerry.wire.replication import Generation, Purpose, Replicate
 
 _HEAD = ""  # stands for the head among the tasks
 _FIRST_RETRY_S = 0.05
@@ -93,7 +93,7 @@ class Replication:
         self,
         context: Context,
         owner: NodeId,
-        view: View,
+        generation: Generation,
         initial: Snapshot,
         storage: LedgerStorage,
         commits: Commits,
@@ -103,20 +103,20 @@ class Replication:
         self._storage = storage
         self._commits = commits
         self._initial: Snapshot | None = initial
-        self._outboxes = {node: _Outbox() for node in view.members if node != context.me}
+        self._outboxes = {node: _Outbox() for node in generation.members if node != context.me}
         self._pending: dict[str, _Pending] = {}
         self._unannounced: dict[str, None] = {}
         self._announce_at = self._take_up_at = inf
         self._probes: dict[int, _Probe] = {}
         self._probed = 0
         self._recount = True
-        self.view = view
-        self.joined = {context.me}  # those known to have installed the view
+        self.generation = generation
+        self.joined = {context.me}  # those known to have installed the generation
         self.send(_HEAD)
 
     @property
     def established(self) -> bool:
-        """A quorum has installed the view, so its initial state is committed."""
+        """A quorum has installed the generation, so its initial state is committed."""
         return self._initial is None
 
     @property
@@ -149,7 +149,7 @@ class Replication:
     def probe(self, ask: str | None, then: Callable[[], None]) -> None:
         """Asks just enough peers for a read quorum, preferring those with no request outstanding."""
         context, asked = self._context, {self._context.me}
-        if can_read(self.view, asked, context.retired):
+        if can_read(self.generation, asked, context.retired):
             then()
             return
         self._probed += 1
@@ -160,7 +160,7 @@ class Replication:
         for peer in sorted(peers, key=context.detector.asked_at, reverse=True):
             self._request(peer, request, context.wire.now)
             asked.add(peer)
-            if can_read(self.view, asked, context.retired):
+            if can_read(self.generation, asked, context.retired):
                 break
 
     def take(self, sender: NodeId, message: Replicate, now: float) -> None:
@@ -202,7 +202,7 @@ class Replication:
             for row in message.rows:
                 self.hasten(row.task)
             probe.answered.add(sender)
-            if can_read(self.view, probe.answered, self._context.retired):
+            if can_read(self.generation, probe.answered, self._context.retired):
                 self._probes.pop(message.probe).then()
 
     def step(self, now: float) -> float:
@@ -228,8 +228,8 @@ class Replication:
         return wake
 
     def _establish(self) -> None:
-        """Every value held in this view contains the initial one, so that is part of the chain too."""
-        if self._initial and can_commit(self.view, self.joined, self._context.retired):
+        """Every value held in this generation contains the initial one, so that is part of the chain too."""
+        if self._initial and can_commit(self.generation, self.joined, self._context.retired):
             self._commits.add_head(self._initial.head)
             for task, row in self._initial.rows.items():
                 if task in self._storage.rows:
@@ -244,7 +244,7 @@ class Replication:
 
     def _count(self, task: str, now: float) -> None:
         pending = self._pending[task]
-        if not can_commit(self.view, pending.holders, self._context.retired):
+        if not can_commit(self.generation, pending.holders, self._context.retired):
             return
         del self._pending[task]
         if task == _HEAD:
@@ -286,5 +286,5 @@ class Replication:
     ) -> Replicate:
         metadata = self._storage.metadata
         return Replicate(
-            self._owner, self.view.ballot, purpose, metadata.version, metadata.head, rows, probe, asks
+            self._owner, self.generation.ballot, purpose, metadata.version, metadata.head, rows, probe, asks
         )

@@ -63,7 +63,7 @@ class Sequencer:
 
     @property
     def deposed(self) -> bool:
-        """A change of view has chosen another sequencer, or has dropped this one's epoch."""
+        """A change of generation has chosen another sequencer, or has dropped this one's epoch."""
         return self._ledger.sequencer != self._me or self._ledger.head.term != self._term
 
     def save(self, order: Order) -> str:

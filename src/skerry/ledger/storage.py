@@ -16,7 +16,7 @@ from skerry.hub.ports import Disk, DiskError, Recorder
 from skerry.ledger.task_index import TaskIndex
 from skerry.ledger.transfer import Snapshot
 from skerry.wire.entries import Head, Row
-from skerry.wire.replication import NO_BALLOT, Ballot, DiskVersion, View
+from skerry.wire.replication import NO_BALLOT, Ballot, DiskVersion, Generation
 
 FORMAT = 2
 """Raise it with any change to what `Metadata` or `Row` hold."""
@@ -27,9 +27,9 @@ _DELETIONS_MAX = 4096
 class Metadata(Struct, frozen=True, kw_only=True):
     format: int = FORMAT
     head: Head = Head()
-    view: View | None = None  # the latest that is known
-    installed: Ballot = NO_BALLOT  # the view that the head and the rows belong to
-    promised: Ballot = NO_BALLOT  # it takes no part in any view before this one
+    generation: Generation | None = None  # the latest that is known
+    installed: Ballot = NO_BALLOT  # the generation that the head and the rows belong to
+    promised: Ballot = NO_BALLOT  # it takes no part in any generation before this one
     first_promise: Ballot = NO_BALLOT
     version: DiskVersion = DiskVersion()
     seen: dict[NodeId, DiskVersion] = {}
@@ -109,19 +109,19 @@ class LedgerStorage:
         first = self.metadata.first_promise
         self._update(promised=ballot, first_promise=ballot if first == NO_BALLOT else first)
 
-    def learn(self, view: View) -> None:
-        self._update(view=view, promised=max(self.metadata.promised, view.ballot))
+    def learn(self, generation: Generation) -> None:
+        self._update(generation=generation, promised=max(self.metadata.promised, generation.ballot))
 
-    def install(self, view: View, state: Snapshot) -> None:
+    def install(self, generation: Generation, state: Snapshot) -> None:
         """Replaces everything in one commit: a half-recovered disk must never look recovered."""
-        assert view.ballot == self.metadata.promised
+        assert generation.ballot == self.metadata.promised
         self._replace_rows(state.rows)
-        self._seen = {node: version for node, version in self._seen.items() if node in view.members}
-        version = DiskVersion(view.ballot.number, self.metadata.version.commits + 1)
-        self._update(head=state.head, view=view, installed=view.ballot, version=version)
+        self._seen = {node: version for node, version in self._seen.items() if node in generation.members}
+        version = DiskVersion(generation.ballot.number, self.metadata.version.commits + 1)
+        self._update(head=state.head, generation=generation, installed=generation.ballot, version=version)
 
     def discard(self) -> None:
-        """The ledger has moved. Only the view stays, for replicas that come back and look for it here."""
+        """The ledger has moved. Only the generation stays, for replicas that come looking for it."""
         self._replace_rows({})
         self._seen = {}
         self._update(head=Head(), installed=NO_BALLOT)
@@ -138,8 +138,8 @@ class LedgerStorage:
             for task in self._unwritten
             if task
         }
-        view_number, commits = self.metadata.version
-        version = DiskVersion(view_number, commits + bool(changes))
+        generation_number, commits = self.metadata.version
+        version = DiskVersion(generation_number, commits + bool(changes))
         metadata = replace(self.metadata, version=version, seen=self._seen)
         changes[self._prefix] = msgpack.encode(metadata)
         try:

@@ -13,7 +13,7 @@ from skerry.wire.entries import Head, Row
 
 
 class Ballot(NamedTuple):
-    """Names one attempt to form a view. The proposer's incarnation makes it unique whatever disks forget."""
+    """Names one attempt to form a generation. The incarnation makes it unique whatever disks forget."""
 
     number: int = 0
     incarnation: int = 0
@@ -22,8 +22,8 @@ class Ballot(NamedTuple):
 NO_BALLOT = Ballot()
 
 
-class View(Struct, frozen=True, array_like=True):
-    """The stations that hold a ledger. While they change, a *joint* view names the previous ones too."""
+class Generation(Struct, frozen=True, array_like=True):
+    """The stations that hold a ledger. While they change, a *joint* generation names the old ones too."""
 
     ballot: Ballot
     replicas: tuple[NodeId, ...]  # the first is the sequencer
@@ -42,17 +42,17 @@ class View(Struct, frozen=True, array_like=True):
 class DiskVersion(NamedTuple):
     """How far a replica's disk has come. One that is behind what others saw of it has gone back in time."""
 
-    view_number: int = 0
+    generation_number: int = 0
     commits: int = 0
 
 
 class ReplicaStatus(Struct, frozen=True, array_like=True):
-    """What a replica tells the proposer of a new view about its disk."""
+    """What a replica tells the proposer of a new generation about its disk."""
 
-    view: View | None  # the latest that it knows of
-    installed: Ballot  # the view that its rows belong to
-    first_promise: Ballot  # its disk knows nothing of the views before this one
-    recovered: bool  # it has installed a view since it started, so its disk is certainly not old
+    generation: Generation | None  # the latest that it knows of
+    installed: Ballot  # the generation that its rows belong to
+    first_promise: Ballot  # its disk knows nothing of the generations before this one
+    recovered: bool  # it has installed a generation since it started, so its disk is certainly not old
     version: DiskVersion
     seen: dict[NodeId, DiskVersion]  # of the other replicas
 
@@ -84,9 +84,9 @@ class Poll(_About, frozen=True, tag=52):
 class Polled(_About, frozen=True, tag=53):
     """Answers a poll. It is also sent to a replica that is behind, and to refuse a ballot."""
 
-    view: View | None
+    generation: Generation | None
     promised: Ballot
-    busy: bool  # another proposer's change of view is under way
+    busy: bool  # another proposer's change of generation is under way
     nonce: int = 0
     refused: Ballot = NO_BALLOT
 
@@ -103,17 +103,17 @@ class Promise(_About, frozen=True, tag=55):
     status: ReplicaStatus
 
 
-class StartView(_About, frozen=True, tag=56):
-    """The view has been formed: fetch its initial state from the sender."""
+class Install(_About, frozen=True, tag=56):
+    """The generation has been formed: fetch its initial state from the sender."""
 
-    view: View
+    generation: Generation
 
 
 class Fetch(_About, frozen=True, tag=57):
     """Asks for the rows in a range, unless they are the same as the asker's own."""
 
     ballot: Ballot
-    initial: bool  # the new view's initial state, and not the addressee's own
+    initial: bool  # the new generation's initial state, and not the addressee's own
     after: Position
     upto: Position
     digest: int
@@ -140,7 +140,7 @@ class Purpose(IntEnum):
 
 
 class Replicate(_About, frozen=True, tag=59):
-    """Rows and a head that are on the sender's disk, in one view."""
+    """Rows and a head that are on the sender's disk, in one generation."""
 
     ballot: Ballot
     purpose: Purpose
@@ -152,5 +152,5 @@ class Replicate(_About, frozen=True, tag=59):
     seen: dict[NodeId, DiskVersion] = {}  # with commits: how far the other replicas' disks have come
 
 
-ReplicaMessage = Poll | Polled | Prepare | Promise | StartView | Fetch | Page | Replicate
+ReplicaMessage = Poll | Polled | Prepare | Promise | Install | Fetch | Page | Replicate
 LedgerMessage = Hello | Welcome | ReplicaMessage

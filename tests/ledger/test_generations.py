@@ -276,7 +276,9 @@ class TestLostDisks:
         hall.run(5)
         assert (told := {hall.outcome("p", at) for at in hall.inducts}) == {"picked_up"}, told
 
-    def test_a_station_that_missed_a_change_of_view_keeps_the_handovers_that_it_made_meanwhile(self) -> None:
+    def test_a_station_that_missed_a_change_of_generation_keeps_the_handovers_that_it_made_meanwhile(
+        self,
+    ) -> None:
         hall = Hall(5, late=[0])
         hall.submit("p")
         hall.cut.add(HOME)

@@ -1,9 +1,9 @@
-/* The views of one ledger, as a model for spin: quorums, lost disks, and a change of replicas.
+/* The generations of one ledger, as a model for spin: quorums, lost disks, and a change of replicas.
  *
  * ledger.pml checks what is said about a parcel, given that committed values are never lost and that a write
- * which a new view left out never comes back. This model checks those two things, for one write.
+ * which a new generation left out never comes back. This model checks those two things, for one write.
  *
- * View 0 is established on the old replicas. Up to BALLOTS proposers try to form further views, all at once
+ * Generation 0 is established on the old replicas. Up to BALLOTS proposers try to form further generations, all at once
  * and in any order. Every timeout is a free choice, and so is silence: no replica ever has to take a step.
  * An answer counts from the moment it is given, also after its sender has crashed. A lost disk goes back to
  * the start, and nobody can tell. At most LOST disks are lost and not caught up at any one time.
@@ -12,7 +12,7 @@
  * and each quorum is counted by somebody who may or may not know that. Replicas of one kind are alike, so they
  * are kept sorted, which makes the search up to 120 times smaller.
  *
- * Because of the confirm round, a view is formed from what a quorum held at one instant. So by default nothing
+ * Because of the confirm round, a generation is formed from what a quorum held at one instant. So by default nothing
  * else happens while a proposer gathers its quorum. STEPWISE drops that shortcut, and checks the round itself.
  *
  * -DREPLICAS, -DMOVED, -DBALLOTS, -DCRASHES, -DLOST, -DRETIRE and -DSTEPWISE set the size. The other options
@@ -83,7 +83,7 @@
 #define PREPARED 1
 #define CONFIRMED 2
 #define ACTIVE 3
-#define RUNNING_IN_VIEW_0 (ACTIVE << MODE | (REPLICAS < 5) << RECOVERED)
+#define RUNNING_IN_GENERATION_0 (ACTIVE << MODE | (REPLICAS < 5) << RECOVERED)
 
 #define PREPARING 0
 #define CONFIRMING 1
@@ -94,9 +94,9 @@ byte crashes, lost = GONE;
 byte gathering; /* the ballot for which all else waits */
 
 byte phase[BALLOTS + 1];
-byte base[BALLOTS + 1];   /* the latest view that any of those who confirmed had installed */
-short votes[BALLOTS + 1]; /* of those who confirmed; once the view is formed, of those who installed it */
-short sure[BALLOTS + 1];  /* of those who confirmed and had not restarted since they installed a view */
+byte base[BALLOTS + 1];   /* the latest generation that any of those who confirmed had installed */
+short votes[BALLOTS + 1]; /* of those who confirmed; once the generation is formed, of those who installed it */
+short sure[BALLOTS + 1];  /* of those who confirmed and had not restarted since they installed a generation */
 byte groups[BALLOTS + 1];
 bool initial_has_write[BALLOTS + 1];
 
@@ -122,11 +122,11 @@ inline finish_step() {
     for (j : 1 .. BALLOTS) {
         if
         :: phase[j] == FORMED ->
-            /* What is committed is in every later view. */
+            /* What is committed is in every later generation. */
             assert(initial_has_write[j] || !committed_where_written || j <= written_in);
             for (i : 0 .. j - 1) {
                 assert(initial_has_write[j] || !(established(i) && initial_has_write[i]));
-                /* What an established view left out is in no later view. */
+                /* What an established generation left out is in no later generation. */
                 assert(!initial_has_write[j] || !established(i) || initial_has_write[i] || i <= written_in)
             }
         :: else
@@ -139,7 +139,7 @@ inline report(n, b) {
     set(n, MODE, CONFIRMED);
     votes[b] = votes[b] + vote(n);
     sure[b] = sure[b] + (get(n, RECOVERED) && !(GONE && kind(n) == 1) -> vote(n) : 0);
-#ifdef JOIN_THE_ROWS_OF_ALL_VIEWS
+#ifdef JOIN_THE_ROWS_OF_ALL_GENERATIONS
     initial_has_write[b] = initial_has_write[b] || get(n, HAS_WRITE);
     base[b] = (get(n, INSTALLED) > base[b] -> get(n, INSTALLED) : base[b])
 #else
@@ -221,7 +221,7 @@ end:
     :: d_step { phase[b] == PREPARING -> phase[b] = CONFIRMING }
 #endif
     :: d_step { may_form -> form(b, known) }
-#ifdef NO_JOINT_VIEW
+#ifdef NO_JOINT_GENERATION
     :: d_step { MOVED && may_form && known == OLD -> form(b, NEW) }
 #else
     :: d_step { MOVED && may_form && known == OLD -> form(b, JOINT) }
@@ -239,7 +239,7 @@ init {
     atomic {
         groups[0] = OLD;
         for (n : 0 .. NODES - 1) {
-            node[n] = (n < REPLICAS -> RUNNING_IN_VIEW_0 : 0);
+            node[n] = (n < REPLICAS -> RUNNING_IN_GENERATION_0 : 0);
             run replica(n);
             for (b : 1 .. BALLOTS) { run promiser(n, b) }
         }
