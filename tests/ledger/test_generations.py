@@ -168,6 +168,18 @@ class TestHosts:
         hall.run(5)
         assert hall.ask(HOME, "cancel", "p").verdict is Verdict.OK and not replicas(hall, HOME) & old
 
+    def test_a_mirror_that_was_away_while_the_ledger_left_it_finds_that_out(self) -> None:
+        hall = Hall(7, robots=0)
+        hall.submit("p")
+        hall.run(2)
+        hall.cut.add(A)
+        hall.replan("aabcdef")
+        hall.restart(HOME)
+        hall.run(5)
+        hall.cut.clear()
+        hall.run(3)
+        assert HOME not in [ledger.induct for ledger in hall.get(A, "health").ledgers]
+
     def test_a_parcel_is_delivered_though_its_ledger_has_left_every_planned_mirror(self) -> None:
         hall = Hall(9, late=[0], replace_after_s=2.0)
         for mirror in (A, B, C, D):

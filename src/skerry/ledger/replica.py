@@ -176,9 +176,11 @@ class Replica:
             self._replication.on_retired()
 
     def on_greeting(self, station: NodeId) -> None:
-        """It may have lost its disk, so it is told of a ledger that concerns it."""
+        """Either it has started, and may have lost its disk, or it has found this station silent, and the
+        ledger may have moved on meanwhile. So each learns of the other's generation."""
         if self.generation and (station == self.owner or station in self.generation.members):
             self._promiser.tell(station)
+            self._send(station, Poll(self.owner))
         if self._change:
             self._change.on_greeting(station)
             self._due = -inf

@@ -107,6 +107,7 @@ class Replication:
         self._pending: dict[str, _Pending] = {}
         self._unannounced: dict[str, None] = {}
         self._announce_at = self._take_up_at = inf
+        self._check_at = -inf
         self._probes: dict[int, _Probe] = {}
         self._probed = 0
         self._recount = True
@@ -219,6 +220,11 @@ class Replication:
         if now >= self._announce_at:
             self._announce()
         wake = min(self._announce_at, self._take_up_at)
+        if self.generation.previous:  # a replica that has been dropped since may not have been told
+            if now >= self._check_at:
+                self._check_at = now + _TAKE_UP_S
+                self.send(_HEAD)
+            wake = min(wake, self._check_at)
         for peer, outbox in self._outboxes.items():
             if outbox and peer not in self._context.retired:
                 if tasks := outbox.take_due(now):
