@@ -1,11 +1,13 @@
 """The load's client against stations that answer by a script."""
 
+from itertools import pairwise
+
 import pytest
 
 from skerry.history import MemoryWriter, events
 from skerry.hub.orders import Answer, Order, State, TaskStatus, Verdict
 from skerry.ledger.placement import planned_mirrors
-from skerry.world.client import Client
+from skerry.world.client import Client, ClientRules
 from skerry.world.facts import Hit
 from skerry.world.load import Load
 from tests.world.floors import cast_of
@@ -54,6 +56,19 @@ def test_it_repeats_for_30_s_and_then_still_looks_whether_the_task_was_saved(ans
     assert len(run.told(events.Submit)) == 1 and run.client.settled
     run.until(70, lambda request: status(State.PICKED_UP))
     assert not run.client.settled
+
+
+def test_reading_together_reads_as_often_and_wakes_a_station_once_for_all_its_tasks():
+    cast = cast_of(["EEES"], "[[load]]\nper_hour = 3600\nto_s = 30", [(0, 0)])
+    load, mirrors = Load(cast), planned_mirrors({induct: str(induct) for induct in cast.inducts})
+    client, times = Client(load, mirrors, MemoryWriter(float), ClientRules(read_together=True)), {}
+    while (now := client.next_s) < 60:
+        for request in client.due(now):
+            times.setdefault(request.arrival, []).append(now)
+            client.on_answer(request, status(State.WAITING), now + 0.01)
+    assert max(later - earlier for mine in times.values() for earlier, later in pairwise(mine)) < 5.02
+    assert len(times) > 20 and min(mine[-1] for mine in times.values()) > 55
+    assert len({round(mine[-1], 3) for mine in times.values()}) == len(cast.inducts)
 
 
 def test_a_429_is_final():

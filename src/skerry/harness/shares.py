@@ -20,7 +20,7 @@ from skerry.harness.annals import Entry
 from skerry.harness.stage import Stage
 from skerry.history import MemoryWriter, events
 from skerry.hub.orders import OUTCOMES, Verdict
-from skerry.world.client import Client
+from skerry.world.client import Client, ClientRules
 from skerry.world.facts import Admitted, Hit
 from skerry.world.load import Arrival, Load
 
@@ -62,7 +62,8 @@ class Shares:
         self._seen_s: dict[int, float] = {}
         nothing = copy.copy(load)
         nothing.arrivals = []
-        self.client = Client(nothing, stage.mirrors, _Relay(self._now, self._record))
+        rules = ClientRules(read_together=True)
+        self.client = Client(nothing, stage.mirrors, _Relay(self._now, self._record), rules)
 
     @property
     def settled(self) -> bool:

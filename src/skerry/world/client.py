@@ -31,11 +31,15 @@ from skerry.world.physics import Physics
 ANSWER_S = 3.0
 REPEAT_FOR_S = 30.0
 _REPEAT_GAP_S = 0.25
+_GOLDEN_RATIO = (5**0.5 - 1) / 2  # its multiples spread any number of stations evenly over a period
 _LAST_READINGS_S = 1000  # a second, so that the end of a big run is no flood
 
 
 class ClientRules(Struct, frozen=True, kw_only=True):
     read_every_s: float = 5.0
+    read_together: bool = (
+        False  # all of a station's open tasks at one instant, so that it wakes once for them
+    )
     retire_after_s: float = 300.0
     reread_every_s: float = math.inf  # how often a task that has its outcome is read again
     retention_s: float = 1800.0  # stations may forget a finished task after this, so it isn't asked for
@@ -210,7 +214,7 @@ class Client:
             if not task.saved:
                 self._unsettled.discard(arrival.task)
         if task.saved or unknown:
-            self._plan(now + self._rules.read_every_s, replace(request, verb="read"))
+            self._plan(self._next_reading_s(request.induct, now), replace(request, verb="read"))
 
     def _read(self, request: Request, arrival: Arrival, answer: Answer | None, now: float) -> None:
         task = self._tasks[arrival.task]
@@ -238,8 +242,15 @@ class Client:
             self._last_readings -= 1
         elif self._retained(task, now):
             final = task.finished_s <= now and task.told != ("undeliverable", "unconfirmed")
-            gap_s = self._rules.reread_every_s if final else self._rules.read_every_s
-            self._plan(now + gap_s, replace(request, to=request.induct))
+            at_s = now + self._rules.reread_every_s if final else self._next_reading_s(request.induct, now)
+            self._plan(at_s, replace(request, to=request.induct))
+
+    def _next_reading_s(self, induct: NodeId, now: float) -> float:
+        """Never later than `read_every_s` from now."""
+        every_s = self._rules.read_every_s
+        if not self._rules.read_together:
+            return now + every_s
+        return now + every_s - (now - induct * _GOLDEN_RATIO * every_s) % every_s
 
     def _learn(self, name: str, status: TaskStatus, now: float, last: bool = False) -> None:
         task = self._tasks[name]
