@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from pathlib import Path
 
 import httpx
@@ -118,7 +119,8 @@ def test_a_node_that_dies_by_itself_fails_the_run_with_its_traceback(tmp_path: P
         assert run.endpoints
         shutil.rmtree(run.out / "history")
         (run.out / "history").write_text("no longer a folder")
-        run.ask("control", "POST", "/v1/faults", {"nodes": ["robot-2"], "for_s": 0.1})
+        with suppress(httpx.TransportError):  # a node that opened a new file has failed the run already
+            run.ask("control", "POST", "/v1/faults", {"nodes": ["robot-2"], "for_s": 0.1})
         assert run.finish() == 3
     assert "failed: Traceback" in run.output
 
