@@ -75,10 +75,10 @@ class Trial:
             await asyncio.sleep(0.5)
 
     async def _all_protected(self) -> bool:
-        """Every ledger, the dead station's too, in the opinion of each of its five replicas."""
+        """Every ledger, the dead station's too, in the opinion of each of its six replicas."""
         stations = await asyncio.gather(*(self.fleet.get(name, "/v1/station") for name in self.others))
         copies = [ledger for station in stations for ledger in station.get("ledgers", ())]
-        return len(copies) == 5 * len(self.stations) and all(
+        return len(copies) == 6 * len(self.stations) and all(
             copy["protection"] == "full" and self.dead not in copy["replicas"] for copy in copies
         )
 

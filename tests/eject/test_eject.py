@@ -26,13 +26,13 @@ def test_a_queue_is_unloaded_without_a_gap() -> None:
 
 
 def test_a_robot_that_cannot_be_cleared_does_not_block_the_queue() -> None:
-    hall = Hall(inducts=8, robots=2, late=[EJECT])
+    hall = Hall(inducts=9, robots=2, late=[EJECT])
     hall.bidders[1].goal = HOME + 3
     hall.call(1)
     hall.submit("blocked")
     hall.ask(HOME + 3, "submit", Order("free", EJECT))
     hall.run(20)
-    hall.cut |= {HOME, HOME + 1}
+    hall.cut |= {HOME, HOME + 1, HOME + 2}
     hall.start(EJECT)
     hall.run(3)
     assert hall.delivered == ["free"]

@@ -85,7 +85,7 @@ class Run:
         raise PowerCut(disk)
 
     def may_lose(self, replica: NodeId) -> bool:
-        """The failure bound: one of three replicas' disks a story, or two of five, as often as they like."""
+        """The failure bound: one of three replicas' disks a story, or two of six, as often as they like."""
         if len(self._lost) < (1 if len(self.hall.inducts) == 3 else 2):
             self._lost.add(replica)
         return replica in self._lost
@@ -247,7 +247,7 @@ def refusal(run: Run) -> None:
 
 
 def change_of_replicas(run: Run) -> None:
-    """Of six stations, a mirror is cut off and replaced. Later it is back, and the owner's disk is gone."""
+    """Of seven stations, a mirror is cut off and replaced. Later it is back, and the owner's disk is gone."""
     hall = run.hall
     hall.crash(0)
     hall.run(2.0)
@@ -287,7 +287,7 @@ def faults_at(point: Point) -> list[Fault]:
 
 def explore(story: Story, depth: int, plan: Plan | None = None) -> Iterator[Run]:
     """Every run with `plan`'s faults and up to `depth` more after them. Raises if a promise is broken."""
-    run = Run(plan := plan or {}, 6 if story is change_of_replicas else 3)
+    run = Run(plan := plan or {}, 7 if story is change_of_replicas else 3)
     try:
         story(run)
     except AssertionError as error:

@@ -10,7 +10,7 @@
  *
  * MOVED replicas leave, and as many join. With RETIRE, those that leave have been retired but go on running,
  * and each quorum is counted by somebody who may or may not know that. Replicas of one kind are alike, so they
- * are kept sorted, which makes the search up to 120 times smaller.
+ * are kept sorted, which makes the search hundreds of times smaller.
  *
  * Because of the confirm round, a generation is formed from what a quorum held at one instant. So by default nothing
  * else happens while a proposer gathers its quorum. STEPWISE drops that shortcut, and checks the round itself.
@@ -19,7 +19,7 @@
  * each plant one bug.
  */
 #ifndef REPLICAS
-#define REPLICAS 5
+#define REPLICAS 6
 #endif
 #ifndef MOVED
 #define MOVED 0
@@ -37,14 +37,14 @@
 #ifdef COMMIT_ON_THREE
 #define TO_COMMIT 3
 #else
-#define TO_COMMIT (REPLICAS - 1)
+#define TO_COMMIT (REPLICAS == 6 -> 4 : REPLICAS - 1)
 #endif
-#ifdef RECOVER_FROM_THREE
-#define TO_RECOVER 3
+#ifdef RECOVER_FROM_ONE_TOO_FEW
+#define TO_RECOVER (REPLICAS - 2)
 #else
-#define TO_RECOVER (REPLICAS == 5 -> 4 : REPLICAS)
+#define TO_RECOVER (REPLICAS >= 5 -> REPLICAS - 1 : REPLICAS)
 #endif
-#define COVERING 2 /* so many that have certainly kept their disks are enough too */
+#define COVERING (REPLICAS == 6 -> 3 : 2) /* so many that have certainly kept their disks are enough too */
 
 #define STAYING (REPLICAS - MOVED)
 #define NODES (REPLICAS + MOVED)
@@ -83,7 +83,7 @@
 #define PREPARED 1
 #define CONFIRMED 2
 #define ACTIVE 3
-#define RUNNING_IN_GENERATION_0 (ACTIVE << MODE | (REPLICAS < 5) << RECOVERED)
+#define RUNNING_IN_GENERATION_0 (ACTIVE << MODE | (REPLICAS != 5) << RECOVERED)
 
 #define PREPARING 0
 #define CONFIRMING 1
@@ -172,12 +172,16 @@ end:
 #endif
         finish_step()
        }
-    :: d_step { phase[b] == CONFIRMING && get(n, PROMISED) == b && get(n, MODE) == PREPARED -> report(n, b); finish_step() }
+    :: d_step {
+        phase[b] == CONFIRMING && get(n, PROMISED) == b && get(n, MODE) == PREPARED ->
+        report(n, b);
+        finish_step()
+       }
     :: d_step {
         !gathering && phase[b] == FORMED &&
         get(n, PROMISED) == b && get(n, MODE) == CONFIRMED && is_member(n, groups[b]) ->
         set(n, INSTALLED, b); set(n, HAS_WRITE, initial_has_write[b]); set(n, MODE, ACTIVE);
-        set(n, RECOVERED, REPLICAS < 5);
+        set(n, RECOVERED, REPLICAS != 5);
         lost = lost - get(n, IS_LOST); set(n, IS_LOST, 0);
         votes[b] = votes[b] + vote(n);
         finish_step()

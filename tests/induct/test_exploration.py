@@ -142,7 +142,7 @@ def test_no_generation_loses_a_committed_write_or_revives_a_dropped_one(size: st
     "bug",
     [
         "COMMIT_ON_THREE",
-        "RECOVER_FROM_THREE",
+        "RECOVER_FROM_ONE_TOO_FEW",
         "JOIN_THE_ROWS_OF_ALL_GENERATIONS",
         "NO_CONFIRM_ROUND STEPWISE CRASHES=3",
         "NO_JOINT_GENERATION MOVED=1",

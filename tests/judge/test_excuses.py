@@ -247,6 +247,12 @@ class TestFiveReplicas:
         assert self.refused(*two, self.moved(50, self.B, self.C, self.D, self.E)) == NEEDLESS
         assert self.refused(*two, Retire(self.A, t=91), Retire(self.B, t=91)) == NEEDLESS
 
+    def test_of_six_replicas_two_excuse_nothing_until_the_station_restarts(self) -> None:
+        self.SETUP = replace(self.SETUP, mirrors_of={INDUCT: (self.A, self.B, self.C, self.D, self.E)})
+        two = *crashed(self.A, 85, 900), *paused(self.B, 90, 900)
+        assert self.refused(*two) == NEEDLESS
+        assert not self.refused(*two, *crashed(INDUCT, 95, 96))
+
     def test_two_lost_disks_excuse_nothing(self) -> None:
         assert self.refused(*crashed(INDUCT, 10, 12, "empty"), *crashed(self.A, 10, 12, "old")) == NEEDLESS
 

@@ -1,4 +1,4 @@
-"""The real replicas of seven stations, under far more faults than a whole fleet could bear in the time.
+"""The real replicas of eight stations, under far more faults than a whole fleet could bear in the time.
 
 Stations crash, lose their disks (two at a time at most), pause, are parted in pairs, change hosts and are
 retired, on a wire that loses and delays. A client saves and cancels tasks at `HOME`, robots fetch them, and
@@ -23,14 +23,14 @@ from tests.induct.hall import EJECT, HOME, Hall
 
 _STEPS = 120
 _LOST_MAX = 2
-_HOSTS = ("abcdefg", "aabcdeb", "aaabcde", "aaaaaaa")
+_HOSTS = ("abcdefgh", "aabcdefb", "aaabcdee", "aaaaaaaa")
 
 
 class Ordeal:
     def __init__(self, seed: int) -> None:
         self.dice = dice = Random(seed)
         self.hall = Hall(
-            7, robots=dice.randint(0, 2), trip_m=8, queue=1000, replace_after_s=dice.choice((2, 20))
+            8, robots=dice.randint(0, 2), trip_m=8, queue=1000, replace_after_s=dice.choice((2, 20))
         )
         self.loss, self.delay_s = dice.choice((0, 0.02, 0.15)), dice.choice((0, 0.01, 0.3))
         self.hall.fate = self._fate
@@ -92,7 +92,7 @@ class Ordeal:
 
     def _replan(self, station: NodeId) -> None:
         """Stations hold different plans for a while, which a real site doesn't even allow."""
-        self.hall.replan("".join(self.dice.sample(self.dice.choice(_HOSTS), 7)))
+        self.hall.replan("".join(self.dice.sample(self.dice.choice(_HOSTS), 8)))
         self._crash(station)
 
     def _retire(self, station: NodeId) -> None:

@@ -73,28 +73,40 @@ class TestOneDeadStation:
         assert (hall.outcome("p", A), hall.rejected) == ("delivered", [])
 
     def test_it_is_replaced_so_that_a_second_death_stops_nobody_and_gets_its_place_back(self) -> None:
-        hall = Hall(7, robots=0)
+        hall = Hall(8, robots=0)
         hall.crash(A)
         assert all_take_tasks(hall, "p")
         hall.run(2)
         assert hall.get(HOME, "health").protection is Protection.DEGRADED
         hall.run(22)
-        assert replicas(hall, HOME) == {HOME, B, C, D, E}
+        assert replicas(hall, HOME) == {HOME, B, C, D, E, F}
         hall.crash(B)
+        restart_all(hall, A, B)
+        hall.run(2)
         assert all_take_tasks(hall, "q")
         hall.start(A)
         hall.start(B)
         hall.run(5)
-        assert (replicas(hall, HOME), protections(hall)) == ({HOME, A, B, C, D}, {Protection.FULL})
+        assert (replicas(hall, HOME), protections(hall)) == ({HOME, A, B, C, D, E}, {Protection.FULL})
         assert hall.outcome("q", A) == "waiting"
-        assert [key for key in hall.fittings[E].table if key.startswith(f"{HOME}/")] == [f"{HOME}/"]
+        assert [key for key in hall.fittings[F].table if key.startswith(f"{HOME}/")] == [f"{HOME}/"]
 
     def test_a_mirror_whose_disk_is_full_is_replaced_too(self) -> None:
-        hall = Hall(6, robots=0)
+        hall = Hall(7, robots=0)
         hall.fittings[A].failing = "unwritten"
         hall.submit("p")
         hall.run(25)
-        assert replicas(hall, HOME) == {HOME, B, C, D, E}
+        assert replicas(hall, HOME) == {HOME, B, C, D, E, F}
+
+    def test_two_that_die_together_stop_nobody_and_are_replaced(self) -> None:
+        hall = Hall(8, robots=0)
+        hall.crash(A)
+        hall.crash(B)
+        assert all_take_tasks(hall, "p")
+        hall.run(25)
+        restart_all(hall, A, B)
+        hall.run(2)
+        assert all_take_tasks(hall, "q")
 
 
 class TestHosts:
@@ -106,6 +118,8 @@ class TestHosts:
         restart_all(hall, C, D, E)
         hall.run(2)
         assert all_take_tasks(hall, "q")
+        hall.run(30)
+        assert len({hall.rules.hosts[node] for node in replicas(hall, HOME)}) == 6
 
     def test_the_wire_parts_one_host_from_the_others(self) -> None:
         hall = Hall(12, robots=0, hosts="aabbccddeeff")
@@ -137,26 +151,26 @@ class TestHosts:
         assert protections(hall) == {Protection.FULL}
 
     def test_an_owner_with_an_empty_disk_finds_its_ledger_where_the_new_plan_would_not_put_it(self) -> None:
-        hall = Hall(13, robots=0)
+        hall = Hall(11, robots=0)
         hall.submit("p")
-        hall.replan("aaaaabbccddee")
+        hall.replan("aaaaaabcdef")
         hall.crash(HOME, "empty")
-        restart_all(hall, A, B, C, D)
-        for mirror in (A, B, C, D):
+        restart_all(hall, A, B, C, D, E)
+        for mirror in (A, B, C, D, E):
             hall.crash(mirror)
         hall.run(30)
         assert verdict(hall, HOME, "p") is Verdict.UNAVAILABLE
         assert "waiting for induct-1, induct-2" in hall.get(HOME, "health").detail
-        for mirror in (A, B, C, D):
+        for mirror in (A, B, C, D, E):
             hall.start(mirror)
         hall.run(5)
-        assert hall.outcome("p") == "waiting" and not replicas(hall, HOME) & {A, B, C, D}
+        assert hall.outcome("p") == "waiting" and not replicas(hall, HOME) & {A, B, C, D, E}
 
     def test_the_wire_splits_between_the_old_mirrors_and_the_new_in_the_middle_of_a_move(self) -> None:
-        hall, old = Hall(13, robots=0), {A, B, C, D}
+        hall, old = Hall(11, robots=0), {A, B, C, D, E}
         hall.submit("p")
         hall.run(2)
-        hall.replan("aaaaabbccddee")
+        hall.replan("aaaaaabcdef")
         hall.crash(HOME)
         hall.start(HOME)
         hall.run(2, until=lambda: not replicas(hall, HOME) & old)
@@ -181,8 +195,8 @@ class TestHosts:
         assert HOME not in [ledger.induct for ledger in hall.get(A, "health").ledgers]
 
     def test_a_parcel_is_delivered_though_its_ledger_has_left_every_planned_mirror(self) -> None:
-        hall = Hall(9, late=[0], replace_after_s=2.0)
-        for mirror in (A, B, C, D):
+        hall = Hall(11, late=[0], replace_after_s=2.0)
+        for mirror in (A, B, C, D, E):
             hall.crash(mirror)
             hall.ask(HOME, "submit", Order(f"for-{mirror}", EJECT))
             hall.run(5)
@@ -190,18 +204,19 @@ class TestHosts:
         hall.run(2, until=lambda: hall.handovers)
         hall.crash(HOME)
         hall.run(20)
-        assert hall.outcome(f"for-{A}", E) == "delivered"
+        assert hall.outcome(f"for-{A}", F) == "delivered"
 
 
 class TestLostDisks:
+    @pytest.mark.parametrize("inducts", [5, 6])
     @pytest.mark.parametrize("disk", ["old", "empty"])
     @pytest.mark.parametrize(("lost", "silent"), [((HOME, A), B), ((HOME, B), D), ((A, B), HOME)])
     def test_two_at_once_beside_a_silent_third(
-        self, lost: tuple[NodeId, ...], silent: NodeId, disk: DiskFate
+        self, lost: tuple[NodeId, ...], silent: NodeId, disk: DiskFate, inducts: int
     ) -> None:
-        hall = Hall(5, robots=0)
+        hall = Hall(inducts, robots=0)
         hall.back_up()
-        hall.cut.add(C)
+        hall.cut |= {C, E}
         hall.submit("p")
         assert hall.ask(HOME, "cancel", "p").verdict is Verdict.OK
         hall.crash(silent)
@@ -314,7 +329,7 @@ class TestRetirement:
         hall.submit("p")
         self.retire(hall, HOME)
         hall.run(25)
-        assert (protections(hall), replicas(hall, A)) == ({Protection.FULL}, {A, B, C, D, E})
+        assert (protections(hall), replicas(hall, A)) == ({Protection.FULL}, {A, B, C, D, E, F})
         assert hall.outcome("p", E) == "induct_retired"
         assert len(hall.get(A, "outcomes", 0, 10, induct=HOME).outcomes) == 1
 

@@ -20,7 +20,7 @@ def hosts_of(letters: str) -> dict[int, str]:
     return dict(enumerate(letters, Kind.INDUCT))
 
 
-@pytest.mark.parametrize("replicas", range(1, 6))
+@pytest.mark.parametrize("replicas", range(1, 7))
 def test_quorums_overlap_and_the_checker_knows_the_same_ones(replicas: int) -> None:
     commit, recovery = commit_size(replicas), recovery_size(replicas)
     assert 2 * commit > replicas and commit + read_size(replicas) > replicas
@@ -39,16 +39,19 @@ def test_no_host_has_two_replicas_of_a_ledger_if_there_are_three_hosts(letters: 
 
 
 @pytest.mark.parametrize("letters", ["a" * 40, "".join(sorted("abcdef" * 7))[2:], "abcde" * 8])
-def test_the_load_is_spread(letters: str) -> None:
+def test_no_station_holds_over_twice_its_share(letters: str) -> None:
     placement = Placement(hosts := hosts_of(letters))
-    assert max(Counter(node for owner in hosts for node in placement.planned(owner)).values()) <= 7
+    assert (
+        max(Counter(node for owner in hosts for node in placement.planned(owner)).values())
+        <= 2 * placement.size()
+    )
 
 
 def test_a_small_site_is_told_what_it_gives_up() -> None:
     assert shortfall(hosts_of("abcde")) == shortfall(hosts_of("aabbccddee")) == ""
     assert "no mirror" in shortfall(hosts_of("a"))
     assert "after a power cut" in shortfall(hosts_of("aabbccdd"))
-    assert "5 replicas of a ledger share a host" in shortfall(hosts_of("aaaaaa"))
+    assert "6 replicas of a ledger share a host" in shortfall(hosts_of("aaaaaa"))
 
 
 def test_whoever_keeps_asking_for_a_ledger_asks_every_station() -> None:

@@ -15,7 +15,7 @@ from skerry.hub.names import NodeId
 from skerry.hub.orders import Verdict
 from skerry.induct import Induct, Protection
 from skerry.induct.answers import Query
-from skerry.ledger.placement import REPLICAS
+from skerry.ledger.placement import ENOUGH_REPLICAS
 from skerry.sim import Simulation
 from skerry.world.scenario import DiskFate
 
@@ -26,7 +26,7 @@ class Bound:
     def __init__(self, simulation: Simulation, case: Case) -> None:
         self._simulation = simulation
         self._inducts = simulation.cast.inducts
-        self._allowed = 2 if len(self._inducts) >= REPLICAS else 1
+        self._allowed = 2 if len(self._inducts) >= ENOUGH_REPLICAS else 1
         self._alone = len(self._inducts) == 1
         self._spent = int(case.loses_a_station)
         self._behind: set[NodeId] = set()

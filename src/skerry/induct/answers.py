@@ -57,7 +57,7 @@ class Outcomes(Struct, frozen=True):
 
 
 class Protection(StrEnum):
-    FULL = "full"  # five replicas on five hosts, all in step
+    FULL = "full"  # five or six replicas on hosts of their own, all in step
     DEGRADED = "degraded"  # a replica is silent, catching up or being replaced
     REDUCED = "reduced"  # the site has too few induct stations or hosts; `Health.detail` says what that costs
     NONE = "none"  # no mirror: a lost disk loses the ledger

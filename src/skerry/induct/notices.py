@@ -20,7 +20,7 @@ from skerry.wire.messages import NOTICES_A_MESSAGE, Notices, Wire
 
 _PREFIX = "notice/"
 _RETRY_S = 1.0
-_RING_REACH = 4
+_RING_REACH = 5
 
 
 class NoticeBoard:

@@ -1,7 +1,7 @@
 """The induct station's node: it routes messages to its parts, and turns them all in one loop.
 
 A parcel's way through it: `submit` (counter, intake) writes a row; the ledger commits it on its mirrors; the
-bay admits and offers the parcel, and hands it over; a keeper clears its unloading and files its receipt; the
+bay admits and offers the parcel, and hands it over; a replica clears its unloading and files its receipt; the
 sequencer publishes the outcome. If no receipt comes, the pursuit finds out why.
 """
 
@@ -108,8 +108,10 @@ class Induct(Counter):
             return  # before anything takes it as a sign of life: no decision depends on telemetry
         if received is None or (self._condition.retired and not isinstance(received.message, wired.Filed)):
             return
-        self._stir(now)
         sender, life, content = received
+        if self._ledgers.answer_probe(sender, content):
+            return  # the commonest message changes nothing here, so it needs no turn
+        self._stir(now)
         if sender in self._board.retired:
             self._board.dismiss(sender)
             if not _is_robots_word(content):

@@ -22,10 +22,11 @@ _CATCH_UP_S = 3.0
 _GROWING_S = 10.0
 _RETIRING_S = 5.0  # from an operator's request until the replicas know of it
 _LOSSES_THAT_MAY_STOP_IT = 3
+_ENOUGH_STATIONS = 5
 
 # By the number of replicas. These are written down a second time on purpose: the checker trusts no node.
-TO_COMMIT = {1: 1, 2: 2, 3: 2, 4: 3, 5: 4}
-TO_RECOVER = {1: 1, 2: 2, 3: 3, 4: 4, 5: 4}
+TO_COMMIT = {1: 1, 2: 2, 3: 2, 4: 3, 5: 4, 6: 4}
+TO_RECOVER = {1: 1, 2: 2, 3: 3, 4: 4, 5: 4, 6: 5}
 
 
 class Quorums:
@@ -75,7 +76,7 @@ class Quorums:
     def _founding(self) -> Span:
         """A new ledger waits until all the site's stations, or all but one of five or more, have answered."""
         absences = {node: self._outages.away(node, [self._own]) for node in self._stations}
-        may_be_silent = 1 if len(self._stations) >= max(TO_COMMIT) else 0
+        may_be_silent = 1 if len(self._stations) >= _ENOUGH_STATIONS else 0
 
         def hindered(t: float, away: set[NodeId]) -> bool:
             return self._own in away or len(away - self._retired(t)) > may_be_silent

@@ -1,6 +1,6 @@
 """Replicated ledgers: how a task, once saved, outlives crashes, lost disks and changes to the site.
 
-Each induct station owns a ledger with one row for each task. The ledger is held by up to five *replicas*:
+Each induct station owns a ledger with one row for each task. The ledger is held by up to six *replicas*:
 the owner and its *mirrors*. It passes through numbered *generations*, which are the views of Viewstamped
 Replication (Liskov and Cowling, 2012); "view" means something else in Skerry. A generation is a set of
 replicas, each in one *incarnation* (from a start to the next crash), and an initial state.

@@ -47,7 +47,7 @@ class Context:
                 return station not in detector.absent
             return station not in detector.silent if willing is None else station in willing
 
-        chosen = self.placement.choose(owner, size, usable)
+        chosen = self.placement.choose(owner, self.retired, usable)
         spare = [station for station in current if station not in chosen and station not in self.retired]
         ranked = sorted(chosen, key=lambda station: station != owner and station not in current[:1])
         return (*ranked, *spare)[:size]

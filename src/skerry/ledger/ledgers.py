@@ -15,11 +15,11 @@ from skerry.hub.names import NodeId
 from skerry.hub.ports import Disk, Setting
 from skerry.ledger.context import Context
 from skerry.ledger.failure_detector import FailureDetector
-from skerry.ledger.placement import REPLICAS, Hosts, Placement
+from skerry.ledger.placement import ENOUGH_REPLICAS, Hosts, Placement
 from skerry.ledger.replica import Replica
 from skerry.ledger.storage import LedgerStorage, owners_in
 from skerry.wire.messages import Ping, Wire
-from skerry.wire.replication import Hello, LedgerMessage, Welcome
+from skerry.wire.replication import Hello, LedgerMessage, Replicate, Welcome
 
 _GREETINGS_AT_ONCE = 32
 _FIRST_RETRY_S = 0.05
@@ -93,6 +93,13 @@ class Ledgers:
             self._plan_witnesses.remove(station)
             self._consider_founding()
 
+    def answer_probe(self, sender: NodeId, message: object) -> bool:
+        """True if the message was a mere question, and has been answered. Otherwise nothing is done."""
+        if not isinstance(message, Replicate) or sender in self._context.retired:
+            return False
+        replica = self._replicas.get(message.owner)
+        return replica is not None and replica.answer_probe(sender, message)
+
     def on_message(self, sender: NodeId, incarnation: int, message: LedgerMessage, now: float) -> None:
         context = self._context
         if sender not in self.placement.hosts:
@@ -145,8 +152,8 @@ class Ledgers:
         self._retry_s = self._retry_s if many else min(2 * self._retry_s, _LAST_RETRY_S)
 
     def _consider_founding(self) -> None:
-        """Four disks know of a ledger with five replicas. If two are lost, one other may still be silent."""
-        may_be_silent = 1 if len(self.placement.hosts) >= REPLICAS else 0
+        """Four disks know of a ledger on five or six. If two are lost, one other may still be silent."""
+        may_be_silent = 1 if len(self.placement.hosts) >= ENOUGH_REPLICAS else 0
         if self.own.generation is None and len(self._awaited) <= may_be_silent and not self._plan_witnesses:
             self.own.allow_founding()
 

@@ -8,13 +8,17 @@ from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Set
 
 from skerry.hub.names import NodeId
+from skerry.ledger.quorum import commit_size
 
 Hosts = Mapping[NodeId, str]
 """The host of each induct station in the site's plan."""
 
 Mirrors = Mapping[NodeId, tuple[NodeId, ...]]
 
-REPLICAS = 5
+REPLICAS = 6
+ENOUGH_REPLICAS = 5
+"""With so many, one dead station stops no other, whoever restarts. With six, two may die at once."""
+
 EVERYWHERE = 3
 """From this try on, a node that looks for a ledger also asks stations on which it was not planned."""
 
@@ -38,13 +42,15 @@ class Placement:
         self._planned: dict[NodeId, tuple[NodeId, ...]] = {}
 
     def size(self, retired: Set[NodeId] = frozenset()) -> int:
-        """Three or four hosts get one replica each, so that a ledger outlives the loss of any one host."""
+        """One replica for each host, so that a ledger outlives any one host, unless there are too few."""
         hosts = [host for station, host in self.hosts.items() if station not in retired]
-        distinct = len(set(hosts))
-        return min(REPLICAS, distinct if distinct >= _HOSTS_WORTH_KEEPING_APART else len(hosts))
+        return min(REPLICAS, len(hosts) if self._must_share(retired) else len(set(hosts)))
 
-    def choose(self, owner: NodeId, size: int, usable: Callable[[NodeId], bool]) -> tuple[NodeId, ...]:
+    def choose(
+        self, owner: NodeId, retired: Set[NodeId], usable: Callable[[NodeId], bool]
+    ) -> tuple[NodeId, ...]:
         """Up to `size` usable stations. The owner comes first, if it is one of them."""
+        size = self.size(retired) if retired else self._full_size
         chosen: list[NodeId] = []
         passed_over: list[NodeId] = []
         used: Counter[str] = Counter()
@@ -53,7 +59,7 @@ class Placement:
                 break
             (passed_over if used[self.hosts[station]] else chosen).append(station)
             used[self.hosts[station]] = 1
-        while passed_over and len(chosen) < size:
+        while passed_over and len(chosen) < size and self._must_share(retired):
             chosen.append(min(passed_over, key=lambda station: used[self.hosts[station]]))
             passed_over.remove(chosen[-1])
             used[self.hosts[chosen[-1]]] += 1
@@ -62,7 +68,7 @@ class Placement:
     def planned(self, owner: NodeId) -> tuple[NodeId, ...]:
         """The replicas of a ledger while every station is in service."""
         if owner not in self._planned:
-            self._planned[owner] = self.choose(owner, self._full_size, lambda station: True)
+            self._planned[owner] = self.choose(owner, frozenset(), lambda station: True)
         return self._planned[owner]
 
     def whom_to_ask(self, owner: NodeId, tries: int) -> tuple[NodeId, ...]:
@@ -82,10 +88,16 @@ class Placement:
         if on_one_host > 1:
             lacks.append(
                 f"{on_one_host} replicas of a ledger share a host, whose failure stops that ledger"
-                + (" and whose disks' loss may lose its tasks" if on_one_host > len(replicas) - 2 else "")
+                + (
+                    " and whose disks' loss may lose its tasks"
+                    if on_one_host >= commit_size(len(replicas))
+                    else ""
+                )
             )
         text = "; ".join(filter(None, lacks))
-        return text and f"{text} (full protection takes {REPLICAS} induct stations on hosts of their own)"
+        return (
+            text and f"{text} (full protection takes {ENOUGH_REPLICAS} induct stations on hosts of their own)"
+        )
 
     def ring_from(self, owner: NodeId) -> list[NodeId]:
         """A station that has left the plan has left its place to the next in number."""
@@ -94,6 +106,10 @@ class Placement:
         )
         start = self._ring.index(first)
         return self._ring[start:] + self._ring[:start]
+
+    def _must_share(self, retired: Set[NodeId]) -> bool:
+        hosts = {host for station, host in self.hosts.items() if station not in retired}
+        return len(hosts) < _HOSTS_WORTH_KEEPING_APART
 
 
 def planned_mirrors(hosts: Hosts) -> Mirrors:

@@ -3,11 +3,15 @@
 If a commit takes W of N replicas and a new generation reads R, they share W + R - N, and that has to exceed
 the number of disks that may have gone back in time unnoticed, which is two.
 
-    replicas   commit   read   new generation
-        5         4       3        4       works, and restarts, with one replica dead
-        4         3       3        4       works with one dead, but the owner's restart may have to wait
-        3         2       2        3       likewise, and the loss of two disks can only be reported
-        2         2       2        2
+    replicas   commit   read   recover
+        6         4       3       5       works with two replicas dead, and restarts with one dead
+        5         4       3       4       works, and restarts, with one dead
+        4         3       3       4       works with one dead, but a restart may have to wait
+        3         2       2       3       likewise, and the loss of two disks can only be reported
+        2         2       2       2
+
+A replica that has run since it last joined a generation has certainly not lost its disk. A commit quorum with
+N - W + 1 of those in it can therefore recover too.
 
 A retired station never votes. It counts as a lost disk, and no quorum is larger than those who are left.
 """
@@ -34,7 +38,8 @@ def recovery_size(replicas: int) -> int:
 
 
 def read_size(replicas: int) -> int:
-    return replicas // 2 + 1
+    """It meets every other quorum, and can't be made up of stations that don't know that they are retired."""
+    return min(replicas // 2, LOST_DISKS_BORNE) + 1
 
 
 def can_commit(generation: Generation, voters: Collection[NodeId], retired: Set[NodeId]) -> bool:

@@ -185,6 +185,13 @@ class Replica:
             self._change.on_greeting(station)
             self._due = -inf
 
+    def answer_probe(self, sender: NodeId, message: Replicate) -> bool:
+        replication = self._replication
+        if not (replication and self._storage.clean and replication.is_mere_question(sender, message)):
+            return False
+        replication.reply(sender, message)
+        return True
+
     def on_message(self, sender: NodeId, incarnation: int, message: ReplicaMessage, now: float) -> None:
         self._due = -inf
         match message:

@@ -164,6 +164,16 @@ class Replication:
             if can_read(self.generation, asked, context.retired):
                 break
 
+    def is_mere_question(self, sender: NodeId, message: Replicate) -> bool:
+        """A probe from a known member, with nothing in it that is new to this replica."""
+        return (
+            message.purpose is Purpose.REQUEST
+            and message.probe > 0
+            and message.ballot == self.generation.ballot
+            and sender in self.joined
+            and message.head == self._storage.head
+        )
+
     def take(self, sender: NodeId, message: Replicate, now: float) -> None:
         """The first half of receiving: joins the message's contents into this replica's own."""
         storage = self._storage
@@ -198,13 +208,19 @@ class Replication:
             if storage.rows.get(row.task) == row:
                 self._held_by(sender, row.task, now)
         if message.purpose is Purpose.REQUEST:
-            self._reply(sender, message)
+            self.reply(sender, message)
         elif probe := self._probes.get(message.probe):
             for row in message.rows:
                 self.hasten(row.task)
             probe.answered.add(sender)
             if can_read(self.generation, probe.answered, self._context.retired):
                 self._probes.pop(message.probe).then()
+
+    def reply(self, sender: NodeId, request: Replicate) -> None:
+        asked = filter(None, map(self._storage.index.resolve, request.asks))
+        held = self._held([*(row.task for row in request.rows), *asked])
+        for rows in list(in_batches(held)) or [()]:  # a probe asks for one row, so its reply is one message
+            self._context.wire.send(sender, self._message(Purpose.REPLY, rows, request.probe))
 
     def step(self, now: float) -> float:
         """Only to be called while everything is on the disk."""
@@ -269,12 +285,6 @@ class Replication:
                 if peer not in silent:
                     self._context.wire.send(peer, message)
         self._unannounced, self._announce_at = {}, inf
-
-    def _reply(self, sender: NodeId, request: Replicate) -> None:
-        asked = filter(None, map(self._storage.index.resolve, request.asks))
-        held = self._held([*(row.task for row in request.rows), *asked])
-        for rows in list(in_batches(held)) or [()]:  # a probe asks for one row, so its reply is one message
-            self._context.wire.send(sender, self._message(Purpose.REPLY, rows, request.probe))
 
     def _request(self, peer: NodeId, message: Replicate, now: float) -> None:
         self._context.detector.expect(peer, now)

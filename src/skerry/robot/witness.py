@@ -1,7 +1,7 @@
 """What a robot alone may know: that it was unloaded, or used the reject lane. It says so at every dock.
 
 An eject station can't take a parcel and write that down in one step. So a robot stays there until the
-station has noted the drop, and repeats its word wherever it stands until a keeper of the ledger has filed it.
+station has noted the drop, and repeats its word wherever it stands until one of the replicas has filed it.
 """
 
 from math import inf

@@ -25,7 +25,7 @@ class Clear(_Message, frozen=True, tag=6):
     label: Label
     robot: NodeId
     token: str
-    number: int  # rises with each visit in this life, so that each is a new value that has to settle
+    number: int  # rises with each visit in this life, so that each is a new value to be committed
 
 
 class Clearance(_Message, frozen=True, tag=7):
