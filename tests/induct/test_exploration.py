@@ -129,7 +129,7 @@ def test_the_model_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:
 
 @pytest.mark.full
 @pytest.mark.parametrize(
-    "size", ["BALLOTS=2", "MOVED=1 CRASHES=1", "REPLICAS=3 LOST=1", "STEPWISE BALLOTS=1"]
+    "size", ["BALLOTS=2", "REPLICAS=5 MOVED=1 CRASHES=1", "REPLICAS=3 LOST=1", "STEPWISE BALLOTS=1"]
 )
 def test_no_generation_loses_a_committed_write_or_revives_a_dropped_one(size: str, tmp_path: Path) -> None:
     report = spin(tmp_path, *size.split(), model_file="generations.pml")
@@ -146,6 +146,7 @@ def test_no_generation_loses_a_committed_write_or_revives_a_dropped_one(size: st
         "JOIN_THE_ROWS_OF_ALL_GENERATIONS",
         "NO_CONFIRM_ROUND STEPWISE CRASHES=3",
         "NO_JOINT_GENERATION MOVED=1",
+        "DROP_THE_OLD_REPLICAS_TOO_SOON REPLICAS=3 LOST=1 MOVED=2 BALLOTS=3 CRASHES=0",
     ],
 )
 def test_the_model_of_generations_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:

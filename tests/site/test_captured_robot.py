@@ -160,7 +160,7 @@ def test_it_cannot_write_a_row(site):
     entitled = setting_of(site, "induct-2", "induct-2")
     with line_at(site, "wire", "induct-2") as line:
         # The attacker is told all that the wire would let it overhear.
-        ballot = ask_on_the_wire(line, entitled, Poll(HOME, 1), Polled, 60).view.ballot
+        ballot = ask_on_the_wire(line, entitled, Poll(HOME, 1), Polled, 60).generation.ballot
         row = Row(str(TaskId("forged", 1, HOME, "00")), Terms(id_of("eject-0")), 1 << 60, b"salt")
         write = Replicate(HOME, ballot, Purpose.REQUEST, DiskVersion(), Head(), (row,))
 
