@@ -150,17 +150,21 @@ class Channel(Generic[M]):
         return None if self._membership and self._membership.on_unauthentic(packet) else self._drop(why)
 
     def _other_format(self, sender: NodeId, theirs: int) -> Received[M] | None:
+        difference = f"{name_of(sender)} sends format {theirs}, and this node reads format {FORMAT}"
+        self._complain("other_format", difference, "run one version of Skerry")
+        return self._drop("other_format")
+
+    def _complain(self, ev: str, difference: str, remedy: str) -> None:
         if self.now >= self._complain_at:
             self._complain_at = self.now + _COMPLAIN_EVERY_S
-            difference = f"{name_of(sender)} sends format {theirs}, and this node reads format {FORMAT}"
-            self._recorder.event("other_format", difference=difference, remedy="run one version of Skerry")
-        return self._drop("other_format")
+            self._recorder.event(ev, difference=difference, remedy=remedy)
 
     def _accept_life(self, sender: NodeId, peer: _Peer, life: int) -> None:
         if life in peer.superseded:  # it has answered a challenge that is newer than its successor
             self._recorder.count("second_copy_heard")
-            difference = f"two copies of {name_of(sender)} are running"
-            self._recorder.event("second_copy", difference=difference, remedy="switch the old one off")
+            self._complain(
+                "second_copy", f"two copies of {name_of(sender)} are running", "switch the old one off"
+            )
         if peer.life not in (0, life):
             earlier = (other for other in peer.superseded if other != life)
             peer.superseded = (*earlier, peer.life)[-_SUPERSEDED_KEPT:]
