@@ -16,7 +16,7 @@ The third was built. `live` now imports the console, and not the other way round
 The site's side got the time slider for nothing: it keeps an hour of frames, compressed.
 
 ## Rounds, not one loop for each station
-The first sketch had a thread for each station, each updating a shared table. It has a flaw that shows after the console's own network
+The first sketch, on paper, had a thread for each station, each updating a shared table. It has a flaw that shows after the console's own network
 comes back: the first station to answer moves "now" forward, and every robot near the other 39 is silent until they answer too.
 So the survey goes in rounds, and judges silence only up to the last answer. A console that is cut off flags stations, and no robot.
 Tasks are read by a second thread, so that an hour's outcomes at the start, or a slow replica, can't delay a flag.
@@ -31,8 +31,9 @@ The live floor needs no token to look, and that would not do for a site's barcod
 visitor's, so it adds no authority, and a forged request from another web page has none. Looking is free only from the same machine,
 and only if the `Host` header says so too. Otherwise any web page could read the console by pointing its own name at 127.0.0.1.
 
-## What looking at it changed
+## Smaller things, most of them found by looking at it
 - Labels piled up unreadably where robots wait at a dock. A label is now left out if it would touch another.
+- With 600 robots, 40 buttons with full names took four rows from the floor, so above 20 stations they show only numbers. And the red rings of undeliverable parcels, last seen at a station, read as broken stations until the legend named them.
 - "Low battery" was amber, like the second island of an emulated run. It is red.
 - A list that is rebuilt whenever its text changes loses clicks, and ages change every second. Rows are now rebuilt only when the nodes change.
 - A retired station that was switched off was listed as a problem for ever. Its replicas know better: it is no longer among them.

@@ -2,6 +2,7 @@
 
 import { $, duration, element, list, operate } from "./page.js";
 
+const NAMED_IN_FULL = 20; // with more induct stations, their buttons show only their numbers
 const DOWN = { crash: "crashed", pause: "paused", flat: "flat battery", silent: "silent" };
 const ACTIVITIES = { handling: "loading or unloading", estopped: "under an emergency stop", flat: "", drained: "parked" };
 
@@ -13,9 +14,12 @@ export class Nodes {
     this.inducts = numbered(Object.keys(plan.inducts));
     this.ejects = numbered(Object.keys(plan.ejects));
     // These buttons are made once and then changed, since one that is replaced under the pointer loses clicks.
-    this.chips = [...this.inducts.keys()].map((name) =>
-      element("button", { onclick: () => this.choose(name) }, element("span", {}, name), element("span", {})),
-    );
+    const many = this.inducts.size > NAMED_IN_FULL;
+    this.chips = [...this.inducts.keys()].map((name) => {
+      const spans = [element("span", {}, many ? name.split("-")[1] : name), element("span", {})];
+      return element("button", { onclick: () => this.choose(name), ariaLabel: name }, ...spans);
+    });
+    $("stations").classList.toggle("many", many);
     $("stations").replaceChildren(...this.chips.map((chip) => element("li", {}, chip)));
     $("unchoose").addEventListener("click", () => this.choose(null));
     $("by-charge").addEventListener("change", () => (floor.colourByCharge = $("by-charge").checked));
@@ -42,7 +46,7 @@ export class Nodes {
       const [chip, queue] = [this.chips[number], frame.queues[number]];
       Object.assign(chip, { className: mood, title: [state, detail].filter(Boolean).join(": ") });
       chip.style.setProperty("--full", `${(100 * queue) / this.plan.queue}%`);
-      chip.lastChild.textContent = mood === "good" || mood === "warn" ? queue : state;
+      chip.lastChild.textContent = mood === "good" || mood === "warn" ? queue || "" : state;
     });
     $("alerts-count").textContent = frame.alerts.length || "";
     // Only the nodes decide when the list is made anew. Their texts hold ages, and change all the time.
@@ -75,7 +79,7 @@ export class Nodes {
     const robot = this.robots.get(name);
     const [activity, charge, cell] = [frame.activities[robot], frame.charges[robot], frame.cells[robot]];
     const doing = [...trouble, ACTIVITIES[activity] ?? activity, cell >= 0 && (frame.loaded[robot] ? "loaded" : "empty")];
-    const facts = [doing.filter(Boolean).join(", "), charge >= 0 && `${charge}% charge`, heard(frame.ages_s[robot]), place(cell)];
+    const facts = [doing.filter(Boolean).join(", ").replace("silent, ", "silent; it was "), charge >= 0 && `${charge}% charge`, heard(frame.ages_s[robot]), place(cell)];
     return facts.filter(Boolean);
   }
 
