@@ -56,6 +56,16 @@ def test_a_blocked_dock_is_used_the_moment_it_is_clear() -> None:
     assert len(hall.desks[HOME].offers) < 20
 
 
+def test_a_blocked_dock_leaves_the_fleet_seconds_at_a_time_to_agree_on_its_parcel() -> None:
+    hall = Hall(robots=3)
+    hall.fittings[HOME].busy_until = hall.now + 20
+    hall.submit("p")
+    hall.run(2)
+    offers = len(hall.desks[HOME].offers)
+    hall.run(15)
+    assert len(hall.desks[HOME].offers) - offers == 3
+
+
 def test_a_robot_whose_grant_was_lost_gets_the_same_token_again_even_from_the_next_life() -> None:
     hall = Hall()
     hall.fate = lambda point: math.inf if point.to == 0 else 0.0

@@ -90,7 +90,7 @@ class Desk(Party, Protocol):
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         """The dock is free, and these robots stand on it empty (longest first), which is a bid for any
         parcel. Picks a parcel and a robot. The view then names that robot until the station calls `close`
-        or, if the handover failed, `offer`: one of them within a second. To save radio traffic, a station
+        or, if the handover failed, `offer`: within a second, or five at a blocked dock. To save traffic, it
         tries this between `offer` and the next `step`."""
 
 

@@ -21,7 +21,8 @@ from skerry.wire.entries import EPOCH_SHIFT, Ending, Row
 
 _RETRY_S = 0.01
 _TRY_BRIEFLY_S = 0.05  # while another robot is waiting
-_TRY_LONG_S = 0.9  # the desk is owed an answer within a second
+_TRY_LONG_S = 0.9
+_TRY_BLOCKED_S = 5.0
 _SWITCH_S = 120.0
 
 
@@ -214,12 +215,19 @@ class Bay:
 
     def _still_stands(self, award: _Award, now: float) -> bool:
         """The belt doesn't say whether it is the robot that is gone or the dock that is blocked. So every
-        robot gets a brief try, and once all have failed, one at a time gets a long one."""
+        robot gets a brief try, and once all have failed, one at a time gets a long one.
+
+        A robot that goes on speaking while it is refused is there, so the dock is blocked. It then keeps its
+        award for longer still: each new award is news that a large floor takes two seconds to agree on.
+        """
         parcel = self.parcels.get(award.task)
         if parcel is None or parcel.rank_s is None or award.robot not in self.robots:
             return False
         untried = any(w.failed_at == -inf for robot, w in self.robots.items() if robot != award.robot)
         in_time = now < award.at + (_TRY_BRIEFLY_S if untried else _TRY_LONG_S)
+        waiter = self.robots[award.robot]
+        if -inf < waiter.failed_at and now < min(award.at + _TRY_BLOCKED_S, waiter.heard_at + PRESENT_S):
+            in_time |= not untried or waiter.heard_at > award.at
         return in_time and self._desk.claimant(award.task) == award.robot
 
     def _candidates(self, now: float) -> list[NodeId]:
