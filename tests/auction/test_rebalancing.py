@@ -160,3 +160,12 @@ def test_a_rate_is_averaged_while_it_is_steady_and_a_jump_is_noticed_within_a_mi
     steady = [estimator.update(second % 20 == 0, 1.0, 0.08) for second in range(1000)]
     assert 0.04 < min(steady[500:]) < max(steady[500:]) < 0.07
     assert [estimator.update(second % 4 == 0, 1.0, 0.08) for second in range(60)][-1] > 3 * 0.05
+
+
+def test_an_intent_for_a_far_station_goes_everywhere_only_after_this_node_has_listened_for_it() -> None:
+    adverts = Adverts(CORRIDOR, Random(1))
+    passed_on = [
+        adverts.merge(RobotIntent(robot, now_s, INDUCT, now_s + 30).pack(), now_s)
+        for robot, now_s in enumerate((10_000.0, 10_059.0, 10_061.0))
+    ]
+    assert passed_on == [False, False, True]

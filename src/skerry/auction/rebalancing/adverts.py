@@ -116,6 +116,7 @@ class Adverts:
         self._inbound: dict[Target, dict[NodeId, RobotIntent]] = {}
         self._nearest: Sequence[NodeId] = ()
         self._near: frozenset[NodeId] = frozenset()
+        self._listening_since_s = 0.0
         self._carrying = 0.0
 
     def inbound(self, target: Target) -> Mapping[NodeId, RobotIntent]:
@@ -166,6 +167,7 @@ class Adverts:
     def merge(self, packed: bytes, logical_now_s: float) -> bool:
         """Takes any bytes. Says whether they are news that this node should pass on."""
         source = int.from_bytes(packed[:2])
+        self._listening_since_s = self._listening_since_s or logical_now_s
         if packed <= self._packed.get(source, b""):
             return False
         size = len(packed)
@@ -233,10 +235,9 @@ class Adverts:
         if self._matters(intent, logical_now_s) or (before and self._matters(before, logical_now_s)):
             return True
         # Everyone wonders about a station that isn't heard, so everyone is told who has gone to look.
-        return (
-            target < FIRST_CHARGER
-            and self.heard_s(target) < logical_now_s - UNHEARD_PERIODS * self.site_wide_s
-        )
+        # Silence counts only from when this node began to listen, or a new fleet would flood every intent.
+        heard_s = max(self.heard_s(target), self._listening_since_s)
+        return target < FIRST_CHARGER and heard_s < logical_now_s - UNHEARD_PERIODS * self.site_wide_s
 
     def _matters(self, intent: RobotIntent, logical_now_s: float) -> bool:
         """Whether an intent is about a near station, and says more than that station's surplus does."""
