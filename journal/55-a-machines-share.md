@@ -19,6 +19,7 @@ Every machine needs every entry, but few need it at once:
 | a trip | the machine of the station on which the robot stood, if any | or the station would load a robot that has left |
 | a handover or a drop | the robot's machine, and two backups | the robot must see its deck change; the fact must outlive this machine |
 | an admission, an event | two backups | it must outlive this machine |
+| a submission | all | or its parcel would be taken for an outside client's |
 | a fault, a step of the run's end | all | they are rare |
 
 A dock message still takes along all that its receiver's machine lacks. Everything else goes with the pulse, ten times a second,

@@ -1,9 +1,13 @@
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from skerry.harness.machines import Machines
 from skerry.harness.shares import Shares
 from skerry.history import events
+from skerry.hub.ports import Label
+from skerry.world.facts import Admitted
 from skerry.world.load import Load
 from tests.harness.corner import loopback_hosts, stage_in
 
@@ -28,3 +32,13 @@ def test_a_moment_out_of_contact_passes_on_submissions_but_not_readings(tmp_path
     stage.panel.origin[0] -= 60
     assert requests([0]) == [("read", task) for task in answered]
     assert own and answered
+
+
+def test_a_machine_that_catches_up_does_not_take_the_loads_parcels_for_an_outsiders(tmp_path: Path) -> None:
+    stage = stage_in(tmp_path, "[[burst]]\nat_s = 0\ntasks = 1")
+    load, published = Load(stage.cast), []
+    shares, (ours,) = Shares(stage, load, published.append), load.arrivals
+    for barcode in (ours.barcode, "another"):
+        task = replace(ours, barcode=barcode, nonce="0a1b2c3d").task
+        shares.learn(Admitted(1.0, Label(task, ours.induct, ours.eject)))
+    assert [event.task for event in published] == [task, task]

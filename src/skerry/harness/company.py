@@ -22,7 +22,7 @@ from skerry.harness.gossip import Gossip
 from skerry.harness.panel import PAUSE_S
 from skerry.harness.stage import Stage
 from skerry.harness.strikes import own_serial
-from skerry.history.events import Event
+from skerry.history.events import Event, Submit
 from skerry.hub.errors import RunFailed
 from skerry.hub.names import NodeId
 from skerry.world.facts import Admitted, Diverted, Drop, Handover, Hit, Trip
@@ -92,6 +92,8 @@ class Company(Gossip):
                     self._urgent.add(home[station])
             case Handover() | Drop():
                 self._urgent.update((home[entry.robot], *self._backups))
+            case Submit():  # before its parcel is seen on a belt and taken for an outside client's
+                self._urgent.update(self._machines.peers)
             case Admitted() | Diverted() | Event() | Synced():
                 self._urgent.update(self._backups)
             case _:

@@ -55,6 +55,7 @@ class Shares:
         self._publish = publish
         self._now = stage.panel.true_clock()
         self._coming = deque(load.arrivals)
+        self._load = {arrival.task: arrival for arrival in load.arrivals}
         self._standings: dict[str, _Standing] = {}
         self._open: set[str] = set()
         self._present: Sequence[int] = ()
@@ -110,7 +111,9 @@ class Shares:
 
     def _admitted(self, arrival: Arrival) -> None:
         """A parcel that we did not submit is an outside client's. It is followed like any other."""
-        ours = self._standings.get(replace(arrival, nonce="").task)
+        name = replace(arrival, nonce="").task
+        # A machine that catches up hears of the load's parcels before it has dealt them.
+        ours = self._enter(self._load[name]) if name in self._load else self._standings.get(name)
         standing = ours or self._enter(arrival)
         is_news, standing.saved = not standing.saved, True
         self._review(standing)
