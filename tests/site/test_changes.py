@@ -2,7 +2,10 @@
 
 import shutil
 import signal
+import socket
+from contextlib import suppress
 
+import httpx
 import pytest
 
 from tests.site.bench import bench, eventually, own_address, skerry
@@ -185,3 +188,24 @@ def test_no_node_is_removed_while_a_parcel_depends_on_it_unless_by_force(tmp_pat
             return site.ask("GET", "/v1/tasks/WAITING?induct=induct-2").json().get("reason")
 
         assert eventually(outcome) == "induct_retired"
+
+
+def test_requests_that_a_new_plan_cuts_off_lose_their_connections_and_leave_no_traceback(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        site.start("induct-0", "eject-0")
+        site.await_ready()
+        plan(site, "close", "--aisle", 3, 1, 5, 1)
+        address = httpx.URL(site.urls["induct-0"])
+        with (
+            socket.create_connection((address.host, address.port), timeout=90) as slow,
+            site.http.stream("GET", site.urls["induct-0"] + "/v1/outcomes") as stream,
+        ):
+            head = ["POST /v1/tasks HTTP/1.1", "Host: a", f"Authorization: Bearer {site.token}"]
+            slow.sendall("\r\n".join([*head, "Content-Length: 9", "", ""]).encode())
+            plan(site, "apply", "--yes")
+            with pytest.raises(httpx.TransportError):
+                stream.read()
+            with suppress(ConnectionResetError):
+                assert slow.recv(100) == b""
+        site.await_ready()
+        assert "Traceback" not in site.log("induct-0") and '"error"' not in site.log("induct-0")

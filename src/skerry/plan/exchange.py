@@ -23,8 +23,11 @@ from dataclasses import dataclass
 from math import inf, log
 from random import Random
 
+import numpy as np
+from numpy.typing import NDArray
+
 from skerry.hub.errors import BadInput
-from skerry.hub.floor import Cell, Floor
+from skerry.hub.floor import Cell
 from skerry.hub.names import NOBODY, NodeId, name_of
 from skerry.hub.ports import Datagram, Radio, Recorder
 from skerry.plan.change import check_succession
@@ -58,7 +61,7 @@ class PlanChanged(Exception):
 @dataclass(frozen=True, slots=True)
 class _Fetched:
     signed: SignedPlan
-    floor: Floor
+    reachable: NDArray[np.bool_]
 
 
 class PlanExchange:
@@ -118,7 +121,7 @@ class PlanExchange:
             else:
                 others.append(frame)
         # A robot in an aisle that the new plan closes has to find its way out by the old one.
-        if self._fetched and cell is not None and self._fetched.floor.reachable[cell]:
+        if self._fetched and cell is not None and self._fetched.reachable[cell]:
             self._recorder.count("plan_heard")
             raise PlanChanged(self._fetched.signed)
         if now >= self._stamp_at and not self._fetched:
@@ -146,7 +149,7 @@ class PlanExchange:
                 if self._next_piece == 0:
                     self._broadcast_at, self._quiet_until = inf, now + _ROUND_S
             case Piece() if isinstance(signed := self._add(message), SignedPlan):
-                self._fetched = _Fetched(signed, signed.plan.floor())
+                self._fetched = _Fetched(signed, signed.plan.reachable())
 
     def _broadcast(self, radio: Radio, now: float) -> None:
         if self._next_piece == 0:

@@ -117,6 +117,12 @@ class SitePlan(Struct, frozen=True, kw_only=True):
         """Each induct station's, as written, since a name may resolve differently on two nodes."""
         return {node: member.wire.partition(":")[0] for node, member in self.existing(Kind.INDUCT).items()}
 
+    def reachable(self) -> NDArray[np.bool_]:
+        """As `Floor.reachable`, without the cost of every station's distances."""
+        induct = next(iter(self.existing(Kind.INDUCT).values()))
+        assert induct.cell is not None
+        return Floor(self.layout.free_cells(), [induct.cell], []).reachable
+
     def floor(self) -> Floor:
         stations = {node: member.cell for node, member in self.nodes.items() if member.cell is not None}
         return Floor(

@@ -64,7 +64,11 @@ async def serve(app: ASGIApp, api: Api, plugged: Callable[[], bool]) -> None:
                 await asyncio.sleep(0)  # Uvicorn then knows that the client has gone, and writes nothing
             await send(message)
 
-        await app(scope, receive, send_if_plugged)
+        try:
+            await app(scope, receive, send_if_plugged)
+        except asyncio.CancelledError:  # the incarnation is ending, and Uvicorn would answer 500
+            drop_connections()
+            await asyncio.sleep(0)
 
     config = uvicorn.Config(
         app_on_cable,
