@@ -58,7 +58,6 @@ class Received(NamedTuple, Generic[M]):
 
 class _Sent(NamedTuple):
     to: NodeId
-    ticket: int
     body: bytes
     at: float
 
@@ -66,6 +65,7 @@ class _Sent(NamedTuple):
 @dataclass(slots=True)
 class _Peer:
     theirs: int = _NO_TICKET  # what we show when we send
+    theirs_since: int = 0  # the messages after this counter have shown it
     ours: int = _NO_TICKET  # what we accept
     offer: int = _NO_TICKET  # replaces `ours` when it is first shown
     life: int = 0
@@ -179,14 +179,14 @@ class Channel(Generic[M]):
         )
 
     def _meet_challenge(self, sender: NodeId, life: int, offer: int, counter: int) -> Received[M] | None:
-        sent = self._sent.get(counter)
-        if life != self.life or sent is None or sent.to != sender:
-            return self._drop("stale")
-        del self._sent[counter]
-        peer = self._peer(sender)
+        peer, sent = self._peer(sender), self._sent.get(counter)
         # A straggler from before the last change of ticket must not cause another, or they never end.
-        if sent.ticket == peer.theirs:
-            peer.theirs = offer
+        is_news = life == self.life and peer.theirs_since < counter <= self._counter
+        if is_news:  # also if the message has been forgotten, or a busy node could never reach a slow one
+            peer.theirs, peer.theirs_since = offer, self._counter
+        if life != self.life or sent is None or sent.to != sender:
+            return None if is_news else self._drop("stale")
+        del self._sent[counter]
         if self.now < sent.at + _REPEAT_S:
             self._transmit(sender, sent.body, sent.at)
         return None
@@ -194,7 +194,7 @@ class Channel(Generic[M]):
     def _transmit(self, to: NodeId, body: bytes, at: float) -> None:
         self._counter += 1
         ticket = self._peer(to).theirs
-        self._sent[self._counter] = _Sent(to, ticket, body, at)
+        self._sent[self._counter] = _Sent(to, body, at)
         self._sent.pop(self._counter - min(self._room, _WINDOW), None)
         self._emit(to, _HEADER.pack(self._me, to, FORMAT, _MESSAGE, self.life, ticket, self._counter) + body)
 

@@ -163,3 +163,13 @@ def test_a_message_in_another_format_is_dropped_and_named_once(monkeypatch: pyte
     for packet in packets:
         b.hear(packet)
     assert (b.heard, b.counts["wire_other_format"], b.event.call_count) == (["one"], 2, 1)
+
+
+def test_a_busy_node_gets_a_ticket_from_a_slow_one() -> None:
+    """It used to heed a challenge only for one of its last few messages."""
+    busy, slow = End(1), End(2)
+    slow.hear(busy.packet(slow, "one"))
+    for _ in range(100):
+        busy.packet(End(3), "to another")
+    talk(busy, slow)
+    assert len(talk(busy, slow, "two")) == 1 and slow.heard == ["two"]

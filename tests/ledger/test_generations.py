@@ -415,3 +415,13 @@ def test_a_disk_in_another_format_is_refused_and_left_alone() -> None:
     with pytest.raises(BadInput, match="format 3"):
         hall.start(HOME)
     assert hall.fittings[HOME].table == table
+
+
+def test_stations_that_take_seconds_to_answer_still_recover() -> None:
+    """As on slow disks or a starved machine. With a fixed patience, every proposal was given up too soon."""
+    hall = Hall(6, robots=0)
+    hall.submit("p")
+    hall.fate = lambda point: 0.8
+    hall.restart(HOME, "empty")
+    hall.run(200, until=lambda: hall.get(HOME, "health").phase == "serving")
+    assert hall.get(HOME, "health").waiting == 1

@@ -5,7 +5,6 @@ from math import inf
 
 from skerry.hub.names import NOBODY, NodeId
 from skerry.ledger.context import Context
-from skerry.ledger.recovery import PATIENCE_S
 from skerry.ledger.storage import LedgerStorage
 from skerry.ledger.transfer import Snapshot, Transfer
 from skerry.wire.replication import (
@@ -20,6 +19,8 @@ from skerry.wire.replication import (
     ReplicaMessage,
     ReplicaStatus,
 )
+
+_PATIENCE_S = (1.0, 1.0, 2.0, 4.0, 8.0)  # by the number of promises that have come to nothing
 
 
 class Promiser:
@@ -38,7 +39,17 @@ class Promiser:
         self._proposer = NOBODY
         self._lent: Snapshot | None = None
         self._installing: tuple[Generation, Transfer] | None = None
+        self._fruitless = 0
         self.busy_until = -inf
+
+    @property
+    def patience_s(self) -> float:
+        """Either side gives a proposal up after hearing nothing of the other for this long. It grows while
+        proposals fail, or slow disks or a starved machine would make every one of them fail."""
+        return _PATIENCE_S[min(self._fruitless, len(_PATIENCE_S) - 1)]
+
+    def on_established(self) -> None:
+        self._fruitless = 0
 
     def tell(self, node: NodeId, *, refused: Ballot = NO_BALLOT) -> None:
         """Sends the latest generation to a replica that is behind."""
@@ -55,11 +66,12 @@ class Promiser:
         if prepare.incarnation == self._context.wire.life and ballot > promised and not prepare.confirming:
             self.finish()
             self._storage.promise(ballot)
+            self._fruitless += 1
             self._ballot, self._proposer = ballot, sender
         if not self._holds(ballot):
             self.tell(sender, refused=ballot)
             return False
-        self.busy_until = now + PATIENCE_S
+        self.busy_until = now + self.patience_s
         return True
 
     def promise(self, sender: NodeId, prepare: Prepare, *, recovered: bool) -> None:
@@ -76,13 +88,13 @@ class Promiser:
 
     def on_fetch(self, sender: NodeId, fetch: Fetch, now: float) -> None:
         if self._holds(fetch.ballot):
-            self.busy_until = now + PATIENCE_S
+            self.busy_until = now + self.patience_s
             for page in self.snapshot().answer(fetch):
                 self._send(sender, page)
 
     def on_install(self, sender: NodeId, generation: Generation, now: float) -> None:
         if self._holds(generation.ballot) and not self._installing:
-            self.busy_until = now + PATIENCE_S
+            self.busy_until = now + self.patience_s
             base = self.snapshot()
             self._installing = (
                 generation,
@@ -91,7 +103,7 @@ class Promiser:
 
     def on_page(self, page: Page, now: float) -> None:
         if self._installing and self._holds(page.ballot):
-            self.busy_until = now + PATIENCE_S
+            self.busy_until = now + self.patience_s
             self._installing[1].on_page(page)
 
     def step(self, now: float) -> float:

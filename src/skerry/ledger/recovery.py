@@ -38,9 +38,6 @@ from skerry.wire.replication import (
     ReplicaStatus,
 )
 
-PATIENCE_S = 1.0
-"""Either side of a change of generation gives it up after hearing nothing of the other for this long."""
-
 _STRAGGLER_S = 0.25  # a round that has its quorum waits this long for the others
 _FIRST_RETRY_S = 0.05
 _LAST_RETRY_S = 0.5
@@ -108,6 +105,8 @@ class Proposal:
             self._highest = max(self._highest, polled.promised)
         elif polled.refused == self.ballot != NO_BALLOT:
             self.phase = Phase.FAILED
+        elif polled.nonce == self._nonce + 1 and self.phase in (Phase.PREPARE, Phase.CONFIRM):
+            self.phase = Phase.FAILED  # a member without which there is no quorum is back: start again
 
     def on_greeting(self, station: NodeId) -> None:
         """A station that has just started need not wait for the next repeat of the poll."""
@@ -128,15 +127,15 @@ class Proposal:
             self._transfer.on_page(page)
             self._since = now
 
-    def step(self, now: float) -> float:
+    def step(self, now: float, patience_s: float) -> float:
         if self.phase is Phase.POLL:
             return self._poll(now)
-        if now >= self._since + PATIENCE_S:
+        if now >= self._since + patience_s:
             self.phase = Phase.FAILED
         if self.phase is Phase.FAILED:
             return inf
         wake = self._fetch(now) if self.phase is Phase.FETCH else self._gather_promises(now)
-        return min(wake, self._since + PATIENCE_S)
+        return min(wake, self._since + patience_s)
 
     def _enter(self, phase: Phase, now: float) -> None:
         self.phase, self._since = phase, now
@@ -167,14 +166,13 @@ class Proposal:
 
     def _gather_promises(self, now: float) -> float:
         context, generation, statuses = self._context, self._generation, self._statuses
-        if now >= self._retry_at:
+        retired, complete = context.retired, self._asked <= statuses.keys()
+        enough = can_recover(generation, statuses, retired) if generation else self._can_found(set(statuses))
+        if now >= self._retry_at and complete and not enough and generation:
+            missing = set(generation.members) - self._asked - retired
+            self._repeat(now, lambda node: Poll(self._owner, self._nonce + 1), missing)
+        elif now >= self._retry_at:
             self._repeat(now, self._prepare, self._asked - statuses.keys())
-        enough = (
-            can_recover(generation, statuses, context.retired)
-            if generation
-            else self._can_found(set(statuses))
-        )
-        complete = self._asked <= statuses.keys()
         if not self._may_proceed(now, enough=enough and context.me in statuses, complete=complete):
             return min(self._retry_at, self._proceed_at)
         self._asked = set(statuses)

@@ -19,7 +19,7 @@ from skerry.ledger.commits import Commits
 from skerry.ledger.context import Context
 from skerry.ledger.promiser import Promiser
 from skerry.ledger.quorum import can_commit
-from skerry.ledger.recovery import PATIENCE_S, NewGeneration, Phase, Proposal, marked_damaged
+from skerry.ledger.recovery import NewGeneration, Phase, Proposal, marked_damaged
 from skerry.ledger.replication import Replication
 from skerry.ledger.storage import LedgerStorage
 from skerry.ledger.task_index import TaskIndex
@@ -215,7 +215,7 @@ class Replica:
             case Fetch(initial=False):
                 self._promiser.on_fetch(sender, message, now)
             case Fetch() if self._offer and self._offer.formed.generation.ballot == message.ballot:
-                self._offer.until = now + PATIENCE_S
+                self._offer.until = now + self._promiser.patience_s
                 for page in self._offer.formed.initial.answer(message):
                     self._send(sender, page)
             case Page(initial=True):
@@ -314,7 +314,7 @@ class Replica:
     def _step_change(self, now: float) -> float:
         change = self._change
         assert change is not None
-        wake = change.step(now)
+        wake = change.step(now, self._promiser.patience_s)
         if formed := change.result:
             self._change = None
             self._context.setting.recorder.count("generation_formed")
@@ -322,10 +322,12 @@ class Replica:
                 self._context.setting.recorder.count("ledger_moved")
             self._propose_at = now if self._context.me == formed.generation.replicas[0] else now + _REST_S
             self._install(formed.generation, formed.initial)
-            self._offer = _Offer(formed, now + PATIENCE_S, now)
+            self._offer = _Offer(formed, now + self._promiser.patience_s, now)
             return now
         if change.phase is Phase.FAILED:
             self._change = None
+            if change.ballot == self._storage.metadata.promised:
+                self._promiser.finish()
             rest_s = _REST_S if self._replication else _RETRY_S
             self._propose_at = now + rest_s * self._context.setting.random.uniform(0.25, 1)
             return self._propose_at
@@ -370,6 +372,7 @@ class Replica:
     def _on_established(self, generation: Generation) -> None:
         context = self._context
         self._established, self.recovered = generation.ballot, True
+        self._promiser.on_established()
         if context.me == generation.replicas[0] or self._offer:
             groups = [list(map(name_of, group)) for group in generation.groups]
             context.setting.recorder.event("replicas", induct=name_of(self.owner), groups=groups)
