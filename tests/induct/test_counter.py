@@ -15,6 +15,7 @@ from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, UNIX_S, H
 def test_a_repeat_is_200_and_other_contents_are_409() -> None:
     hall = Hall(robots=0)
     assert [hall.submit("p"), hall.submit("p"), hall.submit("p", OTHER_EJECT)] == [201, 200, 409]
+    assert hall.submit("p", Kind.EJECT + 99) is Verdict.INVALID  # bad input, whatever has been saved
 
 
 @pytest.mark.parametrize(

@@ -173,6 +173,8 @@ class Intake:
             return None
         same = row.terms == Terms(order.eject, order.cutoff, order.priority)
         if not same and not (row.adopted and row.terms.eject == order.eject):
+            if not self._floor.knows(order.eject):
+                return Answer(Verdict.INVALID, detail=_fault_in_eject(order.eject, self._floor) or "")
             detail = "this id was saved with other contents; a parcel that comes again needs a higher attempt"
             return Answer(Verdict.CONFLICT, self._status(task), detail)
         first = self._untold.pop(task, None) is not None
