@@ -11,7 +11,6 @@ no exception on learning that a socket is empty.
 import socket
 import struct
 from collections.abc import Sequence
-from contextlib import suppress
 
 import msgspec
 
@@ -77,8 +76,10 @@ class EmulatedRadio(_Receiver):
     def send(self, frame: bytes, urgent: bool = True) -> None:
         if len(frame) > self.mtu:
             raise ValueError(f"a frame of {len(frame)} bytes, on a radio whose MTU is {self.mtu}")
-        with suppress(OSError):
+        try:
             self._out.send(SENT.pack(self._place, len(frame), urgent, self._clock()) + frame)
+        except OSError:
+            return  # a loss like any other
 
     def drain_background(self) -> Sequence[bytes]:
         return self._background.drain_if_sent()
