@@ -1,5 +1,7 @@
 # The link emulator: a mast, shards, and plain Python
 
+*This is the first emulator. [28](28-a-cheaper-emulator.md) says what replaced it.*
+
 **The problem.** Hallbrook's peak was expected to need 70,000 deliveries a second, and ten times that in a
 burst, within about one core and 10 ms of lag. An earlier spike had spent 2.4 cores on eight relay shards.
 

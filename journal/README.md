@@ -29,6 +29,9 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [23](23-fuzzer.md) The fuzzer, and what it found.
 - [24](24-bodies.md) Bodies and batteries in a world that still doesn't tick.
 - [25](25-a-line-that-nobody-sees.md) Berths with a swap time: a line that nobody sees.
+- [27](27-shared-air.md) Shared air: one model for both drivers, checked against ns-3.
+- [28](28-a-cheaper-emulator.md) A cheaper link emulator, and what a wake-up costs.
+- [29](29-background-frames.md) Frames that wake nobody, and the gap between wake-ups.
 
 **The checker**
 - [30](30-history.md) Recording a run.
@@ -46,6 +49,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [44](44-spreading-a-plan.md) How a plan reaches 600 robots.
 - [45](45-a-second-copy.md) A second live copy of a node.
 - [46](46-the-fuzzers-operator.md) The fuzzer plays an operator, and a test plays a day.
+- [47](47-vehicle-battery.md) A real vehicle's battery.
 
 **Real processes**
 - [50](50-emulator.md) The link emulator: a mast, shards, and plain Python.

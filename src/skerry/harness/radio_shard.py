@@ -9,7 +9,7 @@ Each delivery then waits twice:
 2. In its receiver's queue, until that queue is *released* as one datagram. An urgent frame is released at
    once, unless the receiver was woken less than `RADIO_GAP_S` ago: a node would not look at it before then
    anyway. Background frames go along with urgent ones, or on their own after `BACKGROUND_HOLD_S`. So no frame
-   comes early, and a radio is sent at most 125 datagrams a second however much it hears.
+   comes early, and the number of datagrams is bounded however much a radio hears.
 
 On shared air the wheel would do harm: it wakes nodes together, so their answers would collide more often than
 they should. So each sender's frames contend for the air a random part of a slot late, and that *phase* is
