@@ -95,7 +95,7 @@ class Auctioneer:
         setting = self._setting
         self._admission = Admission(self._config.bidding, setting.equipment.berths)
         self._table = ClaimTable(setting.floor, setting.recorder.view)
-        self._adverts = Adverts(setting.floor, setting.random)
+        self._adverts = Adverts(setting.floor, setting.random, self._config.rebalancing.carrying)
         self._gossip = Gossip(setting, self._radio, self._config.gossip, self._table, self._adverts)
         self._demand = DemandAdvertiser(setting, self._adverts, self._gossip, self._config.rebalancing)
         self._gossip.neighbours.move_to(setting.floor, setting.floor.cell_of(setting.me))

@@ -90,7 +90,12 @@ class Planner:
         elif self.charger is None:
             bid_s = self._bundle.revise(trips, self._is_barred, logical_now_s, halted=outlook.halted)
             if claims := self._bundle.claims():
-                self._target = claims[0].induct
+                self._target = fetching = claims[0].induct
+                if looking and self._adverts.is_out_of_touch(fetching, logical_now_s - self._config.unpin_s):
+                    # The parcel has probably left, so the claim must not keep the robot from a better call.
+                    self._rebalance(trips, logical_now_s, looking=True)
+                    if self._target != fetching:
+                        self._bundle.withdraw_all(logical_now_s)
             else:
                 self._rebalance(trips, logical_now_s, looking=looking)
         elif not outlook.halted:
@@ -125,7 +130,7 @@ class Planner:
         self._look_s = logical_now_s + gap_s * (0.5 + setting.random.random())
         self._adverts.move_near(nearest(setting.floor, outlook.cell, config.reach), logical_now_s)
         first = next(iter(self._bundle.claims()), None)
-        if first is None or trips.cost_s(first.induct) > self._approach_s:
+        if config.search and (first is None or trips.cost_s(first.induct) > self._approach_s):
             waited_s = logical_now_s - first.rank / TENTHS if first else 0.0
             self._sought = self._reachability.search(self._sought, trips, waited_s, logical_now_s)
 

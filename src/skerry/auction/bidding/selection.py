@@ -118,7 +118,8 @@ class Selection:
             if claim.robot == self._me or (claim.robot == NOBODY and mine is None):
                 return None
             if claim.robot == NOBODY or claim.remaining_s(self._now_s) > cost_s + _APPROACH_MARGIN_S:
-                return Choice(claim, self._now_s) if self._now_s >= self.tradable_from_s(claim) else None
+                due_s = self.tradable_from_s(claim)
+                return Choice(claim, due_s) if due_s < inf else None
         return None
 
     def _in_turn(

@@ -36,13 +36,14 @@ UNHEARD_PERIODS = 3
 
 _HEAD = struct.Struct(">HI")  # the source, and the stamp in tenths of a second of logical time
 _INTENT = struct.Struct(">HIHhB")
-_DEMAND = struct.Struct(">HIBbB")
+_DEMAND = struct.Struct(">HIBbBbb")
 _UNUSABLE = struct.Struct(">HI?")
 _TENTHS = 10
 _ETA_STEPS = 4
 _HALTED, _RECHARGING = 1, 2
 _LEAST_RATE = 0.001
 _RATE_STEP = 1.03
+_LOG_STEPS = 24
 
 _RENEWED_WITHIN_S = RENEW_S + 2.5
 _INTENT_LASTS_S = 60.0
@@ -52,7 +53,6 @@ _TAKEN_CHARGER_LASTS_S = 600.0
 _SITE_WIDE_S = 20.0
 _SITE_WIDE_ADVERTS_A_SECOND = 2.0
 _PARTITION_STATIONS = 12
-_MOST_CARRYING = 0.5
 _FIRST_INDUCT = int(Kind.INDUCT)
 
 
@@ -80,11 +80,14 @@ class StationDemand(NamedTuple):
     rate: float  # parcels a second
     surplus: int
     waited_s: float = 0.0  # by the oldest parcel
+    scarcity: float = 0.0  # a slow average of the logarithm of one more robot's value
+    log_weight: float = 0.0  # of its values: it follows from how that compares with other stations'
 
     def pack(self) -> bytes:
         rate = min(255, round(math.log(max(1.0, self.rate / _LEAST_RATE), _RATE_STEP)))
         surplus, waited_s = max(-127, min(127, self.surplus)), max(0, min(255, round(self.waited_s)))
-        return _DEMAND.pack(self.induct, round(self.stamp_s * _TENTHS), rate, surplus, waited_s)
+        logs = (max(-127, min(127, round(log * _LOG_STEPS))) for log in (self.scarcity, self.log_weight))
+        return _DEMAND.pack(self.induct, round(self.stamp_s * _TENTHS), rate, surplus, waited_s, *logs)
 
 
 class Unusable(NamedTuple):
@@ -99,7 +102,7 @@ class Unusable(NamedTuple):
 
 
 class Adverts:
-    def __init__(self, floor: Floor, random: Random) -> None:
+    def __init__(self, floor: Floor, random: Random, most_carrying: float = 0.5) -> None:
         self.current: set[bytes] = set()
         self.demands: dict[NodeId, StationDemand] = {}
         """Never forgotten, since an old rate is better than none."""
@@ -110,6 +113,7 @@ class Adverts:
         """One of a station's adverts in each period of this length goes to the whole site."""
         self._inducts = floor.induct_ids
         self._random = random
+        self._most_carrying = most_carrying
         self._chargers = chargers_of(floor)
         self._station_of = self._chargers.station_of
         self._packed: dict[int, bytes] = {}
@@ -125,7 +129,7 @@ class Adverts:
 
     def line(self, induct: NodeId, logical_now_s: float) -> list[tuple[float, NodeId]]:
         """The robots that are bound for a dock or known to be at it, in order, each after its time to go."""
-        renewed_s = logical_now_s - _RENEWED_WITHIN_S
+        renewed_s = logical_now_s - 2 * RENEW_S
         return sorted(
             (remaining_s, intent.robot)
             for intent in self.inbound(induct).values()
@@ -140,6 +144,10 @@ class Adverts:
         """When there was last any word of a station; 0 if never."""
         demand = self.demands.get(induct)
         return max(demand.stamp_s if demand else 0.0, self.unusable.get(induct, 0.0))
+
+    def is_out_of_touch(self, induct: NodeId, since_s: float) -> bool:
+        """Whether a station that is near enough for all its adverts to come here has not been heard."""
+        return induct in self._near and self.heard_s(induct) < since_s
 
     def unheard_since(self, since_s: float) -> list[NodeId]:
         heard = {demand.induct for demand in self.demands.values() if demand.stamp_s > since_s}
@@ -162,7 +170,7 @@ class Adverts:
         self._nearest, self._near = inducts, frozenset(inducts)
         nearest = inducts[:_PARTITION_STATIONS]
         unheard = sum(self.heard_s(induct) < logical_now_s - _RENEWED_WITHIN_S for induct in nearest)
-        self._carrying = min(_MOST_CARRYING, 2 * unheard / max(1, len(nearest)))
+        self._carrying = min(self._most_carrying, 2 * unheard / max(1, len(nearest)))
 
     def merge(self, packed: bytes, logical_now_s: float) -> bool:
         """Takes any bytes. Says whether they are news that this node should pass on."""
@@ -171,8 +179,8 @@ class Adverts:
         if packed <= self._packed.get(source, b""):
             return False
         size = len(packed)
-        if size == _INTENT.size and source < _FIRST_INDUCT:
-            return self._merge_intent(packed, logical_now_s)
+        if source < _FIRST_INDUCT:
+            return size == _INTENT.size and self._merge_intent(packed, logical_now_s)
         if source not in self._station_of:
             return False
         if size == _DEMAND.size and source < FIRST_CHARGER:
@@ -246,13 +254,19 @@ class Adverts:
         return intent.target >= FIRST_CHARGER or intent.remaining_s(logical_now_s) > 0
 
     def _merge_demand(self, packed: bytes, logical_now_s: float) -> bool:
-        induct, stamp, rate, surplus, waited_s = _DEMAND.unpack(packed)
+        induct, stamp, rate, surplus, waited_s, scarcity, log_weight = _DEMAND.unpack(packed)
         stamp_s, heard_s = stamp / _TENTHS, self.heard_s(induct)
         if stamp_s > logical_now_s + 1 or stamp_s <= heard_s > 0:
             return False
         self._hold(induct, packed)
         self.demands[induct] = StationDemand(
-            induct, stamp_s, _LEAST_RATE * _RATE_STEP**rate, surplus, waited_s
+            induct,
+            stamp_s,
+            _LEAST_RATE * _RATE_STEP**rate,
+            surplus,
+            waited_s,
+            scarcity / _LOG_STEPS,
+            log_weight / _LOG_STEPS,
         )
         revived = self.unusable.pop(induct, None) is not None
         # Each station's periods begin at another time, so that they don't all go site-wide at once.

@@ -29,6 +29,14 @@ class RebalancingConfig:
     empty_travel_cost: float = 0.004
     """What a second of empty driving costs."""
 
+    # A station's weight.
+    scarcity_gain: float = 1.5
+    """A station's values are weighted by its usual need over the other stations', to this power."""
+    scarcity_memory_s: float = 100.0
+    scarcity_ahead_s: float = 8.0
+    scarcity_floor: float = 0.3
+    """Its need is the value of a robot this far ahead, plus this."""
+
     # Choosing.
     commit_s: float = 120.0
     """A loaded robot chooses its next target once it will be free within this time."""
@@ -45,6 +53,9 @@ class RebalancingConfig:
     inertia_share: float = 0.12
     inertia: float = 0.15
     """In a crowd, a gain of this share of the value in hand, plus this, is taken at every other look."""
+    search: bool = True
+    carrying: float = 0.5
+    unpin_s: float = 5.0
     reach: int = 40
     """A node passes on adverts about this many of the nearest stations."""
 
@@ -55,6 +66,8 @@ class RebalancingConfig:
     """The price grows by a factor of e to this power from a full battery to an empty one."""
     dwell_s: float = 6.0
     """A charger is weighed against the dock as a stay of this much longer."""
+    reserve_s: float = 5.0
+    """Others count on a robot to leave its charger this soon."""
     first_stay_s: float = 5.0
     """A free charger is worth this much more, since a stay that has begun can be prolonged."""
     charger_hysteresis_s: float = 1.1

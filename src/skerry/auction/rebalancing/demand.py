@@ -15,12 +15,11 @@ import numpy as np
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import RENEW_S, Adverts, StationDemand
 from skerry.auction.rebalancing.config import RebalancingConfig
+from skerry.auction.rebalancing.supply import USUAL_RATE, SupplyView
+from skerry.auction.rebalancing.value import table_for
 from skerry.auction.trips import nearest
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Setting
-
-USUAL_RATE = 0.05
-"""Parcels a second, for a station of which nothing is known."""
 
 _RATES = np.geomspace(0.0025, 0.5, 24)
 _LOG_RATES = np.log(_RATES)
@@ -32,6 +31,9 @@ _COUNT_EVERY_S = 0.5
 _WAITING_RENEW_S = 3.0
 """Robots bid for a station's older parcels only while they hear it, so with parcels it speaks more often."""
 _LONGEST_GAP_S = 60.0
+_MOST_LOG_WEIGHT = 3.0
+_NOMINAL_SPEED_M_S = 1.5
+"""Only for the few seconds from a charger to the dock."""
 
 
 class RateEstimator:
@@ -60,6 +62,9 @@ class DemandAdvertiser:
         self._publisher = publisher
         self._near = nearest(setting.floor, setting.floor.cell_of(setting.me), config.reach)
         self._estimator = RateEstimator(config.steady_s)
+        self._config = config
+        self._view = SupplyView(setting, adverts, config)
+        self._table = table_for(config)
         self._arrivals = 0
         self._last: StationDemand | None = None
         self._count_s = 0.0
@@ -70,7 +75,7 @@ class DemandAdvertiser:
         self._arrivals += 1
 
     def on_served(self, robot: NodeId, logical_now_s: float) -> None:
-        self._served_s = {r: at_s for r, at_s in self._served_s.items() if at_s > logical_now_s - 2 * RENEW_S}
+        self._served_s = {r: at_s for r, at_s in self._served_s.items() if at_s > logical_now_s - 3 * RENEW_S}
         self._served_s[robot] = logical_now_s
 
     def line(self, logical_now_s: float) -> list[tuple[float, NodeId]]:
@@ -99,10 +104,26 @@ class DemandAdvertiser:
             inbound = adverts.inbound(self._me).values()
             if surplus == last.surplus + sum(last.stamp_s < i.arrival_s <= logical_now_s for i in inbound):
                 return False
-        heard = [adverts.demands[induct].rate for induct in self._near if induct in adverts.demands]
-        rate = self._estimator.update(self._arrivals, max(0.0, elapsed_s), fmean([USUAL_RATE, *heard]))
-        stamp_s = adverts.next_stamp_s(self._me, logical_now_s)
-        self._arrivals, self._last = 0, StationDemand(self._me, stamp_s, rate, surplus, waited_s)
+        self._last = self._demand(surplus, waited_s, max(0.0, elapsed_s), logical_now_s)
+        self._arrivals = 0
         adverts.move_near(self._near, logical_now_s)
         self._publisher.advertise(self._last.pack(), logical_now_s)
         return True
+
+    def _demand(self, surplus: int, waited_s: float, elapsed_s: float, logical_now_s: float) -> StationDemand:
+        adverts, config = self._adverts, self._config
+        others = [adverts.demands[induct] for induct in self._near[1:] if induct in adverts.demands]
+        rate = self._estimator.update(
+            self._arrivals, elapsed_s, fmean([USUAL_RATE, *(o.rate for o in others)])
+        )
+        demand = StationDemand(
+            self._me, adverts.next_stamp_s(self._me, logical_now_s), rate, surplus, waited_s
+        )
+
+        supply, _ = self._view.supply(demand, _NOMINAL_SPEED_M_S, logical_now_s)
+        need = math.log(self._table.value(supply, config.scarcity_ahead_s) + config.scarcity_floor)
+        scarcity = self._last.scarcity if self._last else fmean([o.scarcity for o in others] or [0.0])
+        scarcity += (need - scarcity) * (1 - math.exp(-elapsed_s / config.scarcity_memory_s))
+        log_weight = config.scarcity_gain * (scarcity - fmean([scarcity, *(o.scarcity for o in others)]))
+        log_weight = max(-_MOST_LOG_WEIGHT, min(_MOST_LOG_WEIGHT, log_weight))
+        return demand._replace(scarcity=scarcity, log_weight=log_weight)

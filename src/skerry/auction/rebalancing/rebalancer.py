@@ -4,8 +4,9 @@ A dock is worth the waiting that the robot would save there, less the cost of th
 the same for its station, as if the robot came on after a short stay, plus the charge gained in that stay. So
 a robot stays on its charger for as long as its station is unlikely to be short in the next few seconds.
 
-A station is valued as of its last advert, however old: the robots that stood there then, those that were
-still to come, and the parcels that may have come since.
+The discount in a value favours stations that are near where robots become free, and left alone it would keep the
+others short for ever. So each station advertises its *scarcity*, a slow average of how much it has needed one
+more robot, and its values are weighted by that.
 
 News takes a second or two to spread, and in that time dozens of robots could answer one shortage. So a robot
 looks at only a few stations, needs a margin to change, and in a crowd takes a small gain only now and then.
@@ -15,19 +16,18 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple
 
-from skerry.auction.rebalancing.adverts import Adverts, StationDemand, Target
+from skerry.auction.rebalancing.adverts import Adverts, Target
 from skerry.auction.rebalancing.chargers import chargers_of
 from skerry.auction.rebalancing.charging import Charging
 from skerry.auction.rebalancing.config import RebalancingConfig
-from skerry.auction.rebalancing.demand import USUAL_RATE
-from skerry.auction.rebalancing.value import Supply, table_for
+from skerry.auction.rebalancing.supply import SupplyView
+from skerry.auction.rebalancing.value import table_for
 from skerry.auction.trips import Trips, nearest
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Setting
 
 _CROWD = 10.0
 """So many robots bound for each of the nearest stations make a crowd."""
-_OLDEST_S = 100.0
 _MOST_FORGIVEN_S = 10.0
 
 
@@ -41,13 +41,12 @@ class Rebalancer:
         self, setting: Setting, adverts: Adverts, charging: Charging, config: RebalancingConfig
     ) -> None:
         self._setting = setting
-        self._adverts = adverts
         self._charging = charging
         self._config = config
         self._table = table_for(config)
         self._chargers = chargers_of(setting.floor)
         self._beside = self._chargers.beside if setting.equipment.battery else {}
-        self._returns_s: dict[Target, float] = {}
+        self._view = SupplyView(setting, adverts, config)
 
     def choose(
         self,
@@ -87,9 +86,11 @@ class Rebalancer:
     ) -> tuple[list[_Option], int]:
         """A station's dock and its free chargers; and how many other robots are bound for them."""
         config, charging, value = self._config, self._charging, self._table.value
-        supply, lag_s = self._supply(induct, trips, logical_now_s)
+        demand = self._view.demand(induct)
+        supply, lag_s = self._view.supply(demand, trips.speed_m_s, logical_now_s)
         # Time that has passed is not discounted in full, or a station out of earshot would be neglected.
         scale = math.exp(min(config.forgiven_share * lag_s, _MOST_FORGIVEN_S) / config.horizon_s)
+        scale *= math.exp(demand.log_weight)
         if self._chargers.station_of.get(target) == induct:
             scale *= 1 + (config.loaded_hysteresis if trips.free_in_s else config.switch_hysteresis)
         travel_cost = config.empty_travel_cost
@@ -98,7 +99,7 @@ class Rebalancer:
         options = [_Option(net, induct)]
         for charger in self._beside.get(induct, ()):
             if charging.may_top_up_at(charger, logical_now_s, chosen=charger == target):
-                drive_s, return_s = charging.drive_s(charger), self._return_s(charger, trips)
+                drive_s, return_s = charging.drive_s(charger), self._view.return_s(charger, trips.speed_m_s)
                 start_s = trips.free_in_s + drive_s + charging.plug_s(charger, logical_now_s)
                 net = scale * value(supply, lag_s + start_s + config.dwell_s + return_s)
                 stay_s = config.dwell_s + (0.0 if charger == charging.held else config.first_stay_s)
@@ -108,32 +109,3 @@ class Rebalancer:
             bonus = config.charger_hysteresis_s * charging.price()
             options = [_Option(net + bonus * (option == target), option) for net, option in options]
         return options, len(supply.arrivals_s)
-
-    def _supply(self, induct: NodeId, trips: Trips, logical_now_s: float) -> tuple[Supply, float]:
-        """The station without this robot, and how long ago its surplus is taken to have held."""
-        adverts, me, config = self._adverts, self._setting.me, self._config
-        demand = adverts.demands.get(induct) or StationDemand(induct, 0.0, USUAL_RATE, 0)
-        lag_s = min(_OLDEST_S, config.unheard_share * max(0.0, logical_now_s - demand.stamp_s))
-        surplus, counted_s, origin_s = demand.surplus, demand.stamp_s, logical_now_s - lag_s
-        arrivals_s = []
-        for robot, stamp_s, _, arrival_s, halted, _ in adverts.inbound(induct).values():
-            if halted:
-                arrival_s += logical_now_s - stamp_s if arrival_s > stamp_s else -math.inf
-            if robot == me:
-                surplus -= arrival_s <= counted_s
-            elif arrival_s > counted_s:
-                arrivals_s.append(arrival_s - origin_s)
-        for charger in self._beside.get(induct, ()):
-            for other in adverts.inbound(charger).values():
-                if other.robot != me and not other.recharging:
-                    there_s = max(0.0, other.remaining_s(logical_now_s))
-                    arrivals_s.append(lag_s + there_s + config.dwell_s + self._return_s(charger, trips))
-        arrivals_s.sort()
-        return Supply(demand.rate, surplus, demand.waited_s, arrivals_s), lag_s
-
-    def _return_s(self, charger: Target, trips: Trips) -> float:
-        """From a charger to its station."""
-        if charger not in self._returns_s:
-            cell, induct = self._chargers.cells[charger], self._chargers.station_of[charger]
-            self._returns_s[charger] = self._setting.travel.induct_s(cell, induct, trips.speed_m_s)
-        return self._returns_s[charger]
