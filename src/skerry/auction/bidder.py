@@ -30,6 +30,7 @@ class AuctionBidder:
         self._radio = radio
         self._config = config
         self._outlook: Outlook | None = None
+        self._outlook_at = 0.0
         self._started = inf
         self._start()
 
@@ -71,7 +72,7 @@ class AuctionBidder:
             return  # it can fetch nothing anyway, and only a pickup may stir a fleet that stands still
         elif (outlook.available, outlook.docking) != (before.available, before.docking):
             self._review_s = 0.0
-        self._outlook = outlook
+        self._outlook, self._outlook_at = outlook, now
 
     def report(self, packed: bytes, now: float) -> None:
         self._gossip.reports.add(packed, self._gossip.clock.at(now))
@@ -95,7 +96,7 @@ class AuctionBidder:
             self._bid_s = self._review_s = logical_now_s + _LISTEN_S / 4
             return
         self._gossip.neighbours.move_to(self._setting.floor, self._outlook.cell)
-        self._bid_s = self._planner.review(self._outlook, logical_now_s)
+        self._bid_s = self._planner.review(self._outlook, now - self._outlook_at, logical_now_s)
         self._review_s = logical_now_s + _REVIEW_S * (0.5 + self._setting.random.random())
         self.goal, self.charger = self._planner.goal, self._planner.charger
         self._renew(now, logical_now_s)

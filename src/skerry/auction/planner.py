@@ -26,6 +26,9 @@ from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Setting
 from skerry.hub.strategy import Outlook
 
+_LEAST_DRIVE_S = 0.1
+"""A time of 0 would say that the robot has arrived."""
+
 
 class Planner:
     def __init__(
@@ -61,7 +64,7 @@ class Planner:
     def listen(self, outlook: Outlook, logical_now_s: float) -> None:
         """Takes the place of `review` just after a start, when the robot knows only its own battery. It stays
         on its charger, and leaves a dock if it could not finish what it might be given there."""
-        self._reachability.listening_since_s = logical_now_s
+        self._adverts.listening_since_s = logical_now_s
         trips = self._follow(outlook)
         self._charging.observe(outlook, trips, logical_now_s)
         if (held := self._charging.held) is not None:
@@ -69,9 +72,14 @@ class Planner:
         elif self._charging.recharging:
             self._target = self._charging.soonest_charger(self._target, logical_now_s)
 
-    def review(self, outlook: Outlook, logical_now_s: float) -> float:
-        """Decides anew, and returns the time of a bid that is not due yet."""
+    def review(self, outlook: Outlook, age_s: float, logical_now_s: float) -> float:
+        """Decides anew, on an outlook of this age. Returns the time of a bid that is not due yet."""
         trips, charging = self._follow(outlook), self._charging
+        if outlook.drive and self.goal is not None and not outlook.free_in_s and not outlook.halted:
+            cell, drive_s = outlook.drive
+            if cell == self._setting.floor.cell_of(self.goal):
+                trips = trips.delayed(0.0)
+                trips.correct(self.goal, max(_LEAST_DRIVE_S, drive_s - age_s))
         charging.observe(outlook, trips, logical_now_s)
         looking = logical_now_s >= self._look_s and not outlook.halted
         if looking:

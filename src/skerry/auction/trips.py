@@ -26,6 +26,12 @@ class Trips:
     def cost_s(self, induct: NodeId) -> float:
         return self.free_in_s + self.drive_s(induct)
 
+    def correct(self, induct: NodeId, drive_s: float) -> None:
+        """Replaces the estimate of one drive, which is for a start from rest, by a better one."""
+        self.drive_s(induct)
+        self._drives_s = self._drives_s.copy()
+        self._drives_s[induct - _FIRST_INDUCT] = drive_s
+
     def delayed(self, free_in_s: float) -> "Trips":
         """The same drives, from another time."""
         trips = Trips(self._setting, self.cell, free_in_s, self.speed_m_s)

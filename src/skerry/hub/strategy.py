@@ -32,6 +32,7 @@ class Outlook(Struct, frozen=True):
     available: bool  # False while it is drained or flat, or waits at an eject station that doesn't answer
     charge: float = 1.0  # now, from 0 to 1
     docking: Docking = Docking.NONE
+    drive: tuple[Cell, float] | None = None  # the vehicle's goal and its own time to there, if it can tell
 
 
 class Party(Protocol):

@@ -308,5 +308,6 @@ class Robot:
             available,
             state.charge,
             state.docking,
+            None if state.goal is None or state.to_go_s is None else (state.goal, state.to_go_s),
         )
         self._bidder.on_outlook(outlook, now)

@@ -21,7 +21,7 @@ from skerry.auction.trips import Trips
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Setting
 
-_APPROACH_MARGIN_S = 1.0
+_APPROACH_MARGIN_S = 0.2
 _DEAREST_BACKOFF_COST_S = 300.0
 _RESTART_GRACE_S = 2.0
 """When a halt ends it ends for many, so a halted claim gets this long to say that it moves again."""
@@ -114,10 +114,16 @@ class Selection:
         """The dock goes to whoever comes first, so a robot about to arrive names the parcel it will get."""
         if mine and mine.induct != induct:
             return None
+        # The claimants' intents are more exact than their bids, and also order those that wait for a berth.
+        line = {robot: remaining_s for remaining_s, robot in self._adverts.line(induct, self._now_s)}
+        cost_s = line.get(self._me, cost_s)
         for claim in self._table.listings[induct].in_order():
             if claim.robot == self._me or (claim.robot == NOBODY and mine is None):
                 return None
-            if claim.robot == NOBODY or claim.remaining_s(self._now_s) > cost_s + _APPROACH_MARGIN_S:
+            if (
+                claim.robot == NOBODY
+                or line.get(claim.robot, claim.remaining_s(self._now_s)) > cost_s + _APPROACH_MARGIN_S
+            ):
                 due_s = self.tradable_from_s(claim)
                 return Choice(claim, due_s) if due_s < inf else None
         return None

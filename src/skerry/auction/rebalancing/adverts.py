@@ -111,6 +111,7 @@ class Adverts:
         """Each with the time at which that was found."""
         self.site_wide_s = max(_SITE_WIDE_S, len(floor.induct_ids) / _SITE_WIDE_ADVERTS_A_SECOND)
         """One of a station's adverts in each period of this length goes to the whole site."""
+        self.listening_since_s = 0.0
         self._inducts = floor.induct_ids
         self._random = random
         self._most_carrying = most_carrying

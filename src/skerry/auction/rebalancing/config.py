@@ -14,44 +14,44 @@ class RebalancingConfig:
     # The value of a robot at a station.
     horizon_s: float = 16.0
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
-    discount_floor: float = 0.0007
+    discount_floor: float = 0.0005
     """What is left of a shortage's weight however far ahead. It moves robots between distant stations."""
     rate_prior_shape: float = 6.0
     """A station's rate is trusted like an average over this many parcels."""
-    tail_s: float = 5.0
+    tail_s: float = 4.0
     """Waiting counts double for a parcel that has already waited this long: the tail is what matters."""
-    unheard_share: float = 0.55
+    unheard_share: float = 0.6
     """The share of a station's arrivals since its last advert that no robot is assumed to have met."""
     forgiven_share: float = 0.6
     """The share of that time which is not discounted."""
     steady_s: float = 400.0
     """How long a station's rate is expected to last."""
-    empty_travel_cost: float = 0.004
+    empty_travel_cost: float = 0.003
     """What a second of empty driving costs."""
 
     # A station's weight.
     scarcity_gain: float = 1.5
     """A station's values are weighted by its usual need over the other stations', to this power."""
-    scarcity_memory_s: float = 100.0
-    scarcity_ahead_s: float = 8.0
-    scarcity_floor: float = 0.3
+    scarcity_memory_s: float = 50.0
+    scarcity_ahead_s: float = 11.0
+    scarcity_floor: float = 0.5
     """Its need is the value of a robot this far ahead, plus this."""
 
     # Choosing.
     commit_s: float = 120.0
     """A loaded robot chooses its next target once it will be free within this time."""
-    review_s: float = 4.0
-    loaded_review_s: float = 10.0
+    review_s: float = 1.8
+    loaded_review_s: float = 2.5
     """The mean times between looks at other stations."""
     choices: int = 4
     far_choices: int = 30
-    far_chance: float = 0.2
+    far_chance: float = 0.14
     """A robot weighs its nearest `choices` stations, and now and then `far_choices`."""
-    switch_hysteresis: float = 0.08
+    switch_hysteresis: float = 0.1
     loaded_hysteresis: float = 0.3
     """Another station must be worth this share more than the one in hand."""
-    inertia_share: float = 0.12
-    inertia: float = 0.15
+    inertia_share: float = 0.14
+    inertia: float = 0.11
     """In a crowd, a gain of this share of the value in hand, plus this, is taken at every other look."""
     search: bool = True
     carrying: float = 0.5
@@ -60,17 +60,17 @@ class RebalancingConfig:
     """A node passes on adverts about this many of the nearest stations."""
 
     # Charging.
-    charge_price: float = 0.35
+    charge_price: float = 0.5
     """What a second on a charger is worth at 60% charge."""
     charge_urgency: float = 3.0
     """The price grows by a factor of e to this power from a full battery to an empty one."""
-    dwell_s: float = 6.0
+    dwell_s: float = 6.5
     """A charger is weighed against the dock as a stay of this much longer."""
-    reserve_s: float = 5.0
+    reserve_s: float = 6.5
     """Others count on a robot to leave its charger this soon."""
-    first_stay_s: float = 5.0
+    first_stay_s: float = 3.5
     """A free charger is worth this much more, since a stay that has begun can be prolonged."""
-    charger_hysteresis_s: float = 1.1
+    charger_hysteresis_s: float = 1.0
     """A robot changes between a dock and a charger only for the price of this much charging."""
     recharge: float = 0.2
     """A robot that had to stop work takes on this much of a battery before it works again."""

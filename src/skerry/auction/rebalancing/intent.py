@@ -9,6 +9,8 @@ from skerry.hub.ports import Setting
 _SLIP_SHARE = 0.1
 NEAR_DOCK_S = 10.0
 """From here on the station can hear the robot, counts it, and may list a parcel with its bid."""
+_NEAR_SLIP_S = 0.5
+"""Near the dock, the order of arrival says who will get which parcel."""
 _REVIEW_GAP_S = 1.5
 """A renewal is made this early, since the next review may be that far off."""
 _HALTED_RENEW_S = 2.0
@@ -29,7 +31,9 @@ class IntentAdvertiser:
             promised_s = last.remaining_s(logical_now_s)
             if cost_s == 0 and not halted:
                 cost_s = min(0.0, promised_s)  # it keeps its place among those who have arrived
-            slipped = target != NOBODY and abs(cost_s - promised_s) > SLIP_S + _SLIP_SHARE * max(0.0, cost_s)
+            is_near = target < FIRST_CHARGER and cost_s < NEAR_DOCK_S
+            tolerance_s = _NEAR_SLIP_S if is_near else SLIP_S + _SLIP_SHARE * max(0.0, cost_s)
+            slipped = target != NOBODY and abs(cost_s - promised_s) > tolerance_s
             if not slipped and not self._is_due(cost_s, logical_now_s):
                 return
         stamp_s = self._adverts.next_stamp_s(self._me, logical_now_s)

@@ -19,7 +19,6 @@ _BUSY_PATIENCE_S = 240.0
 
 class StationReachability:
     def __init__(self, setting: Setting, adverts: Adverts, publisher: Publisher) -> None:
-        self.listening_since_s = 0.0
         self._setting = setting
         self._adverts = adverts
         self._publisher = publisher
@@ -54,9 +53,9 @@ class StationReachability:
         if trips.free_in_s > self._setting.handling_s:
             self._loaded_s = logical_now_s
             return None
-        idle_s = logical_now_s - max(self._loaded_s, self.listening_since_s)
+        idle_s = logical_now_s - max(self._loaded_s, self._adverts.listening_since_s)
         best, best_s = None, self._unheard_s + waited_s + max(0.0, _BUSY_PATIENCE_S - 2 * idle_s)
-        if logical_now_s - self.listening_since_s <= best_s:
+        if logical_now_s - self._adverts.listening_since_s <= best_s:
             return None
         for induct in self._adverts.unheard_since(logical_now_s - best_s):
             cost_s = trips.cost_s(induct)
@@ -66,7 +65,7 @@ class StationReachability:
         return best
 
     def _age_s(self, induct: NodeId, logical_now_s: float) -> float:
-        return logical_now_s - max(self._adverts.heard_s(induct), self.listening_since_s)
+        return logical_now_s - max(self._adverts.heard_s(induct), self._adverts.listening_since_s)
 
     def _is_overtaken(self, induct: NodeId, cost_s: float, logical_now_s: float) -> bool:
         line = self._adverts.line(induct, logical_now_s)

@@ -28,7 +28,9 @@ class SupplyView:
         self._returns_s: dict[tuple[Target, float], float] = {}
 
     def demand(self, induct: NodeId) -> StationDemand:
-        return self._adverts.demands.get(induct) or StationDemand(induct, 0.0, USUAL_RATE, 0)
+        return self._adverts.demands.get(induct) or StationDemand(
+            induct, self._adverts.listening_since_s, USUAL_RATE, 0
+        )
 
     def supply(self, demand: StationDemand, speed_m_s: float, logical_now_s: float) -> tuple[Supply, float]:
         """The station without this node, and how long ago its surplus is taken to have held."""
