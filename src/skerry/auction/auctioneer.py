@@ -17,15 +17,15 @@ from itertools import chain
 from math import inf
 
 from skerry.auction.bidding.admission import Admission
+from skerry.auction.bidding.proxy import ProxyBidder
 from skerry.auction.config import AuctionConfig
-from skerry.auction.consensus.claim import LAST_COUNT, SLOTS, TENTHS, UNBEATABLE, Claim, bid_key_of
+from skerry.auction.consensus.claim import LAST_COUNT, SLOTS, TENTHS, UNBEATABLE, Claim
 from skerry.auction.consensus.claim_table import ClaimTable
-from skerry.auction.consensus.leases import first_lease, interval_at
+from skerry.auction.consensus.leases import interval_at
 from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.dock_sync import read_note, write_note
-from skerry.auction.rebalancing.adverts import Adverts, RobotIntent
+from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.rebalancing.demand import DemandAdvertiser
-from skerry.auction.rebalancing.intent import NEAR_DOCK_S
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Radio, Setting
 from skerry.radio.clock import LAST_TIME_S
@@ -33,11 +33,9 @@ from skerry.radio.clock import LAST_TIME_S
 _UNLISTED = 1 << 56
 """Marks the task key of a parcel that is awarded before it is listed: only the station ever names it."""
 _UNLISTED_AWARD_S = 0.05
+_REORDER_EVERY_S = 0.2
 _LATE_NOTE_S = 4.0
 _MOST_LATE = 64
-_FRESH_BID_S = 6.0
-_FRESH_HALTED_BID_S = 3.5
-"""What is left of an older bid's lease is too short to renew it in."""
 _INCARNATIONS_APART = 8
 """An incarnation keeps to epochs that leave the same remainder as its ledger's. Otherwise the next one, which
 knows nothing of them, could begin in one of them and give its task keys to other parcels."""
@@ -84,6 +82,7 @@ class Auctioneer:
         self._holding_back = False
         """Some parcels wait to be admitted to the auction."""
         self._unlisted_until = 0.0
+        self._reorder_at = -inf
         self._late: deque[NodeId] = deque(maxlen=_MOST_LATE)
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
         self._any_closed = False
@@ -98,6 +97,7 @@ class Auctioneer:
         self._adverts = Adverts(setting.floor, setting.random, self._config.rebalancing.carrying)
         self._gossip = Gossip(setting, self._radio, self._config.gossip, self._table, self._adverts)
         self._demand = DemandAdvertiser(setting, self._adverts, self._gossip, self._config.rebalancing)
+        self._proxy = ProxyBidder(self._me, self._table, self._config.bidding)
         self._gossip.neighbours.move_to(setting.floor, setting.floor.cell_of(setting.me))
 
     def open(self, epoch: int, now: float) -> None:
@@ -215,6 +215,10 @@ class Auctioneer:
                 self._list(now, logical_now_s)
             if self._demand.is_due(logical_now_s):
                 self._advertise(now, logical_now_s)
+            if self._parcels and now >= self._reorder_at:
+                self._reorder_at = now + _REORDER_EVERY_S
+                for claim in list(self._proxy.reordered(self._demand.inbound(logical_now_s), logical_now_s)):
+                    self._gossip.publish(claim, logical_now_s)
         # What is not urgent waits for the step that the next beacon brings.
         return min(self._list_at, self._gossip.send(now, logical_now_s))
 
@@ -309,26 +313,10 @@ class Auctioneer:
         self._write(parcel.listed, logical_now_s)
         if parcel.awarded is not None:
             self._name_winner(parcel.listed, parcel.awarded, logical_now_s)
-        elif self._config.bidding.list_with_bid and (bid := self._next_inbound(logical_now_s)) is not None:
-            # The bid is the robot's own, so its lease runs from when the robot made it.
-            bid_key = bid_key_of(bid.remaining_s(bid.stamp_s), bid.stamp_s, halted=bid.halted)
-            claim = parcel.listed.claimed(bid.robot, bid_key, first_lease(bid.stamp_s, halted=bid.halted))
-            self._gossip.publish(claim, logical_now_s)
-
-    def _next_inbound(self, logical_now_s: float) -> RobotIntent | None:
-        """The first robot that is bound for this station and has no parcel yet. Its bid goes out with the
-        parcel, so the fleet hears one change instead of an offer and a scramble."""
-        listing = self._table.listings.get(self._me)
-        taken = {claim.robot for claim in listing.parcels.values()} if listing else set()
-        for remaining_s, robot in self._demand.line(logical_now_s):
-            if robot in taken:
-                continue
-            intent = self._adverts.intents[robot]
-            if intent.stamp_s > logical_now_s - (_FRESH_HALTED_BID_S if intent.halted else _FRESH_BID_S):
-                return intent
-            if remaining_s > NEAR_DOCK_S and not intent.halted:
-                break  # no renewal was due, so the robot is probably well, and will bid for itself
-        return None
+        elif self._config.bidding.list_with_bid:
+            inbound = self._demand.inbound(logical_now_s)
+            if (bid := self._proxy.first_bid(parcel.listed, inbound, logical_now_s)) is not None:
+                self._gossip.publish(bid, logical_now_s)
 
     def _name_winner(self, listed: Claim, robot: NodeId, logical_now_s: float) -> None:
         """Enters the bid that a robot makes by standing at the dock, in a round that none can follow."""

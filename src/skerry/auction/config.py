@@ -27,8 +27,6 @@ class BiddingConfig:
     """A belt that stays this many parcels a berth deep lists new ones only once a heartbeat interval."""
     patience_s: float = 0.2
     """How long a parcel is left to the robots that are bound for its station."""
-    poach: bool = True
-    idle_patience_s: float = 0.2
     hold_down_s: float = 1.0
     """How long a new claim is left in peace, so that a group hears one name at a time."""
     churn_limit: float = 50.0
@@ -36,7 +34,7 @@ class BiddingConfig:
     stale_s: float = 4.0
     """Only robots that are bound for a station bid for its parcels if it was last heard longer ago."""
     approach_s: float = 9.0
-    """This near to the dock, robots trade parcels so that the oldest leaves first."""
+    """This near to the dock, the station keeps the robots' claims in their order of arrival."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -72,7 +72,7 @@ class Bundle:
         for claim in changes:
             if claim.robot == self._me:
                 if claim.key not in self._claims:  # listed with this robot's bid, or claimed before a restart
-                    self._claims[claim.key], self._changed = claim, True
+                    self._take_up(claim)
             elif claim.robot == NOBODY and claim.eject != NOBODY:
                 opened.add(claim.induct)
         for induct in opened.difference(self._chances):
@@ -153,6 +153,13 @@ class Bundle:
                 self._publisher.publish(renewed, logical_now_s)
             else:
                 self._publisher.heartbeat(self._me, logical_now_s)
+
+    def _take_up(self, claim: Claim) -> None:
+        """A claim that the station has made for the robot comes first if its parcel will leave first."""
+        first = next(iter(self._claims.values()), None)
+        if first and first.induct == claim.induct and claim.rank < first.rank:
+            self._claims = {claim.key: claim, **self._claims}
+        self._claims[claim.key], self._changed = claim, True
 
     def _wait_to_bid_s(self, induct: NodeId) -> float:
         """A new parcel could replace the first in the bundle, or go on its end. A revision sees the rest."""

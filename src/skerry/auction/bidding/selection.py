@@ -21,7 +21,6 @@ from skerry.auction.trips import Trips
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Setting
 
-_APPROACH_MARGIN_S = 0.2
 _DEAREST_BACKOFF_COST_S = 300.0
 _RESTART_GRACE_S = 2.0
 """When a halt ends it ends for many, so a halted claim gets this long to say that it moves again."""
@@ -78,10 +77,6 @@ class Selection:
         """The best parcel that can be won at one position of the bundle, if it is better than `mine`."""
         listings, cost_of = self._table.listings, trips.cost_s
         bound = self._adverts.target_of(self._me)
-        if first and bound in listings and not is_barred(bound) and not self._halted:
-            cost_s = cost_of(bound)
-            if cost_s <= self._config.approach_s and (earlier := self._earlier(bound, cost_s, mine)):
-                return earlier
         aging = 0.0 if self._halted else self._config.aging / TENTHS
         scores = {
             induct: cost_of(induct) + aging * listing.oldest_rank() for induct, listing in listings.items()
@@ -98,8 +93,8 @@ class Selection:
                 continue
             parcels = listing.in_order()
             if unclaimed := [claim for claim in parcels if claim.robot == NOBODY]:
-                return self._in_turn(parcels, unclaimed, cost_s, first=first, idle=not trips.free_in_s)
-            if self._trading and (choice := self._outbid(parcels, cost_s, inbound=induct == bound)):
+                return self._in_turn(parcels, unclaimed, cost_s, first=first)
+            if self._trading and (choice := self._outbid(parcels, cost_s)):
                 return choice
         return None
 
@@ -110,27 +105,7 @@ class Selection:
             return True
         return self._table.listings[induct].in_order()[-1].rank > since_s * TENTHS
 
-    def _earlier(self, induct: NodeId, cost_s: float, mine: Claim | None) -> Choice | None:
-        """The dock goes to whoever comes first, so a robot about to arrive names the parcel it will get."""
-        if mine and mine.induct != induct:
-            return None
-        # The claimants' intents are more exact than their bids, and also order those that wait for a berth.
-        line = {robot: remaining_s for remaining_s, robot in self._adverts.line(induct, self._now_s)}
-        cost_s = line.get(self._me, cost_s)
-        for claim in self._table.listings[induct].in_order():
-            if claim.robot == self._me or (claim.robot == NOBODY and mine is None):
-                return None
-            if (
-                claim.robot == NOBODY
-                or line.get(claim.robot, claim.remaining_s(self._now_s)) > cost_s + _APPROACH_MARGIN_S
-            ):
-                due_s = self.tradable_from_s(claim)
-                return Choice(claim, due_s) if due_s < inf else None
-        return None
-
-    def _in_turn(
-        self, parcels: list[Claim], unclaimed: list[Claim], cost_s: float, *, first: bool, idle: bool
-    ) -> Choice:
+    def _in_turn(self, parcels: list[Claim], unclaimed: list[Claim], cost_s: float, *, first: bool) -> Choice:
         served = {claim.robot for claim in parcels}
         inbound = [
             robot for _, robot in self._adverts.line(parcels[0].induct, self._now_s) if robot not in served
@@ -138,22 +113,15 @@ class Selection:
         is_inbound = first and self._me in inbound
         ahead = inbound.index(self._me) if is_inbound else len(inbound)
         if ahead >= len(unclaimed):
-            claim, wait_s = (
-                unclaimed[ahead % len(unclaimed)],
-                (
-                    self._config.idle_patience_s
-                    if idle and not is_inbound and not self._halted
-                    else self._config.patience_s
-                )
-                + self.backoff_s(cost_s),
-            )
+            claim = unclaimed[ahead % len(unclaimed)]
+            wait_s = self._config.patience_s + self.backoff_s(cost_s)
         elif is_inbound:
             claim, wait_s = unclaimed[ahead], 0.0
         else:
             claim, wait_s = self._random.choice(unclaimed[ahead:]), self.backoff_s(cost_s)
         return Choice(claim, self._table.named_s[claim.key] + wait_s)
 
-    def _outbid(self, parcels: list[Claim], cost_s: float, *, inbound: bool) -> Choice | None:
+    def _outbid(self, parcels: list[Claim], cost_s: float) -> Choice | None:
         """The weakest of the other robots' claims, if this robot beats it by the margin."""
         theirs = [c for c in parcels if c.robot != self._me and (c.halted or not self._halted)]
         if not theirs:
@@ -161,8 +129,6 @@ class Selection:
         weakest = min(theirs, key=lambda claim: claim.bid_key)
         theirs_s = weakest.remaining_s(self._now_s)
         stuck = weakest.halted and self._now_s > self._halted_s + _RESTART_GRACE_S
-        if stuck or (
-            (inbound or self._halted or self._config.poach) and theirs_s > cost_s + self.margin_s(theirs_s)
-        ):
+        if stuck or theirs_s > cost_s + self.margin_s(theirs_s):
             return Choice(weakest, self.tradable_from_s(weakest) + self.backoff_s(cost_s))
         return None

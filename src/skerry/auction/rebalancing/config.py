@@ -14,16 +14,18 @@ class RebalancingConfig:
     # The value of a robot at a station.
     horizon_s: float = 16.0
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
-    discount_floor: float = 0.0005
+    discount_floor: float = 0.0
     """What is left of a shortage's weight however far ahead. It moves robots between distant stations."""
     rate_prior_shape: float = 6.0
     """A station's rate is trusted like an average over this many parcels."""
     tail_s: float = 4.0
     """Waiting counts double for a parcel that has already waited this long: the tail is what matters."""
-    unheard_share: float = 0.6
-    """The share of a station's arrivals since its last advert that no robot is assumed to have met."""
     forgiven_share: float = 0.6
-    """The share of that time which is not discounted."""
+    """The share of the time since a station's last advert that is not discounted."""
+    trust_s: float = 20.0
+    """An advert that is overdue by this much is trusted 1/e."""
+    stale_travel_cost: float = 0.03
+    """What a second of driving costs besides, to a station whose advert is not trusted."""
     steady_s: float = 400.0
     """How long a station's rate is expected to last."""
     empty_travel_cost: float = 0.003
@@ -40,7 +42,7 @@ class RebalancingConfig:
     # Choosing.
     commit_s: float = 120.0
     """A loaded robot chooses its next target once it will be free within this time."""
-    review_s: float = 1.8
+    review_s: float = 2.2
     loaded_review_s: float = 2.5
     """The mean times between looks at other stations."""
     choices: int = 4
@@ -60,9 +62,9 @@ class RebalancingConfig:
     """A node passes on adverts about this many of the nearest stations."""
 
     # Charging.
-    charge_price: float = 0.5
+    charge_price: float = 0.6
     """What a second on a charger is worth at 60% charge."""
-    charge_urgency: float = 3.0
+    charge_urgency: float = 2.6
     """The price grows by a factor of e to this power from a full battery to an empty one."""
     dwell_s: float = 6.5
     """A charger is weighed against the dock as a stay of this much longer."""

@@ -13,7 +13,7 @@ from statistics import fmean
 import numpy as np
 
 from skerry.auction.gossip import Publisher
-from skerry.auction.rebalancing.adverts import RENEW_S, Adverts, StationDemand
+from skerry.auction.rebalancing.adverts import RENEW_S, Adverts, RobotIntent, StationDemand
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.supply import USUAL_RATE, SupplyView
 from skerry.auction.rebalancing.value import table_for
@@ -78,14 +78,10 @@ class DemandAdvertiser:
         self._served_s = {r: at_s for r, at_s in self._served_s.items() if at_s > logical_now_s - 3 * RENEW_S}
         self._served_s[robot] = logical_now_s
 
-    def line(self, logical_now_s: float) -> list[tuple[float, NodeId]]:
-        """As `Adverts.line`, without the robots that have just been loaded."""
-        intents = self._adverts.intents
-        return [
-            (remaining_s, robot)
-            for remaining_s, robot in self._adverts.line(self._me, logical_now_s)
-            if intents[robot].arrival_s > self._served_s.get(robot, -math.inf) + RENEW_S
-        ]
+    def inbound(self, logical_now_s: float) -> list[RobotIntent]:
+        """The robots that are bound for this station or waiting at it, in order of arrival."""
+        intents = (self._adverts.intents[robot] for _, robot in self._adverts.line(self._me, logical_now_s))
+        return [i for i in intents if i.arrival_s > self._served_s.get(i.robot, -math.inf) + RENEW_S]
 
     def is_due(self, logical_now_s: float) -> bool:
         return logical_now_s >= self._count_s
@@ -94,7 +90,7 @@ class DemandAdvertiser:
         """Counts, and advertises if robots could not have foreseen the count. Says whether it did."""
         self._count_s = logical_now_s + _COUNT_EVERY_S
         adverts, last = self._adverts, self._last
-        surplus = sum(remaining_s <= 0 for remaining_s, _ in self.line(logical_now_s)) - parcels
+        surplus = sum(i.remaining_s(logical_now_s) <= 0 for i in self.inbound(logical_now_s)) - parcels
         elapsed_s = min(_LONGEST_GAP_S, logical_now_s - last.stamp_s) if last else 0.0
         if (
             last

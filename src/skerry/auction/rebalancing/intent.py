@@ -48,4 +48,6 @@ class IntentAdvertiser:
             return (
                 last.target != NOBODY and logical_now_s >= max(last.stamp_s, last.arrival_s) + CHARGER_RENEW_S
             )
+        if cost_s <= 0 and last.arrival_s > last.stamp_s:
+            return True  # it has arrived
         return cost_s < NEAR_DOCK_S and logical_now_s >= last.stamp_s + RENEW_S - _REVIEW_GAP_S

@@ -4,9 +4,9 @@ A dock is worth the waiting that the robot would save there, less the cost of th
 the same for its station, as if the robot came on after a short stay, plus the charge gained in that stay. So
 a robot stays on its charger for as long as its station is unlikely to be short in the next few seconds.
 
-The discount in a value favours stations that are near where robots become free, and left alone it would keep the
-others short for ever. So each station advertises its *scarcity*, a slow average of how much it has needed one
-more robot, and its values are weighted by that.
+The discount in a value favours stations that are near where robots become free, and left alone it would keep
+the others short for ever. So each station advertises its *scarcity*, a slow average of how much it has needed
+one more robot, and its values are weighted by that.
 
 News takes a second or two to spread, and in that time dozens of robots could answer one shortage. So a robot
 looks at only a few stations, needs a margin to change, and in a crowd takes a small gain only now and then.
@@ -29,6 +29,7 @@ from skerry.hub.ports import Setting
 _CROWD = 10.0
 """So many robots bound for each of the nearest stations make a crowd."""
 _MOST_FORGIVEN_S = 10.0
+_FRESH_S = 4.0
 
 
 class _Option(NamedTuple):
@@ -88,12 +89,15 @@ class Rebalancer:
         config, charging, value = self._config, self._charging, self._table.value
         demand = self._view.demand(induct)
         supply, lag_s = self._view.supply(demand, trips.speed_m_s, logical_now_s)
+        trust = math.exp(-max(0.0, lag_s - _FRESH_S) / config.trust_s)
         # Time that has passed is not discounted in full, or a station out of earshot would be neglected.
-        scale = math.exp(min(config.forgiven_share * lag_s, _MOST_FORGIVEN_S) / config.horizon_s)
-        scale *= math.exp(demand.log_weight)
+        forgiven_s = min(config.forgiven_share * lag_s, _MOST_FORGIVEN_S)
+        scale = math.exp(forgiven_s / config.horizon_s + trust * demand.log_weight)
+        travel_cost = config.empty_travel_cost
         if self._chargers.station_of.get(target) == induct:
             scale *= 1 + (config.loaded_hysteresis if trips.free_in_s else config.switch_hysteresis)
-        travel_cost = config.empty_travel_cost
+        else:
+            travel_cost += (1 - trust) * config.stale_travel_cost
 
         net = scale * value(supply, lag_s + trips.cost_s(induct)) - travel_cost * trips.drive_s(induct)
         options = [_Option(net, induct)]

@@ -1,7 +1,8 @@
 """A station as one node sees it from the adverts: its surplus, and the robots that will add to it.
 
-A station is seen as of its last advert, however old: the robots that stood there then, those that were still to
-come, and the parcels that may have come since. A robot on one of its chargers counts as a few seconds away.
+A station is seen as of its last advert, however old: the robots that stood there then, those that were still
+to come, and the parcels that may have come since. A robot on one of its chargers counts as a few seconds
+away.
 """
 
 import math
@@ -35,7 +36,7 @@ class SupplyView:
     def supply(self, demand: StationDemand, speed_m_s: float, logical_now_s: float) -> tuple[Supply, float]:
         """The station without this node, and how long ago its surplus is taken to have held."""
         adverts, me, config = self._adverts, self._setting.me, self._config
-        lag_s = min(_OLDEST_S, config.unheard_share * max(0.0, logical_now_s - demand.stamp_s))
+        lag_s = min(_OLDEST_S, max(0.0, logical_now_s - demand.stamp_s))
         surplus, counted_s, origin_s = demand.surplus, demand.stamp_s, logical_now_s - lag_s
         arrivals_s = []
         for other in adverts.inbound(demand.induct).values():

@@ -1,0 +1,77 @@
+"""Bids that a station makes in the name of the robots that are bound for it.
+
+A robot's intent is a standing bid for its station's next parcel. The station hears the near robots first
+hand, and so knows better than any of them in what order they will reach a berth. It lists a new parcel with
+the next robot's bid, so that the fleet hears one change instead of an offer and a scramble. And since the
+oldest parcel goes to whoever comes first, it keeps the claims of the robots that are about to arrive in their
+order of arrival.
+
+The bid is the robot's own, so its lease runs from when the robot made the intent.
+"""
+
+from collections.abc import Iterator, Sequence
+
+from skerry.auction.config import BiddingConfig
+from skerry.auction.consensus.claim import LAST_COUNT, Claim, bid_key_of
+from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.consensus.leases import first_lease
+from skerry.auction.rebalancing.adverts import RobotIntent
+from skerry.auction.rebalancing.intent import NEAR_DOCK_S
+from skerry.hub.names import NodeId
+
+_FRESH_S = 6.0
+_FRESH_HALTED_S = 3.5
+"""What is left of an older bid's lease is too short to renew it in."""
+_LATE_S = 1.5
+"""A robot says when it has arrived. One that is this late in saying so has probably stopped."""
+
+
+class ProxyBidder:
+    """Its methods take the intents of the station's inbound robots, in order of arrival."""
+
+    def __init__(self, me: NodeId, table: ClaimTable, config: BiddingConfig) -> None:
+        self._me = me
+        self._table = table
+        self._config = config
+
+    def first_bid(self, listed: Claim, inbound: Sequence[RobotIntent], logical_now_s: float) -> Claim | None:
+        """That of the first robot that has no parcel here yet."""
+        listing = self._table.listings.get(self._me)
+        taken = {claim.robot for claim in listing.parcels.values()} if listing else set()
+        for intent in inbound:
+            if intent.robot in taken:
+                continue
+            if _is_sound(intent, logical_now_s):
+                return _bid(listed, intent)
+            if intent.remaining_s(logical_now_s) > NEAR_DOCK_S and not intent.halted:
+                break  # no renewal was due, so the robot is probably well, and will bid for itself
+        return None
+
+    def reordered(self, inbound: Sequence[RobotIntent], logical_now_s: float) -> Iterator[Claim]:
+        """The claims that give the k-th parcel to the k-th robot, as far as robots are about to arrive."""
+        if (listing := self._table.listings.get(self._me)) is None:
+            return
+        arriving = [
+            intent
+            for intent in inbound
+            if intent.remaining_s(logical_now_s) <= self._config.approach_s
+            and not intent.halted
+            and _is_sound(intent, logical_now_s)
+        ]
+        parcels = [claim for claim in listing.in_order() if claim.round < LAST_COUNT]  # those not awarded
+        for claim, intent in zip(parcels, arriving, strict=False):
+            if claim.robot != intent.robot:
+                if logical_now_s < self._table.named_s[claim.key] + self._config.hold_down_s:
+                    return
+                yield _bid(claim, intent)
+
+
+def _is_sound(intent: RobotIntent, logical_now_s: float) -> bool:
+    if intent.stamp_s <= logical_now_s - (_FRESH_HALTED_S if intent.halted else _FRESH_S):
+        return False
+    return intent.arrival_s <= intent.stamp_s or intent.remaining_s(logical_now_s) > -_LATE_S
+
+
+def _bid(claim: Claim, intent: RobotIntent) -> Claim:
+    bid_key = bid_key_of(intent.remaining_s(intent.stamp_s), intent.stamp_s, halted=intent.halted)
+    return claim.claimed(intent.robot, bid_key, first_lease(intent.stamp_s, halted=intent.halted))
