@@ -2,6 +2,7 @@
 
 from random import Random
 
+import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -44,22 +45,22 @@ def choice(adverts: Adverts) -> NodeId:
 
 @pytest.mark.parametrize(
     "supply",
-    [Supply(0.1, 2, 0.0, [8.0, 30.0]), Supply(0.2, 0, 0.0, []), Supply(0.05, -2, 12.0, [15.0, 40.0])],
+    [Supply(0.0953, 2, 0.0, [8.0, 30.0]), Supply(0.2044, 0, 0.0, []), Supply(0.0489, -2, 12.0, [15.0, 40.0])],
 )
 def test_a_robots_value_is_the_discounted_harm_that_it_saves_in_simulated_arrivals(supply: Supply) -> None:
-    dice, arrival_s, runs, saved = Random(1), 5, 1500, 0.0
-    for _ in range(runs):
-        rate = dice.gammavariate(CONFIG.rate_prior_shape, supply.rate / CONFIG.rate_prior_shape)
-        waiting = max(0, -supply.surplus)
-        came_s, at_s = [-supply.waited_s * (waiting - k) / waiting for k in range(waiting)], 0.0
-        for _ in range(6):
-            came_s.append(at_s := at_s + dice.expovariate(rate))
-        for second in range(arrival_s, 300):
-            robots = max(0, supply.surplus) + sum(other_s <= second for other_s in supply.arrivals_s)
-            if (age_s := second + 0.5 - came_s[robots]) > 0:
-                weight = 2.71828 ** (-(second + 0.5) / CONFIG.horizon_s) + CONFIG.discount_floor
-                saved += weight * (1 + age_s / CONFIG.tail_s)
-    assert table_for(CONFIG).value(supply, arrival_s) == pytest.approx(saved / runs, rel=0.08)
+    """The rates are rungs of the table's ladder. Between rungs, a value is out by up to 8%."""
+    dice, arrival_s, runs = np.random.default_rng(1), 5, 20_000
+    rates = dice.gamma(CONFIG.rate_prior_shape, supply.rate / CONFIG.rate_prior_shape, (runs, 1))
+    waiting = max(0, -supply.surplus)
+    waiting_since_s = [-supply.waited_s * (waiting - k) / waiting for k in range(waiting)]
+    to_come_s = (dice.exponential(size=(runs, 6)) / rates).cumsum(axis=1)
+    came_s, saved = np.hstack([np.tile(waiting_since_s, (runs, 1)), to_come_s]), 0.0
+    for second in range(arrival_s, 300):
+        robots = max(0, supply.surplus) + sum(other_s <= second for other_s in supply.arrivals_s)
+        ages_s = second + 0.5 - came_s[:, robots]
+        weight = np.exp(-(second + 0.5) / CONFIG.horizon_s) + CONFIG.discount_floor
+        saved += weight * np.where(ages_s > 0, 1 + ages_s / CONFIG.tail_s, 0).mean()
+    assert table_for(CONFIG).value(supply, arrival_s) == pytest.approx(saved, rel=0.04)
 
 
 def test_a_surplus_that_was_counted_long_ago_has_probably_been_used() -> None:

@@ -94,10 +94,10 @@ class Auctioneer:
         setting = self._setting
         self._admission = Admission(self._config.bidding, setting.equipment.berths)
         self._table = ClaimTable(setting.floor, setting.recorder.view)
-        self._adverts = Adverts(setting.floor, setting.random, self._config.rebalancing.carrying)
+        self._adverts = Adverts(setting.floor, setting.random)
         self._gossip = Gossip(setting, self._radio, self._config.gossip, self._table, self._adverts)
         self._demand = DemandAdvertiser(setting, self._adverts, self._gossip, self._config.rebalancing)
-        self._proxy = ProxyBidder(self._me, self._table, self._config.bidding)
+        self._proxy = ProxyBidder(setting, self._table, self._config.bidding)
         self._gossip.neighbours.move_to(setting.floor, setting.floor.cell_of(setting.me))
 
     def open(self, epoch: int, now: float) -> None:

@@ -38,7 +38,7 @@ class AuctionBidder:
         """Makes everything that holds a logical time."""
         setting, config = self._setting, self._config
         self._table = table = ClaimTable(setting.floor, setting.recorder.view)
-        self._adverts = adverts = Adverts(setting.floor, setting.random, config.rebalancing.carrying)
+        self._adverts = adverts = Adverts(setting.floor, setting.random)
         self._gossip = gossip = Gossip(setting, self._radio, config.gossip, table, adverts)
         self._bundle = Bundle(setting, table, adverts, gossip, config.bidding)
         self._planner = Planner(setting, self._bundle, adverts, gossip, config)

@@ -99,7 +99,9 @@ class Planner:
             bid_s = self._bundle.revise(trips, self._is_barred, logical_now_s, halted=outlook.halted)
             if claims := self._bundle.claims():
                 self._target = fetching = claims[0].induct
-                if looking and self._adverts.is_out_of_touch(fetching, logical_now_s - self._config.unpin_s):
+                if looking and self._adverts.is_out_of_touch(
+                    fetching, logical_now_s - self._config.out_of_touch_s
+                ):
                     # The parcel has probably left, so the claim must not keep the robot from a better call.
                     self._rebalance(trips, logical_now_s, looking=True)
                     if self._target != fetching:
@@ -138,7 +140,7 @@ class Planner:
         self._look_s = logical_now_s + gap_s * (0.5 + setting.random.random())
         self._adverts.move_near(nearest(setting.floor, outlook.cell, config.reach), logical_now_s)
         first = next(iter(self._bundle.claims()), None)
-        if config.search and (first is None or trips.cost_s(first.induct) > self._approach_s):
+        if first is None or trips.cost_s(first.induct) > self._approach_s:
             waited_s = logical_now_s - first.rank / TENTHS if first else 0.0
             self._sought = self._reachability.search(self._sought, trips, waited_s, logical_now_s)
 

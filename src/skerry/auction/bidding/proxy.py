@@ -17,11 +17,13 @@ from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import first_lease
 from skerry.auction.rebalancing.adverts import RobotIntent
 from skerry.auction.rebalancing.intent import NEAR_DOCK_S
-from skerry.hub.names import NodeId
+from skerry.hub.ports import Setting
 
 _FRESH_S = 6.0
 _FRESH_HALTED_S = 3.5
 """What is left of an older bid's lease is too short to renew it in."""
+_AGREEMENT_M_S = 400.0
+"""A name must have crossed the site before the next sets out. News goes about twice this fast."""
 _LATE_S = 1.5
 """A robot says when it has arrived. One that is this late in saying so has probably stopped."""
 
@@ -29,8 +31,10 @@ _LATE_S = 1.5
 class ProxyBidder:
     """Its methods take the intents of the station's inbound robots, in order of arrival."""
 
-    def __init__(self, me: NodeId, table: ClaimTable, config: BiddingConfig) -> None:
-        self._me = me
+    def __init__(self, setting: Setting, table: ClaimTable, config: BiddingConfig) -> None:
+        self._me = setting.me
+        across_m = (setting.floor.width + setting.floor.height) * setting.floor.cell_m
+        self._hold_down_s = max(config.hold_down_s, across_m / _AGREEMENT_M_S)
         self._table = table
         self._config = config
 
@@ -61,7 +65,7 @@ class ProxyBidder:
         parcels = [claim for claim in listing.in_order() if claim.round < LAST_COUNT]  # those not awarded
         for claim, intent in zip(parcels, arriving, strict=False):
             if claim.robot != intent.robot:
-                if logical_now_s < self._table.named_s[claim.key] + self._config.hold_down_s:
+                if logical_now_s < self._table.named_s[claim.key] + self._hold_down_s:
                     return
                 yield _bid(claim, intent)
 

@@ -102,7 +102,7 @@ class Unusable(NamedTuple):
 
 
 class Adverts:
-    def __init__(self, floor: Floor, random: Random, most_carrying: float = 0.5) -> None:
+    def __init__(self, floor: Floor, random: Random) -> None:
         self.current: set[bytes] = set()
         self.demands: dict[NodeId, StationDemand] = {}
         """Never forgotten, since an old rate is better than none."""
@@ -114,7 +114,6 @@ class Adverts:
         self.listening_since_s = 0.0
         self._inducts = floor.induct_ids
         self._random = random
-        self._most_carrying = most_carrying
         self._chargers = chargers_of(floor)
         self._station_of = self._chargers.station_of
         self._packed: dict[int, bytes] = {}
@@ -171,7 +170,7 @@ class Adverts:
         self._nearest, self._near = inducts, frozenset(inducts)
         nearest = inducts[:_PARTITION_STATIONS]
         unheard = sum(self.heard_s(induct) < logical_now_s - _RENEWED_WITHIN_S for induct in nearest)
-        self._carrying = min(self._most_carrying, 2 * unheard / max(1, len(nearest)))
+        self._carrying = 2 * unheard / max(1, len(nearest))
 
     def merge(self, packed: bytes, logical_now_s: float) -> bool:
         """Takes any bytes. Says whether they are news that this node should pass on."""

@@ -14,7 +14,7 @@ class RebalancingConfig:
     # The value of a robot at a station.
     horizon_s: float = 16.0
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
-    discount_floor: float = 0.0
+    discount_floor: float = 0.0003
     """What is left of a shortage's weight however far ahead. It moves robots between distant stations."""
     rate_prior_shape: float = 6.0
     """A station's rate is trusted like an average over this many parcels."""
@@ -55,9 +55,8 @@ class RebalancingConfig:
     inertia_share: float = 0.14
     inertia: float = 0.11
     """In a crowd, a gain of this share of the value in hand, plus this, is taken at every other look."""
-    search: bool = True
-    carrying: float = 0.5
-    unpin_s: float = 5.0
+    out_of_touch_s: float = 5.0
+    """A robot may give up a claim for a better target if it has not heard the station for this long."""
     reach: int = 40
     """A node passes on adverts about this many of the nearest stations."""
 
