@@ -66,9 +66,7 @@ class RebalancingConfig:
     charge_urgency: float = 2.6
     """The price grows by a factor of e to this power from a full battery to an empty one."""
     dwell_s: float = 6.5
-    """A charger is weighed against the dock as a stay of this much longer."""
-    reserve_s: float = 6.5
-    """Others count on a robot to leave its charger this soon."""
+    """A charger is weighed against the dock as a stay of this much longer, and others count on that."""
     first_stay_s: float = 3.5
     """A free charger is worth this much more, since a stay that has begun can be prolonged."""
     charger_hysteresis_s: float = 1.0

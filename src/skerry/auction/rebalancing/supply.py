@@ -51,7 +51,7 @@ class SupplyView:
             for other in adverts.inbound(charger).values():
                 if other.robot != me and not other.recharging:
                     there_s = max(0.0, other.remaining_s(logical_now_s))
-                    arrivals_s.append(lag_s + there_s + config.reserve_s + self.return_s(charger, speed_m_s))
+                    arrivals_s.append(lag_s + there_s + config.dwell_s + self.return_s(charger, speed_m_s))
         arrivals_s.sort()
         return Supply(demand.rate, surplus, demand.waited_s, arrivals_s), lag_s
 
