@@ -30,3 +30,6 @@ The test of a lagging mirror passed at first even without the mirror's check, be
 **Reached by the fuzzer,** in 3,000 seeds from 700,000: a barcode at a second station 4,552 times, again while the last attempt was kept 5,011 times,
 again after pruning 279 times, and 1,025 redirections. Three seeds failed: one is in [72](72-silent-eject-stations.md), and two were the auction's, where a
 station that restarted several times in a row handed a parcel to a robot that its view didn't name.
+
+**The audit** now reuses a tenth of its barcodes. Its first run kept every promise, and found one wrong status: a saved barcode with an eject station that doesn't exist got 409, not 422.
+The check had been moved behind the test for a repeat, so that a task can still be repeated after its eject station has left the plan.
