@@ -44,6 +44,10 @@ _JUST_STARTED_S = 5.0
 """The station's return is itself news for this long, so it may open even if the fleet stands still."""
 _LISTEN_S = 0.4
 """After a start nothing is listed for this long, in case the fleet still holds records of the same epoch."""
+_OPENINGS_A_SECOND = 80.0
+"""When a whole site starts, every robot has news and every station has parcels waiting. So stations take
+turns to begin listing, at this rate, after leaving half as long again to the robots."""
+_GOLDEN_RATIO = (5**0.5 - 1) / 2
 
 
 @dataclass(slots=True)
@@ -65,6 +69,8 @@ class Auctioneer:
         self._recorder = setting.recorder
         self._opened = False
         self._started = inf
+        turn = (0.5 + setting.me * _GOLDEN_RATIO % 1) * len(setting.floor.induct_ids)
+        self._listen_s = max(_LISTEN_S, turn / _OPENINGS_A_SECOND)
         self._opening = False
         """The ledger is ready, and its epoch is to begin once the fleet stirs."""
         self._deferring = False
@@ -210,7 +216,7 @@ class Auctioneer:
                 self._on_overtaken(now)
             if now >= self._epoch_at:
                 self._begin_epoch(logical_now_s)
-            self._list_at = max(self._list_at, self._started + _LISTEN_S)
+            self._list_at = max(self._list_at, self._started + self._listen_s)
             if now >= self._list_at or (self._holding_back and self._may_list(logical_now_s)):
                 self._list(now, logical_now_s)
             if self._demand.is_due(logical_now_s):
