@@ -1,7 +1,10 @@
 """The auction's rules, each as a short story with real bidders and desks."""
 
+from itertools import pairwise
+
 import pytest
 
+from skerry.hub.floor import parse_floor
 from skerry.hub.ports import LEASE_S
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Member, Rig
 
@@ -338,3 +341,16 @@ def catch_up_s(seed: int) -> float:
 
 def test_a_question_that_is_lost_on_the_one_link_is_soon_asked_again() -> None:
     assert max(map(catch_up_s, range(25))) < 1.3
+
+
+def test_the_stations_of_a_large_site_take_turns_to_begin_listing() -> None:
+    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 321\nmap\n" + "E" * 320 + "S"))
+    for number in range(8):
+        rig.station(INDUCT + number)
+        rig.offer(f"task-{number}", at=INDUCT + number)
+    listed = []
+    for _ in range(6):
+        rig.run(1)
+        listed.append(len(rig.tasks))
+    assert listed[:2] == [0, 0] and listed[-1] == 8
+    assert max(later - earlier for earlier, later in pairwise(listed)) <= 3
