@@ -15,7 +15,21 @@ and so never serve it; it would drive through a closed aisle; and after a change
 `python benchmarks/plan_change.py scenarios/peak.toml`, on virtual time, with the new version given to every station at the end of the
 warm-up. Belt wait is over the next 120 s, so its p99 rests on four parcels.
 
-RESULTS
+| seed | how it spreads | robots that had it within 150 s | p50 | p95 | belt wait p99 |
+| --- | --- | --- | --- | --- | --- |
+| 1 | no change | | | | 11.2 s |
+| 1 | at docks only | 594 | 24 s | 111 s | 13.2 s |
+| 1 | by radio too | 600, the last at 45 s | 4 s | 20 s | 13.1 s |
+| 2 | no change | | | | 14.3 s |
+| 2 | at docks only | 595 | 25 s | 105 s | 14.9 s |
+| 2 | by radio too | 600, the last at 46 s | 5 s | 22 s | 14.9 s |
+
+No promise was broken in any of them, and no task took over 0.25 s to save. (Seed 1 ran on an earlier auction than seed 2.)
+
+Virtual time hides the processor's cost of building every node again. So we also applied three versions to 40 induct stations, 100 eject stations and
+40 robots on Hallbrook's map, as real processes that all shared 8 cores. `apply` took 6 to 7 s, and the longest that any station refused work was 5.2, 5.3
+and 6.0 s. Each node works out the floor's distances anew, and here they all queued for the same cores. That run also showed that a request which was
+in flight got a 500 and left a traceback in the log. It now loses its connection, which tells a client to repeat it.
 
 The last robots by radio include those that peak.toml has crashed for 30 s or paused. The benchmark does not change the radio's key. A version
 that does (any removal of a robot or an induct station) also splits the mesh in two for as long as it takes to spread.

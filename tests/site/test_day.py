@@ -113,6 +113,13 @@ def lifts(site):
     return found
 
 
+def used_to_deliver(site):
+    drops = (
+        lift for its in lifts(site).values() for lift in its if lift[0] == "drop" and lift[1] != "reject"
+    )
+    return {name for _, *names in drops for name in names}
+
+
 @pytest.mark.full
 def test_a_day_of_changes_loses_no_task_and_stops_no_station(tmp_path):
     (tmp_path / "hall.map").write_text(FLOOR)
@@ -139,6 +146,7 @@ def test_a_day_of_changes_loses_no_task_and_stops_no_station(tmp_path):
             follow(site, "Close a chute")
             for name in list(site.running):
                 follow(site, "Upgrade node by node", induct_0=name)
+            eventually(lambda: {"robot-4", "eject-2"} <= used_to_deliver(site))
             load.dead.add(KILLED)
             site.kill(KILLED)
             count = len(load.saved)
