@@ -54,8 +54,11 @@ had been dead. The price is 30 datagrams a second for all of Hallbrook. An induc
 | run | living robots flagged: mean, worst round | on chargers | dead robots flagged after | dead eject stations |
 | --- | --- | --- | --- | --- |
 | real-peak, seed 801, still with the mules | 0.019%, 0.17% | 0 of 10,473 sightings | 36 to 50 s | 48 to 50 s |
+| real-peak, seed 802 | 0.055%, 0.34% | 0 of 10,243 sightings | 13 to 51 s | 45 to 51 s |
+| peak, seed 803 | 0.014%, 0.34% | | 46 to 50 s | 42 to 50 s |
 
-No living eject station was ever flagged. The median age of a robot's news was 4 s, and its p99 23 s.
+No living eject station was ever flagged. The median age of a robot's news was 4 s, and its p99 19 to 24 s. A time well under 50 s is a robot
+that was already unheard when it died. The console took 0.13 cores and 70 MB. What the reports cost a robot's processor was not measured apart.
 
 ## What is still weak
 With a 10 m radio, 2% of the living are flagged (4% at worst): a third of their reports never arrive, and neither relay that we tried changes that. A shorter silence
