@@ -31,7 +31,7 @@ With acknowledgements, a report every 6 s, and without against with the mules: r
 short-radio.toml, where they should matter most, 1.88% against 1.85%. So they went. They are in the commit "Relay status reports with passive
 acknowledgements, and carry them out of radio shadow". A robot still keeps what it holds until it is back in reach.
 
-6 s is a compromise: 12 to 17 bytes a second, and the worst round stays well under 1%. Silence after 30 or 40 s would flag the dead sooner, but
+6 s is a compromise: 12 to 17 bytes a second, and the worst round on these seeds stayed under 1%. Silence after 30 or 40 s would flag the dead sooner, but
 put the worst round at 2.9% and 1.2%.
 
 ## A late report must not revive the dead
@@ -60,6 +60,18 @@ had been dead. The price is 30 datagrams a second for all of Hallbrook. An induc
 No living eject station was ever flagged. The median age of a robot's news was 4 s, and its p99 19 to 24 s. A time well under 50 s is a robot
 that was already unheard when it died. The console took 0.13 cores and 70 MB. What the reports cost a robot's processor was not measured apart.
 
+## Fresh seeds, on virtual time, as shipped
+
+| scenario and seed | bytes a second | flagged | the last dead robot flagged after |
+| --- | --- | --- | --- |
+| real-peak 811 | 11.5 | 0.04%, 0.34% | 50 s |
+| real-peak 812 | 12.2 | 0.065%, **1.01%** | 50 s |
+| peak 813 | 15.2 | 0, 0 | 52 s |
+| shift 814 | 3.9 | 0, 0 | 50 s |
+| poor-radio 815 | 14.5 | **9.1%, 15%** | 50 s |
+
 ## What is still weak
-With a 10 m radio, 2% of the living are flagged (4% at worst): a third of their reports never arrive, and neither relay that we tried changes that. A shorter silence
+The mean is far under 1%, but the flags come in clumps: on seed 812, six living robots were flagged at once.
+
+With a 10 m radio, 2% of the living are flagged (4% at worst), and on poor-radio.toml 9%: a third or more of the reports never arrive, and neither relay that we tried changes that. A shorter silence
 for the dead and fewer false flags can't both be had there. Robots that were last seen driving could be given longer, but theirs are the deaths that strand parcels.
