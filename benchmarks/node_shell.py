@@ -19,6 +19,7 @@ import psutil
 from skerry.hub.ports import RADIO_GAP_S
 from skerry.site import loop
 from skerry.site.clerk import Clerk
+from skerry.site.drivers import Napping
 from skerry.site.udp import UdpInbox, bind_udp
 from tests.site.bench import Bench, bench
 
@@ -30,7 +31,7 @@ class Idle:
         return now + 0.25
 
 
-class UrgentOnly(UdpInbox):
+class UrgentOnly(UdpInbox, Napping):
     rest_s = RADIO_GAP_S
 
     def drain_background(self):

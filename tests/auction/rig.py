@@ -29,7 +29,7 @@ class Member:
         self.inbox: list[bytes] = []
         self.views: dict[int, NodeId] = {}
         self.running = True
-        self.wake = 0.0
+        self.wake = self.asleep_until = 0.0
         self.party: Party
 
     def wall(self) -> float:
@@ -46,6 +46,9 @@ class Member:
         for other in rig.members.values():
             if other is not self and rig.hears(self.me, other.me) and rig.dice.random() >= rig.loss:
                 rig.in_flight.append((other, frame, urgent))
+
+    def nap(self, seconds: float) -> None:
+        self.asleep_until = self.rig.now + seconds
 
     def view(self, lot: int, claimant: NodeId) -> None:
         self.rig.view_changes += 1
@@ -112,7 +115,7 @@ class Rig:
             for member, frame, urgent in arriving:
                 member.inbox.append(frame)
                 if urgent:
-                    member.wake = 0.0
+                    member.wake = min(member.wake, member.origin + member.asleep_until)
             for member in self.members.values():
                 if member.running and member.now >= member.wake:
                     frames, member.inbox = member.inbox, []

@@ -65,7 +65,7 @@ def test_time_passes_alike_for_those_who_heard_early_and_late(a: list[bytes], la
 
 def test_keeping_many_claims_costs_no_more_than_keeping_few() -> None:
     def bytes_in_30_s(bundle: int) -> int:
-        rig = hall(*range(10, 190, 15), bundle=bundle, backlog=256)
+        rig = hall(*range(10, 190, 15), bundle=bundle, backlog=256, most_unclaimed=256)
         rig.offer(*(f"p{number}" for number in range(12 * bundle)))
         rig.run(LEASE_S)
         claims, before = rig.agreed(), rig.sent_bytes
@@ -171,12 +171,12 @@ def test_a_driving_robot_bids_once() -> None:
 
 def test_a_lonely_robot_is_not_left_to_a_quiet_neighbour() -> None:
     rig = Rig()
-    for robot in range(5):
+    for robot in range(12):
         rig.robot(robot, 30)
+    rig.run(4)
+    quiet = [robot for robot, member in rig.members.items() if member.party._gossip.neighbours.quiet]
+    assert 4 <= len(quiet) <= 8
+    rig.robot(12, 45)
+    rig.hears = lambda a, b: 12 not in (a, b) or quiet[0] in (a, b)
     rig.run(2)
-    crowd = rig.members[0].party._gossip.neighbours
-    assert crowd.quiet
-    rig.robot(5, 45)
-    rig.hears = lambda a, b: 5 not in (a, b) or 0 in (a, b)
-    rig.run(2)
-    assert not crowd.quiet
+    assert not rig.members[quiet[0]].party._gossip.neighbours.quiet

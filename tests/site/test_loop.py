@@ -8,6 +8,7 @@ import pytest
 
 from skerry.hub.ports import RADIO_GAP_S
 from skerry.site.clerk import Clerk
+from skerry.site.drivers import Napping
 from skerry.site.loop import Feed, run_loop
 from skerry.site.udp import UdpInbox
 
@@ -16,7 +17,7 @@ class Enough(Exception):
     pass
 
 
-class Link(UdpInbox):
+class Link(UdpInbox, Napping):
     rest_s = RADIO_GAP_S
     background = ()
 

@@ -98,13 +98,12 @@ class Auctioneer:
     def _start(self) -> None:
         """Makes everything that holds a logical time."""
         setting = self._setting
-        self._admission = Admission(self._config.bidding, setting.equipment.berths)
         self._table = ClaimTable(setting.floor, setting.recorder.view)
+        self._admission = Admission(self._me, self._table, self._config.bidding, setting.equipment.berths)
         self._adverts = Adverts(setting.floor, setting.random)
         self._gossip = Gossip(setting, self._radio, self._config.gossip, self._table, self._adverts)
         self._demand = DemandAdvertiser(setting, self._adverts, self._gossip, self._config.rebalancing)
         self._proxy = ProxyBidder(setting, self._table, self._config.bidding)
-        self._gossip.neighbours.move_to(setting.floor, setting.floor.cell_of(setting.me))
 
     def open(self, epoch: int, now: float) -> None:
         self._ledger_epoch, self._opening = epoch, True
@@ -216,8 +215,9 @@ class Auctioneer:
                 self._on_overtaken(now)
             if now >= self._epoch_at:
                 self._begin_epoch(logical_now_s)
+            self._admission.observe(len(self._parcels), logical_now_s)
             self._list_at = max(self._list_at, self._started + self._listen_s)
-            if now >= self._list_at or (self._holding_back and self._may_list(logical_now_s)):
+            if now >= self._list_at or (self._holding_back and self._admission.allows(logical_now_s)):
                 self._list(now, logical_now_s)
             if self._demand.is_due(logical_now_s):
                 self._advertise(now, logical_now_s)
@@ -301,13 +301,10 @@ class Auctioneer:
             parcel = self._parcels[task]
             if parcel.unlisted_key is not None and now < self._unlisted_until:
                 self._list_at = self._unlisted_until
-            elif parcel.awarded is None and (self._holding_back or not self._may_list(logical_now_s)):
+            elif parcel.awarded is None and (self._holding_back or not self._admission.allows(logical_now_s)):
                 self._holding_back = True
             elif (slot := next(free, None)) is not None:
                 self._put_up(task, slot, now)
-
-    def _may_list(self, logical_now_s: float) -> bool:
-        return self._admission.allows(len(self._parcels), self._table.listings.get(self._me), logical_now_s)
 
     def _put_up(self, task: str, slot: Claim, now: float) -> None:
         parcel, logical_now_s = self._parcels[task], self._gossip.clock.at(now)

@@ -95,7 +95,6 @@ class AuctionBidder:
                 self.charger = self._planner.charger
             self._bid_s = self._review_s = logical_now_s + _LISTEN_S / 4
             return
-        self._gossip.neighbours.move_to(self._setting.floor, self._outlook.cell)
         self._bid_s = self._planner.review(self._outlook, now - self._outlook_at, logical_now_s)
         self._review_s = logical_now_s + _REVIEW_S * (0.5 + self._setting.random.random())
         self.goal, self.charger = self._planner.goal, self._planner.charger

@@ -18,14 +18,16 @@ class BiddingConfig:
     """Each second that a parcel has waited is worth this many seconds of driving."""
     list_with_bid: bool = True
     """Whether a new parcel is listed with the bid of the next robot that is bound for its station."""
-    backoff: float = 0.05
+    backoff: float = 0.04
     """A bid waits for this many round trips of the radio for each second of its cost, so that the best bid is
     mostly heard before the others are made."""
-    most_unclaimed: int = 12
+    halted_wait: float = 6.0
+    halted_backoff: float = 4.0
+    most_unclaimed: int = 8
     """A station lists no more parcels while this many of its own have no claimant."""
     backlog: int = 8
     """A belt that stays this many parcels a berth deep lists new ones only once a heartbeat interval."""
-    patience_s: float = 0.2
+    patience_s: float = 0.15
     """How long a parcel is left to the robots that are bound for its station."""
     hold_down_s: float = 1.0
     """How long a new claim is left in peace, so that a group hears one name at a time."""
@@ -42,18 +44,20 @@ class GossipConfig:
     beacon_s: float = 0.25
     few_neighbours: int = 2
     """A node with no more neighbours than this sends beacons twice as often."""
-    shared_relays: int = 2
+    shared_relays: int = 3
     """A link is weak unless its ends have this many relays in common."""
+    spare_relays: int = 5
+    """A relay goes quiet only if it shares this many other relays with each neighbour."""
     repeats: int = 3
     """How many times a record is repeated while the far end of a weak link has not shown that it has it."""
-    relays_per_spot: int = 3
-    strong_link_patience: float = 4.0
+    relay_nap: float = 0.3
+    quiet_nap: float = 1.0
+    """After records have woken it, a node leaves further ones waiting for about this many round trips."""
+    strong_link_patience: float = 3.0
     """How many round trips a difference over a strong link is left to mend itself."""
     airtime_share: float = 0.75
     summary_share: float = 0.2
     """Summaries take at most this much of a node's share of the air."""
-    advert_copies: int = 2
-    """An advert that has been heard again this many times is not passed on, except beside a weak link."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,6 +16,7 @@ import msgspec
 
 from skerry.harness.stage import LOOPBACK, Stage
 from skerry.hub.names import NodeId
+from skerry.site.drivers import Napping
 from skerry.site.udp import DRAIN_LIMIT, UdpInbox, bind_udp
 
 SENT = struct.Struct("<HH?d")
@@ -59,7 +60,7 @@ class _Receiver(UdpInbox):
         return self.drain() if self._serial != self._latest[0] else ()
 
 
-class EmulatedRadio(_Receiver):
+class EmulatedRadio(_Receiver, Napping):
     rest_s = 0.0  # the emulator already sends urgent datagrams no closer together than `RADIO_GAP_S`
 
     def __init__(self, stage: Stage, node: NodeId) -> None:

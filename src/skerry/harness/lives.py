@@ -53,6 +53,8 @@ class _Life:
         name = name_of(birth.node)
         log_as(name, "WARNING")
         self._writer = stage.writer(name)
+        if self._node < Kind.EJECT:
+            self._writer.create_files()
         self._disk = FatedDisk(
             stage.folder / "disks" / name, self._writer.clock, birth.disk, birth.crashed_at
         )

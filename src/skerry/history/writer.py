@@ -12,6 +12,7 @@ from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
 
@@ -117,6 +118,13 @@ class FileWriter(Writer):
         self._at = self._window_end = 0  # both within the window
         self._counts: memoryview | None = None
         self._slots: dict[str, int] = {}
+        self._files: dict[str, BinaryIO] = {}
+
+    def create_files(self) -> None:
+        """For a node that will have views. Left to the first view, hundreds would create their files at one
+        instant, and on a busy machine some would wait for the folder's lock for seconds."""
+        for suffix in (".views", ".counts"):
+            self._file(suffix)
 
     def _append(self, event: Event) -> None:
         self._events.write(pack_event(event))
@@ -140,7 +148,8 @@ class FileWriter(Writer):
         self._counts[slot] += by
 
     def close(self) -> None:
-        self._events.close()
+        for file in (self._events, *self._files.values()):
+            file.close()
         self._window, self._counts = bytearray(), None
 
     def _slide(self) -> None:
@@ -151,8 +160,13 @@ class FileWriter(Writer):
         self._window = self._map(".views", self._window_at, self._window_end)
 
     def _map(self, suffix: str, offset: int, length: int) -> mmap.mmap:
-        with self._path.with_suffix(suffix).open("a+b") as file:
-            # Real zeros, not a hole: a full disk is then an error here, not a SIGBUS later.
-            file.write(bytes(offset + length - os.fstat(file.fileno()).st_size))
-            file.flush()
-            return mmap.mmap(file.fileno(), length, offset=offset)
+        file = self._file(suffix)
+        # Real zeros, not a hole: a full disk is then an error here, not a SIGBUS later.
+        file.write(bytes(offset + length - os.fstat(file.fileno()).st_size))
+        file.flush()
+        return mmap.mmap(file.fileno(), length, offset=offset)
+
+    def _file(self, suffix: str) -> BinaryIO:
+        if suffix not in self._files:
+            self._files[suffix] = self._path.with_suffix(suffix).open("a+b")
+        return self._files[suffix]

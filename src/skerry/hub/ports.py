@@ -25,7 +25,7 @@ T = TypeVar("T")
 LEASE_S = 10.0
 """A claim that its robot stops renewing is gone after this long."""
 
-RADIO_GAP_S = 0.025
+RADIO_GAP_S = 0.010
 """After a step that had urgent frames, a driver lets further ones gather for this long before the next."""
 
 WIRE_MTU = 1200
@@ -58,6 +58,10 @@ class Radio(Protocol):
         over at the hearer's next step, whatever causes that, ahead of the step's urgent frames. So the two
         kinds may overtake each other, and a background frame's age says little about the radio.
         """
+
+    def nap(self, seconds: float) -> None:
+        """Called in a step that had urgent frames: lets further ones gather for this long, instead of for
+        `RADIO_GAP_S`, before they wake the node."""
 
 
 class Line(Protocol):

@@ -166,10 +166,16 @@ class Fleet:
 
     def _radio(self, node: NodeId) -> SimRadio:
         network, dispatcher, spec = self._network, self._dispatcher, self._cast.scenario.radio
+        nap = network.hosts[node].nap
         if dispatcher is None:
-            return SimRadio(node, spec.mtu, spec.kbit_s, self._hazards, network.broadcast)
+            return SimRadio(node, spec.mtu, spec.kbit_s, self._hazards, network.broadcast, nap)
         return SimRadio(
-            node, spec.mtu, spec.kbit_s, self._hazards, lambda _, frame, __: network.beam(dispatcher, frame)
+            node,
+            spec.mtu,
+            spec.kbit_s,
+            self._hazards,
+            lambda _, frame, __: network.beam(dispatcher, frame),
+            nap,
         )
 
     def _wall(self, node: NodeId) -> Callable[[], float]:

@@ -110,6 +110,9 @@ class Host:
                 self._fail(error)
             self.step()
 
+    def nap(self, seconds: float) -> None:
+        self.rest_ms = self._timeline.ms + round(seconds * 1000)
+
     def step(self) -> None:
         node = self.node
         if node is None or self.paused:

@@ -20,6 +20,7 @@ class SimRadio:
     kbit_s: float
     hazards: Hazards
     carry: Callable[[NodeId, bytes, bool], None]
+    nap: Callable[[float], None]
 
     def send(self, frame: bytes, urgent: bool = True) -> None:
         self.hazards.touch(self.me, "radio")

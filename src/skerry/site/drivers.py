@@ -30,6 +30,9 @@ class RadioInbox(Inbox[bytes], Protocol):
     def rest_s(self) -> float:
         """How long to leave it alone after urgent frames: `RADIO_GAP_S`, or 0 if it keeps that gap itself."""
 
+    def take_nap_s(self) -> float:
+        """What the node has asked for with `Radio.nap` since the last call, or 0."""
+
     def drain_background(self) -> Sequence[bytes]:
         """Like `drain`, for the frames that wake nobody."""
 
@@ -41,3 +44,16 @@ class LineDriver(Line, Inbox[bytes], Protocol): ...
 
 
 class VehicleDriver(Vehicle, Inbox[VehicleState], Protocol): ...
+
+
+class Napping:
+    """The part of a radio's driver that hands `Radio.nap` over to the loop."""
+
+    _nap_s = 0.0
+
+    def nap(self, seconds: float) -> None:
+        self._nap_s = seconds
+
+    def take_nap_s(self) -> float:
+        nap_s, self._nap_s = self._nap_s, 0.0
+        return nap_s

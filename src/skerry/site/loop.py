@@ -1,9 +1,9 @@
 """The loop of a robot or an eject station: wait, hand over what came, step.
 
 An urgent frame wakes a quiet node at once. After a step that had some, the radio is left out of the wait for
-its `rest_s`, so in a storm a node steps 40 times a second, not once for each frame. Background frames are
-never waited for: they are collected just before each step. Hundreds of these loops may share a machine, which
-is why this is a bare `poll` and not asyncio.
+its `rest_s`, or for the nap that the node asks for, so a storm does not cost a step for each frame.
+Background frames are never waited for: they are collected just before each step. Hundreds of these loops may
+share a machine, which is why this is a bare `poll` and not asyncio.
 """
 
 import select
@@ -44,6 +44,7 @@ def run_loop(node: Node, radio: RadioInbox | None, feeds: Sequence[Feed], clock:
     hear = tuple if radio is None else radio.drain
     overhear = tuple if radio is None else radio.drain_background
     rest_s = 0.0 if radio is None else radio.rest_s
+    take_nap_s = float if radio is None else radio.take_nap_s
     step = node.step
 
     rest_until = 0.0
@@ -74,3 +75,5 @@ def run_loop(node: Node, radio: RadioInbox | None, feeds: Sequence[Feed], clock:
             if background := overhear():
                 frames = [*background, *frames]
             wake = step(now, frames)
+            if nap_s := take_nap_s():
+                rests, rest_until = True, now + nap_s

@@ -1,37 +1,61 @@
 """Admission control: a station auctions only what the fleet can answer, at a pace that it can agree on.
 
 Every node of a group has to hear every listing and every claim, and a steady trickle of them keeps all nodes
-awake all the time. Neither rule here delays a pickup, since both leave the head of the belt listed.
+awake all the time. No rule here delays a pickup, since all leave the head of the belt listed.
 
 - A station lists no more while enough of its parcels are unclaimed. So a flood of parcels costs the radio no
   more than the robots have room for in their bundles.
-- A belt that has had a long backlog for a while lists new parcels only at the start of a heartbeat interval.
-  All such stations then speak at once, their news shares frames, and the radio is idle in between.
+- A belt with a long backlog lists new parcels in waves: at the start of a heartbeat interval, and only if the
+  last wave has died down. All such stations then speak at once, and the radio is idle in between.
+- The views of a fleet that stands still must come to rest, so there listing ends soon after the last arrival.
 """
 
 from math import inf
 
+from skerry.auction.bidding.damping import Damping
 from skerry.auction.config import BiddingConfig
-from skerry.auction.consensus.claim_table import Listing
+from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S
-from skerry.hub.names import NOBODY
+from skerry.hub.names import NOBODY, NodeId
 
 _BURST_S = 1.5
-"""A backlog that is younger than this may be a burst, whose parcels are all listed as they come."""
-_WINDOW_S = 0.4
+_DEEPEST_BURST = 32
+"""A backlog that is no older and no deeper than this is a burst, whose parcels are listed as they come."""
+_WINDOW_S = 0.3
+_HALTED_LISTING_S = 6.0
 
 
 class Admission:
-    def __init__(self, config: BiddingConfig, berths: int) -> None:
+    def __init__(self, induct: NodeId, table: ClaimTable, config: BiddingConfig, berths: int) -> None:
+        self._induct = induct
+        self._table = table
+        self._damping = Damping(config)
         self._most_unclaimed = config.most_unclaimed
         self._backlog = config.backlog * berths
+        self._waiting = 0
         self._backlog_since_s = inf
+        self._belt_changed_s = 0.0
 
-    def allows(self, waiting: int, listing: Listing | None, logical_now_s: float) -> bool:
-        """Whether a belt with that many parcels waiting, and these listed, may list one more now."""
-        listed = listing.parcels.values() if listing else ()
-        self._backlog_since_s = min(self._backlog_since_s, logical_now_s) if waiting > self._backlog else inf
-        in_waves = len(listed) >= self._backlog and logical_now_s > self._backlog_since_s + _BURST_S
-        if in_waves and logical_now_s % INTERVAL_S > _WINDOW_S:
+    def observe(self, waiting: int, logical_now_s: float) -> None:
+        """Called at every step, with the number of parcels on the belt."""
+        self._damping.observe(self._table.renamings, logical_now_s)
+        if waiting != self._waiting:
+            self._waiting, self._belt_changed_s = waiting, logical_now_s
+            self._backlog_since_s = (
+                min(self._backlog_since_s, logical_now_s) if waiting > self._backlog else inf
+            )
+
+    def allows(self, logical_now_s: float) -> bool:
+        """Whether the station may list one more parcel now."""
+        listing = self._table.listings.get(self._induct)
+        if listing is None:
+            return True
+        listed = listing.parcels.values()
+        is_burst = logical_now_s <= self._backlog_since_s + _BURST_S and self._waiting <= _DEEPEST_BURST
+        in_waves = len(listed) >= self._backlog and not is_burst
+        if in_waves and (logical_now_s % INTERVAL_S > _WINDOW_S or self._damping.is_storm(logical_now_s)):
             return False
-        return sum(claim.robot == NOBODY for claim in listed) < self._most_unclaimed
+        claims = [claim for claim in listed if claim.robot != NOBODY]
+        if logical_now_s > self._belt_changed_s + _HALTED_LISTING_S and all(claim.halted for claim in claims):
+            return False
+        return len(listed) - len(claims) < self._most_unclaimed

@@ -68,6 +68,8 @@ class Bundle:
             if (held := self._table.parcel(key)) is None or held.robot != self._me:
                 self._reassert(mine, held, logical_now_s)
                 self._changed = True
+                if held is not None:
+                    self._selection.on_lost(logical_now_s)
         opened = set()
         for claim in changes:
             if claim.robot == self._me:

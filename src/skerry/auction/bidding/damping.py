@@ -39,7 +39,8 @@ class Damping:
             halted and logical_now_s >= self._calm_ended_s + _HALTED_TRADING_S
         ):
             return math.inf
-        return named_s + self._config.hold_down_s
+        # What has ended the calm may be the first of a storm, such as a merge.
+        return (max(named_s, self._calm_ended_s) if halted else named_s) + self._config.hold_down_s
 
     def _churn_at(self, logical_now_s: float) -> float:
         return self._churn * math.exp((self._renamed_s - logical_now_s) / _CHURN_FADE_S)

@@ -21,7 +21,7 @@ from skerry.auction.trips import Trips
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Setting
 
-_DEAREST_BACKOFF_COST_S = 300.0
+_LONGEST_BACKOFF_S = 2.0
 _RESTART_GRACE_S = 2.0
 """When a halt ends it ends for many, so a halted claim gets this long to say that it moves again."""
 
@@ -46,6 +46,8 @@ class Selection:
         self._halted = False
         self._halted_s = 0.0
         self._trading = False
+        self._lost_s = 0.0
+        self._longest_backoff_s = _LONGEST_BACKOFF_S * (0.5 + setting.random.random())
         self._me = setting.me
         self._random = setting.random
         self._table = table
@@ -61,6 +63,10 @@ class Selection:
         self._now_s, self._halted = logical_now_s, halted
         self._trading = self._damping.tradable_from_s(0.0, logical_now_s, halted=halted) < inf
 
+    def on_lost(self, logical_now_s: float) -> None:
+        """The robot has been outbid. It backs off anew, or all losers would rush at the parcels that are left."""
+        self._lost_s = logical_now_s
+
     def tradable_from_s(self, claim: Claim) -> float:
         return self._damping.tradable_from_s(self._table.named_s[claim.key], self._now_s, halted=self._halted)
 
@@ -69,7 +75,11 @@ class Selection:
         return max(least_s, self._config.margin_share * cost_s)
 
     def backoff_s(self, cost_s: float) -> float:
-        return self._config.backoff * self._publisher.round_trip_s * min(cost_s, _DEAREST_BACKOFF_COST_S)
+        """A halted robot has nothing to gain by haste, so it lets a storm thin out."""
+        backoff_s = self._config.backoff * self._publisher.round_trip_s * cost_s
+        if self._halted and self._damping.is_storm(self._now_s):
+            backoff_s = self._config.halted_wait * self._publisher.round_trip_s + self._config.halted_backoff * backoff_s
+        return min(backoff_s, self._longest_backoff_s)
 
     def choose(
         self, trips: Trips, mine: Claim | None, is_barred: Callable[[NodeId], bool], *, first: bool
@@ -116,10 +126,10 @@ class Selection:
             claim = unclaimed[ahead % len(unclaimed)]
             wait_s = self._config.patience_s + self.backoff_s(cost_s)
         elif is_inbound:
-            claim, wait_s = unclaimed[ahead], 0.0
+            claim, wait_s = unclaimed[ahead], self.backoff_s(0.0)
         else:
             claim, wait_s = self._random.choice(unclaimed[ahead:]), self.backoff_s(cost_s)
-        return Choice(claim, self._table.named_s[claim.key] + wait_s)
+        return Choice(claim, max(self._table.named_s[claim.key], self._lost_s) + wait_s)
 
     def _outbid(self, parcels: list[Claim], cost_s: float) -> Choice | None:
         """The weakest of the other robots' claims, if this robot beats it by the margin."""

@@ -75,7 +75,7 @@ class ClaimTable:
         self.named_s: dict[bytes, float] = {}
         """When each slot last got a new parcel or a new claimant."""
         self.renamings = 0
-        """How many times a parcel has got a new claimant, or lost one."""
+        """How many times a parcel has been listed without a claimant, got a new one, or lost one."""
         self.next_lapse_s = 0.0
         self._changes: list[Claim] = []
         self._overdue_bid_key = 0
@@ -167,6 +167,7 @@ class ClaimTable:
         listing.put(key, claim, relisted=relisted)
         if relisted:
             self.named_s[key] = logical_now_s
+            self.renamings += robot == NOBODY != eject
             if named != NOBODY:
                 self._on_view(task_key_of(held), named := NOBODY)
         if eject == NOBODY:

@@ -20,10 +20,9 @@ from skerry.auction.consensus.records import SALTS, RecordStore
 from skerry.auction.gossip.codec import BUSY, REPLY, Message
 from skerry.auction.gossip.neighbours import FEW, Neighbours
 from skerry.hub.names import NodeId
-from skerry.hub.ports import RADIO_GAP_S
 
 _DIGESTS_REMEMBERED = 128
-_LEAST_ROUND_TRIP_S = 1.6 * RADIO_GAP_S
+_LEAST_ROUND_TRIP_S = 0.04
 _MOST_ROUND_TRIP_S = 0.12
 _DELAY_GAIN = 0.1
 _TRIES_IN_A_ROW = 8
@@ -54,12 +53,12 @@ class AntiEntropy:
         self._delay_s = 0.0
         self._held_until_s: dict[int, float] = {}
         """Recent digests of this node's, and when each was superseded."""
-        self._rested_s = 0.0
+        self._rested_s = self._changed_s = 0.0
 
     def on_change(self, former_digest: int, logical_now_s: float) -> None:
         if len(held := self._held_until_s) >= _DIGESTS_REMEMBERED:
             self._held_until_s = held = dict(islice(held.items(), _DIGESTS_REMEMBERED // 2, None))
-        held[former_digest] = logical_now_s
+        held[former_digest] = self._changed_s = logical_now_s
 
     def on_delay(self, delay_s: float) -> None:
         """An urgent frame was this old when it was read."""
@@ -93,6 +92,13 @@ class AntiEntropy:
         if peer is not None:
             summary = self.summary(room_bytes)
             self._pace(differences[peer], len(summary), logical_now_s)
+            # The answer will do for all that are on strong links, since they hear each other.
+            for node in self._neighbours.strong.intersection(differences):
+                if node != peer or self._changed_s > logical_now_s - self.round_trip_s:
+                    differences[node].ask_s = max(
+                        differences[node].ask_s,
+                        logical_now_s + self._config.strong_link_patience * self.round_trip_s,
+                    )
         self.ask_s = max(self._rested_s, min([d.ask_s for d in differences.values()], default=inf))
         return peer, summary
 
@@ -106,7 +112,7 @@ class AntiEntropy:
 
     def _doubt(self, node: NodeId) -> float:
         deaf = _TRIES_IN_A_ROW * self._neighbours.is_deaf(node)
-        return self.differences[node].tries + deaf + self._random.random()
+        return self.differences[node].tries + deaf + self._neighbours.is_quiet(node) + self._random.random()
 
     def _pace(self, difference: _Difference, summary_bytes: int, logical_now_s: float) -> None:
         difference.tries += 1

@@ -10,6 +10,7 @@ latest to send its own. Waking is most of what a node costs, so a fleet with no 
 """
 
 from collections.abc import Callable, Iterable, Sequence
+from itertools import filterfalse
 from math import inf
 
 from skerry.auction.config import GossipConfig
@@ -17,23 +18,23 @@ from skerry.auction.consensus.claim import Claim
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.records import RECORD_BYTES
 from skerry.auction.gossip import AdvertStore, codec
+from skerry.auction.gossip.advert_queue import AdvertQueue
 from skerry.auction.gossip.anti_entropy import AntiEntropy
-from skerry.auction.gossip.background import RelayQueue
 from skerry.auction.gossip.codec import BUSY, QUIET, REPLY, Message
 from skerry.auction.gossip.neighbours import FEW, Neighbours
 from skerry.auction.gossip.reports import ReportRelay
 from skerry.auction.gossip.send_queue import SendQueue
 from skerry.hub.names import NodeId
-from skerry.hub.ports import RADIO_GAP_S, Radio, Setting
+from skerry.hub.ports import Radio, Setting
 from skerry.radio import Transceiver
 
 _HELLO_EVERY_S = 0.4
 _EXPIRE_EVERY_S = 2.0
 _AIR_OVERHEAD_BYTES = 76
-_BURST_S = 0.04
+_BURST_S = 0.12
 """A node that has been silent may send this much of its share of the air at once."""
-_REST_S = 1.2 * RADIO_GAP_S
-"""While records are coming in, the driver steps a node this often anyway, so no timer asks for less."""
+_REPEAT_S = 0.024
+_TICK_S = 0.001
 _EARLY_SHARE = 0.25
 """A node that is awake anyway sends its beacon up to this share of the gap early, to save a wake-up."""
 
@@ -44,9 +45,10 @@ class Gossip:
     ) -> None:
         self._link = Transceiver(setting, radio)
         self.clock = self._link.clock
-        self.neighbours = Neighbours(setting.me, config, radio.kbit_s)
+        self.neighbours = Neighbours(setting.me, config, radio.kbit_s, setting.random)
         self.reports = ReportRelay()
         self._me = setting.me
+        self._nap = radio.nap
         self._config = config
         self._random = setting.random
         self._count = setting.recorder.count
@@ -54,16 +56,19 @@ class Gossip:
         self._table = table
         self._store = table.store
         self._adverts = adverts
-        self._advert_queue = RelayQueue()
+        self._advert_queue = AdvertQueue()
         self._queue = SendQueue(table.store, config.repeats)
         self._anti_entropy = AntiEntropy(table.store, self.neighbours, config, setting.random)
         self._room_bytes = self._link.payload_bytes - codec.FRAMING_BYTES
         self._shown: dict[NodeId, int] = {}
         """The digests heard since this node last sent records."""
         self._reply_to: NodeId | None = None
+        self._woken = False
         self._own_advert: bytes | None = None
         self._beacon_s = self._early_beacon_s = self._hello_s = self._expire_s = 0.0
-        self._rested_s = self._air_free_s = 0.0
+        self._rested_s = 0.0
+        """The end of the nap. No timer asks for a step before then, since one is likely to come anyway."""
+        self._air_free_s = 0.0
         """The logical time up to which this node has used its share of the air."""
 
     @property
@@ -102,17 +107,16 @@ class Gossip:
                 self._queue.add(changed)
 
     def merge_adverts(self, adverts: Sequence[bytes], logical_now_s: float, *, relay: bool) -> None:
-        merge = self._adverts.merge
-        self._advert_queue.receive(
-            adverts, self._adverts.current, lambda packed: merge(packed, logical_now_s) and relay
-        )
+        for packed in filterfalse(self._adverts.current.__contains__, adverts):
+            if self._adverts.merge(packed, logical_now_s) and relay:
+                self._advert_queue.add(packed)
 
     def receive(self, frames: Sequence[bytes], now: float) -> float:
         """Merges what was heard, and returns the logical time."""
         heard = self._link.receive(frames, now) if frames else ()
         logical_now_s = self.advance(now)
         store, neighbours, relay = self._store, self.neighbours, not self.neighbours.quiet
-        messages = []
+        messages, woken = [], False
         adverts: list[bytes] = []
         for sender, payload, sent_s in heard:
             if (message := self._decode(payload)) is None:
@@ -120,17 +124,24 @@ class Gossip:
                 continue
             messages.append((sender, message, sent_s))
             if message.records:
-                self._rested_s = logical_now_s + _REST_S
-                if not store.current.issuperset(message.records):
+                woken = True
+                if news := [*filterfalse(store.current.__contains__, message.records)]:
                     self._anti_entropy.on_delay(logical_now_s - sent_s)
-                    self.merge(message.records, logical_now_s, relay=relay)
+                    self.merge(news, logical_now_s, relay=relay)
             if message.adverts:
                 adverts += message.adverts
             if message.hello:
                 neighbours.on_hello(sender, message.hello, message.flags & QUIET > 0, logical_now_s)
                 if message.reports:
-                    sender_hops = neighbours.hops_of(sender)
+                    sender_hops = message.hello[0]
                     self.reports.receive(message.reports, neighbours.hops, sender_hops, relay, logical_now_s)
+        self._woken = woken
+        if woken:
+            # Neighbours that napped for equally long would stay in step, and their frames would collide.
+            round_trips = self._config.relay_nap if relay else self._config.quiet_nap
+            nap_s = round_trips * self._anti_entropy.round_trip_s * (0.5 + self._random.random())
+            self._nap(nap_s)
+            self._rested_s = logical_now_s + nap_s + _TICK_S
         if adverts:
             self.merge_adverts(adverts, logical_now_s, relay=relay)
         self._compare(messages, logical_now_s)
@@ -164,9 +175,10 @@ class Gossip:
         queue, anti_entropy = self._queue, self._anti_entropy
         while logical_now_s >= self._air_free_s:
             peer, summary = self._reply_to, b""
-            if peer is None and len(queue.unsent) * RECORD_BYTES < self._room_bytes:
+            napping = self.neighbours.quiet and not self._woken and logical_now_s < self._rested_s
+            if peer is None and not napping and len(queue.unsent) * RECORD_BYTES < self._room_bytes:
                 peer, summary = anti_entropy.question(self._room_bytes * 3 // 4, logical_now_s)
-            urgent = bool(queue.unsent) or peer is not None or logical_now_s >= queue.repeat_s - _REST_S / 2
+            urgent = bool(queue.unsent) or peer is not None or logical_now_s >= queue.repeat_s - _REPEAT_S / 2
             if not urgent and logical_now_s < self._early_beacon_s:
                 return min(self._beacon_s, queue.repeat_s, anti_entropy.ask_s)
             self._send_frame(peer, summary, now, logical_now_s)
@@ -200,7 +212,7 @@ class Gossip:
         self._link.send(payload, now, urgent=bool(message.records) or peer is not None)
         if message.records or queue.repeat_s < inf:
             doubtful = [node for node in neighbours.weak if self._shown.get(node) != digest]
-            queue.on_sent(message.records, doubtful, logical_now_s + _REST_S)
+            queue.on_sent(message.records, doubtful, logical_now_s + _REPEAT_S)
             self._shown.clear()
         spent_s = (len(payload) + _AIR_OVERHEAD_BYTES) / neighbours.bytes_s
         self._air_free_s = max(self._air_free_s, logical_now_s - _BURST_S) + spent_s
@@ -217,15 +229,14 @@ class Gossip:
         if logical_now_s >= self._expire_s:
             self._expire_s = logical_now_s + _EXPIRE_EVERY_S
             adverts.expire(logical_now_s)
-        enough = inf if neighbours.weak else self._config.advert_copies
         if message.hello:
             message.reports = self.reports.take(room_bytes // 2, neighbours.hops, logical_now_s)
             room_bytes -= sum(len(report) + codec.ITEM_FRAMING_BYTES for report in message.reports)
         if not neighbours.quiet and self._random.random() * max(FEW, neighbours.count) < FEW:
             for packed in adverts.refresher(logical_now_s):
                 self._advert_queue.add(packed)
-        if self._advert_queue.copies:
-            message.adverts = self._advert_queue.take(room_bytes, enough, adverts.current)
+        if self._advert_queue:
+            message.adverts = self._advert_queue.take(room_bytes, adverts.current)
         if self._own_advert is not None:
             self._advert_queue.add(self._own_advert)
             self._own_advert = None

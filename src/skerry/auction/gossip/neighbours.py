@@ -1,41 +1,42 @@
 """Who is in earshot, and what follows from that for how much this node has to say.
 
-About twice a second a frame carries a *hello*: roughly where the sender stands, how many hops it is from an
-induct station, and one byte of the name of each neighbour that it hears and that relays. From the hellos a
-node works out three things.
+About twice a second a frame carries a *hello*: how many hops the sender is from an induct station, and one
+byte of the name of each *relay* that it hears. From the hellos a node works out three things.
 
 - Which of its links are *weak*. A link whose ends have two relays in common is safe from loss, because
   whatever one end says, the other also hears from those two. Any other link may be the only way between two
   parts of the fleet, so effort against loss is spent there and nowhere else.
-- Whether it may keep *quiet*. Robots that wait at a station all reach the same nodes, so only a few on each
-  spot relay. A node with a weak link always does.
+- Whether it is needed as a relay. It is not if it has no weak link and the relays that it hears are connected
+  without it. Then it may go *quiet*, and pass nothing on. The relays that are left form a connected
+  dominating set, as in Dai and Wu's rule, with two ways in to every node.
 - Its share of the air: an equal part of what its most crowded neighbour can hear.
 """
 
+from random import Random
 from typing import NamedTuple
 
 from skerry.auction.config import GossipConfig
-from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind, NodeId
 
 UNREACHABLE_HOPS = 24
 FEW = 4
 """A node with this many neighbours or fewer has the air to itself, and few chances to hear of anything."""
 
-_HEAD_BYTES = 3  # the spot, then the hops
 _REMEMBERED_S = 1.6
-_QUIET_SHARE = 6
-_SPOT_M = 3.0
+_QUIET_SHARE = 4
+_RESIGNING_CHANCE = 0.3
+"""Of two relays that each make the other needless, only one should go quiet."""
 
 
 class _Neighbour(NamedTuple):
     heard_s: float
-    hello: bytes
+    hops: int
+    relays: bytes
     quiet: bool
 
 
 class Neighbours:
-    def __init__(self, me: NodeId, config: GossipConfig, kbit_s: float) -> None:
+    def __init__(self, me: NodeId, config: GossipConfig, kbit_s: float, random: Random) -> None:
         self.count = 0
         self.quiet = False
         self.weak: set[NodeId] = set()
@@ -44,47 +45,51 @@ class Neighbours:
         self.hops = 0 if me >= Kind.INDUCT else UNREACHABLE_HOPS
         self._airtime_bytes_s = kbit_s * 125 * config.airtime_share
         self.bytes_s = self._airtime_bytes_s / FEW
-        self._me = me
+        self._is_station = me >= Kind.INDUCT
         self._config = config
-        self._spot = bytes(2)
+        self._random = random
         self._known: dict[NodeId, _Neighbour] = {}
 
-    def move_to(self, floor: Floor, cell: Cell) -> None:
-        self._spot = bytes([int(part * floor.cell_m / _SPOT_M) & 0xFF for part in floor.xy(cell)])
-
     def on_hello(self, sender: NodeId, hello: bytes, quiet: bool, logical_now_s: float) -> None:
-        if len(hello) >= _HEAD_BYTES:
-            self._known[sender] = tuple.__new__(_Neighbour, (logical_now_s, hello, quiet))
+        self._known[sender] = tuple.__new__(_Neighbour, (logical_now_s, hello[0], hello[1:], quiet))
 
-    def hops_of(self, neighbour: NodeId) -> int:
+    def is_quiet(self, neighbour: NodeId) -> bool:
         known = self._known.get(neighbour)
-        return known.hello[2] if known else UNREACHABLE_HOPS
+        return known is not None and known.quiet
 
     def is_deaf(self, neighbour: NodeId) -> bool:
         """Whether it has said that it hears no relay at all."""
         known = self._known.get(neighbour)
-        return known is not None and len(known.hello) == _HEAD_BYTES
+        return known is not None and not known.relays
 
     def hello(self, most_bytes: int, logical_now_s: float) -> bytes:
         """Draws the conclusions anew, and returns what to tell the neighbours."""
-        since_s, me, spot = logical_now_s - _REMEMBERED_S, self._me, self._spot
+        since_s, config = logical_now_s - _REMEMBERED_S, self._config
         self._known = known = {node: other for node, other in self._known.items() if other[0] > since_s}
-        relays = bytes([(node ^ node >> 8) & 0xFF for node, other in known.items() if not other[2]])
-        weak, hops, longest, ahead = set(), UNREACHABLE_HOPS, len(relays) + _HEAD_BYTES, 0
-        for node, (_, hello, quiet) in known.items():
-            theirs = hello[_HEAD_BYTES:]
-            if len(theirs) - len(theirs.translate(None, relays)) < self._config.shared_relays:
-                weak.add(node)
-            if len(hello) > longest:
-                longest = len(hello)
-            if not quiet and hello[2] < hops:
-                hops = hello[2]
-            if node > me and hello[:2] == spot:  # stations have the highest ids, and never leave
-                ahead += 1
-        self.count, self.weak, self.strong = len(known), weak, known.keys() - weak
-        self.quiet = ahead >= self._config.relays_per_spot and not weak
-        self.hops = self.hops and min(hops + 1, UNREACHABLE_HOPS)
-        self.bytes_s = self._airtime_bytes_s / max(FEW, longest - _HEAD_BYTES)
-        if self.quiet:  # nobody has counted it in
-            self.bytes_s /= _QUIET_SHARE
-        return (spot + bytes([self.hops]) + relays)[:most_bytes]
+        relays = {(node ^ node >> 8) & 0xFF: other for node, other in known.items() if not other[3]}
+        tags = bytes(relays)
+        shared = {node: len(other[2]) - len(other[2].translate(None, tags)) for node, other in known.items()}
+        self.count = len(known)
+        self.weak = {node for node, count in shared.items() if count < config.shared_relays}
+        self.strong = known.keys() - self.weak
+        needless = bool(known) and not self.weak and not self._is_station
+        if needless and not self.quiet:
+            needless = (
+                min(shared.values()) >= config.spare_relays and self._random.random() < _RESIGNING_CHANCE
+            )
+        self.quiet = needless and _are_connected(relays)
+        if not self._is_station:
+            self.hops = min([UNREACHABLE_HOPS, *[other[1] + 1 for other in relays.values()]])
+        crowd = max([FEW, len(tags), *[len(other[2]) for other in relays.values()]])
+        self.bytes_s = self._airtime_bytes_s / crowd / (_QUIET_SHARE if self.quiet else 1)
+        return (bytes([self.hops]) + tags)[:most_bytes]
+
+
+def _are_connected(relays: dict[int, _Neighbour]) -> bool:
+    unreached = bytes(relays)
+    frontier, unreached = bytearray(unreached[:1]), unreached[1:]
+    while frontier and unreached:
+        rest = unreached.translate(None, relays[frontier.pop()].relays)
+        frontier += unreached.translate(None, rest)
+        unreached = rest
+    return not unreached

@@ -11,10 +11,11 @@ from ipaddress import IPv4Address
 
 from skerry.hub.errors import BadInput
 from skerry.hub.ports import RADIO_GAP_S
+from skerry.site.drivers import Napping
 from skerry.site.udp import DATAGRAM_BYTES, DRAIN_LIMIT, RECEIVE_BUFFER_BYTES, Address
 
 
-class UdpRadio:
+class UdpRadio(Napping):
     rest_s = RADIO_GAP_S
 
     def __init__(self, channel: Address, interface: str, mtu: int, kbit_s: float) -> None:
