@@ -21,8 +21,9 @@ class BiddingConfig:
     backoff: float = 0.04
     """A bid waits for this many round trips of the radio for each second of its cost, so that the best bid is
     mostly heard before the others are made."""
-    halted_wait: float = 6.0
+    halted_wait: float = 10.0
     halted_backoff: float = 4.0
+    """In a storm, a halted robot's bid waits for this many round trips first, and then this many times as long."""
     most_unclaimed: int = 8
     """A station lists no more parcels while this many of its own have no claimant."""
     backlog: int = 8
@@ -42,22 +43,28 @@ class BiddingConfig:
 @dataclass(frozen=True, slots=True)
 class GossipConfig:
     beacon_s: float = 0.25
+    quiet_beacon_s: float = 0.33
     few_neighbours: int = 2
     """A node with no more neighbours than this sends beacons twice as often."""
-    shared_relays: int = 3
+    shared_relays: int = 2
     """A link is weak unless its ends have this many relays in common."""
     spare_relays: int = 5
-    """A relay goes quiet only if it shares this many other relays with each neighbour."""
-    repeats: int = 3
+    least_relays: int = 3
+    """A relay goes quiet if it shares the first number of other relays with each neighbour, and a quiet node
+    relays again if it shares fewer than the second with any."""
+    repeats: int = 2
     """How many times a record is repeated while the far end of a weak link has not shown that it has it."""
-    relay_nap: float = 0.3
-    quiet_nap: float = 1.0
-    """After records have woken it, a node leaves further ones waiting for about this many round trips."""
+    nap: float = 1.0
+    busy_nap: float = 0.3
+    """After records have woken it, a node leaves further ones waiting for about this many round trips: the
+    second for a relay that is getting one change after another."""
     strong_link_patience: float = 3.0
     """How many round trips a difference over a strong link is left to mend itself."""
     airtime_share: float = 0.75
     summary_share: float = 0.2
     """Summaries take at most this much of a node's share of the air."""
+    advert_copies: int = 3
+    """An advert that has been heard again this many times is not passed on, except beside a weak link."""
 
 
 @dataclass(frozen=True, slots=True)

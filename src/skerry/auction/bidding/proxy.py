@@ -45,6 +45,8 @@ class ProxyBidder:
         for intent in inbound:
             if intent.robot in taken:
                 continue
+            if intent.halted and len(taken) > 1:
+                break  # nothing is gained by haste, and in a flood these bids would meet the radio at its busiest
             if _is_sound(intent, logical_now_s):
                 return _bid(listed, intent)
             if intent.remaining_s(logical_now_s) > NEAR_DOCK_S and not intent.halted:

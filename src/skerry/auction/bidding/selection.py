@@ -78,7 +78,10 @@ class Selection:
         """A halted robot has nothing to gain by haste, so it lets a storm thin out."""
         backoff_s = self._config.backoff * self._publisher.round_trip_s * cost_s
         if self._halted and self._damping.is_storm(self._now_s):
-            backoff_s = self._config.halted_wait * self._publisher.round_trip_s + self._config.halted_backoff * backoff_s
+            backoff_s = (
+                self._config.halted_wait * self._publisher.round_trip_s
+                + self._config.halted_backoff * backoff_s
+            )
         return min(backoff_s, self._longest_backoff_s)
 
     def choose(

@@ -34,6 +34,7 @@ _AIR_OVERHEAD_BYTES = 76
 _BURST_S = 0.12
 """A node that has been silent may send this much of its share of the air at once."""
 _REPEAT_S = 0.024
+_BUSY_S = 0.08
 _TICK_S = 0.001
 _EARLY_SHARE = 0.25
 """A node that is awake anyway sends its beacon up to this share of the gap early, to save a wake-up."""
@@ -64,6 +65,7 @@ class Gossip:
         """The digests heard since this node last sent records."""
         self._reply_to: NodeId | None = None
         self._woken = False
+        self._news_s = 0.0
         self._own_advert: bytes | None = None
         self._beacon_s = self._early_beacon_s = self._hello_s = self._expire_s = 0.0
         self._rested_s = 0.0
@@ -107,6 +109,7 @@ class Gossip:
                 self._queue.add(changed)
 
     def merge_adverts(self, adverts: Sequence[bytes], logical_now_s: float, *, relay: bool) -> None:
+        self._advert_queue.count_copies(adverts)
         for packed in filterfalse(self._adverts.current.__contains__, adverts):
             if self._adverts.merge(packed, logical_now_s) and relay:
                 self._advert_queue.add(packed)
@@ -116,7 +119,7 @@ class Gossip:
         heard = self._link.receive(frames, now) if frames else ()
         logical_now_s = self.advance(now)
         store, neighbours, relay = self._store, self.neighbours, not self.neighbours.quiet
-        messages, woken = [], False
+        messages, woken, former_news_s = [], False, self._news_s
         adverts: list[bytes] = []
         for sender, payload, sent_s in heard:
             if (message := self._decode(payload)) is None:
@@ -126,6 +129,7 @@ class Gossip:
             if message.records:
                 woken = True
                 if news := [*filterfalse(store.current.__contains__, message.records)]:
+                    self._news_s = logical_now_s
                     self._anti_entropy.on_delay(logical_now_s - sent_s)
                     self.merge(news, logical_now_s, relay=relay)
             if message.adverts:
@@ -138,7 +142,8 @@ class Gossip:
         self._woken = woken
         if woken:
             # Neighbours that napped for equally long would stay in step, and their frames would collide.
-            round_trips = self._config.relay_nap if relay else self._config.quiet_nap
+            busy = relay and self._news_s == logical_now_s and former_news_s > logical_now_s - _BUSY_S
+            round_trips = self._config.busy_nap if busy else self._config.nap
             nap_s = round_trips * self._anti_entropy.round_trip_s * (0.5 + self._random.random())
             self._nap(nap_s)
             self._rested_s = logical_now_s + nap_s + _TICK_S
@@ -216,7 +221,9 @@ class Gossip:
             self._shown.clear()
         spent_s = (len(payload) + _AIR_OVERHEAD_BYTES) / neighbours.bytes_s
         self._air_free_s = max(self._air_free_s, logical_now_s - _BURST_S) + spent_s
-        gap_s = self._config.beacon_s * (0.9 + 0.3 * self._random.random())
+        gap_s = (self._config.quiet_beacon_s if neighbours.quiet else self._config.beacon_s) * (
+            0.9 + 0.3 * self._random.random()
+        )
         if neighbours.count <= self._config.few_neighbours:
             gap_s /= 2
         self._beacon_s, self._early_beacon_s = (
@@ -236,7 +243,8 @@ class Gossip:
             for packed in adverts.refresher(logical_now_s):
                 self._advert_queue.add(packed)
         if self._advert_queue:
-            message.adverts = self._advert_queue.take(room_bytes, adverts.current)
+            enough_copies = inf if neighbours.weak else self._config.advert_copies
+            message.adverts = self._advert_queue.take(room_bytes, adverts.current, enough_copies)
         if self._own_advert is not None:
             self._advert_queue.add(self._own_advert)
             self._own_advert = None

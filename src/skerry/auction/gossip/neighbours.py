@@ -6,9 +6,9 @@ byte of the name of each *relay* that it hears. From the hellos a node works out
 - Which of its links are *weak*. A link whose ends have two relays in common is safe from loss, because
   whatever one end says, the other also hears from those two. Any other link may be the only way between two
   parts of the fleet, so effort against loss is spent there and nowhere else.
-- Whether it is needed as a relay. It is not if it has no weak link and the relays that it hears are connected
-  without it. Then it may go *quiet*, and pass nothing on. The relays that are left form a connected
-  dominating set, as in Dai and Wu's rule, with two ways in to every node.
+- Whether it is needed as a relay. It is not if it shares several relays with each neighbour, and those that
+  it hears are connected without it. Then it may go *quiet*, and pass nothing on. The relays that are left
+  form a connected dominating set, as in Dai and Wu's rule, with several ways in to every node.
 - Its share of the air: an equal part of what its most crowded neighbour can hear.
 """
 
@@ -72,11 +72,11 @@ class Neighbours:
         self.count = len(known)
         self.weak = {node for node, count in shared.items() if count < config.shared_relays}
         self.strong = known.keys() - self.weak
-        needless = bool(known) and not self.weak and not self._is_station
-        if needless and not self.quiet:
-            needless = (
-                min(shared.values()) >= config.spare_relays and self._random.random() < _RESIGNING_CHANCE
-            )
+        if self.quiet:
+            needless = min(shared.values(), default=0) >= config.least_relays
+        else:
+            needless = min(shared.values(), default=0) >= config.spare_relays and not self._is_station
+            needless = needless and self._random.random() < _RESIGNING_CHANCE
         self.quiet = needless and _are_connected(relays)
         if not self._is_station:
             self.hops = min([UNREACHABLE_HOPS, *[other[1] + 1 for other in relays.values()]])
