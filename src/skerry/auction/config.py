@@ -23,7 +23,7 @@ class BiddingConfig:
     mostly heard before the others are made."""
     halted_wait: float = 10.0
     halted_backoff: float = 4.0
-    """In a storm, a halted robot's bid waits for this many round trips first, and then this many times as long."""
+    """In a storm a halted robot waits this many round trips, and then backs off this many times as long."""
     most_unclaimed: int = 8
     """A station lists no more parcels while this many of its own have no claimant."""
     backlog: int = 8

@@ -46,7 +46,7 @@ class ProxyBidder:
             if intent.robot in taken:
                 continue
             if intent.halted and len(taken) > 1:
-                break  # nothing is gained by haste, and in a flood these bids would meet the radio at its busiest
+                break  # there is no hurry, and in a flood these bids would meet the radio at its busiest
             if _is_sound(intent, logical_now_s):
                 return _bid(listed, intent)
             if intent.remaining_s(logical_now_s) > NEAR_DOCK_S and not intent.halted:

@@ -64,7 +64,7 @@ class Selection:
         self._trading = self._damping.tradable_from_s(0.0, logical_now_s, halted=halted) < inf
 
     def on_lost(self, logical_now_s: float) -> None:
-        """The robot has been outbid. It backs off anew, or all losers would rush at the parcels that are left."""
+        """An outbid robot backs off anew, or all losers would rush at the parcels that are left."""
         self._lost_s = logical_now_s
 
     def tradable_from_s(self, claim: Claim) -> float:

@@ -61,7 +61,7 @@ class AntiEntropy:
         held[former_digest] = self._changed_s = logical_now_s
 
     def on_delay(self, delay_s: float) -> None:
-        """An urgent frame was this old when it was read."""
+        """An urgent frame was this old when it was read, not counting the nap that the node chose to take."""
         self._delay_s += (delay_s - self._delay_s) * _DELAY_GAIN
         self.round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, 3 * self._delay_s))
 

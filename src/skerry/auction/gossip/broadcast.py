@@ -130,7 +130,9 @@ class Gossip:
                 woken = True
                 if news := [*filterfalse(store.current.__contains__, message.records)]:
                     self._news_s = logical_now_s
-                    self._anti_entropy.on_delay(logical_now_s - sent_s)
+                    self._anti_entropy.on_delay(
+                        logical_now_s - max(sent_s, min(self._rested_s, logical_now_s))
+                    )
                     self.merge(news, logical_now_s, relay=relay)
             if message.adverts:
                 adverts += message.adverts
