@@ -1,6 +1,7 @@
 """`python -m audit SCENARIO --out DIR`: starts the fleet, puts it through the ordeal, and checks the record.
 
-Exit status: 0 no finding, 1 a finding, 3 only deadlines were missed, and the machine was starved just then.
+Exit status: 0 no finding, 1 a finding, 3 only deadlines were missed, and the machine was starved just then,
+4 no finding, but a check had nothing to judge.
 """
 
 import asyncio
@@ -18,7 +19,7 @@ from audit.fleet import SKERRY, fleet_up
 from audit.ordeal import Plan, undergo
 from audit.record import Record
 from audit.truth import Truth, read_truth
-from audit.verdict import Finding, Verdict
+from audit.verdict import CHECKS, Finding, Verdict
 from audit.views import check_views
 
 _STARVED_STALL_S = 0.5
@@ -92,7 +93,7 @@ def _conclude(record: Record, truth: Truth) -> int:
         f"load a core: median {loads[len(loads) // 2]:.2f}, most {loads[-1]:.2f}; worst stall {stall_s:.2f} s"
     )
     print(f"\n{'check':40}{'judged':>8}{'broken':>8}{'starved':>8}")
-    for check in sorted(verdict.judged):
+    for check in CHECKS:
         found = [finding for finding in verdict.findings if finding.check == check]
         broken = [finding for finding in found if not _starved(record, finding)]
         print(f"{check:40}{verdict.judged[check]:8,}{len(broken):8,}{len(found) - len(broken):8,}")
@@ -100,7 +101,9 @@ def _conclude(record: Record, truth: Truth) -> int:
             print(f"    at {finding.t:.3f} s: {finding.story}")
     if not all(_starved(record, finding) for finding in verdict.findings):
         return 1
-    return 3 if verdict.findings else 0
+    if verdict.findings:
+        return 3
+    return 4 if verdict.idle else 0
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ from audit.verdict import Verdict
 _STAGE = {"waiting": 0, "claimed": 0, "picked_up": 1, **dict.fromkeys(OUTCOMES, 2)}
 _GONE_S = 60.0  # the least silence after which the runbook has an eject station count as out of service
 _RECOVERY_S = 5.0  # for a process to start and catch up
+RESTART_S = 10.0  # for a station to take tasks again, though one of its mirrors is dead
 _BOOKING_S = 0.25  # between the belt and the ledger
 
 
@@ -57,6 +58,7 @@ class Case:
         self._shown = [(one, one.status) for one in self._exchanges if one.status]
         self._handovers = truth.of(parcel.task, "handover")
         self._deliveries = [drop for drop in truth.of(parcel.task, "drop") if drop.at != "reject"]
+        self._redirects = [one for one in self._exchanges if one.purpose == "redirect"]
         self._acked_s = min((one.got_s for one in self._exchanges if one.saved), default=truth.end_s)
 
     def check(self) -> None:
@@ -82,7 +84,17 @@ class Case:
             named = [claimant for t, _, claimant in views if t <= move.t][-1:]
             expect("2 to the robot named", named == [move.robot], move.t, f"{parcel.task}: {named}")
         for move in self._deliveries:
-            expect("1 at the right eject", move.at == parcel.eject, move.t, parcel.task)
+            expect(
+                "1 at the right eject", move.at in self._destinations(self._truth.end_s), move.t, parcel.task
+            )
+
+    def _destinations(self, asked_s: float) -> set[str]:
+        """Where the parcel may be bound, for a question that was put at that time."""
+        parcel = self._parcel
+        if any(one.code == 200 and one.got_s < asked_s for one in self._redirects):
+            return {parcel.redirect_to}
+        undecided = any(one.code in (0, 200, 503) for one in self._redirects)
+        return {parcel.eject, parcel.redirect_to} if undecided else {parcel.eject}
 
     def _check_end(self) -> None:
         last, status = [pair for pair in self._shown if pair[0].purpose != "stream"][-1]
@@ -120,8 +132,11 @@ class Case:
     def _check_status(self, exchange: Exchange, status: Status) -> None:
         truth, parcel = self._truth, self._parcel
         by_s = exchange.got_s + self._error_s
-        self._expect("api contents stay", status.eject == parcel.eject, exchange)
-        eject_out = truth.out(parcel.eject, self._exchanges[0].sent_s, by_s)
+        self._expect("api contents stay", status.eject in self._destinations(exchange.sent_s), exchange)
+        if exchange.purpose == "redirect":
+            kept = all(move.at == parcel.redirect_to for move in self._deliveries)
+            self._expect("api a redirect holds", kept, exchange)
+        eject_out = truth.out(status.eject, self._exchanges[0].sent_s, by_s)
         eject_gone = any(min(o.to_s, by_s) - o.from_s >= _GONE_S for o in eject_out)
         match status.state:
             case "claimed":
@@ -155,10 +170,18 @@ class Case:
         out = {keeper for keeper in self._keepers if self._truth.out(keeper, from_s, to_s)}
         if exchange.station not in out:
             self._expect("6 no request is dropped", exchange.code, exchange, timed=True)
-        if out == {self._parcel.induct} and exchange.station not in out and exchange.sent_s > self._acked_s:
+        at_mirror = self._parcel.induct in out and exchange.station not in out
+        if at_mirror and len(out) <= 2 and exchange.sent_s > self._acked_s:
             self._expect("1 mirrors answer reads", exchange.code == 200, exchange, timed=True)
-        if not out and exchange.purpose == "submit" and not any(one.code == 429 for one in self._exchanges):
+        if exchange.purpose != "submit" or any(one.code == 429 for one in self._exchanges):
+            return
+        if not out:
             self._expect("6 no needless 503", exchange.code != 503, exchange, timed=True)
+        lately = [k for k in self._keepers if self._truth.out(k, exchange.sent_s - RESTART_S, to_s)]
+        if len(lately) == 1 and lately != [self._parcel.induct]:
+            self._expect(
+                "6 a dead station stops no other", exchange.code not in (0, 503), exchange, timed=True
+            )
 
     def _check_code(self, exchange: Exchange) -> None:
         code, parcel = exchange.code, self._parcel

@@ -20,6 +20,7 @@ _PATIENCE_S = 30.0
 _READ_EVERY_S = 5.0
 _SURGE_TASKS = 30
 _REUSED_SHARE = 0.1
+_REDIRECTED_SHARE = 0.1
 
 
 class Clients:
@@ -56,9 +57,10 @@ class Clients:
             attempt = last.attempt + 1 if induct == last.induct else 1
             task = reused_name(barcode, attempt, induct)
         cutoff = datetime.now(UTC) + timedelta(seconds=self._dice.uniform(60, 1800))
-        parcels[task] = Parcel(
-            task, induct, self._zipf(self.ejects, 0.6), cutoff.isoformat(), barcode, attempt
-        )
+        eject, redirect_to = self._zipf(self.ejects, 0.6), self._zipf(self.ejects, 0.6)
+        if not fickle or redirect_to == eject or self._dice.random() > _REDIRECTED_SHARE:
+            redirect_to = ""
+        parcels[task] = Parcel(task, induct, eject, cutoff.isoformat(), barcode, attempt, redirect_to)
         self.open += 1
         self._group.create_task(self._follow(parcels[task], Random(self._dice.random()), fickle))
 
@@ -87,9 +89,9 @@ class Clients:
 
     async def _follow(self, parcel: Parcel, dice: Random, fickle: bool) -> None:
         if fickle and dice.random() < 0.12:
-            # A parcel that finds a robot waiting is loaded within milliseconds.
-            wait_s = dice.choice([0.005, 0.03, 1.0, 6.0]) * dice.random()
-            self._group.create_task(self._cancel(parcel, wait_s))
+            self._group.create_task(self._cancel(parcel, _second_thought_s(dice)))
+        if parcel.redirect_to:
+            self._group.create_task(self._redirect(parcel, _second_thought_s(dice)))
         answers = await asyncio.gather(*(self._submit(parcel) for _ in range(1 + (dice.random() < 0.1))))
         refused = all(answer.code == 429 for answer in answers)
         if parcel.task == parcel.barcode and any(answer.saved for answer in answers):
@@ -128,6 +130,11 @@ class Clients:
         await asyncio.sleep(wait_s)
         await self._fleet.ask("cancel", parcel.task, parcel.induct, _path(parcel, "/cancel"))
 
+    async def _redirect(self, parcel: Parcel, wait_s: float) -> None:
+        await asyncio.sleep(wait_s)
+        path, body = _path(parcel, "/redirect"), {"eject": parcel.redirect_to}
+        await self._fleet.ask("redirect", parcel.task, parcel.induct, path, body)
+
     async def _read(self, parcel: Parcel, station: str) -> Exchange:
         return await self._fleet.ask("read", parcel.task, station, _path(parcel))
 
@@ -159,6 +166,11 @@ class Clients:
 
     def _zipf(self, ranked: Sequence[str], power: float) -> str:
         return self._dice.choices(ranked, [1 / rank**power for rank in range(1, len(ranked) + 1)])[0]
+
+
+def _second_thought_s(dice: Random) -> float:
+    """A parcel that finds a robot waiting is loaded within milliseconds."""
+    return dice.choice([0.005, 0.03, 1.0, 6.0]) * dice.random()
 
 
 def _path(parcel: Parcel, verb: str = "") -> str:

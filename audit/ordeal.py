@@ -1,7 +1,8 @@
 """What the fleet is put through: uneven load and every kind of fault, then a freeze, then the drain.
 
 Induct stations are struck one after another, each in the middle of a surge at its own belt. A disk is taken
-only when every ledger is whole again, as the promises demand.
+only when every ledger is whole again, as the promises demand. Once, all of them lose their power, and one
+stays dead for long enough to be replaced as a mirror.
 """
 
 import asyncio
@@ -11,12 +12,15 @@ from random import Random
 
 import aiohttp
 
+from audit.answers import RESTART_S
 from audit.clients import Clients
 from audit.fleet import Endpoints, Fleet
 from audit.record import Record
 
 _GIVEN_UP_S = 340.0  # by when a station has usually given up on a silent carrier
-_FREEZE_S = 30.0
+_FREEZE_S = 60.0  # robots that stand at the docks go on loading for the first 20 s or so
+_DEAD_S = 35.0
+_POWER_CUT_S = 2.0
 _MISHAPS = [
     ("crash", "old"),
     ("pause", "kept"),
@@ -113,9 +117,8 @@ class Ordeal:
             await self._strike(kind, for_s, count=count, when=when, **disk)
 
     async def _strike_inducts(self) -> None:
-        mishaps = cycle(
-            [*_MISHAPS, ("crash with a mirror", "kept"), ("mute", "kept"), ("clock_jump", "kept")]
-        )
+        together = [("crash with a mirror", "kept"), ("power cut", "kept"), ("crash with a mirror", "old")]
+        mishaps = cycle([*_MISHAPS, *together, ("mute", "kept"), ("clock_jump", "kept")])
         while await self._more_after(3) and await self._all_whole():
             (kind, disk), induct = next(mishaps), self._dice.choice(self._clients.inducts[:5])
             self._group.create_task(self._clients.surge(induct))
@@ -125,7 +128,10 @@ class Ordeal:
                 case "crash":
                     await self._strike(kind, for_s, nodes=[induct], disk=disk)
                 case "crash with a mirror":
-                    await self._strike("crash", for_s, nodes=[induct, self._fleet.record.mirrors[induct][0]])
+                    mirror = self._fleet.record.mirrors[induct][0]
+                    await self._strike("crash", for_s, nodes=[induct, mirror], disk=disk)
+                case "power cut":
+                    await self._cut_power(dead=induct)
                 case "clock_jump":
                     await self._strike(kind, for_s, nodes=[induct], by_s=self._dice.choice([-7200, 7200]))
                 case _:
@@ -133,6 +139,15 @@ class Ordeal:
             await asyncio.sleep(for_s)
         if self._plan.losses:
             await self._retire(self._clients.inducts[1])
+
+    async def _cut_power(self, dead: str) -> None:
+        others = [induct for induct in self._clients.inducts if induct != dead]
+        await self._strike("crash", _DEAD_S, nodes=[dead])
+        await self._strike("crash", _POWER_CUT_S, nodes=others)
+        await asyncio.sleep(_POWER_CUT_S + RESTART_S + 0.5)
+        for induct in others:
+            self._clients.start(induct, fickle=False)
+        await asyncio.sleep(_DEAD_S - _POWER_CUT_S - RESTART_S)
 
     async def _all_whole(self) -> bool:
         while await self._more_after(0.5):
@@ -180,7 +195,7 @@ class Ordeal:
     async def _freeze(self) -> None:
         """With parcels waiting at every belt, or there would be nothing to agree on."""
         await asyncio.sleep(20)  # a node that comes back changes the groups
-        for induct in self._clients.inducts * 3:
+        for induct in self._clients.inducts * 5:
             if induct not in self._fleet.retired:
                 self._clients.start(induct, fickle=False)
         await asyncio.sleep(1)

@@ -6,7 +6,9 @@ from typing import Literal, Self
 import msgspec
 from msgspec import Struct
 
-Purpose = Literal["submit", "conflict", "cancel", "read", "list", "stream", "retire", "no_token", "bad_input"]
+Purpose = Literal[
+    "submit", "conflict", "cancel", "redirect", "read", "list", "stream", "retire", "no_token", "bad_input"
+]
 
 OUTCOMES = ("delivered", "undeliverable", "cancelled")
 UNCONFIRMED = "unconfirmed"
@@ -33,6 +35,7 @@ class Parcel(Struct, frozen=True):
     cutoff: str | None = None
     barcode: str = ""
     attempt: int = 1
+    redirect_to: str = ""  # its client will try to send it there instead
 
 
 def reused_name(barcode: str, attempt: int, induct: str) -> str:

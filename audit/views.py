@@ -60,7 +60,6 @@ def check_views(truth: Truth, verdict: Verdict) -> None:
         "4 merge in 5 s": Windows(truth, seats, _MERGE_S, unchanged=False),
     }
     stills = _stills(truth)
-    verdict.judged[_FROZEN] = 0  # shown even so: pickups at the docks can fill the whole of a freeze
     for task, changes in truth.views.items():
         first_tick, table = _tabulate(changes, seats, truth.end_s)
         for check, windows in promises.items():

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from audit.answers import check_answers
 from audit.record import Exchange, Parcel, Record, Status
 from audit.truth import read_truth
-from audit.verdict import Verdict
+from audit.verdict import CHECKS, Verdict
 from audit.views import check_views
 
 HOME, MIRROR, EJECT, R0, R1 = "induct-0", "induct-1", "eject-0", "robot-0", "robot-1"
@@ -78,7 +78,7 @@ class Story:
 
     def verdict(self):
         truth = read_truth(json.dumps(one).encode() for one in sorted(self.lines, key=lambda one: one["t"]))
-        parcels = {task: Parcel(task, HOME, EJECT) for task in "abcd"}
+        parcels = {task: Parcel(task, HOME, EJECT, redirect_to="eject-1") for task in "abcd"}
         verdict = Verdict()
         check_answers(Record({HOME: [MIRROR]}, parcels, self.answers), truth, verdict)
         check_views(truth, verdict)
@@ -141,12 +141,16 @@ LIES = {
     "6 429 has Retry-After": adding(replace(answer(15, "submit", "b", 429), retry_after=False)),
     "6 429 is never picked up": adding(line(300, "handover", task="b", robot=R0, token="3")),
     "6 429 only when full": adding(answer(55, "submit", "b", 429)),
+    "6 a dead station stops no other": adding(
+        line(15, "down", node=MIRROR, kind="crash"), answer(20, "submit", "a", 503)
+    ),
     "6 no belt is over its queue": adding(line(20, "admit", task="b", induct=HOME)),
     "6 no needless 503": adding(answer(20, "submit", "a", 503)),
     "6 no request is dropped": adding(answer(20, "read", "a", 0)),
     "api 201 only once": adding(answer(20, "submit", "a", 201, "waiting")),
     "api 409 to a cancel is too late": adding(answer(90.5, "cancel", "c", 409)),
     "api 409, 401 and 422": adding(answer(20, "no_token", "a", 200, "waiting")),
+    "api a redirect holds": adding(answer(20, "redirect", "a", 200, "waiting")),
     "api a repeat is saved": adding(answer(20, "submit", "a", 429)),
     "api contents stay": adding(
         replace(answer(20, "read", "a", 200), status=Status("a", "eject-1", "waiting"))
@@ -167,7 +171,7 @@ def broken_by(lie):
 def test_a_true_story_passes_and_every_check_has_its_lie():
     verdict = Story().verdict()
     assert verdict.findings == []
-    assert verdict.judged.keys() <= LIES.keys()
+    assert set(CHECKS) == LIES.keys()
 
 
 @pytest.mark.parametrize("check", LIES)
@@ -196,4 +200,4 @@ def test_a_freeze_that_left_nothing_to_judge_is_shown_as_such():
     story = Story()
     story.lines.append(line(20, "freeze", on=False))
     story.lines.remove(line(29, "freeze", on=False))
-    assert dict(story.verdict().judged)["3 frozen views are identical"] == 0
+    assert "3 frozen views are identical" in story.verdict().idle
