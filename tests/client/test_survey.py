@@ -1,5 +1,7 @@
 """Who is flagged, and when, with scripted stations and a clock that the test moves."""
 
+from skerry.client.problems import problems_of
+from skerry.client.records import Ledger, Station
 from skerry.client.survey import Survey
 from skerry.client.transport import Reply
 
@@ -98,3 +100,13 @@ def test_batteries_and_drained_robots():
     }
     hub.drained = ["robot-3"]
     assert hub.at(100, [*ALL, "robot-2"]) == [("robot_flat", "robot-2"), ("robot_low", "robot-0")]
+
+
+def test_a_retired_station_is_a_problem_only_while_tasks_may_be_missing_from_its_ledger():
+    def texts(has_gap):
+        ledgers = (Ledger("induct-1", ("induct-0",), has_gap),)
+        heir = Station(name="induct-0", phase="serving", ready=True, queue=16, ledgers=ledgers)
+        return [p.text for p in problems_of([heir, Station(name="induct-1", phase="retired")], [], [])]
+
+    assert texts(False) == []
+    assert [text.endswith("accept the loss at induct-0") for text in texts(True)] == [True]

@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from skerry.hub.orders import Order, Verdict
+from skerry.hub.orders import Answer, Order, Verdict
 from skerry.hub.task_id import barcode_of
 from skerry.induct import Protection, Query
 from tests.induct.fittings import DiskFate, Point
@@ -211,6 +211,23 @@ def test_a_lone_station_with_an_empty_disk_adopts_the_parcels_on_its_belt() -> N
 class TestRetirement:
     def test_a_living_station_is_not_retired(self) -> None:
         assert Hall().ask(FIRST, "retire", HOME).verdict is Verdict.CONFLICT
+
+    def test_a_station_that_is_cut_off_retires_nobody(self) -> None:
+        hall = Hall()
+        hall.cut.add(FIRST)
+        answers: list[Answer] = []
+        hall.call(FIRST, lambda station, now: station.retire(HOME, now, answers.append))
+        hall.run(3)
+        assert answers[0].verdict is Verdict.UNAVAILABLE and "hears no other station" in answers[0].detail
+        hall.cut.clear()
+        hall.run(5)
+        assert hall.submit("p") is Verdict.SAVED
+
+    def test_the_last_station_that_lives_can_retire_the_others(self) -> None:
+        hall = Hall()
+        hall.crash(HOME)
+        hall.crash(SECOND)
+        assert [hall.ask(FIRST, "retire", dead).verdict for dead in (HOME, SECOND)] == [Verdict.OK] * 2
 
     def test_it_gives_the_tasks_their_outcomes_and_frees_the_neighbours(self) -> None:
         hall = Hall()

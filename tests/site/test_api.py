@@ -91,6 +91,23 @@ def bad_input(site):
         assert b"application/problem+json" in raw.recv(1000)
 
 
+def writes_that_name_another_task(site):
+    """The client means another station's task, or another attempt. This one must be left alone."""
+    assert site.submit("twice").status_code == 201
+    for method, path, body in [
+        ("POST", "/v1/tasks/twice/cancel", None),
+        ("POST", "/v1/tasks/twice/redirect", {"eject": "eject-1"}),
+        ("PATCH", "/v1/tasks/twice", {"priority": 3}),
+        ("POST", "/v1/tasks", {"id": "twice", "eject": "eject-0"}),
+    ]:
+        assert_problem(site.insist(method, f"{path}?induct=induct-1", json=body), 422, "ask induct-1")
+        assert_problem(site.insist(method, f"{path}?atempt=2", json=body), 422, "query.atempt")
+    assert_problem(site.insist("POST", "/v1/tasks?attempt=2", json=body), 422, "query.attempt")
+    task = site.insist("GET", "/v1/tasks/twice").json()
+    assert (task["state"], task["eject"], task["priority"]) == ("waiting", "eject-0", 0)
+    assert site.insist("POST", "/v1/tasks/twice/cancel?induct=induct-0&attempt=1").is_success
+
+
 def tokens(site):
     document = site.ask("GET", "/openapi.json", headers={"Authorization": ""}).json()
     for path, operations in document["paths"].items():
@@ -163,6 +180,8 @@ def two_lost_disks(site):
 def a_station_that_never_returns(site):
     assert site.submit("orphan", at="induct-2").status_code == 201
     assert_problem(site.insist("POST", "/v1/nodes/induct-2/retire"), 409)
+    refused = skerry("retire", "induct-2", "--site", site.folder)
+    assert refused.returncode == 1 and "its API answers" in refused.stderr
     site.kill("induct-2")
     for mirror in ("induct-0", "induct-1"):
         task = site.insist("GET", "/v1/tasks/orphan", mirror).json()
@@ -183,6 +202,7 @@ def test_a_day_at_three_stations(site):
     a_full_queue_and_its_pages(site)
     draining(site)
     outcomes_across_a_lost_disk(site)
+    writes_that_name_another_task(site)
     two_lost_disks(site)
     a_station_that_never_returns(site)
     assert "request_failed" not in site.log("induct-0")

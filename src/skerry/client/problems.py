@@ -35,6 +35,7 @@ def problems_of(
 ) -> list[Problem]:
     """What an operator has taken out of service is no problem: retired, drained or closed."""
     found = [problem for station in stations for problem in _of_station(station)]
+    found += _of_retired_ledgers(stations)
     found += [problem for robot in robots if not robot.drained for problem in _of_robot(robot)]
     found += [
         Problem(Trouble.EJECT_SILENT, eject.name, _silence(eject.age_s))
@@ -67,6 +68,22 @@ def _of_station(station: Station) -> Iterator[Problem]:
     if station.overdue:
         parcels = "1 overdue parcel" if station.overdue == 1 else f"{station.overdue} overdue parcels"
         yield Problem(Trouble.PARCELS_OVERDUE, name, f"has {parcels}")
+
+
+def _of_retired_ledgers(stations: Sequence[Station]) -> Iterator[Problem]:
+    """A station in service says itself that its ledger has lost tasks. A retired one can't."""
+    retired = {station.name for station in stations if station.phase == "retired"}
+    holders = {
+        ledger.induct: station.name
+        for station in stations
+        for ledger in station.ledgers
+        if ledger.has_gap and ledger.induct in retired and station.name not in retired
+    }
+    for name, holder in holders.items():
+        text = (
+            f"is retired, and some of its tasks may be missing: check them, then accept the loss at {holder}"
+        )
+        yield Problem(Trouble.STATION_NOT_READY, name, text)
 
 
 def _of_robot(robot: Robot) -> Iterator[Problem]:

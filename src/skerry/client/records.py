@@ -40,6 +40,7 @@ class Task(Struct, frozen=True, kw_only=True):
 class Ledger(Struct, frozen=True):
     induct: str
     replicas: tuple[str, ...]  # its own station comes first, until that is retired
+    has_gap: bool = False  # more disks were lost than it can bear, so tasks may be missing
 
 
 class Station(Struct, frozen=True, kw_only=True):

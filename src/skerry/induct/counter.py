@@ -52,7 +52,7 @@ class Counter:
         self._fence = fence
         self._waits = waits
         self._condition = Condition(self._own, ledgers, board, fence, rules)
-        self._heard_at: dict[NodeId, float] = {}  # of induct stations
+        self._heard_at: dict[NodeId, float] = {}  # of the stations on the wire
         self._due = -inf
 
     def submit(self, order: Order, now: float, reply: Reply) -> None:

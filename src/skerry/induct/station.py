@@ -187,8 +187,7 @@ class Induct(Counter):
     def _heard(self, sender: NodeId, life: int, now: float) -> None:
         self._board.heard(sender, life)
         self._ledgers.on_heard(sender)
-        if sender in self._rules.hosts:
-            self._heard_at[sender] = now
+        self._heard_at[sender] = now
         for held in self._held.values():
             if held.pursuit:
                 held.pursuit.lookout.wire_works(now)

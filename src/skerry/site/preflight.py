@@ -51,7 +51,10 @@ def _to_removing(node: NodeId, old: SitePlan, running: Collection[NodeId], clien
             yield f"{name} is running: `skerry drain {name}`, wait until its belt is empty, and stop it"
         case Kind.INDUCT:
             if task := _open_task(client, [node], _WAITING):
-                yield f"{name} may have parcels on its belt ({task}): start it, or `skerry retire {name}`"
+                yield (
+                    f"{name} may have parcels on its belt ({task}): start it, or `skerry retire {name}` "
+                    "and wait until they have their outcomes"
+                )
 
 
 def _open_task(client: Client, inducts: Collection[NodeId], states: tuple[str, ...], **filters: str) -> str:

@@ -6,13 +6,13 @@ A barcode may hold a slash, so the rest of the path is the id.
 import asyncio
 from collections.abc import Awaitable
 from functools import partial
-from typing import Annotated
+from typing import Annotated, Any
 from urllib.parse import quote
 
-from fastapi import APIRouter, Query, Response
+from fastapi import APIRouter, Depends, Query, Request, Response
 
 from skerry import induct as logic
-from skerry.hub.names import NodeId, id_of
+from skerry.hub.names import NodeId, id_of, name_of
 from skerry.hub.orders import Answer, State, Verdict
 from skerry.hub.ports import Setting
 from skerry.hub.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
@@ -46,8 +46,22 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting) -> None:
         assert answer.status is not None
         return Task.of(answer.status, setting.floor)
 
+    def accepting(*parameters: str) -> list[Any]:
+        """A write refuses a query that it would ignore, since the client may then mean another task."""
+
+        async def check(request: Request) -> None:
+            me = name_of(setting.me)
+            for name, value in request.query_params.multi_items():
+                if name == "induct" and value != me:
+                    require(Verdict.INVALID, f"query.induct: {me} changes only its own tasks; ask {value}")
+                elif name not in ("induct", *parameters):
+                    require(Verdict.INVALID, f"query.{name}: this request has no such parameter")
+
+        return [Depends(check)]
+
     @router.post(
         "/tasks",
+        dependencies=accepting(),
         status_code=201,
         response_description="Saved.",
         responses={200: {"model": Task, "description": "Saved earlier."}, **documented(409, 429)},
@@ -103,19 +117,21 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting) -> None:
         earlier = [Task.of(status, setting.floor) for status in answer.earlier]
         return TaskAndEarlier(**dict(task_in(answer)), earlier=earlier)
 
-    @router.patch("/tasks/{id:path}", responses=documented(404, 409))
+    @router.patch("/tasks/{id:path}", responses=documented(404, 409), dependencies=accepting("attempt"))
     async def prioritise_task(id: TaskId, change: NewPriority, attempt: Attempt = NEWEST) -> Task:
         """Changes the priority of a parcel that is still on the belt."""
         return task_in(
             await clerk.ask(partial(clerk.station.prioritise, id, change.priority, attempt=attempt))
         )
 
-    @router.post("/tasks/{id:path}/cancel", responses=documented(404, 409))
+    @router.post("/tasks/{id:path}/cancel", responses=documented(404, 409), dependencies=accepting("attempt"))
     async def cancel_task(id: TaskId, attempt: Attempt = NEWEST) -> Task:
         """200: no robot will ever get this parcel. 409: too late."""
         return task_in(await clerk.ask(partial(clerk.station.cancel, id, attempt=attempt)))
 
-    @router.post("/tasks/{id:path}/redirect", responses=documented(404, 409))
+    @router.post(
+        "/tasks/{id:path}/redirect", responses=documented(404, 409), dependencies=accepting("attempt")
+    )
     async def redirect_task(id: TaskId, change: NewRoute, attempt: Attempt = NEWEST) -> Task:
         """Sends a parcel that is still on the belt to another eject station. 409: too late."""
         return task_in(
