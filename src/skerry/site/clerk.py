@@ -69,12 +69,14 @@ class Clerk:
         self._queue_step()
 
     def _hear(self, resting: bool) -> None:
+        rest_s = 0.0
         if frames := self._radio.drain():
-            if rest_s := self._radio.rest_s:
-                if not resting:
-                    self._loop.remove_reader(self._radio.fileno())
-                self._loop.call_later(rest_s, self._guarded, self._hear, True)
             self._step(frames)
+            rest_s = self._radio.take_nap_s() or self._radio.rest_s
+        if rest_s:
+            if not resting:
+                self._loop.remove_reader(self._radio.fileno())
+            self._loop.call_later(rest_s, self._guarded, self._hear, True)
         elif resting:
             self._loop.add_reader(self._radio.fileno(), self._guarded, self._hear, False)
 
