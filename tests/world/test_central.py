@@ -95,6 +95,17 @@ def test_an_old_parcel_goes_before_a_nearer_new_one() -> None:
     assert hall.goals_after(2) == [EAST]
 
 
+def test_a_robot_between_two_old_parcels_is_not_turned_back_for_a_report_that_is_a_cell_behind() -> None:
+    hall = Corridor([30])
+    hall.put(0, 31)
+    hall.offer("a", WEST, waited_s=100)
+    hall.offer("b", EAST, waited_s=100)
+    assert hall.goals_after(2) == [EAST]
+    hall.offer("a", WEST, waited_s=102.5)
+    hall.put(0, 30)
+    assert hall.goals_after(2) == [EAST]
+
+
 def test_a_silent_robot_is_replaced_within_two_seconds() -> None:
     hall = Corridor([5, 35])
     hall.offer("a", WEST, waited_s=10)

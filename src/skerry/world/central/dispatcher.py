@@ -24,6 +24,10 @@ ROBOT_SILENCE_S = 1.5 * BEAT_S
 STATION_SILENCE_S = 20.0
 """A station that restarts within this long finds its robots still there."""
 
+_TURNING_BACK_S = 2.0
+"""A robot that is fetching a parcel has driven on since its report, and would have to come back. Without
+this allowance, one between two old parcels can be sent to and fro for ever."""
+
 _AT_CHARGER = (Docking.ON_CHARGER, Docking.WAITING_FOR_CHARGER)
 _TOP_RATE = 0.5  # parcels a second at one station: more than a dock can load
 
@@ -80,6 +84,11 @@ class Dispatcher:
             drive_s=self._travel.to_inducts_s(cells, speeds_m_s[:, None]),
             goals=np.array([-1 if goal is None else goal - Kind.INDUCT for goal in goals]),
         )
+        fetching = np.array([self._errands[robot].lot is not None for robot in outlooks]) & (
+            robots.free_in_s == 0
+        )
+        elsewhere = robots.goals[:, None] != np.arange(len(self._floor.inducts))
+        robots.drive_s[fetching[:, None] & elsewhere] += _TURNING_BACK_S
         queues = [self._queue(station, now) for station in range(len(self._floor.inducts))]
         charger_cells, chargers = self._chargers(outlooks, speeds_m_s)
         plan = self._matcher.match(robots, queues, self._demand.beliefs(), chargers)
