@@ -14,6 +14,12 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [07](07-what-each-is-worth.md) What each mechanism is worth, other ground, and the first full set of runs.
 - [08](08-final-figures.md) The final figures, and the soak.
 
+**Rebalancing and charging**
+- [64](64-intents.md) Intents that stand until they are due.
+- [65](65-scarcity.md) Why a tight fleet was short-sighted, and a weight for each station.
+- [66](66-charging.md) Chargers as the fleet's reserve.
+- [67](67-claims-kept.md) Who is named for a parcel, two seconds before it leaves.
+
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
 - [11](11-outcomes.md) Outcomes that stay true when the eject station forgets.

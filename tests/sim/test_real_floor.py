@@ -194,3 +194,28 @@ def test_central_keeps_a_busy_fleet_charged_on_one_charger_through_several_batte
     found = record.figures.batteries
     assert (found.flat_robots, record.figures.flow.refusals) == (0, 0)
     assert found.mean_charge_at_duration > 0.3 and 0.02 < found.share_on_chargers <= 0.25
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        "",
+        '{at_s = 20, kind = "crash", for_s = 40, every_s = 70}',
+        '{at_s = 20, kind = "mute", count = 4, for_s = 500}',
+    ],
+    ids=["no fault", "crashes", "no radio"],
+)
+def test_the_auction_keeps_a_busy_fleet_charged_through_several_batteries_full(faults):
+    toml = f"""
+    duration_s = 600
+    fleet.accel_m_s2 = 2
+    battery = {{run_s = 200, charge_s = 15, plug_s = 2, idle_share = 0.05, start = [0.4, 1]}}
+    stations.swap_s = 1
+    load = [{{per_hour = 400}}]
+    fault = [{faults}]
+    """
+    rows = ["E.......S", "..C...C.."]
+    _, record = judged(simulation_of(toml, [(1, 0), (2, 0), (3, 0), (5, 0)], AUCTION, rows=rows))
+    found = record.figures.batteries
+    assert (found.flat_robots, record.figures.flow.refusals) == (0, 0)
+    assert found.mean_charge_at_duration > 0.3
