@@ -62,7 +62,20 @@ The old rule that a robot gains nothing by coming before its turn at the dock ma
 A robot that has lost touch with a station may now give up its claim there for a better target. On poor-radio in sim that took the p99 from 26.5 to 18.6 s
 with the same mean, so the evidence is only four seeds' tail.
 
-FINAL
+## On fresh seeds
+`python benchmarks/trials.py SCENARIO --seeds 301-304 --drain 40 -- "" central`, at the commit "Settle rebalancing's settings, and reorder claims no faster than a site can agree".
+Belt wait p99 in seconds, pooled, with the mean in brackets. No promise was broken in these runs.
+
+| | Skerry | central | ratio | claims kept |
+| --- | --- | --- | --- | --- |
+| real-peak, seeds 301-308 | 10.9 (1.31) | 7.4 (0.68) | 1.47 | 86% |
+| real-peak, seed 301, real processes | 12.9 | | | 84% |
+| peak | 9.6 (0.92) | 9.9 (0.82) | 0.97 | 91% |
+| poor-radio | 9.9 (1.21) | 8.3 (0.77) | 1.19 | 94% |
+| the L, seeds 301-303 | 8.6 (0.82) | 7.3 (0.74) | 1.18 | 91% |
+
+Real-peak is inside 1.5 times central's by less than the seeds' noise, and far from 1.1. On the shortened runs that we tuned with, it was 12 to 14 s.
+At the same commit real-burst (seeds 301-303) **broke promise 4** in sim, with an allocation p99 of 6.1 s.
 
 ## What is left
 Every direction that we tried from here was flat or worse: horizons of 11 to 35 s, a steeper or a gentler harm, more choices, faster stations, a dearer drive for empty robots, and chargers weighted like their stations.

@@ -32,4 +32,9 @@ Counting the robots on chargers as their station's supply shows no gain on Hallb
 A robot that is only mute looks the same, so a robot that finds its own charger so marked, or starts on one, withdraws the mark.
 `tests/auction/test_charging.py` tells these stories, and `tests/sim/test_real_floor.py` runs a fleet through several batteries full, with crashes and with no radio.
 
-SHIFT
+**On fresh seeds** (sim, the commit named in [65](65-scarcity.md)). On real-peak, seeds 301-308, no robot ran flat, and the mean charge fell by 0.7 points, but by 1.4 on the worst seed, and by 1.3 in a run
+of real processes. So the limit of one point holds only when pooled. On shift.toml, seeds 301-304, none ran flat, the least charge was 15%, nothing was refused, and belt wait
+p99 was 23.7 s (mean 2.03 s), against central's 19.1 s on other seeds.
+
+**A wrong guess.** We tested the guard for safety and not for progress. With batteries of 100 s, about one fuzzed case in 500 left a parcel on its belt for ever, because robots
+idled with too little charge for that dock, or went back and forth to a charger.
