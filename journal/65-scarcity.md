@@ -73,6 +73,7 @@ Belt wait p99 in seconds, pooled, with the mean in brackets. No promise was brok
 | peak | 9.6 (0.92) | 9.9 (0.82) | 0.97 | 91% |
 | poor-radio | 9.9 (1.21) | 8.3 (0.77) | 1.19 | 94% |
 | the L, seeds 301-303 | 8.6 (0.82) | 7.3 (0.74) | 1.18 | 91% |
+| the shed, seeds 301-303 | 7.0 (0.73) | 6.5 (0.69) | 1.08 | 93% |
 
 Real-peak is inside 1.5 times central's by less than the seeds' noise, and far from 1.1. On the shortened runs that we tuned with, it was 12 to 14 s.
 At the same commit real-burst (seeds 301-303) **broke promise 4** in sim, with an allocation p99 of 6.1 s.
