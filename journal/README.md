@@ -27,6 +27,9 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [13](13-exploration.md) Exploring the protocol exhaustively, twice.
 - [14](14-last-failures.md) The fuzzer's last failures: each one seed in thousands.
 - [15](15-furlough.md) Restarting beside a dead mirror: built, and taken out.
+- [16](16-generations.md) Generations: one mechanism for restarts, retirements and moves.
+- [17](17-how-many-replicas.md) Six replicas, of which four commit.
+- [18](18-checking-generations.md) Checking generations: a second model, ordeals, and planted bugs.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.

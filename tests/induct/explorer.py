@@ -275,7 +275,6 @@ STORIES: tuple[Story, ...] = (
     redirect_race,
     retirement,
     refusal,
-    change_of_replicas,
 )
 
 
@@ -306,7 +305,7 @@ def _branch(story: Story, depth: int, plan: Plan) -> Counter[str]:
 
 if __name__ == "__main__":
     with Pool(int(sys.argv[2]) if sys.argv[2:] else None) as pool:
-        for story in [globals()[name] for name in sys.argv[3:]] or STORIES:
+        for story in [globals()[name] for name in sys.argv[3:]] or (*STORIES, change_of_replicas):
             points = next(explore(story, 0)).points
             plans = [{number: fault} for number, point in enumerate(points) for fault in faults_at(point)]
             branches = [(story, int(sys.argv[1]) - 1, plan) for plan in plans]

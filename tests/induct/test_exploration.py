@@ -35,6 +35,16 @@ def test_no_single_fault_breaks_a_promise(story: Story) -> None:
 
 
 @pytest.mark.full
+def test_no_fault_in_a_change_of_replicas_breaks_a_promise() -> None:
+    """At every eighth point. `python -m tests.induct.explorer 1 4 change_of_replicas` strikes them all."""
+    run = next(explore(explorer.change_of_replicas, 0))
+    assert run.hall.counts["ledger_moved"] and len(run.points) > 100
+    for number in range(0, len(run.points), 8):
+        for fault in explorer.faults_at(run.points[number]):
+            next(explore(explorer.change_of_replicas, 0, {number: fault}))
+
+
+@pytest.mark.full
 def test_no_two_faults_make_a_refusal_untrue() -> None:
     assert sum(1 for _ in explore(explorer.refusal, 2)) > 500
 

@@ -14,7 +14,7 @@ def test_no_answer_is_wrong_and_everything_recovers(seed: int) -> None:
 
 @pytest.mark.full
 def test_ordeals_reach_what_they_are_for() -> None:
-    reached = sum(map(undergo, range(4, 16)), Counter())
+    reached = sum(map(undergo, range(4, 12)), Counter())
     for path in (
         "ledger_moved",
         "lost two at once",

@@ -1,0 +1,28 @@
+# 17. Six replicas, of which four commit
+
+[Entry 15](15-furlough.md) proves that three replicas can't both work with one silent and restart without it. The rule behind that: if a commit takes W of N and a
+recovery reads R, they share W + R - N, which must exceed the number of disks that went back. For two such disks and one dead station, the
+least is five with W = R = 4. Six with W = 4 and R = 5 also commits with two away.
+
+## Five was built first
+It is the commit "Keep ledgers on five replicas, in views that a restart, a retirement or a new placement changes". It met every target, and we had expected to keep it, counting on
+prompt replacement to make a second death harmless. Then we measured all three sizes with the same code, on twelve stations in `tests/induct/hall.py`.
+
+| replicas | wire messages a parcel, beyond idling | disk commits a parcel | living stations that refuse: one dead, all restart | two dead, 1 to 4 places apart | and then all restart |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 10 | 12 | 2 | 1, 0, 0, 0 | 2, 3, 4, 4 |
+| 5 | 34 | 20 | 0 | **3, 2, 1, 0** | 3, 2, 1, 0 |
+| **6** | 44 | 24 | 0 | **0, 0, 0, 0** | 4, 3, 2, 1 |
+
+With two stations away, five replicas are *worse than the old three*, and replacement can't help, because replacing one takes a quorum. Six carry on, and replace both:
+four replicas may form a generation if three of them have kept running, as their disks are certainly not old. Six cost a fifth more commits. We took six. A site with five hosts gets five.
+
+## Fewer hosts than replicas
+With three or four hosts we could have kept six replicas and doubled up. But then one lost host takes two votes and two disks. So a ledger has one replica
+for each host, and a silent mirror is replaced only from a host that the ledger doesn't use. With one or two hosts nothing survives a host anyway, and stations count instead.
+
+The old ring took "the next station on another host", so that where stations are numbered host by host, the first of each host mirrored all those of the host before. The ring now interleaves the hosts.
+With 40 stations on six uneven hosts, most hold 5 or 6 ledgers and two hold 11.
+
+## What it costs at full size
+RESULTS
