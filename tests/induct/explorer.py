@@ -65,7 +65,7 @@ class Run:
 
     def _fate(self, point: Point) -> float:
         """Of a stream of messages, such as a robot's repeats, only a burst every few seconds is numbered."""
-        if {OTHER_EJECT, _SPARE} & {point.node, point.to}:
+        if {OTHER_EJECT, _SPARE} & {point.node, point.to} or point.other_ledger:
             return 0.0
         if len(self.hall.inducts) > 3 and not self.numbering:
             return 0.0

@@ -5,11 +5,14 @@ from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
+from skerry import channel
 from skerry.hub.floor import Cell
 from skerry.hub.names import Kind, NodeId
 from skerry.hub.ports import DiskError, Label, VehicleState
 from skerry.hub.strategy import Outlook
 from skerry.hub.task_id import barcode_of
+from skerry.wire.messages import _DECODER
+from skerry.wire.replication import ReplicaMessage
 
 if TYPE_CHECKING:
     from tests.induct.hall import Hall
@@ -27,6 +30,7 @@ class Point(NamedTuple):
     node: NodeId
     what: str  # "wire", "dock", or "before" or "after" and then "disk", "belt" or "chute"
     to: NodeId | None = None
+    other_ledger: bool = False  # a message between the replicas of a ledger that is not `HOME`'s
 
 
 class PowerCut(BaseException):
@@ -244,6 +248,12 @@ class Fittings:
         self.hall.fate(Point(self.node, what))
 
 
+def _is_about_another_ledger(packet: bytes) -> bool:
+    body = packet[channel._HEADER.size : -channel._TAG_BYTES]
+    message = _DECODER.decode(body) if body else None
+    return isinstance(message, ReplicaMessage) and message.owner != HOME
+
+
 class Line:
     def __init__(self, hall: "Hall", node: NodeId, name: str) -> None:
         self.hall, self.node, self.name = hall, node, name
@@ -256,6 +266,7 @@ class Line:
         else:
             robot, station = sorted((self.node, to))
             linked = hall.vehicles[robot].cell == hall.floor.cell_of(station)
-        if linked and (delay_s := hall.fate(Point(self.node, self.name, to))) < math.inf:
+        point = Point(self.node, self.name, to, self.name == "wire" and _is_about_another_ledger(message))
+        if linked and (delay_s := hall.fate(point)) < math.inf:
             receive = partial(hall.call, to, lambda node, now: getattr(node, f"on_{self.name}")(message, now))
             hall.at(hall.now + 0.001 + delay_s, receive)
