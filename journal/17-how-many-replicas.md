@@ -25,4 +25,26 @@ The old ring took "the next station on another host", so that where stations are
 With 40 stations on six uneven hosts, most hold 5 or 6 ledgers and two hold 11.
 
 ## What it costs at full size
-RESULTS
+Real processes on 8 cores, at peak load, by `python -m benchmarks.dead_station`. About 300 requests each, so the differences of a millisecond are within the noise.
+
+| code | request to 201: p50, p90, p99 | the 40 induct stations |
+| --- | --- | --- |
+| three replicas, at 1aefbd7 | 11.5, 16.3, 22.2 ms | 0.94 cores |
+| three replicas, just before this work landed | 8.8, 13.8, 19.8 ms | |
+| five | 8.7, 14.8, 20.7 ms | 0.49, 0.47 |
+| six | 9.9, 17.7, 23.3 ms | 0.47 |
+
+The fall in cores is the new gossip's, not ours. With five replicas, a profile gave wire messages and the station's turn, which holds all of the ledger's work, 29% of a station's time. The commonest message is
+the probe of a read. It goes to two mirrors, as before, and they now answer it without a turn.
+
+The busiest station died for good, the other 39 restarted at once five seconds later, and it was retired ten seconds after that:
+
+| replicas | longest wait at a living station, 1 s of it down | parcels that had left its belt; still on their way; lost | from the request to retire until all ledgers were fully protected |
+| --- | --- | --- | --- |
+| five | 3.9 s | 28; 22; 0 | 2.2 s |
+| six | 4.0 s | 27; 24; 0 | 2.3 s |
+
+Belt wait does not notice. On peak.toml in `sim`, seeds 801 to 803, p99 was 9.1, 13.1 and 15.9 s before and 8.9, 14.8 and 15.4 s with five replicas.
+chaos.toml broke no promise, and saved 99.6% as real processes with six replicas (seed 803), and 99.6 and 99.5% in `sim` with five (801, 802).
+
+**What got worse:** a wire that parts three hosts from three now stops every station, where two of three replicas kept some going. On six machines such a split cost 88 refusals, against 27 before.

@@ -13,7 +13,19 @@ And thanks to the confirm round, gathering a quorum can be one step; `STEPWISE` 
 
     spin -DMOVED=1 -a generations.pml && cc -O2 -DSAFETY -DNOREDUCE -o pan pan.c && ./pan -E -n -w26
 
-SIZES
+| replicas | that move | proposals | disks lost, at once and in all | also | states | errors |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6 | | 3 | 2, 3 | | 14,378,499 | 0 |
+| 6 | 1 | 2 | 2, 2 | | 26,808,042 | 0 |
+| 6 | 2 | 2 | | both retired, and still running | 5,604,987 | 0 |
+| 6 | | 1 | 2, 2 | stepwise | 20,924 | 0 |
+| 5 | | 3 | 2, 3 | | 2,405,658 | 0 |
+| 5 | 1 | 2 | 2, 2 | | 5,723,034 | 0 |
+| 5 | 1 | 3 | | | 12,507,475 | 0 |
+| 4 | | 2 | 2, 2 | stepwise | 207,433 | 0 |
+| 3 | 2 | 3 | | | 3,575,584 | 0 |
+
+A whole move, a stale proposer and lost disks all at once did not fit.
 
 Six planted bugs are each caught. In the quorums: committing on three, and recovering from one too few. In a change of replicas: no joint generation, and dropping the old replicas before the
 joint one is established. And no confirm round, and joining the rows of all generations. So is a third lost disk, which shows that the bound is tight.

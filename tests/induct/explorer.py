@@ -303,11 +303,18 @@ def _branch(story: Story, depth: int, plan: Plan) -> Counter[str]:
     return Counter(run.told[-1] if run.told else "refused" for run in explore(story, depth, plan))
 
 
+def explore_in_parallel(story: Story, depth: int, jobs: int | None = None) -> Counter[str]:
+    """How the runs with one fault or more ended. Raises if a promise is broken."""
+    points = next(explore(story, 0)).points
+    plans = [{number: fault} for number, point in enumerate(points) for fault in faults_at(point)]
+    with Pool(jobs) as pool:
+        return sum(
+            pool.starmap(_branch, [(story, depth - 1, plan) for plan in plans], chunksize=1), Counter()
+        )
+
+
 if __name__ == "__main__":
-    with Pool(int(sys.argv[2]) if sys.argv[2:] else None) as pool:
-        for story in [globals()[name] for name in sys.argv[3:]] or (*STORIES, change_of_replicas):
-            points = next(explore(story, 0)).points
-            plans = [{number: fault} for number, point in enumerate(points) for fault in faults_at(point)]
-            branches = [(story, int(sys.argv[1]) - 1, plan) for plan in plans]
-            ends = sum(pool.starmap(_branch, branches, chunksize=1), Counter())
-            print(f"{story.__name__}: {len(points)} points, {ends.total():,} runs, {dict(ends)}", flush=True)
+    for story in [globals()[name] for name in sys.argv[3:]] or (*STORIES, change_of_replicas):
+        ends = explore_in_parallel(story, int(sys.argv[1]), int(sys.argv[2]) if sys.argv[2:] else None)
+        points = len(next(explore(story, 0)).points)
+        print(f"{story.__name__}: {points} points, {ends.total():,} runs, {dict(ends)}", flush=True)

@@ -46,7 +46,7 @@ def test_no_fault_in_a_change_of_replicas_breaks_a_promise() -> None:
 
 @pytest.mark.full
 def test_no_two_faults_make_a_refusal_untrue() -> None:
-    assert sum(1 for _ in explore(explorer.refusal, 2)) > 500
+    assert explorer.explore_in_parallel(explorer.refusal, 2, jobs=4).total() > 500
 
 
 def settle_without_a_mirror(patch: pytest.MonkeyPatch) -> None:
