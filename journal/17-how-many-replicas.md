@@ -45,6 +45,6 @@ The busiest station died for good, the other 39 restarted at once five seconds l
 | six | 4.0 s | 27; 24; 0 | 2.3 s |
 
 Belt wait does not notice. On peak.toml in `sim`, seeds 801 to 803, p99 was 9.1, 13.1 and 15.9 s before and 8.9, 14.8 and 15.4 s with five replicas.
-chaos.toml broke no promise, and saved 99.6% as real processes with six replicas (seed 803), and 99.6 and 99.5% in `sim` with five (801, 802).
+chaos.toml broke no promise, and saved 99.6% as real processes with six replicas (seed 803), and in `sim` (804); with five, 99.6 and 99.5% in `sim` (801, 802).
 
 **What got worse:** a wire that parts three hosts from three now stops every station, where two of three replicas kept some going. On six machines such a split cost 88 refusals, against 27 before.
