@@ -34,6 +34,6 @@ happened in it. Before, any survivor had it. With three machines or fewer, nothi
 ## Not built
 - **Groups from each machine's own links,** merged when the run is gathered. No machine would do work in proportion to the fleet. But
   robots of all machines are mixed on the floor, so a machine's links span many times more nodes than it runs, and the record
-  would be many times larger. Three witnesses cost about a quarter of a core each.
+  would be many times larger. At 9,600 robots a witness's world server takes 0.4 to 0.55 cores, and any other 0.16.
 - **A process for the witness.** A thread needs no channel and no supervision, and NumPy and the k-d tree release the interpreter's lock.
 - **Dealing robots by region.** They roam hundreds of metres in a run, so any fixed deal is mixed within minutes.

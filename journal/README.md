@@ -67,6 +67,8 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [53](53-growth.md) From 600 to 3,600 robots, and what would break at 10,000.
 - [54](54-bounds.md) Bounds, and why memory crept.
 - [55](55-a-machines-share.md) A world server whose work grows with its machine's share.
+- [56](56-sixteen-halls.md) Sixteen halls on 32 machines, six halls, and machines that fail.
+- [57](57-idle-costs.md) What a run costs besides the radio.
 
 **The yardsticks**
 - [60](60-fair-baseline.md) What the textbook algorithm needed to be a fair baseline.
