@@ -32,7 +32,8 @@ for reports that would not wake the robot. It would have saved about as much, in
 ## Reading together
 Listing a station's open tasks would take one request in place of eight. But a listing is not a quorum read, so the run would have
 checked less. Instead each task is read as often and in the same way as before, but all of a station's at the same instant, so that
-the station and its replicas wake once, with warm caches. I have not measured the gain.
+the station and its replicas wake once, with warm caches. In the first 180 s of peak.toml, on three VMs each way, the stations and the
+client together cost 0.24 to 0.25 of what the robots did, against 0.28 to 0.30: a gain of about 0.1 cores. Those runs took 3.2 to 3.4 cores in all.
 
 ## The start
 Each induct station spent 0.11 to 0.15 s building its HTTP API *after* its logic had started, and heard nothing meanwhile. Forty of
