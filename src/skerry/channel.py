@@ -143,7 +143,7 @@ class Channel(Generic[M]):
             return self._drop("replayed")
         try:
             return Received(sender, life, self._decoder.decode(signed[_HEADER.size :]))
-        except (DecodeError, UnicodeDecodeError):
+        except (DecodeError, UnicodeDecodeError, RecursionError):
             return self._drop("malformed")
 
     def _unauthentic(self, packet: bytes, why: str) -> Received[M] | None:

@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec import Raw
 from msgspec.msgpack import Decoder
 
 from skerry.channel import BODY_BYTES, Channel
@@ -173,3 +174,10 @@ def test_a_busy_node_gets_a_ticket_from_a_slow_one() -> None:
         busy.packet(End(3), "to another")
     talk(busy, slow)
     assert len(talk(busy, slow, "two")) == 1 and slow.heard == ["two"]
+
+
+def test_a_deeply_nested_message_from_a_node_that_has_the_key_is_dropped() -> None:
+    a, b = End(1), End(2)
+    b.channel._decoder = Decoder()
+    talk(a, b, Raw(b"\x91" * 1100 + b"\x00"))
+    assert (b.heard, b.counts["wire_malformed"]) == ([], 1)

@@ -201,3 +201,15 @@ def test_a_robot_reports_two_copies_of_a_station_but_stops_neither():
     for copy in (old, new, old):
         copy.say(robot, "hello")
     assert robot.events == ["second_copy: two copies of induct-0 are running: switch the old one off"]
+
+
+def test_a_deeply_nested_datagram_from_anybody_crashes_no_node():
+    """It needs no key. Skipping the unknown field at its end used to exhaust Python's stack."""
+    node, stranger = nodes(("induct-0", FIRST), ("robot-0", FIRST))
+    fetch = transfer.encode(transfer.Fetch(b"", 0))
+    nested = transfer.MARK + b"\x94" + fetch[len(transfer.MARK) + 1 :] + b"\x91" * 1100 + b"\x00"
+    assert node.exchange.step(0.0, [nested], None) == []
+    stranger.peer = node
+    stranger.send(node.me, nested)
+    assert node.channel.receive(node.in_flight.pop()[1], 0.0) is None
+    assert node.counts["link_forged"] == 1

@@ -9,6 +9,7 @@ from dataclasses import replace
 from unittest.mock import Mock
 
 import pytest
+from msgspec import Raw, msgpack
 
 from skerry.hub.floor import read_floor
 from skerry.hub.names import id_of
@@ -164,3 +165,11 @@ def test_a_robot_whose_station_has_another_address_by_now_asks_the_others_for_th
             dock.send(INDUCT, b"ready")
         other.settimeout(60)
         assert other.recv(100) == b"stamp"
+
+
+def test_a_deeply_nested_signal_from_a_node_that_has_the_key_is_dropped():
+    station, robot = (
+        Setting(n, FLOOR, 1.0, b"key", random.Random(0), float, Mock()) for n in (INDUCT, ROBOT)
+    )
+    nested = [*msgpack.decode(msgpack.encode(LOAD)), Raw(b"\x91" * 1100 + b"\x00")]
+    assert unseal(seal(nested, station, ROBOT), robot) is None

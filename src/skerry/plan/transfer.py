@@ -92,5 +92,5 @@ def encode(message: Message) -> bytes:
 def decode(datagram: bytes) -> Message | None:
     try:
         return _DECODER.decode(datagram[len(MARK) :]) if datagram.startswith(MARK) else None
-    except (DecodeError, UnicodeDecodeError):
+    except (DecodeError, UnicodeDecodeError, RecursionError):
         return None

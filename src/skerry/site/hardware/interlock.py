@@ -69,7 +69,7 @@ def unseal(datagram: bytes, setting: Setting) -> tuple[NodeId, Signal] | None:
         return None
     try:
         return sender, _DECODER.decode(body[_SENDER_BYTES:])
-    except (DecodeError, UnicodeDecodeError):
+    except (DecodeError, UnicodeDecodeError, RecursionError):
         return None
 
 
