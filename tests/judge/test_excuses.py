@@ -256,6 +256,19 @@ class TestFiveReplicas:
     def test_two_lost_disks_excuse_nothing(self) -> None:
         assert self.refused(*crashed(INDUCT, 10, 12, "empty"), *crashed(self.A, 10, 12, "old")) == NEEDLESS
 
+    def test_three_excuse_a_refusal_only_if_none_had_caught_up(self) -> None:
+        def losing(gap_s: float) -> Broken:
+            times = ((self.A, 10), (self.B, 10 + gap_s), (self.C, 10 + 2 * gap_s))
+            return self.refused(*(event for node, t in times for event in crashed(node, t, t + 2, "empty")))
+
+        assert (losing(1), losing(20)) == (set(), NEEDLESS)
+
+    def test_a_retired_station_is_a_lost_disk_only_until_it_is_replaced(self) -> None:
+        moves = Retire(self.A, t=10), self.moved(20, self.B, self.C, self.D, self.E)
+        lost = *crashed(self.B, 50, 52, "empty"), *crashed(self.C, 50, 52, "empty")
+        assert not self.refused(moves[0], *lost)
+        assert self.refused(*moves, *lost) == NEEDLESS
+
     def test_staying_on_too_few_stations_buys_no_excuse(self) -> None:
         assert self.refused(self.moved(5, self.A), *crashed(self.A, 50, 900)) == NEEDLESS
 

@@ -37,7 +37,10 @@ class Quorums:
         self._stations = list(mirrors_of)
         self._planned = (induct, *mirrors_of.get(induct, ()))
         self._retired_s = {node: event.t + _RETIRING_S for node, event in evidence.retired.items()}
-        self._generations = [(-math.inf, [self._planned]), *evidence.replicas.get(induct, ())]
+        self._generations: list[Generation] = [
+            (-math.inf, [self._planned]),
+            *evidence.replicas.get(induct, ()),
+        ]
         if not evidence.replanned:
             self._generations = list(self._grown(self._generations))
         self._catching_up = cache(self._find_catching_up)
@@ -57,12 +60,12 @@ class Quorums:
         """An unloading needs one replica that the eject station can reach, and a quorum that this one can."""
         return common(*([*self._out(asked, eject), *self._unable_to_commit(asked)] for asked in self.nodes))
 
-    def _unable_to_commit(self, generationer: NodeId) -> list[Span]:
-        return self._too_few(TO_COMMIT, lambda node: self._out(node, generationer))
+    def _unable_to_commit(self, viewer: NodeId) -> list[Span]:
+        return self._too_few(TO_COMMIT, lambda node: self._out(node, viewer))
 
-    def _out(self, replica: NodeId, generationer: NodeId) -> list[Span]:
+    def _out(self, replica: NodeId, viewer: NodeId) -> list[Span]:
         retired = self._retired_s.get(replica, math.inf) - _RETIRING_S, math.inf
-        return [*self._outages.away(replica, [generationer]), *self._catching_up(replica), retired]
+        return [*self._outages.away(replica, [viewer]), *self._catching_up(replica), retired]
 
     def _find_catching_up(self, replica: NodeId) -> list[Span]:
         def away(node: NodeId) -> list[Span]:
@@ -85,7 +88,7 @@ class Quorums:
 
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
         def short(t: float, gone: set[NodeId]) -> bool:
-            for group in next(generation for since, generation in reversed(self._generations) if since <= t):
+            for group in self._groups_at(t):
                 left = set(group) - self._retired(t)
                 if len(left - gone) < min(sizes[len(group)], len(left)):
                     return True
@@ -110,15 +113,27 @@ class Quorums:
         return {node for node, since in self._retired_s.items() if since <= t}
 
     def _damaged(self) -> list[Span]:
-        """After too many lost disks a ledger may stay shut until an operator comes."""
-        own, *mirrors = map(self._disk_lost_s, self.nodes)
-        if len(self._planned) <= _LOSSES_THAT_MAY_STOP_IT:
-            return [(max(own, min(mirrors, default=math.inf)), math.inf)]
-        return [(sorted([own, *mirrors])[_LOSSES_THAT_MAY_STOP_IT - 1], math.inf)]
+        """Once too many disks are lost at one time, a ledger may stay shut until an operator comes."""
 
-    def _disk_lost_s(self, replica: NodeId) -> float:
-        losses = (outage.start for outage in self._outages.of(replica) if outage.disk != "kept")
-        return min([self._retired_s.get(replica, math.inf) - _RETIRING_S, *losses])
+        def too_many(t: float, lost: set[NodeId]) -> bool:
+            lost = lost & {node for group in self._groups_at(t) for node in group}
+            if len(self._planned) <= _LOSSES_THAT_MAY_STOP_IT:
+                return self._own in lost and len(lost) > 1
+            return len(lost) >= _LOSSES_THAT_MAY_STOP_IT
+
+        losses = {node: self._disk_lost(node) for node in self.nodes}
+        return [(start, math.inf) for start, _ in _when(too_many, losses, (t for t, _ in self._generations))]
+
+    def _disk_lost(self, replica: NodeId) -> list[Span]:
+        """From each loss until the replica has had the chance to catch up, and from its retirement on."""
+        losses = [outage.span for outage in self._outages.of(replica) if outage.disk != "kept"]
+        catching_up = [
+            span for span in self._catching_up(replica) if any(span[0] == end for _, end in losses)
+        ]
+        return [*losses, *catching_up, (self._retired_s.get(replica, math.inf) - _RETIRING_S, math.inf)]
+
+    def _groups_at(self, t: float) -> list[tuple[NodeId, ...]]:
+        return next(groups for since, groups in reversed(self._generations) if since <= t)
 
 
 def _first_chance(hindered: list[Span], start: float) -> float:
