@@ -215,6 +215,7 @@ class Gossip:
             message.flags |= BUSY * queue.holds_more_than(message.records)
             if len(payload := codec.encode(message)) <= self._link.payload_bytes:
                 break
+            assert message.records, "everything else was given only the room that is there"
             message.records = message.records[: len(message.records) * 3 // 4]  # less compressible than hoped
         self._link.send(payload, now, urgent=bool(message.records) or peer is not None)
         if message.records or queue.repeat_s < inf:

@@ -20,8 +20,8 @@ QUIET = 2
 REPLY = 4
 """A flag: this frame answers `peer`'s summary."""
 
-FRAMING_BYTES = 22
-"""The most that a message takes beyond its fields' contents."""
+FRAMING_BYTES = 24
+"""The most that a message without records takes beyond its fields' contents."""
 ITEM_FRAMING_BYTES = 2
 COMPRESSED_RECORD_BYTES = 12
 """What a record seldom exceeds in a full frame."""
