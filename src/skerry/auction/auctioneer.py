@@ -40,6 +40,10 @@ _INCARNATIONS_APART = 8
 """An incarnation keeps to epochs that leave the same remainder as its ledger's. Otherwise the next one, which
 knows nothing of them, could begin in one of them and give its task keys to other parcels."""
 _LONGEST_EPOCH_GAP_S = 30.0
+_SPARE_EPOCHS = 1024
+_LAST_SECONDS = 5.0
+"""The fleet never forgets a station's epoch, except when it starts afresh at the end of logical time. So a
+station that is about to run out of epochs moves the clock to this long before that end."""
 _JUST_STARTED_S = 5.0
 """The station's return is itself news for this long, so it may open even if the fleet stands still."""
 _LISTEN_S = 0.4
@@ -203,6 +207,7 @@ class Auctioneer:
             self._table.clear()
             self._start()
             self._unlist(until=now)
+            self._started = now
             return now
         if self._deferring and not self._fleet_stands(logical_now_s):
             self._resume(now)
@@ -215,6 +220,8 @@ class Auctioneer:
                 self._on_overtaken(now)
             if now >= self._epoch_at:
                 self._begin_epoch(logical_now_s)
+            if self._epoch > LAST_COUNT - _SPARE_EPOCHS:
+                self._gossip.clock.catch_up(LAST_TIME_S - _LAST_SECONDS, now)
             self._admission.observe(len(self._parcels), logical_now_s)
             self._list_at = max(self._list_at, self._started + self._listen_s)
             if now >= self._list_at or (self._holding_back and self._admission.allows(logical_now_s)):

@@ -54,6 +54,7 @@ class AuctionBidder:
             if logical_now_s >= LAST_TIME_S:
                 self._table.clear()
                 self._start()
+                self._started = now
                 return now
             self._review(now, logical_now_s)
         elif logical_now_s >= self._renew_s:

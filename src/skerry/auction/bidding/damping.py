@@ -43,4 +43,5 @@ class Damping:
         return (max(named_s, self._calm_ended_s) if halted else named_s) + self._config.hold_down_s
 
     def _churn_at(self, logical_now_s: float) -> float:
-        return self._churn * math.exp((self._renamed_s - logical_now_s) / _CHURN_FADE_S)
+        """A caller's time may be from before the last renaming, by as much as the clock has jumped."""
+        return self._churn * math.exp(min(0.0, self._renamed_s - logical_now_s) / _CHURN_FADE_S)

@@ -1,0 +1,68 @@
+"""What a station lists when more parcels wait than the fleet can answer."""
+
+from itertools import pairwise
+
+import pytest
+
+from skerry.auction.config import BiddingConfig
+from skerry.auction.consensus.leases import INTERVAL_S
+from skerry.hub.ports import LEASE_S
+from tests.auction.rig import INDUCT, Rig
+from tests.auction.test_stories import hall
+
+CONFIG = BiddingConfig()
+FLOOD = [f"p{number}" for number in range(100)]
+
+
+def listed(rig: Rig) -> list[str]:
+    listing = rig.members[INDUCT].party._table.listings[INDUCT]
+    return [rig.tasks[claim.task_key] for claim in listing.in_order()]
+
+
+def test_a_station_lists_the_head_of_its_belt_and_little_more_than_the_robots_have_room_for() -> None:
+    rig = hall(10, 12, halted=False)
+    rig.offer(*FLOOD)
+    rig.run(15)
+    assert len(rig.agreed()) == 2 * CONFIG.bundle
+    assert listed(rig) == FLOOD[: 2 * CONFIG.bundle + CONFIG.most_unclaimed]
+
+
+def test_a_burst_is_listed_as_fast_as_it_is_claimed() -> None:
+    rig = hall(*range(10, 40), halted=False)
+    rig.run(1)  # so that the burst comes and goes in the middle of a heartbeat interval
+    rig.offer(*FLOOD[:24])
+    rig.run(0.9)
+    assert listed(rig) == FLOOD[:24]
+
+
+def test_a_flood_is_listed_in_waves_at_the_starts_of_heartbeat_intervals() -> None:
+    rig = hall(*range(10, 70), halted=False)
+    station, samples = rig.members[INDUCT], []
+    rig.offer(*FLOOD)
+    for _ in range(1500):
+        rig.run(0.01)
+        samples.append((station.party._gossip.clock.at(station.now), len(rig.tasks)))
+    listed_s = [time_s for (_, before), (time_s, count) in pairwise(samples) if count > before]
+    assert len({time_s // INTERVAL_S for time_s in listed_s}) >= 3
+    assert max(time_s % INTERVAL_S for time_s in listed_s) <= 0.31
+
+
+def test_a_parcel_that_is_not_listed_yet_can_be_picked_up() -> None:
+    rig = hall(0, halted=False)
+    station = rig.members[INDUCT]
+    rig.offer(*FLOOD)
+    for task in FLOOD:
+        assert station.party.award([0], station.now) == (task, 0) and rig.view(INDUCT)[task] == 0
+        station.party.close(task, station.now)
+        rig.run(0.02)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_still_fleet_comes_to_rest_though_its_robots_have_room_for_more(seed: int) -> None:
+    rig = hall(*range(10, 70), seed=seed, most_unclaimed=2)
+    rig.offer(*FLOOD)
+    rig.run(LEASE_S + 2)
+    changes, claims = rig.view_changes, rig.agreed()
+    rig.run(10)
+    assert (rig.agreed(), rig.view_changes) == (claims, changes)
+    assert CONFIG.backlog <= len(claims) < len(FLOOD)
