@@ -183,7 +183,7 @@ def test_a_late_receipt_corrects_unconfirmed_and_is_streamed_again() -> None:
     hall = loaded()
 
     def fate(point: Point) -> float:
-        if hall.delivered and point == (EJECT, "after disk", None):
+        if hall.delivered and point == Point(EJECT, "after disk"):
             hall.fate = lambda point: 0.0
             hall.crash(0)
             raise PowerCut(for_s=400)
@@ -403,7 +403,7 @@ def test_a_late_receipt_corrects_an_outcome_whose_task_is_older_than_all_that_is
     hall = loaded(retention_s=200)
 
     def fate(point: Point) -> float:
-        if hall.delivered and point == (EJECT, "after disk", None):
+        if hall.delivered and point == Point(EJECT, "after disk"):
             hall.fate = lambda point: 0.0
             hall.crash(0)
             raise PowerCut(for_s=400)
