@@ -1,7 +1,8 @@
 """A robot's plan: where it goes once its deck is empty, and the advert that says so.
 
 In order of precedence, a robot
-    1. recharges, if it could not finish a parcel and still reach a charger;
+    1. recharges, if it could not finish a parcel and still reach a charger, at the nearest dock or at one that
+       is waiting for it;
     2. goes to look at a station that has been out of touch for longer than its own parcel has waited;
     3. fetches the parcels in its bundle;
     4. goes where the rebalancer sends it: to a dock, or to a charger.
@@ -28,6 +29,8 @@ from skerry.hub.strategy import Outlook
 
 _LEAST_DRIVE_S = 0.1
 """A time of 0 would say that the robot has arrived."""
+_NEGLECTED_S = 20.0
+"""A robot with nothing to fetch charges for the sake of a parcel that has waited this long."""
 
 
 class Planner:
@@ -143,6 +146,17 @@ class Planner:
         if first is None or trips.cost_s(first.induct) > self._approach_s:
             waited_s = logical_now_s - first.rank / TENTHS if first else 0.0
             self._sought = self._reachability.search(self._sought, trips, waited_s, logical_now_s)
+        is_idle = outlook.available and not trips.free_in_s and first is None
+        if is_idle and setting.equipment.battery and (induct := self._waiting_dock()) is not None:
+            self._charging.prepare_for(induct)
+
+    def _waiting_dock(self) -> NodeId | None:
+        """The station that the robot is to look at, or else that of the oldest parcel, if it is neglected."""
+        if self._sought is not None:
+            return self._sought
+        demands = (demand for demand in self._adverts.demands.values() if demand.induct not in self._silent)
+        oldest = max(demands, key=lambda demand: demand.waited_s, default=None)
+        return oldest.induct if oldest and oldest.waited_s >= _NEGLECTED_S else None
 
     def _rebalance(self, trips: Trips, logical_now_s: float, *, looking: bool) -> None:
         if not self._config.rebalance or trips.free_in_s > self._config.commit_s:

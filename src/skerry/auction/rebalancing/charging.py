@@ -3,7 +3,7 @@
 The guard is safety, and needs no radio. A robot goes to a dock only if it could take a parcel from there to
 the farthest eject station, since the dock may give it any, and then reach a charger, with an allowance for
 waiting. If not even the nearest dock passes, the robot is *recharging*: it does no work until it has a good
-margin again.
+margin again. So is a robot with nothing to do that fails the guard for a dock where it is wanted.
 
 Everything else is economy. A second on a charger has a price, which falls as the battery fills, and the
 rebalancer weighs it against the waiting that the robot could save meanwhile. So robots charge where and when
@@ -24,7 +24,7 @@ from skerry.auction.rebalancing.chargers import FIRST_CHARGER, chargers_of
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.trips import Trips
 from skerry.hub.floor import Floor
-from skerry.hub.names import Kind, NodeId
+from skerry.hub.names import NOBODY, Kind, NodeId
 from skerry.hub.ports import Docking, Setting
 from skerry.hub.strategy import Outlook
 
@@ -32,7 +32,8 @@ _ALLOWANCE_S = 300.0
 _MOST_ALLOWANCE = 0.15
 """Kept for queues, a silent eject station and a taken charger: so much work, or so much of a battery."""
 _MOST_NEEDED = 0.9
-"""A site whose longest errand needs more than this is beyond its batteries. Its robots work when full."""
+"""A site whose longest errand needs more than this is beyond its batteries. Its robots leave a charger with
+this much, and do not turn back for having used some of it on the way to the dock."""
 _FULL = 0.99
 _NEARLY_FULL = 0.9
 _USUAL_CHARGE = 0.6
@@ -62,10 +63,12 @@ class Charging:
         self._trips: Trips
         self._charge = 1.0
         """When the robot is next free."""
-        self._recharge_to = 0.0
+        self._recharging_for: NodeId = NOBODY
+        self._from_charger: Trips | None = None
+        """The drives from the charger that the robot was last on."""
         self._waiting_at: Target | None = None
         self._charging_from_s = 0.0
-        self._started = False
+        self._started = self._flat = False
         self._drives: tuple[tuple[int, float], list[float]] = (-1, 0.0), []
 
     def observe(self, outlook: Outlook, trips: Trips, logical_now_s: float) -> None:
@@ -78,17 +81,21 @@ class Charging:
             self._charging_from_s = logical_now_s + battery.plug_s
         self.held, self._waiting_at = held, here if outlook.docking is Docking.WAITING_FOR_CHARGER else None
         self._tell_of_charger(logical_now_s)
-        self._started = True
+        self._started, self._flat = True, outlook.charge <= 0
+        if held is not None:
+            self._from_charger = trips
 
         if self.recharging:
-            self.recharging = self._charge < self._recharge_to
+            enough = min(_FULL, self._needed_at(self._recharging_for) + self._config.recharge)
+            self.recharging = self._charge < enough and not self._flat
         else:
-            nearest = Kind.INDUCT + int(self._setting.floor.to_inducts[trips.cell].argmin())
-            if not self.can_work_at(nearest):
-                self._setting.recorder.count("auction_recharging")
-                self.recharging = True
-                self._recharge_to = min(_FULL, self._needed_at(nearest) + self._config.recharge)
-        self.recharging = self.recharging and outlook.charge > 0
+            self.prepare_for(Kind.INDUCT + int(self._setting.floor.to_inducts[trips.cell].argmin()))
+
+    def prepare_for(self, induct: NodeId) -> None:
+        """Begins to recharge if the robot could not work at this dock."""
+        if not (self.recharging or self._flat or self.can_work_at(induct)):
+            self._setting.recorder.count("auction_recharging")
+            self.recharging, self._recharging_for = True, induct
 
     def can_work_at(self, induct: NodeId) -> bool:
         return self._battery is None or self._charge >= self._needed_at(induct)
@@ -165,7 +172,10 @@ class Charging:
         errand_s = steps * setting.floor.cell_m / trips.speed_m_s + 2 * setting.handling_s
         errand_s += legs * setting.equipment.leg_overhead_s(trips.speed_m_s)
         allowance = min(_MOST_ALLOWANCE, battery.used(_ALLOWANCE_S))
-        return min(_MOST_NEEDED, battery.used(trips.drive_s(induct) + errand_s) + allowance)
+        at_dock = battery.used(errand_s) + allowance
+        if self._from_charger is not None:
+            at_dock = min(at_dock, _MOST_NEEDED - battery.used(self._from_charger.drive_s(induct)))
+        return min(_MOST_NEEDED, battery.used(trips.drive_s(induct)) + max(allowance, at_dock))
 
     def _tell_of_charger(self, logical_now_s: float) -> None:
         adverts = self._adverts

@@ -6,7 +6,7 @@ in touch.
 """
 
 from skerry.auction.gossip import Publisher
-from skerry.auction.rebalancing.adverts import SLIP_S, UNHEARD_PERIODS, Adverts, Unusable
+from skerry.auction.rebalancing.adverts import SLIP_S, UNHEARD_PERIODS, Adverts, StationDemand, Unusable
 from skerry.auction.trips import Trips
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Setting
@@ -27,13 +27,21 @@ class StationReachability:
         """When the robot last had a parcel."""
         self._silent_dock: NodeId | None = None
         self._silent_since = self._silent_last = 0.0
+        self._last_demand: StationDemand | None = None
+        """The silent station's latest advert when the robot last stood at its dock."""
+        self._given_up_s: dict[NodeId, float] = {}
+        """Outlasts the advert, so that a dead station doesn't become the most overdue again at once."""
 
     def on_silent_dock(self, induct: NodeId, now: float, logical_now_s: float) -> None:
-        if induct != self._silent_dock or now > self._silent_last + _SILENCE_BROKEN_S:
+        """The silence counts on over several visits, since a battery may not last for one long enough."""
+        demand = self._adverts.demands.get(induct)
+        has_spoken = now > self._silent_last + _SILENCE_BROKEN_S and demand != self._last_demand
+        if induct != self._silent_dock or has_spoken:
             self._silent_dock, self._silent_since = induct, now
-        self._silent_last = now
+        self._silent_last, self._last_demand = now, demand
         if now >= self._silent_since + _GIVE_UP_ON_DOCK_S and induct not in self._adverts.unusable:
             self._setting.recorder.count("auction_dock_given_up")
+            self._given_up_s[induct] = logical_now_s
             advert = Unusable(induct, self._adverts.next_stamp_s(induct, logical_now_s))
             self._publisher.advertise(advert.pack(), logical_now_s)
 
@@ -65,7 +73,8 @@ class StationReachability:
         return best
 
     def _age_s(self, induct: NodeId, logical_now_s: float) -> float:
-        return logical_now_s - max(self._adverts.heard_s(induct), self._adverts.listening_since_s)
+        known_s = max(self._adverts.heard_s(induct), self._given_up_s.get(induct, 0.0))
+        return logical_now_s - max(known_s, self._adverts.listening_since_s)
 
     def _is_overtaken(self, induct: NodeId, cost_s: float, logical_now_s: float) -> bool:
         line = self._adverts.line(induct, logical_now_s)
