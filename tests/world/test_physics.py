@@ -100,6 +100,13 @@ def test_physics_hides_no_second_handover_but_admits_no_parcel_twice():
     assert [fact.robot for fact in facts if isinstance(fact, Handover)] == [0, 1]
 
 
+def test_a_parcel_that_is_relabelled_and_back_again_in_one_instant_has_its_last_label():
+    physics, _ = world((0, 0))
+    for label in (Label("A", INDUCT, EJECT + 1), A):
+        physics.admit(label, 0.0)
+    assert physics.scan(INDUCT) == [A, B]
+
+
 def test_the_reject_lane_needs_no_consent_but_is_only_at_eject_stations():
     physics, facts = world((0, 0))
     physics.apply(Hit(0.0, 0, "crash", (EJECT,)))

@@ -38,6 +38,9 @@ class Parcels:
                 self._load(fact.robot, label, -1)
         return True
 
+    def knows(self, fact: ParcelFact) -> bool:
+        return fact in self._seen
+
     def deck(self, robot: NodeId) -> Label | None:
         for label, count in self._decks[robot].items():
             if count > 0:

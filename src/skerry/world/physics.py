@@ -148,6 +148,8 @@ class Physics:
     def admit(self, label: Label, now: float) -> None:
         there = self.parcels.belts[label.induct].get(label.task) == label
         if not there and (label.induct, label.task) not in self.parcels.handed:
+            while self.parcels.knows(Admitted(now, label)):  # relabelled and back again in one instant
+                now = math.nextafter(now, math.inf)
             self._decide(Admitted(now, label))
 
     def divert(self, induct: NodeId, task: str, now: float) -> None:
