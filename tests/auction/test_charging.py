@@ -2,11 +2,13 @@
 
 from dataclasses import replace
 
+import pytest
+
 from skerry.hub.equipment import Battery, Equipment
 from skerry.hub.floor import Cell, parse_floor
 from skerry.hub.ports import Docking
 from skerry.hub.strategy import Bidder, Outlook
-from tests.auction.rig import INDUCT, Member, Rig
+from tests.auction.rig import INDUCT, OTHER_INDUCT, Member, Rig
 
 FLOOR = parse_floor("type octile\nheight 1\nwidth 101\nmap\nE..C" + "." * 36 + "C" + "." * 59 + "S")
 NEAR, FAR = FLOOR.chargers
@@ -20,9 +22,11 @@ def hall() -> Rig:
     return rig
 
 
-def robot(rig: Rig, me: int, cell: Cell, charge: float, docking: Docking = Docking.NONE) -> Bidder:
+def robot(
+    rig: Rig, me: int, cell: Cell, charge: float, docking: Docking = Docking.NONE, battery: Battery = BATTERY
+) -> Bidder:
     member = rig.members[me] = Member(rig, me)
-    member.setting = replace(member.setting, equipment=Equipment(battery=BATTERY))
+    member.setting = replace(member.setting, equipment=Equipment(battery=battery))
     member.party = bidder = rig.strategy.bidder(member.setting, member)
     report(rig, me, cell, charge, docking)
     return bidder
@@ -151,3 +155,76 @@ def test_a_drained_robot_still_charges_when_it_must() -> None:
         report(rig, 0, 1, charge, available=False)
         rig.run(3)
         assert (drained.goal, drained.charger) == (None, charger)
+
+
+TWO_DOCKS = parse_floor("type octile\nheight 1\nwidth 201\nmap\nE..C.S" + "." * 194 + "E")
+"""From the charger, work at INDUCT takes 17% of the battery, and at OTHER_INDUCT 55%."""
+
+
+def two_docks() -> Rig:
+    rig = Rig(floor=TWO_DOCKS)
+    rig.station()
+    rig.station(OTHER_INDUCT)
+    return rig
+
+
+@pytest.mark.parametrize("heard", [True, False])
+def test_an_idle_robot_charges_for_a_far_dock_that_is_waiting_for_it(heard: bool) -> None:
+    rig = two_docks()
+    idle = robot(rig, 0, 0, 0.4)
+    if heard:
+        rig.offer("a", at=OTHER_INDUCT)
+    else:
+        rig.split([OTHER_INDUCT])
+    rig.run(30 if heard else 330)
+    assert rig.counts["auction_recharging"] == 1
+    for charge, charger in ((0.7, 3), (0.8, None)):
+        report(rig, 0, 3, charge, Docking.ON_CHARGER)
+        rig.run(5)
+        assert idle.charger == charger
+    assert idle.goal == OTHER_INDUCT
+
+
+def test_a_robot_whose_errand_is_beyond_its_battery_does_not_turn_back_on_the_way() -> None:
+    rig = two_docks()
+    small = Battery(run_s=400, charge_s=100)
+    rig.offer("a", at=OTHER_INDUCT)
+    driver = robot(rig, 0, 3, 1.0, Docking.ON_CHARGER, small)
+    rig.run(3)
+    for cell in range(3, 201, 8):
+        report(rig, 0, cell, 1.0 - small.used(cell - 3))
+        rig.run(2)
+        assert (driver.goal, driver.charger) == (OTHER_INDUCT, None)
+
+
+def test_a_robot_does_not_turn_back_because_it_passes_a_dock_that_it_could_not_serve() -> None:
+    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 201\nmap\nECS" + "." * 197 + "E"))
+    rig.station()
+    rig.offer("a")
+    driver = robot(rig, 0, 90, 0.3)
+    rig.run(3)
+    report(rig, 0, 101, 0.3)
+    rig.run(3)
+    assert (driver.goal, driver.charger) == (INDUCT, None)
+
+
+def test_a_dock_is_given_up_though_no_one_visit_to_it_was_long_enough() -> None:
+    rig = two_docks()
+    del rig.members[OTHER_INDUCT]
+    visitor = robot(rig, 0, 200, 1.0)
+    for _ in range(2):
+        rig.run(40)
+        visitor.on_silent_dock(OTHER_INDUCT, rig.members[0].now)
+    assert rig.counts["auction_dock_given_up"] == 1
+
+
+def test_a_dock_that_was_given_up_is_not_the_most_overdue_again_once_the_advert_ends() -> None:
+    rig = two_docks()
+    del rig.members[OTHER_INDUCT]
+    visitor = robot(rig, 0, 200, 1.0)
+    for _ in range(2):
+        rig.run(200)
+        visitor.on_silent_dock(OTHER_INDUCT, rig.members[0].now)
+    report(rig, 0, 0, 1.0)
+    rig.run(90)
+    assert visitor.goal == INDUCT

@@ -1,8 +1,8 @@
 """A robot's plan: where it goes once its deck is empty, and the advert that says so.
 
 In order of precedence, a robot
-    1. recharges, if it could not finish a parcel and still reach a charger, at the nearest dock or at one that
-       is waiting for it;
+    1. recharges, if it could not finish a parcel and still reach a charger, at the nearest dock or at one
+       that is waiting for it;
     2. goes to look at a station that has been out of touch for longer than its own parcel has waited;
     3. fetches the parcels in its bundle;
     4. goes where the rebalancer sends it: to a dock, or to a charger.
@@ -69,7 +69,7 @@ class Planner:
         on its charger, and leaves a dock if it could not finish what it might be given there."""
         self._adverts.listening_since_s = logical_now_s
         trips = self._follow(outlook)
-        self._charging.observe(outlook, trips, logical_now_s)
+        self._charging.observe(outlook, trips, self.goal, logical_now_s)
         if (held := self._charging.held) is not None:
             self._target = held
         elif self._charging.recharging:
@@ -83,7 +83,7 @@ class Planner:
             if cell == self._setting.floor.cell_of(self.goal):
                 trips = trips.delayed(0.0)
                 trips.correct(self.goal, max(_LEAST_DRIVE_S, drive_s - age_s))
-        charging.observe(outlook, trips, logical_now_s)
+        charging.observe(outlook, trips, self.goal, logical_now_s)
         looking = logical_now_s >= self._look_s and not outlook.halted
         if looking:
             self._look_round(outlook, trips, logical_now_s)

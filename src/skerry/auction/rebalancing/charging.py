@@ -71,7 +71,7 @@ class Charging:
         self._started = self._flat = False
         self._drives: tuple[tuple[int, float], list[float]] = (-1, 0.0), []
 
-    def observe(self, outlook: Outlook, trips: Trips, logical_now_s: float) -> None:
+    def observe(self, outlook: Outlook, trips: Trips, goal: NodeId | None, logical_now_s: float) -> None:
         if (battery := self._battery) is None:
             return
         self._trips, self._charge = trips, outlook.charge - battery.used(trips.free_in_s)
@@ -88,7 +88,7 @@ class Charging:
         if self.recharging:
             enough = min(_FULL, self._needed_at(self._recharging_for) + self._config.recharge)
             self.recharging = self._charge < enough and not self._flat
-        else:
+        elif goal is None or not self.can_work_at(goal):  # a dock on the way may need more than the goal
             self.prepare_for(Kind.INDUCT + int(self._setting.floor.to_inducts[trips.cell].argmin()))
 
     def prepare_for(self, induct: NodeId) -> None:
