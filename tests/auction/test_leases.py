@@ -21,13 +21,15 @@ def empty_table() -> ClaimTable:
     return ClaimTable(CORRIDOR, lambda task_key, robot: None)
 
 
-def heartbeat(robot: int, intervals_ago: int) -> bytes:
+def heartbeat(robot: int, intervals_ago: int, halted: bool) -> bytes:
     table = empty_table()
     table.advance(NOW_S - intervals_ago * INTERVAL_S)
-    return table.heartbeats.heartbeat(robot)
+    return table.heartbeats.heartbeat(robot, halted=halted)
 
 
-heartbeats = st.lists(st.builds(heartbeat, st.sampled_from(ROBOTS), st.integers(-1, 4)), max_size=10)
+heartbeats = st.lists(
+    st.builds(heartbeat, st.sampled_from(ROBOTS), st.integers(-1, 4), st.booleans()), max_size=10
+)
 
 
 def table_of(*parts: Iterable[bytes]) -> ClaimTable:
@@ -127,8 +129,28 @@ def test_no_heartbeat_vouches_for_a_robot_that_is_long_overdue(halted: bool, las
     while seconds < 60 and table.parcel(parcel.key) != parcel:
         seconds += 1
         table.advance(NOW_S + seconds)
-        table.merge([table.heartbeats.heartbeat(7)], NOW_S + seconds)
+        table.merge([table.heartbeats.heartbeat(7, halted=halted)], NOW_S + seconds)
     assert seconds in lasts
+
+
+def test_a_halted_robot_renews_no_claim_that_was_made_for_it_while_it_drove() -> None:
+    """It is deaf, so it can't restate that claim. This once lapsed as overdue, late in a freeze."""
+    rig = hall(20, halted=False)
+    rig.offer("a")
+    rig.run(LEASE_S + 3)
+    rig.hears = lambda sender, hearer: sender == 0
+    rig.offer("b")
+    station = rig.members[INDUCT].party
+    rig.run(0.5)
+    now_s, table = station._gossip.clock.at(rig.members[INDUCT].now), station._table
+    b = table.listings[INDUCT].in_order()[-1]
+    table.merge([b.claimed(0, bid_key_of(20, now_s, halted=False), interval_at(now_s + 6)).pack()], now_s)
+    assert rig.view(INDUCT) == {"a": 0, "b": 0}
+    rig.place(0, 20, halted=True)
+    rig.run(LEASE_S + 1)
+    changes = rig.view_changes
+    rig.run(30)
+    assert (rig.view(INDUCT), rig.view_changes) == ({"a": 0}, changes)
 
 
 @pytest.mark.parametrize("claimed_s", range(1, 7))

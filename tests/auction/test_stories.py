@@ -354,3 +354,17 @@ def test_the_stations_of_a_large_site_take_turns_to_begin_listing() -> None:
         listed.append(len(rig.tasks))
     assert listed[:2] == [0, 0] and listed[-1] == 8
     assert max(later - earlier for earlier, later in pairwise(listed)) <= 3
+
+
+def test_a_halted_robots_own_bids_do_not_seem_to_end_a_calm_later() -> None:
+    """They were counted at the next change of the table, however long after, and trading began again."""
+    rig = hall()
+    rig.offer("a")
+    rig.run(1)
+    bidder = rig.robot(0, 90)
+    rig.run(3)
+    assert rig.agreed() == {"a": 0}
+    rig.run(20)
+    bundle, now_s = bidder._bundle, bidder._gossip.clock.at(rig.members[0].now)
+    bundle.on_changes([], now_s)
+    assert bundle._damping.tradable_from_s(0.0, now_s, halted=True) == float("inf")

@@ -145,6 +145,8 @@ class Bundle:
 
     def renew(self, logical_now_s: float, *, running_s: float) -> None:
         """Renews the leases that end with this heartbeat interval. The robot has run for `running_s`."""
+        # The robot's own bids never come to `on_changes`, and counted later they would seem to end a calm.
+        self._damping.observe(self._table.renamings, logical_now_s)
         heartbeats = self._table.heartbeats
         for claim in self.claims():
             if max(claim.expiry, heartbeats.expiry(self._me, halted=claim.halted)) > heartbeats.interval + 1:
@@ -154,7 +156,7 @@ class Bundle:
                 renewed = claim._replace(expiry=first_lease(logical_now_s, halted=claim.halted))
                 self._publisher.publish(renewed, logical_now_s)
             else:
-                self._publisher.heartbeat(self._me, logical_now_s)
+                self._publisher.heartbeat(self._me, logical_now_s, halted=claim.halted)
 
     def _take_up(self, claim: Claim) -> None:
         """A claim that the station has made for the robot comes first if its parcel will leave first."""

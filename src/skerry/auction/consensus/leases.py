@@ -5,6 +5,9 @@ A new claim carries its own first lease. To keep its claims for longer, a robot 
 interval's bitmap. Bitmaps travel in blocks of 144 robots, which merge by OR. So keeping thousands of claims
 alive costs the fleet a few blocks an interval, where renewing each claim would cost a record for each.
 
+A halted robot has bitmaps of its own, which renew only halted claims. Otherwise it would keep alive a claim
+that it has not heard of and so could not restate, until that lapsed as overdue in a fleet long at rest.
+
 A heartbeat is good until a fixed logical time, so neither an echo nor a pause can stretch it.
 """
 
@@ -26,6 +29,7 @@ _HEAD = struct.Struct(">HBI")  # the block's number, the interval modulo 256, th
 _BLOCK_BYTES = RECORD_BYTES - _HEAD.size
 _BLOCK_ROBOTS = 8 * _BLOCK_BYTES
 _BLOCKS = int(Kind.INDUCT) // _BLOCK_ROBOTS + 1
+"""Of each kind. Those of halted robots are numbered on from those of moving ones."""
 
 
 def interval_at(logical_now_s: float) -> int:
@@ -43,8 +47,8 @@ class HeartbeatBitmap:
     def __init__(self, store: RecordStore) -> None:
         self.interval = 0
         self._store = store
-        self._robots: dict[int, int] = {}
-        """For each interval that is kept, a bit for each robot."""
+        self._robots: dict[tuple[int, bool], int] = {}
+        """For each interval that is kept, and whether they were halted, a bit for each robot."""
         self._keys: dict[bytes, int] = {}
         """The interval of each block that is held."""
         self._moving = self._halted = 0
@@ -55,17 +59,20 @@ class HeartbeatBitmap:
 
     def expiry(self, robot: NodeId, *, halted: bool) -> int:
         """The interval at whose start the robot's last heartbeat ends; 0 if it has none."""
-        intervals = [interval for interval, robots in self._robots.items() if robots >> robot & 1]
+        intervals = [
+            old for (old, kind), bits in self._robots.items() if kind == halted and bits >> robot & 1
+        ]
         return max(intervals) + (_HALTED_INTERVALS_KEPT if halted else INTERVALS_KEPT) if intervals else 0
 
-    def heartbeat(self, robot: NodeId) -> bytes:
+    def heartbeat(self, robot: NodeId, *, halted: bool) -> bytes:
         """A block with this robot's heartbeat for the current interval, to be merged."""
         block, bit = divmod(robot, _BLOCK_ROBOTS)
-        return _HEAD.pack(block, self.interval % 256, self.interval) + (1 << bit).to_bytes(_BLOCK_BYTES)
+        head = _HEAD.pack(block + _BLOCKS * halted, self.interval % 256, self.interval)
+        return head + (1 << bit).to_bytes(_BLOCK_BYTES)
 
     def blocks_of(self, robot: NodeId) -> list[bytes]:
-        block = (robot // _BLOCK_ROBOTS).to_bytes(2)
-        return [self._store.by_key[key] for key in self._keys if key.startswith(block)]
+        block = robot // _BLOCK_ROBOTS
+        return [self._store.by_key[key] for key in self._keys if int.from_bytes(key[:2]) % _BLOCKS == block]
 
     def merge(self, record: bytes, logical_now_s: float) -> bool:
         """Says whether the block had a heartbeat that was new."""
@@ -74,15 +81,15 @@ class HeartbeatBitmap:
         known, heard = int.from_bytes(held[_HEAD.size :]), int.from_bytes(record[_HEAD.size :])
         block, remainder, interval = _HEAD.unpack_from(record)
         kept = self.interval - INTERVALS_KEPT < interval <= self.interval
-        if not heard & ~known or not kept or block >= _BLOCKS or remainder != interval % 256:
+        if not heard & ~known or not kept or block >= 2 * _BLOCKS or remainder != interval % 256:
             return False
         self._store.put(
             key, record[: _HEAD.size] + (known | heard).to_bytes(_BLOCK_BYTES), held, logical_now_s
         )
         self._keys[key] = interval
-        robots = heard << block * _BLOCK_ROBOTS
-        self._robots[interval] = self._robots.get(interval, 0) | robots
-        self._count_in(interval, robots)
+        robots, halted = heard << block % _BLOCKS * _BLOCK_ROBOTS, block >= _BLOCKS
+        self._robots[interval, halted] = self._robots.get((interval, halted), 0) | robots
+        self._count_in(interval, robots, halted=halted)
         return True
 
     def advance(self, interval: int) -> None:
@@ -93,13 +100,14 @@ class HeartbeatBitmap:
             del self._keys[key]
             self._store.put(key, b"", self._store.by_key[key], interval * INTERVAL_S)
         self._robots = {
-            old: robots for old, robots in self._robots.items() if old > interval - INTERVALS_KEPT
+            key: robots for key, robots in self._robots.items() if key[0] > interval - INTERVALS_KEPT
         }
         self._moving = self._halted = 0
-        for old, robots in self._robots.items():
-            self._count_in(old, robots)
+        for (old, halted), robots in self._robots.items():
+            self._count_in(old, robots, halted=halted)
 
-    def _count_in(self, interval: int, robots: int) -> None:
-        self._moving |= robots
-        if interval > self.interval - _HALTED_INTERVALS_KEPT:
+    def _count_in(self, interval: int, robots: int, *, halted: bool) -> None:
+        if not halted:
+            self._moving |= robots
+        elif interval > self.interval - _HALTED_INTERVALS_KEPT:
             self._halted |= robots

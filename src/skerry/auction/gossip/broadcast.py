@@ -80,8 +80,8 @@ class Gossip:
     def publish(self, claim: Claim, logical_now_s: float) -> None:
         self.merge([claim.pack()], logical_now_s, relay=True)
 
-    def heartbeat(self, robot: NodeId, logical_now_s: float) -> None:
-        self.merge([self._table.heartbeats.heartbeat(robot)], logical_now_s, relay=True)
+    def heartbeat(self, robot: NodeId, logical_now_s: float, *, halted: bool) -> None:
+        self.merge([self._table.heartbeats.heartbeat(robot, halted=halted)], logical_now_s, relay=True)
 
     def advertise(self, packed: bytes, logical_now_s: float) -> None:
         """A node's own advert goes out at once, and again with the next frame."""
