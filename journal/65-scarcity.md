@@ -75,6 +75,7 @@ Belt wait p99 in seconds, pooled, with the mean in brackets. No promise was brok
 | the L, seeds 301-303 | 8.6 (0.82) | 7.3 (0.74) | 1.18 | 91% |
 | the shed, seeds 301-303 | 7.0 (0.73) | 6.5 (0.69) | 1.08 | 93% |
 
+Overload (seeds 301-302, `--drain 5`) gave 16,875 deliveries an hour, with an allocation p99 of 3.4 s.
 Real-peak is inside 1.5 times central's by less than the seeds' noise, and far from 1.1. On the shortened runs that we tuned with, it was 12 to 14 s.
 At the same commit real-burst (seeds 301-303) **broke promise 4** in sim, with an allocation p99 of 6.1 s.
 
