@@ -272,6 +272,31 @@ def test_a_claimant_that_does_not_come_holds_up_no_parcel() -> None:
     assert station.party.award([1, 2], station.now) == ("a", 2)
 
 
+@pytest.mark.parametrize(("gap_s", "first"), [(0.2, "b"), (1.2, "a")])
+def test_only_a_parcel_that_is_tied_with_the_first_may_leave_before_it(gap_s: float, first: str) -> None:
+    rig = hall(20, 24, halted=False)
+    station = rig.members[INDUCT]
+    for task in "ab":
+        rig.offer(task)
+        rig.run(gap_s)
+    assert rig.agreed() == {"a": 0, "b": 1}
+    assert station.party.award([1], station.now) == (first, 1)
+
+
+@pytest.mark.parametrize(("gap_s", "order"), [(0.2, [0, 1]), (1.2, [1, 0])])
+def test_a_robot_that_overtakes_another_changes_no_name_of_tied_parcels(
+    gap_s: float, order: list[int]
+) -> None:
+    rig = hall(8, 12, halted=False)
+    for task in "ab":
+        rig.offer(task)
+        rig.run(gap_s)
+    assert rig.agreed() == {"a": 0, "b": 1}
+    rig.place(1, 4, halted=False)
+    rig.run(2.5)
+    assert rig.agreed() == dict(zip("ab", order, strict=True))
+
+
 def test_a_deaf_stations_parcels_reach_a_robot_that_missed_their_listing() -> None:
     rig = hall(10, 50)
     rig.split([INDUCT])

@@ -13,11 +13,11 @@ parcel comes or goes. Nothing could be fetched before that anyway. A new rank wa
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, takewhile
 from math import inf
 
 from skerry.auction.bidding.admission import Admission
-from skerry.auction.bidding.proxy import ProxyBidder
+from skerry.auction.bidding.proxy import ProxyBidder, has_stopped
 from skerry.auction.config import AuctionConfig
 from skerry.auction.consensus.claim import LAST_COUNT, SLOTS, TENTHS, UNBEATABLE, Claim
 from skerry.auction.consensus.claim_table import ClaimTable
@@ -161,17 +161,19 @@ class Auctioneer:
         return self._gossip.reports.collect()
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
-        """The first parcel in order goes: to its claimant if that is here, else to the robot here that has
-        the least to lose. So a claimant that has stopped, or is late, holds up nothing."""
+        """The first parcel in order goes, or one that is tied with it: to its claimant if that is here, else
+        to the robot here that has the least to lose. So a claimant that has stopped holds up nothing."""
         ready = [robot for robot in ready if robot not in self._late]
         if not ready or not self._parcels:
             return None
         self._open_if_put_off(now)
         tasks = sorted(self._parcels, key=lambda task: self._parcels[task].rank_s)
         claimants = [self.claimant(task) for task in tasks]
-        if (robot := claimants[0]) is None or robot not in ready:
+        tied = self._tied(tasks, self._gossip.clock.at(now))
+        claimed = [(task, robot) for task, robot in zip(tied, claimants, strict=False) if robot in ready]
+        task, robot = claimed[0] if claimed else (min(tied, key=self._bid_key), None)
+        if robot is None:
             robot = max(ready, key=lambda robot: claimants.index(robot) if robot in claimants else len(tasks))
-        task = tasks[0]
         parcel = self._parcels[task]
         self._end_unlisted_award(parcel)
         parcel.awarded = robot
@@ -228,12 +230,31 @@ class Auctioneer:
                 self._list(now, logical_now_s)
             if self._demand.is_due(logical_now_s):
                 self._advertise(now, logical_now_s)
-            if self._parcels and now >= self._reorder_at:
+            # In a storm the first names may not have reached everyone yet.
+            if self._parcels and now >= self._reorder_at and not self._admission.is_storm(logical_now_s):
                 self._reorder_at = now + _REORDER_EVERY_S
                 for claim in list(self._proxy.reordered(self._demand.inbound(logical_now_s), logical_now_s)):
                     self._gossip.publish(claim, logical_now_s)
         # What is not urgent waits for the step that the next beacon brings.
         return min(self._list_at, self._gossip.send(now, logical_now_s))
+
+    def _tied(self, tasks: list[str], logical_now_s: float) -> list[str]:
+        """The first of `tasks`, and those that may overtake it. None overtakes one whose claimant has
+        stopped, since that would be left to wait for the end of the lease."""
+        last_rank_s = self._parcels[tasks[0]].rank_s + self._config.bidding.tie_s
+        tied = []
+        for task in takewhile(lambda task: self._parcels[task].rank_s <= last_rank_s, tasks):
+            tied.append(task)
+            robot = self.claimant(task)
+            intent = None if robot is None else self._adverts.intents.get(robot)
+            if intent and has_stopped(intent, logical_now_s):
+                break
+        return tied
+
+    def _bid_key(self, task: str) -> int:
+        listed = self._parcels[task].listed
+        claim = self._table.parcel(listed.key) if listed else None
+        return claim.bid_key if claim else 0
 
     def _resume(self, now: float) -> None:
         self._deferring = False

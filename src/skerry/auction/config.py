@@ -36,6 +36,8 @@ class BiddingConfig:
     """No claim is traded while more than this many have changed hands in the last half second."""
     stale_s: float = 4.0
     """Only robots that are bound for a station bid for its parcels if it was last heard longer ago."""
+    tie_s: float = 1.0
+    """Parcels whose ranks are this near may leave in any order, so each goes with its own claimant."""
     approach_s: float = 9.0
     """This near to the dock, the station keeps the robots' claims in their order of arrival."""
 

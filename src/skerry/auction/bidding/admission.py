@@ -45,6 +45,9 @@ class Admission:
                 min(self._backlog_since_s, logical_now_s) if waiting > self._backlog else inf
             )
 
+    def is_storm(self, logical_now_s: float) -> bool:
+        return self._damping.is_storm(logical_now_s)
+
     def allows(self, logical_now_s: float) -> bool:
         """Whether the station may list one more parcel now."""
         listing = self._table.listings.get(self._induct)
@@ -53,7 +56,7 @@ class Admission:
         listed = listing.parcels.values()
         is_burst = logical_now_s <= self._backlog_since_s + _BURST_S and self._waiting <= _DEEPEST_BURST
         in_waves = len(listed) >= self._backlog and not is_burst
-        if in_waves and (logical_now_s % INTERVAL_S > _WINDOW_S or self._damping.is_storm(logical_now_s)):
+        if in_waves and (logical_now_s % INTERVAL_S > _WINDOW_S or self.is_storm(logical_now_s)):
             return False
         claims = [claim for claim in listed if claim.robot != NOBODY]
         if logical_now_s > self._belt_changed_s + _HALTED_LISTING_S and all(claim.halted for claim in claims):

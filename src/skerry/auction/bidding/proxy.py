@@ -4,7 +4,8 @@ A robot's intent is a standing bid for its station's next parcel. The station he
 hand, and so knows better than any of them in what order they will reach a berth. It lists a new parcel with
 the next robot's bid, so that the fleet hears one change instead of an offer and a scramble. And since the
 oldest parcel goes to whoever comes first, it keeps the claims of the robots that are about to arrive in their
-order of arrival.
+order of arrival. Parcels that came within a second of each other are *tied*: any of them may leave first,
+so a robot that overtakes another changes no name.
 
 The bid is the robot's own, so its lease runs from when the robot made the intent.
 """
@@ -12,7 +13,7 @@ The bid is the robot's own, so its lease runs from when the robot made the inten
 from collections.abc import Iterator, Sequence
 
 from skerry.auction.config import BiddingConfig
-from skerry.auction.consensus.claim import LAST_COUNT, Claim, bid_key_of
+from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, Claim, bid_key_of
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import first_lease
 from skerry.auction.rebalancing.adverts import RobotIntent
@@ -65,17 +66,32 @@ class ProxyBidder:
             and _is_sound(intent, logical_now_s)
         ]
         parcels = [claim for claim in listing.in_order() if claim.round < LAST_COUNT]  # those not awarded
-        for claim, intent in zip(parcels, arriving, strict=False):
+        behind = {intent.robot for intent in arriving}
+        for intent in arriving[: len(parcels)]:
+            behind.remove(intent.robot)
+            last_rank = parcels[0].rank + self._config.tie_s * TENTHS
+            tied = [claim for claim in parcels if claim.rank <= last_rank]
+            # Its own parcel, or else that of the claimant that is farthest off.
+            claim = min(tied, key=lambda c: (c.robot != intent.robot, c.robot in behind, c.bid_key))
+            parcels.remove(claim)
             if claim.robot != intent.robot:
                 if logical_now_s < self._table.named_s[claim.key] + self._hold_down_s:
                     return
                 yield _bid(claim, intent)
 
 
+def has_stopped(intent: RobotIntent, logical_now_s: float) -> bool:
+    return intent.halted or _is_late(intent, logical_now_s)
+
+
+def _is_late(intent: RobotIntent, logical_now_s: float) -> bool:
+    return intent.arrival_s > intent.stamp_s and intent.remaining_s(logical_now_s) <= -_LATE_S
+
+
 def _is_sound(intent: RobotIntent, logical_now_s: float) -> bool:
     if intent.stamp_s <= logical_now_s - (_FRESH_HALTED_S if intent.halted else _FRESH_S):
         return False
-    return intent.arrival_s <= intent.stamp_s or intent.remaining_s(logical_now_s) > -_LATE_S
+    return not _is_late(intent, logical_now_s)
 
 
 def _bid(claim: Claim, intent: RobotIntent) -> Claim:
