@@ -1,6 +1,6 @@
 """An induct station's part in the auction: it lists its parcels, says what it expects, and relays.
 
-A parcel that finds a robot ready, or about to be, is never listed: it is gone before the fleet could hear of
+A parcel that finds a robot ready at a free dock is never listed: it is gone before the fleet could hear of
 it. Every other gets the lowest free slot, until it leaves. Only the station raises a slot's version. If it
 hears of a version that it didn't make, that is from before a restart, and it lists everything in a new epoch.
 If that keeps happening, there is a second live copy of the station, and it waits longer each time.
@@ -61,7 +61,6 @@ class _Parcel:
     listed: Claim | None = None
     awarded: NodeId | None = None
     unlisted_key: int | None = None
-    unlisted_until: float = 0.0
     reranked: bool = False  # since it was listed
 
 
@@ -92,8 +91,7 @@ class Auctioneer:
         self._list_at = inf
         self._holding_back = False
         """Some parcels wait to be admitted to the auction."""
-        self._berths_free_at = deque([-inf] * setting.equipment.berths, setting.equipment.berths)
-        """When each berth should next be free, soonest first."""
+        self._unlisted_until = 0.0
         self._reorder_at = -inf
         self._late: deque[NodeId] = deque(maxlen=_MOST_LATE)
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
@@ -129,9 +127,7 @@ class Auctioneer:
             if self._any_closed and not fresh:
                 # An island may still have it in its old slot, and no view may hold a parcel twice.
                 self._begin_epoch(logical_now_s)
-            self._parcels[task] = _Parcel(
-                eject, rank_s, unlisted_until=self._imminent_pickup(now) if fresh else 0.0
-            )
+            self._parcels[task] = _Parcel(eject, rank_s)
         elif parcel.awarded is None and parcel.rank_s != rank_s and self._fleet_stands(logical_now_s):
             parcel.rank_s, parcel.reranked, self._deferring = rank_s, True, True
         elif parcel.awarded is not None or parcel.rank_s != rank_s:
@@ -181,7 +177,6 @@ class Auctioneer:
         parcel = self._parcels[task]
         self._end_unlisted_award(parcel)
         parcel.awarded = robot
-        self._berths_free_at.append(now + self._setting.handling_s + self._setting.equipment.swap_s)
         self._demand.on_served(robot, self._gossip.clock.at(now))
         if parcel.listed is not None:
             self._name_winner(parcel.listed, robot, self._gossip.clock.at(now))
@@ -192,7 +187,7 @@ class Auctioneer:
             parcel.unlisted_key = _UNLISTED | self._me << 40 | self._awards
             self._recorder.lot(parcel.unlisted_key, task)
             self._recorder.view(parcel.unlisted_key, robot)
-            parcel.unlisted_until = now + _UNLISTED_AWARD_S
+            self._unlisted_until = now + _UNLISTED_AWARD_S
         return task, robot
 
     def note(self, now: float) -> bytes:
@@ -320,15 +315,6 @@ class Auctioneer:
             self._write(Claim(self._me, 0, self._epoch, 0), logical_now_s)
             self._list_at = -inf
 
-    def _imminent_pickup(self, now: float) -> float:
-        """By when a parcel that arrives now should be gone, if that is very soon; else 0."""
-        logical_now_s = self._gossip.clock.at(now)
-        inbound = () if self._parcels else self._demand.inbound(logical_now_s)
-        if not inbound or inbound[0].halted:
-            return 0.0
-        at = max(self._berths_free_at[0], now + inbound[0].remaining_s(logical_now_s))
-        return at + _UNLISTED_AWARD_S if at < now + self._config.bidding.imminent_s else 0.0
-
     def _list(self, now: float, logical_now_s: float) -> None:
         if any(claim.slot_version >= LAST_COUNT - SLOTS for claim in self._slots):
             self._begin_epoch(logical_now_s)
@@ -341,8 +327,8 @@ class Auctioneer:
         self._holding_back = False
         for _, task in sorted(unlisted):
             parcel = self._parcels[task]
-            if now < parcel.unlisted_until:
-                self._list_at = min(self._list_at, parcel.unlisted_until)
+            if parcel.unlisted_key is not None and now < self._unlisted_until:
+                self._list_at = self._unlisted_until
             elif parcel.awarded is None and (self._holding_back or not self._admission.allows(logical_now_s)):
                 self._holding_back = True
             elif (slot := next(free, None)) is not None:

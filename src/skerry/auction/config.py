@@ -24,8 +24,6 @@ class BiddingConfig:
     halted_wait: float = 10.0
     halted_backoff: float = 4.0
     """In a storm a halted robot waits this many round trips, and then backs off this many times as long."""
-    imminent_s: float = 0.5
-    """A parcel that should be loaded within this time is not listed: the fleet would hear of it too late."""
     most_unclaimed: int = 8
     """A station lists no more parcels while this many of its own have no claimant."""
     backlog: int = 8
