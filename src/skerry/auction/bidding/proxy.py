@@ -15,14 +15,13 @@ from collections.abc import Iterator, Sequence
 from skerry.auction.config import BiddingConfig
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, Claim, bid_key_of
 from skerry.auction.consensus.claim_table import ClaimTable
-from skerry.auction.consensus.leases import first_lease
+from skerry.auction.consensus.leases import INTERVAL_S, first_lease
 from skerry.auction.rebalancing.adverts import RobotIntent
 from skerry.auction.rebalancing.intent import NEAR_DOCK_S
 from skerry.hub.ports import Setting
 
-_FRESH_S = 6.0
-_FRESH_HALTED_S = 3.5
-"""What is left of an older bid's lease is too short to renew it in."""
+_LEAST_LEASE_S = 2.5
+"""A bid with less than this left of its lease might lapse before the robot could renew it."""
 _AGREEMENT_M_S = 400.0
 """A name must have crossed the site before the next sets out. News goes about twice this fast."""
 _LATE_S = 1.5
@@ -89,7 +88,7 @@ def _is_late(intent: RobotIntent, logical_now_s: float) -> bool:
 
 
 def _is_sound(intent: RobotIntent, logical_now_s: float) -> bool:
-    if intent.stamp_s <= logical_now_s - (_FRESH_HALTED_S if intent.halted else _FRESH_S):
+    if first_lease(intent.stamp_s, halted=intent.halted) * INTERVAL_S < logical_now_s + _LEAST_LEASE_S:
         return False
     return not _is_late(intent, logical_now_s)
 
