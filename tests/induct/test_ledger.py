@@ -229,6 +229,16 @@ class TestRetirement:
         hall.crash(SECOND)
         assert [hall.ask(FIRST, "retire", dead).verdict for dead in (HOME, SECOND)] == [Verdict.OK] * 2
 
+    def test_the_last_station_answers_for_a_retired_one_after_a_restart(self) -> None:
+        hall = Hall(inducts=2, robots=0)
+        hall.submit("p")
+        hall.crash(HOME)
+        hall.ask(FIRST, "retire", HOME)
+        hall.run(2)
+        hall.restart(FIRST)
+        hall.run(30)
+        assert hall.outcome("p", FIRST) == "induct_retired"
+
     def test_it_gives_the_tasks_their_outcomes_and_frees_the_neighbours(self) -> None:
         hall = Hall()
         hall.submit("carried")

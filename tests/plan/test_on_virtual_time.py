@@ -1,5 +1,6 @@
 """Whole sites whose plans change, on virtual time. The fuzzer found most of these stories."""
 
+import pytest
 from msgspec.structs import replace
 
 from skerry.auction import STRATEGY
@@ -94,6 +95,26 @@ def test_a_spare_with_the_plan_of_when_it_stood_alone_does_not_start_a_new_ledge
     assert (answer := site.read("OLD")) is None or answer.verdict is not Verdict.NOT_FOUND
     site.run(10)
     assert site.read("OLD").status.state == "delivered"
+
+
+@pytest.mark.parametrize("plan_file", [0, 1])
+def test_a_disk_from_when_the_station_stood_alone_is_not_believed(plan_file):
+    """After a power cut it starts before its mirrors, with the first plan file or with the newest."""
+    site = Site("E" + "." * 40 + "EE.S", "induct-1", "induct-2", toml="radio.range_m = 0.5")
+    simulation, backup = site.simulation, site.simulation.fleet.disks[HOME].copy(HOME)
+    site.apply()
+    site.run(30)
+    assert site.submit("P", EJECT) is Verdict.SAVED
+    site.run(60)
+    assert site.read("P").status.state == "delivered"
+    simulation.strike(FaultSpec(kind="crash", for_s=20), [HOME + 1, HOME + 2])
+    simulation.strike(FaultSpec(kind="crash", for_s=0.01), [HOME])
+    simulation.fleet.disks[HOME], site.machines[HOME].plan_file = backup, site.plans[plan_file]
+    site.run(0.011)
+    for _ in range(4):
+        assert site.submit("P", EJECT) is Verdict.UNAVAILABLE
+    site.run(20)
+    assert site.submit("P", EJECT) is Verdict.OK and site.read("P").status.state == "delivered"
 
 
 def test_a_lone_station_with_an_empty_disk_and_an_old_plan_copes_with_what_is_on_its_belt():

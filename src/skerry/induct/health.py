@@ -67,7 +67,7 @@ class Condition:
         if ledger.generation is None:
             awaited = _names(self._ledgers.awaited) or "its mirrors"
             return f"looking for this station's ledger: waiting for {awaited}"
-        silent = _names(ledger.silent_peers)
+        silent = _names(ledger.silent_peers if ledger.peers else self._ledgers.awaited)
         if not ledger.recovered:
             return f"catching up: waiting for {silent or 'the other replicas'}"
         if held is self._own and self._fence.up:

@@ -4,8 +4,8 @@ A disk may be old or empty, so at its start a station greets every other. Each a
 that name the newcomer, and says whether it knows the newcomer's own ledger. That ledger is founded only if
 nobody does: the plan says where a ledger ought to be, never that it doesn't exist.
 
-A station that stands alone in its plan has nobody to greet, but its plan file may be from before the site
-grew. So it first calls the eject stations, any of which would give it a newer plan.
+A station that stands alone in its plan has nobody to greet, but its plan file and its disk may be from before
+the site grew. So it first calls the eject stations, any of which would give it a newer plan.
 """
 
 from collections.abc import Mapping
@@ -49,7 +49,7 @@ class Ledgers:
         self.own = self._replicas[setting.me]
         # Those that have not answered the greeting, the nearest in the ring first.
         self._awaited = dict.fromkeys(self.placement.ring_from(setting.me)[1:])
-        alone = setting.membership is not None and len(hosts) == 1 and self.own.generation is None
+        alone = setting.membership is not None and len(hosts) == 1
         self._plan_witnesses = set(setting.floor.eject_ids[:_GREETINGS_AT_ONCE] if alone else ())
         self._plan_check_ends = inf
         self._greeted_back: set[NodeId] = set()
@@ -118,11 +118,13 @@ class Ledgers:
     def step(self, now: float) -> float:
         if (self._awaited or self._plan_witnesses) and now >= self._greet_at:
             self._greet(now)
+        if self._plan_witnesses:
+            return self._greet_at
         wake = min(replica.step(now) for replica in self._replicas.values())
         revision, wake = self._context.detector.revision, min(wake, self._context.detector.step(now))
         if self._context.detector.revision != revision:
             return now
-        return min(wake, self._greet_at) if self._awaited or self._plan_witnesses else wake
+        return min(wake, self._greet_at) if self._awaited else wake
 
     def _on_hello(self, sender: NodeId) -> None:
         """A station whose disk is failing is of no use as a replica, so it stays silent and is replaced."""

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from skerry.hub.names import NodeId, name_of
 from skerry.ledger.context import Context
-from skerry.ledger.quorum import can_commit, can_recover, commit_size, is_damaged, lost_disks
+from skerry.ledger.quorum import can_commit, can_recover, commit_size, is_damaged, lost_disks, recovery_size
 from skerry.ledger.transfer import Snapshot, Transfer
 from skerry.wire.entries import Head
 from skerry.wire.replication import (
@@ -143,16 +143,19 @@ class Proposal:
 
     def _poll(self, now: float) -> float:
         context, generation, answered = self._context, self._generation, self._incarnations.keys()
+        witnesses = self._witnesses()
         if now >= self._retry_at:
             current = generation.replicas if generation else ()
             candidates = context.wanted_replicas(self._owner, current) if self._may_move() else ()
-            self._asked = {*(generation.members if generation else ()), *candidates} - context.retired
+            members = generation.members if generation else ()
+            self._asked = {*members, *candidates, *witnesses} - context.retired
             self._repeat(now, lambda node: Poll(self._owner, self._nonce), self._asked - answered)
         enough = (
             can_commit(generation, answered, context.retired)
             if generation
             else self._can_found(set(answered))
         )
+        enough &= len(answered & witnesses) >= recovery_size(len(witnesses))
         awaited = self._asked - answered - context.detector.silent
         if not self._may_proceed(now, enough=enough and context.me in answered, complete=not awaited):
             return min(self._retry_at, self._proceed_at)
@@ -163,6 +166,15 @@ class Proposal:
         self.ballot = Ballot(self._highest.number + 1, context.wire.life)
         self._enter(Phase.PREPARE, now)
         return now
+
+    def _witnesses(self) -> set[NodeId]:
+        """A generation of one has no other member to say that this disk is old, and that the ledger has since
+        moved to more stations. So after a restart, those on which the plan puts it have to be asked."""
+        context = self._context
+        if self._only_to_move or self._generation is None or len(self._generation.members) > 1:
+            return set()
+        retired = context.retired
+        return set(context.placement.choose(self._owner, retired, lambda station: station not in retired))
 
     def _gather_promises(self, now: float) -> float:
         context, generation, statuses = self._context, self._generation, self._statuses
