@@ -1,5 +1,7 @@
 """Stories of whole stations: one dies, disks go back, hosts change, and the ledgers move with them."""
 
+from random import Random
+
 import pytest
 from msgspec import msgpack
 
@@ -425,3 +427,17 @@ def test_stations_that_take_seconds_to_answer_still_recover() -> None:
     hall.restart(HOME, "empty")
     hall.run(200, until=lambda: hall.get(HOME, "health").phase == "serving")
     assert hall.get(HOME, "health").waiting == 1
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_recovery_that_needs_every_replica_leaves_none_waiting_for_an_abandoned_proposal(seed: int) -> None:
+    """Each proposer went ahead without the replica that the last had left waiting, and left another."""
+    hall, dice = Hall(3, robots=0), Random(seed)
+    hall.submit("p")
+    hall.fate = lambda point: dice.uniform(0, 0.2)
+    for _ in range(4):
+        for station in hall.inducts:
+            hall.crash(station, for_s=0.05)
+            hall.run(dice.uniform(0, 0.6))
+    hall.run(10)
+    assert [hall.get(station, "health").phase for station in hall.inducts] == ["serving"] * 3

@@ -100,7 +100,10 @@ class Proposal:
         self._enter(Phase.POLL, now)
 
     def on_polled(self, sender: NodeId, incarnation: int, polled: Polled) -> None:
-        if self.phase is Phase.POLL and polled.nonce == self._nonce and not polled.busy:
+        # A replica that waits for a proposal which has been outbid is not left out. Where recovery needs
+        # every replica, each proposer would otherwise strand one for the next to do without.
+        busy = polled.busy and polled.promised >= self._highest
+        if self.phase is Phase.POLL and polled.nonce == self._nonce and not busy:
             self._incarnations[sender] = incarnation
             self._highest = max(self._highest, polled.promised)
         elif polled.refused == self.ballot != NO_BALLOT:
