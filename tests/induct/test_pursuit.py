@@ -429,3 +429,23 @@ def test_questions_that_were_lost_before_any_task_came_give_no_parcel_up() -> No
     hall.submit("p")
     hall.run(hall.rules.give_up_s - 1)
     assert hall.outcome("p") == "waiting"
+
+
+def test_a_robot_that_has_long_waited_hurries_a_handshake_whose_packets_are_lost() -> None:
+    hall = loaded()
+    hall.crash(EJECT)
+    hall.run(40)
+    eject_spoke, lost = [-math.inf], []
+
+    def fate(point: Point) -> float:
+        if point.what == "dock" and point.node == EJECT:
+            eject_spoke.append(hall.now)
+        elif point.what == "dock" and hall.now < eject_spoke[-1] + 0.01 and len(lost) < 6:
+            lost.append(hall.now)  # the robot's immediate replies
+            return math.inf
+        return 0.0
+
+    hall.fate = fate
+    hall.start(EJECT)
+    hall.run(3)
+    assert (len(lost), hall.delivered) == (6, ["p"])

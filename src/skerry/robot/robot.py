@@ -101,6 +101,9 @@ class Robot:
 
     def on_dock(self, message: bytes, now: float) -> None:
         received = self._dock.receive(message, now)
+        if received is None and self._stay and self._stay.task is not None:
+            self._stay.hurry(now)
+            self._due = now
         if received is None or kind_of(received.sender) is Kind.ROBOT:
             return
         stay = self._stay if self._stay and self._stay.station == received.sender else None

@@ -42,6 +42,13 @@ class Stay:
         self.silent_s += gap_s
         self._gap_s = min(2 * self._gap_s, REPEAT_S)
 
+    def hurry(self, now: float) -> None:
+        """A packet has come that was no answer, such as a challenge. A handshake takes six packets in a row,
+        so on a bad link one try a second could use up the robot's patience with a station that is running."""
+        if self.silent_s > REPEAT_S and (early_s := self.due - now - _FIRST_REPEAT_S) > 0:
+            self.due, self.silent_s = self.due - early_s, self.silent_s - early_s
+            self._gap_s = _FIRST_REPEAT_S
+
     def resume(self, now: float, most_s: float) -> None:
         """It has a berth again, after it gave way to others. If the station was silent before, the time in
         between counts as silence too, up to `most_s`. Otherwise each robot in the line of a dead station
