@@ -7,6 +7,7 @@ from skerry.auction import STRATEGY
 from skerry.cli import skerry
 from skerry.fuzz import Tally, campaign, run_trial
 from skerry.fuzz.case import draw_case
+from skerry.fuzz.site_operator import changes_the_site
 from skerry.robot import Robot
 from skerry.world.scenario import FaultKind
 
@@ -69,3 +70,9 @@ def test_a_failure_prints_the_command_that_replays_it(monkeypatch, tmp_path):
     replayed = CliRunner().invoke(skerry, [*command.split(), "--out", str(tmp_path)])
     assert found.exit_code == replayed.exit_code == 1
     assert "ZeroDivisionError" in story and story in replayed.output
+
+
+def test_central_is_fuzzed_on_fixed_sites_since_its_link_carries_no_plans(tmp_path):
+    seed = next(seed for seed in range(100) if changes_the_site(draw_case(seed)))
+    arguments = ["fuzz", "--seed", str(seed), "--strategy", "central", "--out", str(tmp_path)]
+    assert CliRunner().invoke(skerry, arguments).exit_code == 0

@@ -11,6 +11,7 @@ from skerry.fuzz import Tally, Trial, campaign, run_trial
 from skerry.history.files import FOLDER
 from skerry.hub.errors import BadInput
 from skerry.strategies import DEFAULT
+from skerry.world.central import STRATEGY as CENTRAL
 from skerry.world.central import any_strategy
 
 _PROGRESS_EVERY = 100
@@ -35,6 +36,7 @@ def fuzz(
 ) -> None:
     """Run random small floors, loads and faults on virtual time, and judge each against the promises."""
     chosen, tally = any_strategy(strategy), Tally()
+    fixed_site |= chosen is CENTRAL  # plans travel by radio, which a dispatcher's fleet doesn't have
     flag = " --fixed-site" if fixed_site else ""
     if seed is None:
         if out:
