@@ -184,6 +184,18 @@ def test_a_parcel_whose_redirection_has_not_settled_is_not_handed_over() -> None
     assert (hall.outcome("p"), hall.status("p").order.eject) == ("delivered", OTHER_EJECT)
 
 
+def test_a_parcel_stays_in_the_views_until_its_redirection_is_committed() -> None:
+    """The views of a fleet that stands still must change no sooner than the parcel's label."""
+    hall = Hall(late=[0])
+    hall.submit("p")
+    hall.fate = lambda point: 0.3
+    answers = hall.send(HOME, "redirect", "p", OTHER_EJECT)
+    hall.run(0.2)
+    assert (answers, list(hall.desks[HOME].ranks)) == ([], ["p"])
+    hall.run(2)
+    assert (answers[0].verdict, hall.desks[HOME].offers) == (Verdict.OK, ["p", "p"])
+
+
 def test_a_mirror_that_missed_a_redirection_does_not_turn_the_parcel_away() -> None:
     hall = Hall(inducts=6, late=[0], trip_m=8)
     hall.submit("p")

@@ -108,7 +108,7 @@ class Bay:
             self._admit(row, now)
         if (parcel := self.parcels.get(task)) is None:
             return
-        # A parcel that is being redirected stays off offer until its label can say what the ledger says.
+        # A parcel that is being redirected can't be loaded until its label can say what the ledger says.
         routed = committed is not None and row.open and committed.route == row.route
         if routed and parcel.eject != row.eject:
             self._take_off_offer(task, now)
@@ -117,8 +117,13 @@ class Bay:
         if routed and row.eject not in self._withheld and self._setting.floor.has(row.eject):
             if parcel.rank_s is None or parcel.level != row.level:
                 self._offer(row, parcel, now)
-        elif not (committed and committed.open and row.end.ending is Ending.EJECT_DOWN):
-            # One that is being given up stays in the views until it is diverted, or a robot comes (`load`).
+        elif not (
+            committed
+            and committed.open
+            and (row.end.ending is Ending.EJECT_DOWN or self._is_redirecting(row))
+        ):
+            # One that is being given up or redirected stays in the views until that is committed, or a robot
+            # comes (`load`). So the views of a fleet that stands still change no sooner than the belt does.
             self._take_off_offer(task, now)
         if committed and not committed.open:
             self._belt.divert(task)
@@ -157,7 +162,7 @@ class Bay:
             if now >= self._switch_by or (now >= self._free_at and self._candidates(now)):
                 self._switch(now)
         for task in self.parcels if self.robots or self._award else ():
-            if (row := self._ledger.rows.get(task)) and not row.open:
+            if (row := self._ledger.rows.get(task)) and (not row.open or self._is_redirecting(row)):
                 self._take_off_offer(task, now)
         if self._award and not self._still_stands(self._award, now):
             self.call_off(now)
@@ -183,6 +188,10 @@ class Bay:
             waiter.failed_at = now
         if (parcel := self.parcels.get(award.task)) and parcel.rank_s is not None:
             self._offer(self._ledger.rows[award.task], parcel, now)
+
+    def _is_redirecting(self, row: Row) -> bool:
+        committed = self._ledger.committed.get(row.task)
+        return committed is not None and row.open and committed.route != row.route
 
     def _take_off_offer(self, task: str, now: float) -> None:
         if self.parcels[task].rank_s is not None:
