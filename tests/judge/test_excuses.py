@@ -153,6 +153,11 @@ class TestCrashInTheActOfTaking:
         assert self.story(*drops, Down(0, "crash", t=40)) == UNCONFIRMED
         assert self.story(*drops, Down(1, "crash", t=30.5)) == UNCONFIRMED
 
+    def test_a_station_that_is_paused_just_after_its_start_has_not_had_its_moment_to_listen(self) -> None:
+        assert not self.story(*paused(EJECT, 36, 41), Down(0, "crash", t=41.9))
+        assert self.story(*paused(EJECT, 36, 41), Down(0, "crash", t=42.1)) == UNCONFIRMED
+        assert self.story(*paused(EJECT, 37.1, 41), Down(0, "crash", t=38)) == UNCONFIRMED
+
     def test_the_carrier_must_have_been_there_before_the_crash(self) -> None:
         assert self.story(seen_at=31.9) == UNCONFIRMED
         assert self.story(Down(0, "crash", t=32), seen_at=31.9) == UNCONFIRMED
