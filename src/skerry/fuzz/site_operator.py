@@ -219,7 +219,8 @@ class SiteOperator:
         other = self._dice.choice([other for other in self._nodes if other != node])
         if foreign := self._dice.random() < 0.3:
             disk = self._foreign_disk(node)
-        elif not (disk := fleet.disks[other].copy(node)).load():
+        # The other's own disk. The one that it was given may be an old copy of this node's.
+        elif not (disk := self._own_disks.get(other, fleet.disks[other]).copy(node)).load():
             return False
         self._restart(node, "kept")
         self._own_disks.setdefault(node, fleet.disks[node])
