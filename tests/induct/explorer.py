@@ -38,7 +38,7 @@ Plan = Mapping[int, Fault]
 
 
 class Run:
-    def __init__(self, plan: Plan, inducts: int = 3) -> None:
+    def __init__(self, plan: Plan, inducts: int = 3, *, all_ledgers: bool = False) -> None:
         self.hall = Hall(
             inducts,
             robots=2,
@@ -54,6 +54,7 @@ class Run:
         self.hall.back_up()
         self.hall.fate = self._fate
         self.plan = plan
+        self._all_ledgers = all_ledgers  # whether messages about other stations' ledgers are struck too
         self.points: list[Point] = []
         self.struck: list[tuple[NodeId, Fault]] = []
         self.acked = False
@@ -65,7 +66,7 @@ class Run:
 
     def _fate(self, point: Point) -> float:
         """Of a stream of messages, such as a robot's repeats, only a burst every few seconds is numbered."""
-        if {OTHER_EJECT, _SPARE} & {point.node, point.to} or point.other_ledger:
+        if {OTHER_EJECT, _SPARE} & {point.node, point.to} or (point.other_ledger and not self._all_ledgers):
             return 0.0
         if len(self.hall.inducts) > 3 and not self.numbering:
             return 0.0
@@ -284,9 +285,11 @@ def faults_at(point: Point) -> list[Fault]:
     return [Fault(math.inf), Fault(_LATE_S)]
 
 
-def explore(story: Story, depth: int, plan: Plan | None = None) -> Iterator[Run]:
+def explore(
+    story: Story, depth: int, plan: Plan | None = None, *, all_ledgers: bool = False
+) -> Iterator[Run]:
     """Every run with `plan`'s faults and up to `depth` more after them. Raises if a promise is broken."""
-    run = Run(plan := plan or {}, 7 if story is change_of_replicas else 3)
+    run = Run(plan := plan or {}, 7 if story is change_of_replicas else 3, all_ledgers=all_ledgers)
     try:
         story(run)
     except AssertionError as error:
@@ -296,7 +299,7 @@ def explore(story: Story, depth: int, plan: Plan | None = None) -> Iterator[Run]
     yield run
     for number in range(max(plan, default=-1) + 1, len(run.points) if depth else 0):
         for fault in faults_at(run.points[number]):
-            yield from explore(story, depth - 1, {**plan, number: fault})
+            yield from explore(story, depth - 1, {**plan, number: fault}, all_ledgers=all_ledgers)
 
 
 def _branch(story: Story, depth: int, plan: Plan) -> Counter[str]:

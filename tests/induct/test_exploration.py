@@ -31,7 +31,7 @@ QUICK = (explorer.delivery, explorer.no_witness, explorer.cancel_race, explorer.
     "story", [pytest.param(s, marks=[pytest.mark.full] * (s not in QUICK)) for s in STORIES]
 )
 def test_no_single_fault_breaks_a_promise(story: Story) -> None:
-    assert sum(1 for _ in explore(story, 1)) > 25
+    assert sum(1 for _ in explore(story, 1, all_ledgers=True)) > 25
 
 
 @pytest.mark.full
