@@ -91,3 +91,4 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 
 **The audit**
 - [90](90-audit.md) The promises, checked from outside.
+- [92](92-review.md) A review by reading: five bugs, and the checks that had become more lenient.
