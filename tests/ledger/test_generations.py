@@ -441,3 +441,15 @@ def test_recovery_that_needs_every_replica_leaves_none_waiting_for_an_abandoned_
             hall.run(dice.uniform(0, 0.6))
     hall.run(10)
     assert [hall.get(station, "health").phase for station in hall.inducts] == ["serving"] * 3
+
+
+def test_a_move_is_recorded_as_soon_as_it_binds(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Were the stations to crash before it is established, the history would not say whom they wait for."""
+    hall, said = Hall(7, robots=0), []
+    hall.run(2)
+    monkeypatch.setattr(hall.fittings[HOME], "event", lambda ev, **fields: said.append(fields))
+    hall.replan("aabcdef")
+    hall.crash(HOME)
+    hall.start(HOME)
+    hall.run(5, until=lambda: hall.nodes[HOME]._ledgers.own.generation.previous)
+    assert [len(fields["groups"]) for fields in said if fields.get("induct") == "induct-0"][-1:] == [2]

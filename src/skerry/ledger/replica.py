@@ -321,6 +321,8 @@ class Replica:
             if self.generation and self.generation.previous and not formed.generation.previous:
                 self._context.setting.recorder.count("ledger_moved")
             self._propose_at = now if self._context.me == formed.generation.replicas[0] else now + _REST_S
+            if formed.generation.previous:  # recovery needs both groups from now on, established or not
+                self._record_replicas(formed.generation)
             self._install(formed.generation, formed.initial)
             self._offer = _Offer(formed, now + self._promiser.patience_s, now)
             return now
@@ -374,8 +376,11 @@ class Replica:
         self._established, self.recovered = generation.ballot, True
         self._promiser.on_established()
         if context.me == generation.replicas[0] or self._offer:
-            groups = [list(map(name_of, group)) for group in generation.groups]
-            context.setting.recorder.event("replicas", induct=name_of(self.owner), groups=groups)
+            self._record_replicas(generation)
+
+    def _record_replicas(self, generation: Generation) -> None:
+        groups = [list(map(name_of, group)) for group in generation.groups]
+        self._context.setting.recorder.event("replicas", induct=name_of(self.owner), groups=groups)
 
     def _collect(self) -> None:
         self._due = -inf
