@@ -190,6 +190,15 @@ def test_no_node_is_removed_while_a_parcel_depends_on_it_unless_by_force(tmp_pat
         assert eventually(outcome) == "induct_retired"
 
 
+def test_a_site_of_two_induct_stations_grows_to_five_only_in_two_steps(tmp_path):
+    with bench(tmp_path, inducts=2) as site:
+        for x in (1, 2):
+            plan(site, "add", "induct", "--at", x, 1)
+        plan(site, "diff")
+        plan(site, "add", "induct", "--at", 3, 1)
+        assert "add one or two, apply, start them" in plan(site, "apply", "--yes", status=1)
+
+
 def test_requests_that_a_new_plan_cuts_off_lose_their_connections_and_leave_no_traceback(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         site.start("induct-0", "eject-0")
