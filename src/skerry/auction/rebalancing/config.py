@@ -61,7 +61,7 @@ class RebalancingConfig:
     """A node passes on adverts about this many of the nearest stations."""
 
     # Charging.
-    charge_price: float = 0.8
+    charge_price: float = 0.6
     """What a second on a charger is worth at 60% charge."""
     charge_urgency: float = 2.6
     """The price grows by a factor of e to this power from a full battery to an empty one."""
