@@ -14,7 +14,7 @@ each robot's target, charge and the charge that each dock needed told them apart
 | Left the charger full, and turned back at 89% | The need was capped at 90% and tested again at every cell. | The cap applies to the whole trip from the last charger, so it falls as the robot drives. |
 | Turned back two cells short (22910) | It passed nearer to another dock, whose errand was longer. | The nearest dock counts only if the goal fails too. |
 | Shuttled between the charger and a dead station (21919) | The battery lasted for 10 s at the dock, and a dock is given up after 30 s. | Silence adds up over visits, and the robot remembers having given up for longer than its advert lasts. |
-| Worked steadily, and ran out of time (32854) | See "Where the test was wrong". | |
+| Worked steadily, and ran out of time (32854) | Most of the fleet had run flat. | None: see "What still fails". |
 
 The first guess, made by reading, named the first two. With only those mended, 6 of the 13 seeds tried still failed.
 
@@ -27,6 +27,8 @@ Promise 3 wants identical views in a fleet that has long stood still. It failed 
   Two bits for each robot would have doubled the blocks at all times. Separate blocks cost something only while some robots are halted and others are not.
 - **A robot's own bids, counted late.** The audit found this one at full size. The damping saw them at the next unrelated change of
   the table, took that for the end of a calm, and allowed trading again. They are now counted at once.
+- **A redirection** (846925, 853282). The station took the parcel out of the views when it wrote the new route, 2 ms before the commit
+  let it relabel the parcel, which is the news that the checker sees. The parcel now stays listed until the commit, unless a robot comes.
 
 ## A ledger that took 20 s to recover
 When all three replicas have restarted, recovery needs all three. A replica that has promised answers "busy" to other proposers until
@@ -34,6 +36,10 @@ its patience ends, and that had just been made to grow to 8 s for the sake of sl
 was left waiting for an abandoned proposal. The next proposer went ahead without it, failed, and left another waiting, and so on in
 turns (812671, 814911). Now "busy" counts only if the replica's promise is not below one that the proposer has already heard of.
 Safety never rested on "busy".
+
+Another "needless 503" was a refusal that was right (865465). A ledger had formed a joint generation with a sixth replica, and all
+stations crashed before it was established. Recovery then rightly waited for five of six, but the history still said four of five.
+A move is now recorded when it is formed.
 
 ## A parcel rejected at a station that was running
 With 20% loss on the dock link, a robot never finished its handshake with a restarted eject station (852015). That takes six packets,
@@ -44,3 +50,26 @@ answer now repeats after 0.1 s whenever any packet comes. This makes the failure
 A paused station woke and relabelled a parcel twice in one virtual instant, back to its first label. The world drops facts that it has
 seen before, so the parcel kept the wrong label (811092). And `skerry fuzz --strategy central` crashed on every case that changes the
 site, since the dispatcher's link carries no plans. It now keeps to fixed sites.
+
+## Where the test was wrong
+Three changes to the checks were proposed to somebody who had not written them. Two were accepted.
+
+- **The checker counted a pause as time to listen** (809156). An eject station restarted while it waited for a clearance, and was paused 1.1 s
+  later. The carrier died for good during the pause. Nothing can then say whether the parcel was taken, so `unconfirmed` is the only true
+  answer. The checker still demands that 2 s are enough to hear a carrier, but now 2 s in which the station runs.
+- **The operator broke the failure bound** (848113). It gave an eject station a copy of a lone induct station's disk, later gave that copy
+  back as "another node's", and at last restored the stale original. That is an old disk on a site with no replica. It now copies the other node's own disk.
+- **Refused: more time for a fleet with flat robots.** The run would have gone on beyond its 900 s while pickups were under 150 s apart. That
+  is less strict, since one flat robot, which the system itself can cause, would buy unlimited time. So those seeds still fail.
+
+## What still fails
+- **A few survivors of a flat fleet, with a battery of 100 s.** The load is drawn for the whole fleet. All but one or two robots run flat
+  early, often because they start too low to reach a charger or to outlast its queue. The rest must charge after nearly every parcel, and
+  need over 900 s for 16 to 34 parcels. As a diagnosis, ten such seeds were run with the refused overtime. Nine delivered everything, by 943 to
+  1,474 s, with no gap above 125 s. In the tenth the last robot also ran flat, after 1,825 s. The central dispatcher failed in the same
+  way on two of three such seeds, and lost its whole fleet on the third. Better charging might save some of them: a robot keeps its charger until it is
+  nearly full while others run flat in the queue, and the guard always allows for the farthest eject station.
+- **An eject station whose brief return is hidden** (845073, once in about 65,000 seeds). It was down for 19 s, up for 3 s, and down again. The induct
+  station's own wire was cut for just those 3 s, so it added the two silences and gave a waiting parcel up as `eject_down` 19 s into the second,
+  where the patience is 28 s. The eject station was down at that moment, and the parcel was diverted, not lost. Starting the count anew whenever a
+  station finds itself cut off would mend this case, but a flapping wire could then put the outcome off for ever.
