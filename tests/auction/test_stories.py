@@ -4,6 +4,7 @@ from itertools import pairwise
 
 import pytest
 
+from skerry.auction.consensus.claim import Claim
 from skerry.hub.floor import parse_floor
 from skerry.hub.ports import LEASE_S
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Member, Rig
@@ -393,3 +394,18 @@ def test_a_halted_robots_own_bids_do_not_seem_to_end_a_calm_later() -> None:
     bundle, now_s = bidder._bundle, bidder._gossip.clock.at(rig.members[0].now)
     bundle.on_changes([], now_s)
     assert bundle._damping.tradable_from_s(0.0, now_s, halted=True) == float("inf")
+
+
+def test_a_station_names_its_winner_while_it_waits_to_begin_a_new_epoch() -> None:
+    """An earlier incarnation's epoch comes back between award and loading, and removes the listing."""
+    rig = hall(0, 50)
+    station = rig.members[INDUCT]
+    desk = station.party
+    rig.offer("a")
+    for awarded in (False, True):  # after the second time, it waits before it lists again
+        rig.run(1)
+        assert not awarded or desk.award([1], station.now) == ("a", 1)
+        stray = Claim(INDUCT, 0, desk._epoch + 1, 0).pack()
+        desk._gossip.merge([stray], desk._gossip.clock.at(station.now), relay=False)
+        desk.step(station.now, ())
+    assert (desk.claimant("a"), rig.view(INDUCT)) == (1, {"a": 1})

@@ -183,10 +183,7 @@ class Auctioneer:
             if self._table.epochs.get(self._me) != self._epoch:  # overtaken since the last step
                 self._on_overtaken(now)
         if parcel.listed is None:
-            self._awards += 1
-            parcel.unlisted_key = _UNLISTED | self._me << 40 | self._awards
-            self._recorder.lot(parcel.unlisted_key, task)
-            self._recorder.view(parcel.unlisted_key, robot)
+            self._name_unlisted_winner(task, parcel, robot)
             self._unlisted_until = now + _UNLISTED_AWARD_S
         return task, robot
 
@@ -218,6 +215,7 @@ class Auctioneer:
         if not self._opened:
             self._list_at = self._epoch_at = inf
         else:
+            epoch = self._epoch
             if self._epoch_at == inf and any(c.induct == self._me and self._is_foreign(c) for c in changes):
                 self._on_overtaken(now)
             if now >= self._epoch_at:
@@ -228,6 +226,11 @@ class Auctioneer:
             self._list_at = max(self._list_at, self._started + self._listen_s)
             if now >= self._list_at or (self._holding_back and self._admission.allows(logical_now_s)):
                 self._list(now, logical_now_s)
+            if self._epoch != epoch or self._epoch_at != inf:
+                # An earlier incarnation's record of an awarded parcel may just have come or gone.
+                for task, parcel in self._parcels.items():
+                    if parcel.awarded is not None and parcel.listed is None:
+                        self._name_unlisted_winner(task, parcel, parcel.awarded)
             if self._demand.is_due(logical_now_s):
                 self._advertise(now, logical_now_s)
             # In a storm the first names may not have reached everyone yet.
@@ -353,6 +356,13 @@ class Auctioneer:
         """Enters the bid that a robot makes by standing at the dock, in a round that none can follow."""
         claim = listed.claimed(robot, UNBEATABLE, interval_at(logical_now_s) + 2)
         self._gossip.publish(claim._replace(round=LAST_COUNT), logical_now_s)
+
+    def _name_unlisted_winner(self, task: str, parcel: _Parcel, robot: NodeId) -> None:
+        self._end_unlisted_award(parcel)
+        self._awards += 1
+        parcel.unlisted_key = _UNLISTED | self._me << 40 | self._awards
+        self._recorder.lot(parcel.unlisted_key, task)
+        self._recorder.view(parcel.unlisted_key, robot)
 
     def _end_unlisted_award(self, parcel: _Parcel) -> None:
         if parcel.unlisted_key is not None:
