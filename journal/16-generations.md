@@ -45,6 +45,11 @@ than 50 messages more than with none. An empty disk gets about 80 rows a round t
 - **A fixed patience of 1 s livelocked.** Once, on a machine with a load average of 137, a wiped station stayed unready for a minute. With 0.8 s each way on the wire it never recovered,
   since every proposal was given up halfway. Patience now doubles up to 8 s. That showed an older fault: the channel ignored a challenge once 64 later messages had gone out, so a
   busy station never got a ticket from a slow one. With 0.1, 0.6 and 1.5 s each way, six stations that restart together now serve after 2.6, 17 and 46 s; the last two never did.
+- **We let stations vouch for a time before they existed.** "All but one of five" assumes that the ledger was always on five. An audit grew a site from two to five,
+  wiped one of the two and silenced the other before the new ones first started. Those three had truly never heard of the ledger, so it was founded again: a 404 for a
+  delivered task, and a second pickup. Now only stations as old as the owner count towards the five, and in that story it answers 503 until the other is back.
+  Waiting for all stations always would be simpler, but one dead station would then stop a new site, and every station added to an old one. Recording the version that
+  added each station fails for rival plans, which share version numbers. Stations are numbered in turn, so the plan keeps how many had been named in each version.
 - **A dropped mirror was not always told.** It kept its rows and said `degraded` for ever, in 4 of the first 220 or so ordeals. It now asks when it is greeted, and every 3 s in a joint generation.
 - **Mirrors saw only the owner's disk,** so four old disks looked like one. Announcements of commits now pass on what the writer has seen.
 - **Accepting a loss** at one station also accepted it for a living neighbour. It now covers only the station's own ledger and those of retired stations.

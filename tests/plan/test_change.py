@@ -66,3 +66,13 @@ def test_no_bit_of_a_plan_can_be_changed(bit):
 def test_a_plan_signed_with_another_key_is_another_sites():
     with pytest.raises(BadInput, match=f"not of {FIRST.site}"):
         SignedPlan.read(signed(FIRST, key=OTHER_KEY).data, FIRST.site)
+
+
+def test_a_station_is_as_old_as_only_those_that_no_plan_had_it_without():
+    home, second, third = map(id_of, ("induct-0", "induct-1", "induct-2"))
+    rivals = signed(FIRST, induct_1=1), signed(FIRST, induct_1=1, induct_2=2)
+    assert rivals[1].plan.inducts_as_old_as(second) == {home, second, third}
+    joined = signed(*rivals, induct_1=1, induct_2=2)
+    assert joined.plan.inducts_as_old_as(home) == {home}
+    assert joined.plan.inducts_as_old_as(second) == {home, second}
+    assert signed(joined, induct_1=False, induct_2=2).plan.inducts_as_old_as(third) == {home, third}

@@ -117,6 +117,31 @@ def test_a_disk_from_when_the_station_stood_alone_is_not_believed(plan_file):
     assert site.submit("P", EJECT) is Verdict.OK and site.read("P").status.state == "delivered"
 
 
+def test_stations_that_were_added_later_cannot_vouch_that_a_ledger_never_existed():
+    """Two grow to five. Before the new ones start, one of the two loses its disk and the other is silent."""
+    site = Site("EEEEE..S", "induct-2", "induct-3", "induct-4")
+    assert site.submit("P", EJECT) is Verdict.SAVED
+    site.run(60)
+    assert site.read("P").status.state == "delivered"
+    site.simulation.strike(FaultSpec(kind="crash", for_s=30), [HOME + 1])
+    site.simulation.strike(FaultSpec(kind="crash", for_s=1, disk="empty"), [HOME])
+    site.apply()
+    site.run(10)
+    assert (answer := site.read("P")) is None or answer.verdict is Verdict.UNAVAILABLE
+    assert site.submit("P", EJECT) is Verdict.UNAVAILABLE
+    site.run(40)
+    assert site.submit("P", EJECT) is Verdict.OK and site.read("P").status.state == "delivered"
+
+
+def test_a_station_that_is_added_as_one_of_five_founds_its_ledger_while_another_is_silent():
+    site, newest = Site("EEEEE..S", "induct-2", "induct-3", "induct-4"), HOME + 4
+    site.simulation.strike(FaultSpec(kind="crash", for_s=60), [HOME + 1])
+    site.apply()
+    site.run(15)
+    answer = site.ask(lambda station, now, reply: station.submit(Order("P", EJECT), now, reply), newest)
+    assert answer.verdict is Verdict.SAVED
+
+
 def test_a_lone_station_with_an_empty_disk_and_an_old_plan_copes_with_what_is_on_its_belt():
     site = Site("E..S.S", "eject-1")
     site.apply()

@@ -85,6 +85,9 @@ class Membership(Protocol):
 
     def has(self, node: NodeId) -> bool: ...
 
+    def inducts_as_old_as(self, station: NodeId) -> set[NodeId]:
+        """The existing induct stations that were in every version that had this one, itself included."""
+
     def on_unauthentic(self, packet: bytes) -> bool:
         """Takes each packet that fails its tag. True if it was part of the exchange of plans."""
 

@@ -154,10 +154,20 @@ class Ledgers:
         self._retry_s = self._retry_s if many else min(2 * self._retry_s, _LAST_RETRY_S)
 
     def _consider_founding(self) -> None:
-        """Four disks know of a ledger on five or six. If two are lost, one other may still be silent."""
-        may_be_silent = 1 if len(self.placement.hosts) >= ENOUGH_REPLICAS else 0
-        if self.own.generation is None and len(self._awaited) <= may_be_silent and not self._plan_witnesses:
+        if self.own.generation or self._plan_witnesses:
+            return
+        if not self._awaited or (len(self._awaited) == 1 and self._one_may_be_silent()):
             self.own.allow_founding()
+
+    def _one_may_be_silent(self) -> bool:
+        """Four disks know of a ledger on five or six. If two are lost, one other may still be silent.
+
+        Stations that were added after this one don't count: its ledger may be from before their time.
+        """
+        setting = self._context.setting
+        if setting.membership is None:
+            return len(self.placement.hosts) >= ENOUGH_REPLICAS
+        return len(setting.membership.inducts_as_old_as(setting.me)) >= ENOUGH_REPLICAS
 
     def _open(self, owner: NodeId, stored: Mapping[str, bytes]) -> Replica:
         storage = LedgerStorage(self._context.setting.recorder, self._disk, stored, owner)

@@ -41,6 +41,7 @@ def successor(draft: Draft, earlier: Sequence[SitePlan]) -> SitePlan:
     version = 1 + max((plan.version for plan in earlier), default=0)
     new = SitePlan(version=version, layout=draft.layout, nodes=nodes, settings=draft.settings)
     new = replace(new, tokens=dict(draft.tokens), radio_key_id=_radio_key_id(draft, new, earlier))
+    new = replace(new, induct_counts=_induct_counts(new, earlier))
     for old in earlier:
         check_succession(old, new)
     _check_stations(new)
@@ -78,6 +79,11 @@ def describe(old: SitePlan, new: SitePlan) -> list[str]:
     """Each difference as a line for the operator. Empty if only the version differs."""
     places = [*_node_changes(old, new), *_floor_changes(old.layout, new.layout)]
     return [*places, *_setting_changes(old, new), *_key_changes(old, new)]
+
+
+def _induct_counts(new: SitePlan, earlier: Sequence[SitePlan]) -> tuple[int, ...]:
+    named = sum(kind_of(node) is Kind.INDUCT for node in new.nodes)
+    return tuple(sorted({named}.union(*(plan.induct_counts for plan in earlier))))
 
 
 def _radio_key_id(draft: Draft, new: SitePlan, earlier: Sequence[SitePlan]) -> bytes:

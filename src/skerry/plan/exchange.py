@@ -70,6 +70,7 @@ class PlanExchange:
     def __init__(self, me: NodeId, signed: SignedPlan, recorder: Recorder, random: Random) -> None:
         self.binding = signed.digest
         self.has = signed.plan.has
+        self.inducts_as_old_as = signed.plan.inducts_as_old_as
         self.stamp = encode(stamp_of(signed, me, is_reply=False))
         self._me = me
         self._signed = signed

@@ -21,7 +21,7 @@ from skerry.hub.access import ApiToken
 from skerry.hub.equipment import Equipment
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Cell, Floor
-from skerry.hub.names import Kind, NodeId, kind_of
+from skerry.hub.names import Kind, NodeId, kind_of, number_of
 
 FORMAT = 1
 """Of a signed plan. A field may be added without raising it, since readers skip what they don't know."""
@@ -106,6 +106,7 @@ class SitePlan(Struct, frozen=True, kw_only=True):
     tokens: Mapping[str, ApiToken] = {}  # by name
     radio_key_id: bytes = b""
     wrapper_key: bytes = b""  # the public key with which nodes unwrap the radio's key
+    induct_counts: tuple[int, ...] = ()  # how many induct stations had been named, in each version so far
 
     def existing(self, *kinds: Kind) -> dict[NodeId, Member]:
         return {n: member for n, member in self.nodes.items() if kind_of(n) in kinds and not member.removed}
@@ -116,6 +117,15 @@ class SitePlan(Struct, frozen=True, kw_only=True):
     def hosts(self) -> dict[NodeId, str]:
         """Each induct station's, as written, since a name may resolve differently on two nodes."""
         return {node: member.wire.partition(":")[0] for node, member in self.existing(Kind.INDUCT).items()}
+
+    def inducts_as_old_as(self, station: NodeId) -> set[NodeId]:
+        """The existing induct stations that were in every version that had this one, itself included.
+
+        Stations are numbered in turn, so every such version had the names of the smallest one.
+        """
+        number = number_of(station)
+        named = min((count for count in self.induct_counts if count > number), default=number + 1)
+        return {node for node in self.existing(Kind.INDUCT) if number_of(node) < named}
 
     def reachable(self) -> NDArray[np.bool_]:
         """As `Floor.reachable`, without the cost of every station's distances."""
