@@ -50,6 +50,7 @@ than 50 messages more than with none. An empty disk gets about 80 rows a round t
   delivered task, and a second pickup. Now only stations as old as the owner count towards the five, and in that story it answers 503 until the other is back.
   Waiting for all stations always would be simpler, but one dead station would then stop a new site, and every station added to an old one. Recording the version that
   added each station fails for rival plans, which share version numbers. Stations are numbered in turn, so the plan keeps how many had been named in each version.
+  The rule also counted stations where it meant replicas. Five stations on three hosts have three, and there one lost disk and one silent station founded a second ledger too.
 - **A dropped mirror was not always told.** It kept its rows and said `degraded` for ever, in 4 of the first 220 or so ordeals. It now asks when it is greeted, and every 3 s in a joint generation.
 - **Mirrors saw only the owner's disk,** so four old disks looked like one. Announcements of commits now pass on what the writer has seen.
 - **Accepting a loss** at one station also accepted it for a living neighbour. It now covers only the station's own ledger and those of retired stations.

@@ -135,6 +135,15 @@ class TestHosts:
         hall.run(8)
         assert all_take_tasks(hall, "q") and protections(hall) == {Protection.FULL}
 
+    def test_five_stations_on_three_hosts_found_no_ledger_while_its_only_mirror_may_be_silent(self) -> None:
+        """For all that the owner can tell, it has lost its disk, and the silent one has the other copy."""
+        hall = Hall(5, robots=0, hosts="aaabc", late=[D])
+        hall.run(5)
+        assert hall.submit("p") is Verdict.UNAVAILABLE
+        hall.start(D)
+        hall.run(5)
+        assert hall.submit("p") is Verdict.SAVED
+
     def test_three_stations_leave_a_dead_host_for_their_own_with_empty_disks(self) -> None:
         """The replicas used to be worked out anew from the addresses, and so were looked for elsewhere."""
         hall = Hall(5, hosts="aaabc")

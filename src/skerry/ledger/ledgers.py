@@ -164,10 +164,9 @@ class Ledgers:
 
         Stations that were added after this one don't count: its ledger may be from before their time.
         """
-        setting = self._context.setting
-        if setting.membership is None:
-            return len(self.placement.hosts) >= ENOUGH_REPLICAS
-        return len(setting.membership.inducts_as_old_as(setting.me)) >= ENOUGH_REPLICAS
+        setting, hosts = self._context.setting, self.placement.hosts
+        as_old = setting.membership.inducts_as_old_as(setting.me) if setting.membership else hosts.keys()
+        return Placement({station: hosts[station] for station in as_old}).size() >= ENOUGH_REPLICAS
 
     def _open(self, owner: NodeId, stored: Mapping[str, bytes]) -> Replica:
         storage = LedgerStorage(self._context.setting.recorder, self._disk, stored, owner)
