@@ -43,7 +43,8 @@ The wire was cut with routing rules in a network namespace. These found nothing:
    and a station that is alone in its plan file asks the eject stations at every start. The cost is that a lone station takes no task between a plan that adds others and their start.
    My first version waited for a retired owner; 1,200 fuzz seeds found that, and no test did. [plan.md](../docs/plan.md) has the two cases that remain.
 2. **So did one empty disk, while a site grew from two stations to five.** On five, a ledger is founded though one station is silent, and that one held the only other copy.
-   Never allowing a silent one would let a dead station stop a new site. So `plan apply` asks for the growth in two steps. `--force` still gets there.
+   Never allowing a silent one would let a dead station stop a new site. So `plan apply` asks for the growth in two steps. `--force` still got there,
+   until the cause was mended too: stations that were added later no longer vouch for a ledger ([16](16-generations.md)).
 3. **A station that was itself cut off retired a healthy one, for good.** `skerry retire` asks the stations in order, and one that hears nobody hears no objection. Now it decides only if some station
    answers it, and the command first asks the station's own API. **Not mended:** an operator who retires running stations across a cut wire, through the API, splits their ledgers. With four of six retired,
    `delivered` went back to `picked_up` and saved tasks were lost. With one of two, the retired one answered 404 for saved tasks until the wire healed. Demanding a majority would make it impossible to retire after half of a site has burnt.

@@ -1,7 +1,7 @@
 """Why a plan that is valid may still be unsafe to apply now. Each objection names its remedy.
 
 By itself none of these would cost a task its true outcome, which is why `--force` can overrule them. They
-would strand parcels, keep stations from taking work, or let a lost disk go unnoticed.
+would strand parcels, or keep stations from taking work.
 """
 
 from collections.abc import Collection, Iterator
@@ -19,7 +19,6 @@ _CARRIED = ("picked_up",)
 def objections(old: SitePlan, new: SitePlan, running: Collection[NodeId], client: Client) -> Iterator[str]:
     """`running` holds the stations that answer on the wire."""
     if len(old.existing(Kind.INDUCT)) == 2 and len(new.existing(Kind.INDUCT)) >= ENOUGH_REPLICAS:
-        # On the larger site a station with an empty disk founds a new ledger though one other is silent.
         yield (
             "until the new induct stations have started, only two know of each ledger, which is too few on a "
             f"site of {ENOUGH_REPLICAS} or more: add one or two, apply, start them, and then add the rest"
