@@ -28,7 +28,7 @@ class BiddingConfig:
     """A station lists no more parcels while this many of its own have no claimant."""
     backlog: int = 8
     """A belt that stays this many parcels a berth deep lists new ones only once a heartbeat interval."""
-    patience_s: float = 0.15
+    patience_s: float = 0.05
     """How long a parcel is left to the robots that are bound for its station."""
     hold_down_s: float = 1.0
     """How long a new claim is left in peace, so that a group hears one name at a time."""
@@ -59,7 +59,9 @@ class GossipConfig:
     nap: float = 1.0
     busy_nap: float = 0.3
     """After records have woken it, a node leaves further ones waiting for about this many round trips: the
-    second for a relay that is getting one change after another."""
+    second for a relay that is getting one change after another, or is in a burst."""
+    burst_records: float = 8.0
+    """A node that has learnt this many records in about the last seventh of a second is in a *burst*."""
     strong_link_patience: float = 3.0
     """How many round trips a difference over a strong link is left to mend itself."""
     airtime_share: float = 0.75

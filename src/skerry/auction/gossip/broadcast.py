@@ -11,7 +11,7 @@ latest to send its own. Waking is most of what a node costs, so a fleet with no 
 
 from collections.abc import Callable, Iterable, Sequence
 from itertools import filterfalse
-from math import inf
+from math import exp2, inf
 
 from skerry.auction.config import GossipConfig
 from skerry.auction.consensus.claim import Claim
@@ -35,6 +35,7 @@ _BURST_S = 0.12
 """A node that has been silent may send this much of its share of the air at once."""
 _REPEAT_S = 0.024
 _BUSY_S = 0.08
+_NEWS_HALF_LIFE_S = 0.1
 _TICK_S = 0.001
 _EARLY_SHARE = 0.25
 """A node that is awake anyway sends its beacon up to this share of the gap early, to save a wake-up."""
@@ -66,6 +67,8 @@ class Gossip:
         self._reply_to: NodeId | None = None
         self._woken = False
         self._news_s = 0.0
+        self._recent_news = 0.0
+        """A fading count of the records that this node has learnt, as it stood at `_news_s`."""
         self._own_advert: bytes | None = None
         self._beacon_s = self._early_beacon_s = self._hello_s = self._expire_s = 0.0
         self._rested_s = 0.0
@@ -129,6 +132,7 @@ class Gossip:
             if message.records:
                 woken = True
                 if news := [*filterfalse(store.current.__contains__, message.records)]:
+                    self._recent_news = self._recent_news_at(logical_now_s) + len(news)
                     self._news_s = logical_now_s
                     self._anti_entropy.on_delay(
                         logical_now_s - max(sent_s, min(self._rested_s, logical_now_s))
@@ -144,7 +148,8 @@ class Gossip:
         self._woken = woken
         if woken:
             # Neighbours that napped for equally long would stay in step, and their frames would collide.
-            busy = relay and self._news_s == logical_now_s and former_news_s > logical_now_s - _BUSY_S
+            busy = self._news_s == logical_now_s and former_news_s > logical_now_s - _BUSY_S
+            busy = relay and (busy or self._in_burst(logical_now_s))
             round_trips = self._config.busy_nap if busy else self._config.nap
             nap_s = round_trips * self._anti_entropy.round_trip_s * (0.5 + self._random.random())
             self._nap(nap_s)
@@ -153,6 +158,12 @@ class Gossip:
             self.merge_adverts(adverts, logical_now_s, relay=relay)
         self._compare(messages, logical_now_s)
         return logical_now_s
+
+    def _recent_news_at(self, logical_now_s: float) -> float:
+        return self._recent_news * exp2(min(0.0, self._news_s - logical_now_s) / _NEWS_HALF_LIFE_S)
+
+    def _in_burst(self, logical_now_s: float) -> bool:
+        return self._recent_news_at(logical_now_s) >= self._config.burst_records
 
     def _compare(self, messages: list[tuple[NodeId, Message, float]], logical_now_s: float) -> None:
         """Compares digests only after every frame is merged, since most differences are gone by then."""
@@ -169,8 +180,15 @@ class Gossip:
                     self._count("gossip_summary_answered")
                     self._reply_to = sender
                 if message.digest != digest:
-                    settled_s = logical_now_s - anti_entropy.round_trip_s
-                    self._queue.add(self._store.differing(message.summary, settled_s))
+                    self._queue.add(self._missing_from(message.summary, logical_now_s))
+
+    def _missing_from(self, summary: bytes, logical_now_s: float) -> list[bytes]:
+        """A change that is still on its way explains a bucket's difference, but may also hide an older loss.
+        So such buckets are left out only if there would be more than a frame to send."""
+        keys = self._store.differing(summary, inf)
+        if len(keys) * RECORD_BYTES <= self._room_bytes:
+            return keys
+        return self._store.differing(summary, logical_now_s - self._anti_entropy.round_trip_s)
 
     def send(self, now: float, logical_now_s: float, due_s: float = inf) -> float:
         """Sends what is due, and says when to step next, on the node's own clock. The caller has something
@@ -209,7 +227,8 @@ class Gossip:
         if queue.unsent or queue.repeat_s < inf:
             message.records = queue.peek(max(1, room // codec.COMPRESSED_RECORD_BYTES))
         room -= len(message.records) * (RECORD_BYTES + codec.ITEM_FRAMING_BYTES)
-        if room > 0:
+        # In a burst a longer frame is likelier to collide, and adverts can wait for the next hello.
+        if room > 0 and (message.hello or not self._in_burst(logical_now_s)):
             self._add_background(message, room, logical_now_s)
         while True:
             message.flags |= BUSY * queue.holds_more_than(message.records)
