@@ -7,7 +7,7 @@ import pytest
 from skerry.auction.consensus.claim import Claim
 from skerry.hub.floor import parse_floor
 from skerry.hub.ports import LEASE_S
-from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Member, Rig
+from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, TICK_S, Member, Rig
 
 
 def hall(*cells: int, halted: bool = True, **options: object) -> Rig:
@@ -135,6 +135,16 @@ def test_news_crosses_a_chain_of_bad_links_within_two_seconds(seed: int) -> None
     rig.offer(*"abc")
     rig.run(2)
     assert len(rig.agreed()) == 3
+
+
+@pytest.mark.parametrize(("parcels", "short"), [(1, False), (8, True)])
+def test_a_relay_takes_a_short_nap_after_the_first_frame_of_a_burst(parcels: int, short: bool) -> None:
+    rig = hall(40, bundle=0)
+    robot = rig.members[0]
+    rig.offer(*map(str, range(parcels)))
+    while robot.asleep_until <= rig.now:
+        rig.run(TICK_S)
+    assert (robot.asleep_until - rig.now < 0.02) == short
 
 
 def test_a_merge_is_cheap_however_much_happened_during_the_split() -> None:

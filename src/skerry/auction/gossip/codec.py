@@ -26,7 +26,7 @@ ITEM_FRAMING_BYTES = 2
 COMPRESSED_RECORD_BYTES = 12
 """What a record seldom exceeds in a full frame."""
 
-_WORTH_COMPRESSING = 20
+_WORTH_COMPRESSING = 10
 _MOST_RECORDS = 1024
 _RAW_DEFLATE = -10  # no header, and the least window: only runs of one byte are looked for
 
