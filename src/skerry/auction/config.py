@@ -62,10 +62,6 @@ class GossipConfig:
     second for a relay that is getting one change after another, or is in a burst."""
     burst_records: float = 8.0
     """A node that has learnt this many records in about the last seventh of a second is in a *burst*."""
-    spare_share: float = 0.6
-    spare_nap_s: float = 0.1
-    """In a burst that makes processors late, this share of the relays that have no weak link take naps of at
-    least this long, and so do quiet nodes. That leaves the processors to the rest, which carry the news."""
     strong_link_patience: float = 3.0
     """How many round trips a difference over a strong link is left to mend itself."""
     airtime_share: float = 0.75

@@ -35,7 +35,6 @@ _BURST_S = 0.12
 """A node that has been silent may send this much of its share of the air at once."""
 _REPEAT_S = 0.024
 _BUSY_S = 0.08
-_LATE_ROUND_TRIP_S = 0.05
 _NEWS_HALF_LIFE_S = 0.1
 _TICK_S = 0.001
 _EARLY_SHARE = 0.25
@@ -125,7 +124,6 @@ class Gossip:
         store, neighbours, relay = self._store, self.neighbours, not self.neighbours.quiet
         messages, woken, former_news_s = [], False, self._news_s
         adverts: list[bytes] = []
-        awake_s = min(self._rested_s, logical_now_s)
         for sender, payload, sent_s in heard:
             if (message := self._decode(payload)) is None:
                 self._count("radio_malformed")
@@ -136,11 +134,10 @@ class Gossip:
                 if news := [*filterfalse(store.current.__contains__, message.records)]:
                     self._recent_news = self._recent_news_at(logical_now_s) + len(news)
                     self._news_s = logical_now_s
-                    self._anti_entropy.on_delay(logical_now_s - max(sent_s, awake_s))
+                    self._anti_entropy.on_delay(
+                        logical_now_s - max(sent_s, min(self._rested_s, logical_now_s))
+                    )
                     self.merge(news, logical_now_s, relay=relay)
-                elif self.round_trip_s > _LATE_ROUND_TRIP_S:
-                    # Otherwise a node that has missed the last news would go on repairing at a slow pace.
-                    self._anti_entropy.on_delay(logical_now_s - max(sent_s, awake_s))
             if message.adverts:
                 adverts += message.adverts
             if message.hello:
@@ -150,23 +147,17 @@ class Gossip:
                     self.reports.receive(message.reports, neighbours.hops, sender_hops, relay, logical_now_s)
         self._woken = woken
         if woken:
-            busy = self._news_s == logical_now_s and former_news_s > logical_now_s - _BUSY_S
             # Neighbours that napped for equally long would stay in step, and their frames would collide.
-            nap_s = self._mean_nap_s(logical_now_s, busy=busy and relay) * (0.5 + self._random.random())
+            busy = self._news_s == logical_now_s and former_news_s > logical_now_s - _BUSY_S
+            busy = relay and (busy or self._in_burst(logical_now_s))
+            round_trips = self._config.busy_nap if busy else self._config.nap
+            nap_s = round_trips * self._anti_entropy.round_trip_s * (0.5 + self._random.random())
             self._nap(nap_s)
             self._rested_s = logical_now_s + nap_s + _TICK_S
         if adverts:
             self.merge_adverts(adverts, logical_now_s, relay=relay)
         self._compare(messages, logical_now_s)
         return logical_now_s
-
-    def _mean_nap_s(self, logical_now_s: float, *, busy: bool) -> float:
-        config = self._config
-        if self._in_burst(logical_now_s):
-            if self.neighbours.spare and self.round_trip_s > _LATE_ROUND_TRIP_S:
-                return max(config.spare_nap_s, config.nap * self.round_trip_s)
-            return config.busy_nap * min(self.round_trip_s, _LATE_ROUND_TRIP_S)
-        return (config.busy_nap if busy else config.nap) * self.round_trip_s
 
     def _recent_news_at(self, logical_now_s: float) -> float:
         return self._recent_news * exp2(min(0.0, self._news_s - logical_now_s) / _NEWS_HALF_LIFE_S)

@@ -39,8 +39,6 @@ class Neighbours:
     def __init__(self, me: NodeId, config: GossipConfig, kbit_s: float, random: Random) -> None:
         self.count = 0
         self.quiet = False
-        self.spare = False
-        """Whether a burst's news can do without this node's haste. It is drawn anew with each hello."""
         self.weak: set[NodeId] = set()
         self.strong: set[NodeId] = set()
         """A neighbour that is in neither set is new."""
@@ -80,9 +78,6 @@ class Neighbours:
             needless = min(shared.values(), default=0) >= config.spare_relays and not self._is_station
             needless = needless and self._random.random() < _RESIGNING_CHANCE
         self.quiet = needless and _are_connected(relays)
-        self.spare = self.quiet or (
-            bool(known) and not self.weak and self._random.random() < config.spare_share
-        )
         if not self._is_station:
             self.hops = min([UNREACHABLE_HOPS, *[other[1] + 1 for other in relays.values()]])
         crowd = max([FEW, len(tags), *[len(other[2]) for other in relays.values()]])
