@@ -52,3 +52,31 @@ The nap was the largest part. A relay took a short one only if the step that it 
 put a relay to sleep for 40 ms. A node now keeps a fading count of the records that it has learnt, and is in a burst while that is eight or more.
 
 ## When processors are short
+**No setting brought burst.toml under 1 s on 16 cores.** The burst takes about 20 processor-seconds: 12 for the robots, 3.3 for the stations and their six replicas, and the rest for the test bed.
+In its busiest second a robot spends 19 ms: 3.7 merging records, 7.7 otherwise hearing 190 frames, 2.9 sending and 1.4 reviewing its plan. Acknowledgements come 0.15 to 0.5 s after the burst.
+
+These are single runs on a shared machine, and like settings differed by up to 0.9 s, so the table shows only that nothing was enough.
+
+| burst.toml, 16 cores, seed 1 unless said | p50, s | p99, s |
+| --- | --- | --- |
+| ties only | 1.07 | 1.60 |
+| short naps in a burst, adverts held back | 1.04 | 1.37 |
+| the same, seed 2 | 1.03 | 2.08 |
+| relays nap 20 ms and quiet nodes 80 ms | 0.94 | 1.38 |
+| and fewer relays and summaries | 1.03 | 1.26 |
+| six in ten well-covered relays nap 100 ms, and the rest 12 ms | 0.82 | 1.18 |
+| the same with naps that follow the round trip | 1.08 | 1.42 |
+| the same only while processors are late; seed 2 | 1.65; 0.90 | 2.21; 1.12 |
+
+Those *spare relays* (commit "Try letting spare relays nap through a burst when processors are late") gave the two best runs and the worst. Always on, they took real-burst on virtual time
+from 0.84 to 1.35 s. They showed no steady gain, so they went, but they deserve a trial on a quiet machine. real-burst.toml on 16 cores gave 1.6, 1.6 and 2.7 s under three of these settings,
+all on seed 1. In the last two, one robot got many records a second or two after the rest.
+
+Short naps in a burst made storm.toml, cut to 30 s, dearer: 371 processor-seconds against 313, and a merge in 1.37 s against 1.13, in one run each. So they apply only while the round trip is under 50 ms.
+That condition came last, and was not measured in real processes. Before it, flood.toml still broke promise 3 on 16 cores, for four tasks, by up to 0.3 s.
+
+## Where it stands
+On twelve fresh seeds (30-41), real-burst's p99 on virtual time is 0.54 to 0.93 s. On twelve others (13-24) nearly the same rules were over 1 s on two or three. The slowest parcels are those that must cross a lone bad link.
+At peak a node is in a burst for 0.3% of its steps. Steps a second (12.8 against 12.7), bytes (744 against 745) and mean belt wait (1.05 against 1.00 s; 0.40 against 0.45 s on the real floor) did not change beyond noise, on four seeds.
+
+**Wrong guesses:** that summaries in a burst are waste, and that admission control holds a burst back.

@@ -13,6 +13,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [06a](06a-old-news.md) Old news: halving the wait in a hall in pieces, at a price.
 - [07](07-what-each-is-worth.md) What each mechanism is worth, other ground, and the first full set of runs.
 - [08](08-final-figures.md) The final figures, and the soak.
+- [09b](09b-bursts.md) Bursts: 300 parcels at one instant.
 
 **Rebalancing and charging**
 - [64](64-intents.md) Intents that stand until they are due.

@@ -36,6 +36,8 @@ _BURST_S = 0.12
 _REPEAT_S = 0.024
 _BUSY_S = 0.08
 _NEWS_HALF_LIFE_S = 0.1
+_LATE_ROUND_TRIP_S = 0.05
+"""A longer round trip means that processors are short, and then more steps would only slow a burst."""
 _TICK_S = 0.001
 _EARLY_SHARE = 0.25
 """A node that is awake anyway sends its beacon up to this share of the gap early, to save a wake-up."""
@@ -149,7 +151,8 @@ class Gossip:
         if woken:
             # Neighbours that napped for equally long would stay in step, and their frames would collide.
             busy = self._news_s == logical_now_s and former_news_s > logical_now_s - _BUSY_S
-            busy = relay and (busy or self._in_burst(logical_now_s))
+            on_time = self.round_trip_s < _LATE_ROUND_TRIP_S
+            busy = relay and (busy or (on_time and self._in_burst(logical_now_s)))
             round_trips = self._config.busy_nap if busy else self._config.nap
             nap_s = round_trips * self._anti_entropy.round_trip_s * (0.5 + self._random.random())
             self._nap(nap_s)
