@@ -70,13 +70,16 @@ These are single runs on a shared machine, and like settings differed by up to 0
 
 Those *spare relays* (commit "Try letting spare relays nap through a burst when processors are late") gave the two best runs and the worst. Always on, they took real-burst on virtual time
 from 0.84 to 1.35 s. They showed no steady gain, so they went, but they deserve a trial on a quiet machine. real-burst.toml on 16 cores gave 1.6, 1.6 and 2.7 s under three of these settings,
-all on seed 1. In the last two, one robot got many records a second or two after the rest.
+all on seed 1. In the last two, one robot got many records a second or two after the rest. Seed 2 gave 1.18 s with the rules that were kept.
 
-Short naps in a burst made storm.toml, cut to 30 s, dearer: 371 processor-seconds against 313, and a merge in 1.37 s against 1.13, in one run each. So they apply only while the round trip is under 50 ms.
+Short naps in a burst made storm.toml, cut to 30 s, dearer: 371 processor-seconds against 313 and 318, and a merge in 1.37 s against 1.13 and 0.88. So they apply only while the round trip is under 50 ms.
 That condition came last, and was not measured in real processes. Before it, flood.toml still broke promise 3 on 16 cores, for four tasks, by up to 0.3 s.
 
 ## Where it stands
 On twelve fresh seeds (30-41), real-burst's p99 on virtual time is 0.54 to 0.93 s. On twelve others (13-24) nearly the same rules were over 1 s on two or three. The slowest parcels are those that must cross a lone bad link.
 At peak a node is in a burst for 0.3% of its steps. Steps a second (12.8 against 12.7), bytes (744 against 745) and mean belt wait (1.05 against 1.00 s; 0.40 against 0.45 s on the real floor) did not change beyond noise, on four seeds.
+
+A test that many claims cost at most a tenth more bytes than few then failed. On other seeds it had already failed one or two times in eight, because summaries grow with the table
+and took 9% more. They are now half as wide, which also came after the figures above.
 
 **Wrong guesses:** that summaries in a burst are waste, and that admission control holds a burst back.

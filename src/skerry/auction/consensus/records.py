@@ -53,7 +53,7 @@ class RecordStore:
 
     def summary(self, salt: int, most_bytes: int) -> bytes:
         width = _BUCKETS
-        while width > _FEWEST_BUCKETS and (width >= most_bytes or width >= 4 * len(self._keys)):
+        while width > _FEWEST_BUCKETS and (width >= most_bytes or width >= 2 * len(self._keys)):
             width //= 2
         return bytes([salt]) + self._folded(salt, width)
 
