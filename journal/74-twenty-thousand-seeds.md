@@ -46,17 +46,28 @@ With 20% loss on the dock link, a robot never finished its handshake with a rest
 the robot tried once a second, its turns in the berth lasted 5 s, and its time in line counted as silence. A robot that has missed an
 answer now repeats after 0.1 s whenever any packet comes. This makes the failure far rarer. It cannot make it impossible.
 
+## A robot that waited for ever at a running station
+A row remembers the four lowest-numbered lives of an eject station that were cleared to unload it, and a clearance is granted once the request
+shows in the committed row. A fifth life with a higher number never showed (890941). Such a row already counts as "may have been taken", so a
+fresh read quorum that knows of no void is now enough. The station's patience should have ended the wait in any case, but every lost word began a new
+visit, and the count with it. It now adds up over visits.
+
+## A handover to a robot that the station did not name
+A restarted station awarded a parcel, the belt was not ready, and in those milliseconds the previous incarnation's epoch came back by radio (910139,
+896769). Removing that epoch's records left the station's recorded view empty, though the award stood and there was one pickup. The station now names its winner again.
+
 ## The test world
 A paused station woke and relabelled a parcel twice in one virtual instant, back to its first label. The world drops facts that it has
 seen before, so the parcel kept the wrong label (811092). And `skerry fuzz --strategy central` crashed on every case that changes the
 site, since the dispatcher's link carries no plans. It now keeps to fixed sites.
 
 ## Where the test was wrong
-Three changes to the checks were proposed to somebody who had not written them. Two were accepted.
+Four changes to the checks were proposed to somebody who had not written them. Three were accepted.
 
 - **The checker counted a pause as time to listen** (809156). An eject station restarted while it waited for a clearance, and was paused 1.1 s
   later. The carrier died for good during the pause. Nothing can then say whether the parcel was taken, so `unconfirmed` is the only true
   answer. The checker still demands that 2 s are enough to hear a carrier, but now 2 s in which the station runs.
+- **And a second crash likewise** (867132). The station was back for 53 ms, and the carrier lost its disk before the next start.
 - **The operator broke the failure bound** (848113). It gave an eject station a copy of a lone induct station's disk, later gave that copy
   back as "another node's", and at last restored the stale original. That is an old disk on a site with no replica. It now copies the other node's own disk.
 - **Refused: more time for a fleet with flat robots.** The run would have gone on beyond its 900 s while pickups were under 150 s apart. That

@@ -449,3 +449,24 @@ def test_a_robot_that_has_long_waited_hurries_a_handshake_whose_packets_are_lost
     hall.start(EJECT)
     hall.run(3)
     assert (len(lost), hall.delivered) == (6, ["p"])
+
+
+def test_an_eject_station_is_cleared_in_more_lives_than_a_row_keeps() -> None:
+    """Found by the fuzzer: the row kept the four lowest lives, so a fifth never saw its request committed."""
+    hall = loaded()
+    hall.fittings[EJECT].busy_until = 60
+    hall.run(15)
+    for _ in range(16):
+        hall.restart(EJECT)
+        hall.run(2)
+    hall.run(30)
+    assert hall.outcome("p") == "delivered" and hall.counts["cleared_beyond_the_lives_kept"]
+
+
+def test_a_robot_that_is_heard_only_now_and_then_does_not_wait_for_a_clearance_for_ever() -> None:
+    """Each lost word began a new visit, and the station's patience with it."""
+    hall = loaded()
+    hall.cut |= {HOME, FIRST, SECOND}
+    hall.fate = lambda point: math.inf if point.node == 0 and hall.now % 20 > 17 else 0.0
+    hall.run(700)
+    assert hall.rejected == ["p"]

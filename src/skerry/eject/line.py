@@ -35,10 +35,8 @@ class WaitingLine:
         return self._hidden and now < self._heard_at + self._longest_gap_s
 
     def hold(self, robot: NodeId, label: Label, for_s: float) -> float:
-        """Adds to the time that a robot has waited in the berth for a clearance, over all its turns with this
-        parcel, and gives the sum. Time in line doesn't count, since nobody was asked for a clearance then."""
-        if not self._hidden:
-            return 0.0
+        """Adds to the time that a robot has waited in the berth for a clearance, over all its visits with
+        this parcel, and gives the sum. Time in line doesn't count, since no clearance was asked for then."""
         known, held_s = self._held_s.pop(robot, (None, 0.0))
         self._held_s[robot] = label, (held_s := held_s + for_s if known == label else for_s)
         if len(self._held_s) > _ROBOTS_REMEMBERED:

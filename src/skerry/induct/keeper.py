@@ -11,7 +11,7 @@ from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Label, Setting
 from skerry.induct.waits import Waits
 from skerry.ledger.replica import Replica
-from skerry.wire.entries import End, Ending, Row
+from skerry.wire.entries import LIVES_MAX, End, Ending, Row
 from skerry.wire.messages import Clear, Clearance, Receipt, Rejected, Wire
 
 _PATIENCE_S = 1.0  # the other end asks again
@@ -27,7 +27,11 @@ class Keeper:
         self._waits = waits
 
     def clear(self, eject: NodeId, life: int, request: Clear, now: float) -> None:
-        """Grants only once a value with this very request in it is committed, and that value isn't void."""
+        """Grants only once a value with this very request in it is committed, and that value isn't void.
+
+        A row that has no room for another life already counts as cleared to any. For such a row it is enough
+        that a read quorum, asked after the request came, knows of no void.
+        """
         ledger, task = self._ledger, request.label.task
         asked = (life, request.number)
 
@@ -45,12 +49,20 @@ class Keeper:
                 return answer(True)
             return False
 
+        def grant_if_deliverable() -> None:
+            if (row := ledger.rows.get(task)) and row.deliverable:
+                self._recorder.count("cleared_beyond_the_lives_kept")
+                answer(True)
+
         def begin(row: Row | None) -> None:
             if row is None or not _may_carry(row, request):
                 self._recorder.count("clearance_unknown_task" if row is None else "clearance_wrong_carrier")
                 answer(False)
                 return
-            if row.deliverable:
+            committed = ledger.committed.get(task)
+            if committed and len(committed.cleared) >= LIVES_MAX and life > committed.cleared[-1][0]:
+                ledger.probe(task, grant_if_deliverable)
+            elif row.deliverable:
                 ledger.write(replace(row, picked=True, carrier=request.robot, cleared=(asked,)))
             self._waits.add(now, _PATIENCE_S, attempt, _nothing)
 
