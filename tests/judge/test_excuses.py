@@ -158,6 +158,10 @@ class TestCrashInTheActOfTaking:
         assert self.story(*paused(EJECT, 36, 41), Down(0, "crash", t=42.1)) == UNCONFIRMED
         assert self.story(*paused(EJECT, 37.1, 41), Down(0, "crash", t=38)) == UNCONFIRMED
 
+    def test_nor_has_one_that_crashes_again(self) -> None:
+        assert not self.story(*crashed(EJECT, 35.1, 50), Down(0, "crash", t=51.8))
+        assert self.story(*crashed(EJECT, 35.1, 50), Down(0, "crash", t=52.1)) == UNCONFIRMED
+
     def test_the_carrier_must_have_been_there_before_the_crash(self) -> None:
         assert self.story(seen_at=31.9) == UNCONFIRMED
         assert self.story(Down(0, "crash", t=32), seen_at=31.9) == UNCONFIRMED

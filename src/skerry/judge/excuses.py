@@ -142,9 +142,9 @@ class Excuses:
     def _unheard(self, carrier: NodeId, crash: Outage) -> bool:
         """A carrier that lives is evidence: it vouches for the drop, or it still has the parcel."""
         heard_by = crash.end + _MOMENT_S
-        for pause in self._outages.during(self._submit.eject, crash.end, heard_by):
-            if pause.kind == "pause" and pause.start >= crash.end:  # its moment to listen is still to come
-                heard_by = max(heard_by, pause.end + crash.end + _MOMENT_S - pause.start)
+        for since, until in union(o.span for o in self._outages.of(self._submit.eject) if o.kind in STOPS):
+            if crash.end <= since < heard_by:  # the rest of its moment to listen is still to come
+                heard_by += until - since
         stops = self._outages.during(carrier, crash.start - _MOMENT_S, min(heard_by, self._by))
         return any(stop.kind in (*STOPS, "flat") for stop in stops)
 
