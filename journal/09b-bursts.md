@@ -82,4 +82,7 @@ At peak a node is in a burst for 0.3% of its steps. Steps a second (12.8 against
 A test that many claims cost at most a tenth more bytes than few then failed. On other seeds it had already failed one or two times in eight, because summaries grow with the table
 and took 9% more. They are now half as wide, which also came after the figures above.
 
+With that last change, twelve fresh seeds (701-706, 711-716) gave 0.63 to 0.98 s. Just before it, the unshortened real-burst.toml gave 0.62 to 1.07 s on eight (641-644, 651-654), three of them 1.00 s or more,
+with 90 to 95% of claims kept and 0.25 to 0.33 changes a task. So even on virtual time the target is not met on every seed.
+
 **Wrong guesses:** that summaries in a burst are waste, and that admission control holds a burst back.
