@@ -46,7 +46,28 @@ At peak, fewer relays saved nothing (825 against 834 bytes a second): links that
 **Compiling.** mypyc on the thirteen hottest modules, in a real storm on 16 cores: robots took 6.9 cores against 7.7, and the merge 2.4 s against 3.1. One run each.
 That is not worth a compiler in the set-up, and we did not commit it. We considered the whole relay path in C, which might be five times cheaper. It would have been the system's core in another language, with a second copy in Python.
 
-PEAKTABLE
+**At peak.** peak.toml cut to 200 s, seed 1, as real processes, each on a machine of its own. Those machines' speeds differ by a sixth, so the counts say more than processor time does.
+
+| | steps a second | frames heard | bytes sent | allocation p99 |
+| --- | --- | --- | --- | --- |
+| **as shipped** | 13.4 | 44 | 856 | 0.77 s |
+| a parcel that should be loaded within 0.5 s is not listed ("Try leaving unlisted a parcel that is about to be loaded") | 12.5 | 43 | 878 | 1.11 s |
+| that, and adverts go only as far as 20 stations, not 40 | 13.5 | 43 | 704 | 0.73 s |
+| that, and slower beacons, and more suppression | 14.2 | 42 | 728 | 0.74 s |
+| 12 stations, and naps 1.6 times as long | 11.7 | 39 | 634 | 0.98 s |
+
+So a shorter reach is the one thing that brings the bytes under 750, and it is bought with belt wait. real-peak.toml cut to 540 s, real processes, seeds 11 to 14:
+
+| adverts reach | belt wait p99 | mean wait | change of the fleet's charge |
+| --- | --- | --- | --- |
+| **40 stations** | 9.8, 21.7, 14.3, 9.2 s | 1.90 s | -1.2 points |
+| 24 | 9.1, 20.6, 14.5, 9.6 s | 2.03 s | -1.5 |
+| 16 | 12.1, 21.9, 19.5, 11.0 s | 2.67 s | -1.9 |
+
+We kept 40, and miss the figure for bytes. Adverts are two fifths of what a robot sends. Not tried: one length for all of a frame's adverts, and passing on far intents only where they change a station's line much.
+
+**At six halls** (six-halls.toml cut to 260 s, ten machines, reach 24), the nap after a lone change decides between two targets. At one round trip the fleet took 40.7 cores and allocation p99 was 1.64 s.
+At 0.3 it took 57.4 cores for 1.14 s. No nap meets both 45 cores and 1 s. That needs fewer floods, or fewer nodes that wake for each.
 
 ## Wrong guesses
 - **"Coarse buckets will do."** With sixteen slots a bucket, changes in flight made every summary differ in dozens of buckets, and each reply was hundreds of records. Some nodes' queues never emptied.

@@ -38,3 +38,8 @@ p99 was 23.7 s (mean 2.03 s), against central's 19.1 s on other seeds.
 
 **A wrong guess.** We tested the guard for safety and not for progress. With batteries of 100 s, about one fuzzed case in 500 left a parcel on its belt for ever, because robots
 idled with too little charge for that dock, or went back and forth to a charger.
+
+## A higher price, tried and taken back
+As real processes the fleet's charge fell by 1.2 points on average over four seeds of real-peak, and by 2.7 on the busiest. We raised the price from 0.6 to 0.8 ("Price charging higher").
+A story test then failed: a robot at 80% stayed on its charger while a parcel had waited half a minute at a far dock. That is the wrong trade, so the price is 0.6 again.
+A price that follows the fleet's mean charge, as the stations see it, is the thing to try next.
