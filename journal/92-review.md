@@ -18,6 +18,8 @@ We took the third: a station near its last epoch moves the clock to 5 s before t
 That costs a cold start of the auction. A robot that was out of earshot brings the old epoch back and causes another. It is tested on four nodes only.
 
 The second bug suggested an experiment: 500 fuzz seeds in which each new logical clock starts 0, 10^3, 10^6 or 10^8 s ahead. With the fix, all passed.
+Of 1,500 more, none crashed or gave a wrong answer, but four failed, and they are open. Three ran out of time with parcels waiting: two on the shortest batteries, and one whose only robot
+slowed from 26 s a parcel to 53. In the fourth, at 30% loss, a station disagreed with its group for 2.5 s. The last two pass with ordinary clocks. The fuzzer should draw such clocks itself.
 
 A wrong guess: the test of a replayed greeting first allowed 1.75 times the quiet traffic, and measured 1.85. It now holds the greetings to the ration that the transceiver states,
 and the total to twice the quiet traffic. Without the ration there are twelve times as many greetings as allowed.
@@ -32,5 +34,5 @@ and the total to twice the quiet traffic. Without the ration there are twelve ti
 | Cases that change the site are not judged on promises 3, 4 and 5. | Kept, as those promises don't cover changes. So only about half of a campaign's seeds count for them. |
 | The fuzzer loses two disks only on sites of five stations or more, though the promise is made from four. | Run once on 261 cases with four: no wrong answer. Two cases failed for their batteries, and pass since the charging was mended. |
 
-Three relaxations were proposed during the review. Two mended a check that was wrong: a paused eject station can't listen for a carrier, and the fuzzer's operator
-gave a lone station its own old disk without saying so. The third would have let a run with a flat robot go on past its time limit. It was refused, because it was not as strict as what it replaced.
+Four relaxations were proposed during the review. Three mended a check that was wrong: an eject station can't listen for a carrier while it is paused, nor while it is down again, and the fuzzer's operator
+gave a lone station its own old disk without saying so. The fourth would have let a run with a flat robot go on past its time limit. It was refused, because it was not as strict as what it replaced.
