@@ -52,3 +52,23 @@ The wire was cut with routing rules in a network namespace. These found nothing:
 5. **A write ignored its query.** `POST /v1/tasks/W/cancel?induct=induct-2`, sent to induct-0, cancelled induct-0's own W, and a misspelt `attempt` cancelled the newest. Both now get 422.
 6. **A halted robot traded a claim 12 s into a freeze.** It counted its own bids as news only at the next unrelated change, nine seconds later, and that reopened trading. Mended by another hand.
 7. Small, and not mended: stations that are added together take no task until all but one have started. `plan apply` lets an operator delete every token, and accepts 65535 for the radio's first port, which stops every radio node until it is undone.
+
+## Second round
+At "Halve the width of summaries, which made many claims dearer to keep than few", with no check changed, on two fresh seeds. **Neither run passes.** One later change to `src/`,
+for an eject station that keeps restarting, is not covered.
+
+| | seed 9103 (exit 1) | seed 9104 (exit 3) |
+| --- | --- | --- |
+| parcels; saved; answers | 1,634; 1,299; 54,274 | 1,592; 1,252; 53,704 |
+| promises 1, 2, 5 and 6 | kept | kept |
+| promise 3, frozen: broken of judged | 0 of 150 | 0 of 180 |
+| promise 3, within 2 s | **13** of 438 | **9** of 404 |
+| promise 4 | **10** of 954 | 0 of 869 |
+| the API's own | **20 answers about 2 tasks** | kept |
+
+All 39 checks had something to judge in both.
+
+1. **Promises 3 and 4 are still missed in the same two storms,** less often than in the first round, with 30 to 50 threads a core waiting to run. No audit has been run on a machine that these storms don't starve.
+2. **A redirect that a cancel overtakes answers 409, though it took effect.** The two requests came within 4 ms, and the cancelled task then shows the new eject station. No parcel moved.
+
+Three more sites under random acts, run after the mends of findings 1 and 3 to 5, delivered all 261 saved tasks.
