@@ -12,12 +12,11 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [06](06-staging.md) Robots that are there before the parcel.
 - [06a](06a-old-news.md) Old news: halving the wait in a hall in pieces, at a price.
 - [07](07-what-each-is-worth.md) What each mechanism is worth, other ground, and the first full set of runs.
-- [08](08-final-figures.md) The final figures, and the soak.
-- [09b](09b-bursts.md) Bursts: 300 parcels at one instant.
 - [08](08-final-figures.md) The first version's final figures, and the soak.
 - [08a](08a-second-figures.md) The figures on the real floor, in storms and at scale, with every miss.
 - [09](09-two-speeds.md) Gossip at two speeds, with effort only where links are weak.
 - [09a](09a-storms.md) Storms: admission control, and a stall that was not the protocol's.
+- [09b](09b-bursts.md) Bursts: 300 parcels at one instant.
 
 **Rebalancing and charging**
 - [64](64-intents.md) Intents that stand until they are due.
