@@ -207,3 +207,13 @@ def test_a_mirror_that_missed_a_redirection_does_not_turn_the_parcel_away() -> N
     hall.parted.add(frozenset((HOME, OTHER_EJECT)))  # so the eject station asks the mirrors
     hall.run(20)
     assert (hall.delivered, hall.rejected) == (["p"], [])
+
+
+def test_a_redirect_that_a_cancel_overtakes_is_not_called_refused() -> None:
+    hall = Hall(robots=0)
+    hall.submit("p")
+    redirected = hall.send(HOME, "redirect", "p", OTHER_EJECT)
+    assert hall.ask(HOME, "cancel", "p").verdict is Verdict.OK
+    hall.run(1)
+    assert (redirected[0].verdict, hall.status("p").order.eject) == (Verdict.OK, OTHER_EJECT)
+    assert hall.ask(HOME, "redirect", "p", EJECT).verdict is Verdict.CONFLICT

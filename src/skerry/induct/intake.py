@@ -154,7 +154,9 @@ class Intake:
         row, committed = self._ledger.rows[task], self._ledger.committed[task]
         if committed.route != row.route:
             return None
-        if row.eject == eject and committed.end.ending in (Ending.OPEN, Ending.DELIVERED):
+        # A cancel may overtake a redirect that has been written, and a 409 would say that nothing changed.
+        overtaken = committed.end.ending is Ending.CANCELLED and row.route.version > 0
+        if row.eject == eject and (overtaken or committed.end.ending in (Ending.OPEN, Ending.DELIVERED)):
             return Answer(Verdict.OK, self._status(task))
         if row.picked or not committed.open:
             return Answer(Verdict.CONFLICT, self._status(task), "the parcel has left the belt")
