@@ -69,6 +69,6 @@ for an eject station that keeps restarting, is not covered.
 All 39 checks had something to judge in both.
 
 1. **Promises 3 and 4 are still missed in the same two storms,** less often than in the first round, with 30 to 50 threads a core waiting to run. No audit has been run on a machine that these storms don't starve.
-2. **A redirect that a cancel overtakes answers 409, though it took effect.** The two requests came within 4 ms, and the cancelled task then shows the new eject station. No parcel moved.
+2. **A redirect that a cancel overtakes answers 409, though it took effect.** The two requests came within 4 ms, and the cancelled task then shows the new eject station. No parcel moved. It has since been mended, and such a redirect answers 200.
 
 Three more sites under random acts, run after the mends of findings 1 and 3 to 5, delivered all 261 saved tasks.
