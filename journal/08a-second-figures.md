@@ -35,9 +35,12 @@ The next table is peak.toml against the first version, 1aefbd7. Each pair ran on
 | real-burst, 1201-1203, `--drain 30` | 32 cores | allocation p99 **4.32, 1.57, 2.20 s**; claims kept 92, 94, 95%; no promise broken. Simulated, it is 0.6 to 1.1 s. |
 | burst, 1201-1203, `--drain 5` | 16 cores | allocation p99 **1.36, 1.32, 1.04 s**; claims kept 95, 96, 94%; no promise broken |
 | merge, 1201-1203, `--drain 0` | one VM each | merges took 1.79, 1.37 and **2.58 s**; **promise 3 was broken 0, 17 and 45 times** |
-| storm, seed 4, at 68880e8 | 16 cores | 1.85 s; no promise broken |
-| flood, seed 4, at 68880e8 | 16 cores | 1.51 s; **promise 3 was broken twice** |
-| rival-storm with bundles of 14, seed 4, at 68880e8 | 32 cores | 1.84 s; **promise 3 was broken once** |
+| storm, 1201-1203 | 16 cores | merges took **3.07, 2.78 and 2.11 s**; **promise 3 was broken 157, 20 and 26 times** |
+| flood, 1201-1203 | 16 cores | merges took 1.98, 1.45 and 1.83 s; **promise 3 was broken 116, 26 and 158 times**, at first by the flood itself, before any merge |
+| rival-storm with bundles of 14, 1201 alone | 32 cores | 4,572 rival claims settled in 1.80 s; no promise broken |
+
+No other promise was broken in these runs. Seed 4, on which the storms were worked on, looked much better at 68880e8: storm 1.85 s with nothing broken, flood 1.51 s with two breaks of promise 3,
+and rival-storm 1.84 s with one. Whether the seeds, the host or the commits between them made the difference has not been found out.
 
 [09a](09a-storms.md) and [09b](09b-bursts.md) say where the time goes. In the stories of merge seed 1202 that were read, a single robot of several hundred was late, by 20 to 80 ms.
 
@@ -55,6 +58,6 @@ The next table is peak.toml against the first version, 1aefbd7. Each pair ran on
 
 ## What to do next
 
-1. Promises 3 and 4 have no slack when processors are short. A merge has to cost fewer steps; tuning its timers will not do.
+1. Promise 3 is missed in storms, and promise 4 has no slack when processors are short. A merge has to cost fewer steps; tuning its timers will not do.
 2. Allocation in a burst is two to four times as slow with real processes as simulated, so the time goes to waiting for a processor, not to the protocol's rounds. That is an inference from the difference, and has not been profiled on the last commit.
 3. On the real floor the auction should end with the charge that it began with, and only then be compared with central again.

@@ -72,3 +72,8 @@ All 39 checks had something to judge in both.
 2. **A redirect that a cancel overtakes answers 409, though it took effect.** The two requests came within 4 ms, and the cancelled task then shows the new eject station. No parcel moved. It has since been mended, and such a redirect answers 200.
 
 Three more sites under random acts, run after the mends of findings 1 and 3 to 5, delivered all 261 saved tasks.
+
+## After the last fixes
+
+Seed 9105 ran on 8 cores with the code of 1caf455, which lacks only the mend of the redirect's answer. It recorded 48,484 answers about 1,413 parcels. All 39 checks had something to judge,
+and none was broken. Nothing had been changed for promises 3 and 4 that would explain it, so one clean seed does not undo the two above.
