@@ -1,13 +1,12 @@
 """`skerry console`."""
 
 import os
-import socket
 from pathlib import Path
 
 import click
 
+from skerry.cli.listening import listen_and_announce
 from skerry.console import run, site_application
-from skerry.hub.errors import BadInput
 
 
 @click.command(context_settings={"show_default": True})
@@ -18,9 +17,4 @@ from skerry.hub.errors import BadInput
 def console(site: Path, listen: str, port: int, ca: Path | None) -> None:
     """Show a running site in a browser, until interrupted. SITE is an endpoints.json, or its folder."""
     app = site_application(site, ca, os.environ.get("SKERRY_TOKEN"))
-    try:
-        listener = socket.create_server((listen, port))
-    except OSError as error:
-        raise BadInput(f"--listen {listen} --port {port}: {error.strerror}") from None
-    click.echo(f"Console: http://{listen}:{listener.getsockname()[1]}/")
-    run(app, listener)
+    run(app, listen_and_announce("Console", listen, port))

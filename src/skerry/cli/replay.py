@@ -1,10 +1,10 @@
 """`skerry replay`."""
 
-import socket
 from pathlib import Path
 
 import click
 
+from skerry.cli.listening import listen_and_announce
 from skerry.history.reader import event_files
 from skerry.hub.errors import BadInput
 from skerry.live import serve
@@ -18,9 +18,4 @@ def replay(run: Path, listen: str, port: int) -> None:
     """Show a recorded run on the live floor, with a time slider, until interrupted."""
     if not event_files(run):
         raise BadInput(f"{run}: holds no history: expected the --out folder of a run")
-    try:
-        listener = socket.create_server((listen, port))
-    except OSError as error:
-        raise BadInput(f"--listen {listen} --port {port}: {error.strerror}") from None
-    click.echo(f"Replay: http://{listen}:{listener.getsockname()[1]}/")
-    serve(run, listener)
+    serve(run, listen_and_announce("Replay", listen, port))
