@@ -30,6 +30,10 @@ class BiddingConfig:
     """A belt that stays this many parcels a berth deep lists new ones only once a heartbeat interval."""
     patience_s: float = 0.05
     """How long a parcel is left to the robots that are bound for its station."""
+
+    def least_margin_s(self, *, halted: bool) -> float:
+        return self.halted_margin_s if halted else self.outbid_margin_s
+
     hold_down_s: float = 1.0
     """How long a new claim is left in peace, so that a group hears one name at a time."""
     churn_limit: float = 50.0

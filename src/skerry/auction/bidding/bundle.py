@@ -193,8 +193,7 @@ class Bundle:
                 return
             bid_key = bid_key_of(self._legs[0].cost_s(mine.induct), logical_now_s, halted=mine.halted)
             mine = mine._replace(bid_key=bid_key, expiry=first_lease(logical_now_s, halted=mine.halted))
-        margin_s = self._config.halted_margin_s if mine.halted else self._config.outbid_margin_s
-        tolerable_s = mine.remaining_s(logical_now_s) + margin_s
+        tolerable_s = mine.remaining_s(logical_now_s) + self._config.least_margin_s(halted=mine.halted)
         if held.bid_key < bid_key_of(tolerable_s, logical_now_s, halted=mine.halted):
             self._recorder.count("auction_bid_reasserted")
             self._publisher.publish(mine._replace(round=held.round), logical_now_s)

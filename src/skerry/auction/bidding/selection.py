@@ -71,8 +71,7 @@ class Selection:
         return self._damping.tradable_from_s(self._table.named_s[claim.key], self._now_s, halted=self._halted)
 
     def margin_s(self, cost_s: float) -> float:
-        least_s = self._config.halted_margin_s if self._halted else self._config.outbid_margin_s
-        return max(least_s, self._config.margin_share * cost_s)
+        return max(self._config.least_margin_s(halted=self._halted), self._config.margin_share * cost_s)
 
     def backoff_s(self, cost_s: float) -> float:
         """A halted robot has nothing to gain by haste, so it lets a storm thin out."""
