@@ -29,6 +29,17 @@ def cut_power_at(hall: Hall, what: str) -> None:
     hall.fate = fate
 
 
+def cut_power_once_the_receipt_is_on_disk(hall: Hall) -> None:
+    def fate(point: Point) -> float:
+        if hall.delivered and point == Point(EJECT, "after disk"):
+            hall.fate = lambda point: 0.0
+            hall.crash(0)
+            raise PowerCut(for_s=400)
+        return 0.0
+
+    hall.fate = fate
+
+
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_overdue_then_void_then_the_reject_lane(disk: DiskFate) -> None:
     hall = loaded()
@@ -181,15 +192,7 @@ def test_a_clearance_that_was_left_unused_casts_no_doubt() -> None:
 
 def test_a_late_receipt_corrects_unconfirmed_and_is_streamed_again() -> None:
     hall = loaded()
-
-    def fate(point: Point) -> float:
-        if hall.delivered and point == Point(EJECT, "after disk"):
-            hall.fate = lambda point: 0.0
-            hall.crash(0)
-            raise PowerCut(for_s=400)
-        return 0.0
-
-    hall.fate = fate
+    cut_power_once_the_receipt_is_on_disk(hall)
     hall.run(320)
     [first] = hall.nodes[HOME].outcomes(0, 9, 0.0).outcomes
     hall.run(100)
@@ -401,15 +404,7 @@ def test_a_parcel_for_an_eject_station_that_has_left_the_plan_gets_an_outcome_an
 def test_a_late_receipt_corrects_an_outcome_whose_task_is_older_than_all_that_is_retained() -> None:
     """The receipt takes the row's cursor away for a moment, which must not put it behind the horizon."""
     hall = loaded(retention_s=200)
-
-    def fate(point: Point) -> float:
-        if hall.delivered and point == Point(EJECT, "after disk"):
-            hall.fate = lambda point: 0.0
-            hall.crash(0)
-            raise PowerCut(for_s=400)
-        return 0.0
-
-    hall.fate = fate
+    cut_power_once_the_receipt_is_on_disk(hall)
     hall.run(150)
     hall.submit("q", OTHER_EJECT)
     hall.ask(HOME, "cancel", "q")
