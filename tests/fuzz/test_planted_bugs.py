@@ -15,6 +15,7 @@ from skerry.hub.ports import Label
 from skerry.induct import Induct
 from skerry.induct.bay import Bay
 from skerry.induct.intake import Intake
+from skerry.induct.stamps import Stamps
 from skerry.ledger.commits import Commits
 from skerry.ledger.recovery import Proposal
 from skerry.ledger.transfer import Snapshot
@@ -78,8 +79,10 @@ def answering_from_an_old_disk(patch):
 def a_silent_drop_on_a_full_queue(patch):
     submit = Induct.submit
 
-    def mute(self, order, now, reply):
-        submit(self, order, now, lambda answer: None if answer.verdict is Verdict.FULL else reply(answer))
+    def mute(self, order, now, reply, stamp):
+        submit(
+            self, order, now, lambda answer: None if answer.verdict is Verdict.FULL else reply(answer), stamp
+        )
 
     patch.setattr(Induct, "submit", mute)
 
@@ -103,5 +106,20 @@ def test_the_fuzzer_catches(plant):
             clauses = {failure.clause for failure in run_trial(seed, STRATEGY).failures}
         if clauses & signs:
             assert not run_trial(seed, STRATEGY).failures, "that seed fails without the bug too"
+            return
+    pytest.fail(f"not caught in {MOST_SEEDS} seeds")
+
+
+LATE_COPIES = {"picked up": 0, "wrong eject": 0, "unasked cancel": 0, "priority undone": 0}
+
+
+@pytest.mark.parametrize("clause", LATE_COPIES)
+def test_the_fuzzer_catches_a_station_that_takes_every_request_for_new(clause):
+    for seed in range(LATE_COPIES[clause], LATE_COPIES[clause] + MOST_SEEDS):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Stamps, "admit", lambda self, subject, stamp: True)
+            failures = run_trial(seed, STRATEGY, late_copies=True).failures
+        if clause in {failure.clause for failure in failures}:
+            assert not run_trial(seed, STRATEGY, late_copies=True).failures, "it fails without the bug too"
             return
     pytest.fail(f"not caught in {MOST_SEEDS} seeds")

@@ -75,13 +75,14 @@ def test_an_old_disk_does_not_revive_an_attempt_at_a_task_that_was_then_refused(
     assert list(hall.fittings[HOME].belt) == ["q"]
 
 
-def test_a_refused_task_may_be_submitted_anew_but_not_by_a_straggler() -> None:
+def test_a_station_that_was_retired_while_it_was_cut_off_is_not_full_of_tasks_that_have_ended() -> None:
     hall = Hall(robots=0, queue=1)
-    assert (hall.submit("q"), hall.submit("p")) == (Verdict.SAVED, Verdict.FULL)
-    hall.ask(HOME, "cancel", "q")
-    assert hall.submit("p") is Verdict.UNAVAILABLE
-    hall.run(2)
-    assert hall.submit("p") is Verdict.SAVED
+    hall.submit("q")
+    hall.parted |= {frozenset((HOME, FIRST)), frozenset((HOME, SECOND))}
+    hall.run(5)
+    hall.send(FIRST, "retire", HOME)
+    hall.run(300)
+    assert (hall.outcome("q", at=FIRST), hall.submit("p")) == ("induct_retired", Verdict.UNAVAILABLE)
 
 
 def test_cancel_is_true_before_the_pickup_and_409_after() -> None:

@@ -25,6 +25,7 @@ _PROGRESS_EVERY = 100
 @click.option("--seed", type=int, help="Replay this seed alone, and keep its history.")
 @click.option("--out", type=click.Path(path_type=Path), help="Where to keep it; by default runs/fuzz-SEED.")
 @click.option("--fixed-site", is_flag=True, help="Leave out the operator who changes the site.")
+@click.option("--no-late-copies", is_flag=True, help="Deliver no request after its client gave it up.")
 def fuzz(
     seeds: int,
     first: int,
@@ -33,16 +34,21 @@ def fuzz(
     seed: int | None,
     out: Path | None,
     fixed_site: bool,
+    no_late_copies: bool,
 ) -> None:
     """Run random small floors, loads and faults on virtual time, and judge each against the promises."""
     chosen, tally = any_strategy(strategy), Tally()
     fixed_site |= chosen is CENTRAL  # plans travel by radio, which a dispatcher's fleet doesn't have
-    flag = " --fixed-site" if fixed_site else ""
+    flag = " --fixed-site" * fixed_site + " --no-late-copies" * no_late_copies
     if seed is None:
         if out:
             raise BadInput("--out: expected only with --seed")
         for trial in campaign(
-            range(first, first + seeds), strategy, jobs or os.cpu_count() or 1, not fixed_site
+            range(first, first + seeds),
+            strategy,
+            jobs or os.cpu_count() or 1,
+            not fixed_site,
+            not no_late_copies,
         ):
             tally.add(trial)
             if trial.failures:
@@ -55,7 +61,7 @@ def fuzz(
         out = out or Path(f"runs/fuzz-{seed}")
         shutil.rmtree(out / FOLDER, ignore_errors=True)
         try:
-            trial = run_trial(seed, chosen, out, not fixed_site)
+            trial = run_trial(seed, chosen, out, not fixed_site, not no_late_copies)
         except OSError as error:
             raise BadInput(f"--out {out}: expected a folder that can be written: {error}") from None
         tally.add(trial)

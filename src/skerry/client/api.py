@@ -61,11 +61,13 @@ class Client(Transport):
         return self.patiently(lambda: self.ask_ledger(induct, path, among)).as_type(Task)
 
     def find(self, barcode: str, inducts: Sequence[str] | None = None, among: Among = None) -> Found:
-        """Every task with this barcode, at every station or at those named."""
+        """Every task with this barcode, at every station, removed ones too, or at those named."""
 
         def read(induct: str) -> Reply:
             return self.patiently(lambda: self.ask_ledger(induct, task_path(barcode), among))
 
+        if inducts is None:
+            inducts = list(dict.fromkeys([*self.inducts, *self.held_ledgers(among)]))
         found = Found([], [])
         for induct, reply in self.each(read, inducts).items():
             if reply.unknown:
@@ -84,15 +86,16 @@ class Client(Transport):
 
     def cancel(self, barcode: str, induct: str, attempt: int = NEWEST) -> Task:
         """If it returns, no robot will ever get the parcel. `Refused` with 409: it has left the belt."""
-        return self.insist(induct, "POST", task_path(barcode, attempt, "/cancel")).as_type(Task)
+        return self.insist(induct, "POST", self._path_to(barcode, induct, attempt, "/cancel")).as_type(Task)
 
     def redirect(self, barcode: str, induct: str, eject: str, attempt: int = NEWEST) -> Task:
         """Sends a parcel that is still on the belt to another eject station."""
-        path = task_path(barcode, attempt, "/redirect")
+        path = self._path_to(barcode, induct, attempt, "/redirect")
         return self.insist(induct, "POST", path, {"eject": eject}).as_type(Task)
 
     def prioritise(self, barcode: str, induct: str, priority: int, attempt: int = NEWEST) -> Task:
-        return self.insist(induct, "PATCH", task_path(barcode, attempt), {"priority": priority}).as_type(Task)
+        path = self._path_to(barcode, induct, attempt)
+        return self.insist(induct, "PATCH", path, {"priority": priority}).as_type(Task)
 
     def drain(self, node: str, on: bool = True) -> None:
         """Takes a robot or an induct station out of service, or puts it back."""
@@ -120,6 +123,10 @@ class Client(Transport):
         raises `Unknown` if some station's outcomes could not be read.
         """
         return hub_outcomes(self, cursor, follow)
+
+    def _path_to(self, barcode: str, induct: str, attempt: int, action: str = "") -> str:
+        """A write names its attempt, or a repeat of it might find a newer one than its first try did."""
+        return task_path(barcode, attempt or self.task(barcode, induct, among=[induct]).attempt, action)
 
     def _page(self, induct: str, query: str, among: Among) -> _Page:
         return self.patiently(lambda: self.ask_ledger(induct, f"/v1/tasks?{query}", among)).as_type(_Page)

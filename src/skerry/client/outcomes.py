@@ -69,13 +69,15 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
     inbox: Queue[_Event | Exception | None] = Queue(_BUFFERED)
     stopped = threading.Event()
     followed: set[str] = set()
+    held: list[str] = []
     running, reload_at, missed = 0, 0.0, []
     try:
         while follow or running or not followed:
             if time.monotonic() >= reload_at:
                 reload_at = time.monotonic() + _RELOAD_S
                 transport.reload()
-                for induct in {*transport.inducts, *positions} - followed:
+                held = held or transport.held_ledgers()  # one that is removed later is already being followed
+                for induct in {*transport.inducts, *held, *positions} - followed:
                     follower = _Follower(transport, induct, positions.setdefault(induct, 0), inbox, stopped)
                     threading.Thread(target=follower.run, args=(follow,), daemon=True).start()
                     followed.add(induct)

@@ -1,4 +1,8 @@
-"""Requests to the induct stations. It keeps a client's side of the contract: it repeats what is unknown."""
+"""Requests to the induct stations. It keeps a client's side of the contract: it repeats what is unknown.
+
+Every request names its station, and has the last stamp that this station gave (see `induct.stamps`). So it
+acts nowhere else, and a copy of it that arrives late changes nothing.
+"""
 
 import re
 import ssl
@@ -13,17 +17,28 @@ from typing import Any, NamedTuple, Self, TypeVar
 import httpx
 import msgspec
 
+from skerry.client.records import Station
 from skerry.hub.errors import BadInput
+from skerry.hub.orders import NO_STAMP, STAMP_HEADER, STATION_HEADER
 
 T = TypeVar("T")
 
 NO_ANSWER = 0
 
 _ATTEMPT_S = 5.0
+_SURVEY_S = 2.0
 _STREAM_SILENCE_S = 40.0  # a station writes to an idle stream every 15 s
 _PAUSE_S = 0.5
+_STALE_TRIES = 4  # a second try fails only if another write about the same thing has come between
 _AT_ONCE = 64
 _NETWORK_ERRORS = (httpx.HTTPError, httpx.InvalidURL, OSError, ValueError)
+# A 412 or a 421 changes nothing, but an earlier try of the same request may have.
+_UNKNOWN = (
+    NO_ANSWER,
+    HTTPStatus.PRECONDITION_FAILED,
+    HTTPStatus.MISDIRECTED_REQUEST,
+    HTTPStatus.SERVICE_UNAVAILABLE,
+)
 
 
 class Refused(Exception):
@@ -59,7 +74,7 @@ class Reply(NamedTuple):
 
     @property
     def unknown(self) -> bool:
-        return self.status in (NO_ANSWER, HTTPStatus.SERVICE_UNAVAILABLE)
+        return self.status in _UNKNOWN
 
     @property
     def detail(self) -> str:
@@ -97,6 +112,7 @@ class Transport:
             raise BadInput(f"{ca_file}: can't read the certificate: {error}") from None
         self._pools: dict[str, httpx.Client] = {}
         self._replica_that_answered: dict[str, str] = {}
+        self._stamps: dict[str, str] = {}
 
     def __enter__(self) -> Self:
         return self
@@ -154,10 +170,15 @@ class Transport:
         body: Mapping[str, object] | None = None,
         timeout_s: float = _ATTEMPT_S,
     ) -> Reply:
-        """One attempt."""
+        """One attempt. If the station finds its stamp stale, it is sent again at once with the new one."""
         pool, url = self._route(induct, path)
         try:
-            answer = pool.request(method, url, headers=self._headers(), json=body, timeout=timeout_s)
+            for _ in range(_STALE_TRIES):
+                headers = self._headers(induct) | {STAMP_HEADER: self._stamps.get(induct, NO_STAMP)}
+                answer = pool.request(method, url, headers=headers, json=body, timeout=timeout_s)
+                self._stamps[induct] = answer.headers.get(STAMP_HEADER, NO_STAMP)
+                if answer.status_code != HTTPStatus.PRECONDITION_FAILED:
+                    break
             return Reply(answer.status_code, msgspec.json.decode(answer.content))
         except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
             return _no_answer(induct, error)
@@ -172,6 +193,13 @@ class Transport:
                 self.note_replica(induct, station)
                 return reply
         return _most_telling(replies)
+
+    def held_ledgers(self, among: Sequence[str] | None = None) -> list[str]:
+        """Whose ledgers the stations hold. A station that was removed is no longer among `inducts`, but its
+        tasks go on. Empty if no station answers."""
+        replies = self.each(lambda station: self.ask(station, "GET", "/v1/station", None, _SURVEY_S), among)
+        stations = [reply.as_type(Station) for reply in replies.values() if reply.ok]
+        return sorted({ledger.induct for station in stations for ledger in station.ledgers})
 
     def candidates(self, induct: str, among: Sequence[str] | None = None) -> list[str]:
         """The stations that may hold a ledger, the likeliest first: replicas mostly follow their station."""
@@ -191,7 +219,7 @@ class Transport:
         It raises `Refused` or `Unknown` if the stream can't be opened, or breaks off.
         """
         pool, url = self._route(station, path)
-        headers = self._headers() | {"Last-Event-ID": str(after)}
+        headers = self._headers(station) | {"Last-Event-ID": str(after)}
         timeout = httpx.Timeout(_ATTEMPT_S, read=_ATTEMPT_S if "follow=false" in path else _STREAM_SILENCE_S)
         try:
             with pool.stream("GET", url, headers=headers, timeout=timeout) as answer:
@@ -221,8 +249,8 @@ class Transport:
             self._pools.setdefault(induct, httpx.Client(verify=self._tls, trust_env=False))
         return self._pools[induct], address + path
 
-    def _headers(self) -> dict[str, str]:
-        return {"Authorization": f"Bearer {self.token}"}
+    def _headers(self, induct: str) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self.token}", STATION_HEADER: induct}
 
     def _read_endpoints(self) -> Endpoints:
         try:

@@ -56,6 +56,12 @@ class SiteView:
     def answering(self) -> list[str]:
         return [station.name for station in self._status.stations if station.answers]
 
+    @property
+    def _ledgers(self) -> list[str]:
+        """The site's stations, and those that were removed but whose tasks the others still hold."""
+        held = [ledger.induct for station in self._status.stations for ledger in station.ledgers]
+        return list(dict.fromkeys([*self._client.inducts, *held]))
+
     def start(self, stopped: threading.Event) -> None:
         for chore in (self.survey_once, self.read_tasks_once):
             threading.Thread(target=_repeat, args=(chore, stopped), daemon=True).start()
@@ -81,8 +87,8 @@ class SiteView:
         self._frames = [*kept, (now, zlib.compress(msgpack.encode(frame), 1))]
 
     def read_tasks_once(self) -> None:
-        self.tasks.read_all(self.answering)
-        self.tasks.table.prune(self._now() - TREND_S - WINDOW_S, self._client.inducts)
+        self.tasks.read_all(self._ledgers, self.answering)
+        self.tasks.table.prune(self._now() - TREND_S - WINDOW_S, self._ledgers)
 
     # What the page asks. Parcels are always shown as they are now.
 
@@ -144,7 +150,7 @@ class SiteView:
     async def _look_up(self, barcode: str) -> None:
         """A station that is down streams no outcomes, so the table may lack its tasks that have ended."""
         answering = self.answering
-        down = [induct for induct in self._client.inducts if induct not in answering]
+        down = [induct for induct in self._ledgers if induct not in answering]
         last, at = self._looked_up
         if down and is_barcode(barcode) and (barcode != last or self._now() > at + _LOOK_UP_AGAIN_S):
             self._looked_up = barcode, self._now()

@@ -33,9 +33,9 @@ class TaskWatch:
         self._positions: dict[str, int] = {}
         self._stream_at: dict[str, float] = {}
 
-    def read_all(self, answering: Sequence[str]) -> None:
+    def read_all(self, inducts: Sequence[str], answering: Sequence[str]) -> None:
         """One round. Only the stations that answered lately are asked, so dead ones cost no waiting."""
-        self._client.each(lambda induct: self._read(induct, answering))
+        self._client.each(lambda induct: self._read(induct, answering), inducts)
 
     def look_up(self, barcode: str, inducts: Sequence[str], answering: Sequence[str]) -> None:
         with suppress(Refused, BadInput):

@@ -44,16 +44,18 @@ class Tally:
         )
 
 
-def campaign(seeds: Sequence[int], strategy: str, jobs: int, site_changes: bool = False) -> Iterator[Trial]:
+def campaign(
+    seeds: Sequence[int], strategy: str, jobs: int, site_changes: bool = False, late_copies: bool = False
+) -> Iterator[Trial]:
     """Trials in the order in which they end."""
     # Ctrl-C is the parent's to handle: it ends the pool.
     with Pool(min(jobs, len(seeds)), signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool:
-        yield from pool.imap_unordered(partial(_run, strategy, site_changes), seeds)
+        yield from pool.imap_unordered(partial(_run, strategy, site_changes, late_copies), seeds)
 
 
-def _run(strategy: str, site_changes: bool, seed: int) -> Trial:
+def _run(strategy: str, site_changes: bool, late_copies: bool, seed: int) -> Trial:
     try:
-        return run_trial(seed, any_strategy(strategy), site_changes=site_changes)
+        return run_trial(seed, any_strategy(strategy), site_changes=site_changes, late_copies=late_copies)
     except Exception as error:
         error.add_note(f"in fuzz seed {seed}")
         raise

@@ -14,11 +14,13 @@ from typing import Literal
 
 from skerry.fuzz.bound import Bound
 from skerry.fuzz.case import DISK_FATES, outage_s
+from skerry.fuzz.late_copies import LateCopies
 from skerry.history import events
 from skerry.hub.names import Kind, NodeId, kind_of
 from skerry.sim import Hazards, Simulation
 from skerry.sim.hazards import Port, PowerCut
 from skerry.sim.timeline import ms_of
+from skerry.world.client import Request
 from skerry.world.facts import Hit
 from skerry.world.scenario import DiskFate, FaultSpec
 
@@ -57,6 +59,7 @@ class _Line:
 class Gremlins(Hazards):
     def __init__(self, dice: Random) -> None:
         self.counts: Counter[str] = Counter()
+        self.late_copies: LateCopies | None = None
         self._dice = dice
         self._traps: dict[Port, list[_Trap]] = {}
         self._failing: dict[NodeId, float] = {}  # the share of commits that fail
@@ -94,6 +97,12 @@ class Gremlins(Hazards):
             1 + int(dice.random() * (15_000 if dice.random() < line.strays else line.jitter_ms))
             for _ in range(2 if dice.random() < line.repeats else 1)
         ]
+
+    def requests_held(self) -> int:
+        return self.late_copies.held if self.late_copies else 0
+
+    def holds_back(self, request: Request) -> bool:
+        return self.late_copies is not None and self.late_copies.holds_back(request)
 
     def commit(self, node: NodeId) -> Literal["written", "failed", "failed but written"]:
         if node not in self._failing or self._dice.random() >= self._failing[node]:

@@ -19,6 +19,7 @@ class Operator:
         self._simulation = simulation
         self._dice = dice = case.scenario.dice("operator")
         self._drained: dict[NodeId, bool] = {}  # what is wanted of each node that ever was drained
+        self.hurried: set[str] = set()
         cast, after = simulation.cast, simulation.timeline.after
         cancels, hurries = dice.choice((0, 0, 0.1, 0.4)), dice.choice((0, 0, 0.3))
         for arrival in simulation.load.arrivals:
@@ -44,6 +45,7 @@ class Operator:
 
     def _hurry(self, arrival: Arrival) -> None:
         priority = self._dice.randint(0, 9)
+        self.hurried.add(arrival.task)
         if self._reachable(arrival.induct):
             self._simulation.hosts[arrival.induct].call(
                 lambda station, now: station.prioritise(

@@ -29,6 +29,13 @@ class Reuse:
                     delay_ms = dice.randint(1, dice.choice((8, 200, 15_000, 30_000)))
                     simulation.timeline.after(ms_of(arrival.at_s) + delay_ms, partial(act, arrival))
 
+    def is_newest(self, arrival: Arrival) -> bool:
+        return replace(arrival, attempt=arrival.attempt + 1).task not in self._used
+
+    def submit_again(self, arrival: Arrival) -> None:
+        if self._simulation.client.answered(arrival):
+            self._submit(replace(arrival, attempt=arrival.attempt + 1), 0.0)
+
     def _twin(self, arrival: Arrival) -> None:
         twin = replace(arrival, induct=self._dice.choice(self._simulation.cast.inducts))
         if self._submit(twin, 0.0):

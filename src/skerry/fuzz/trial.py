@@ -12,6 +12,7 @@ from msgspec import Struct
 from skerry.fuzz.bound import Bound
 from skerry.fuzz.case import draw_case
 from skerry.fuzz.gremlins import Gremlins
+from skerry.fuzz.late_copies import LateCopies
 from skerry.fuzz.operator import Operator
 from skerry.fuzz.reuse import Reuse
 from skerry.fuzz.site_operator import SiteOperator, changes_the_site
@@ -45,10 +46,17 @@ class Trial(Struct, frozen=True):
     cpu_s: float
 
 
-def run_trial(seed: int, strategy: Strategy, out: Path | None = None, site_changes: bool = False) -> Trial:
+def run_trial(
+    seed: int,
+    strategy: Strategy,
+    out: Path | None = None,
+    site_changes: bool = False,
+    late_copies: bool = False,
+) -> Trial:
     """With `out`, the history is kept in that folder, and an exception comes with its traceback.
 
     With `site_changes`, half of the seeds also get an operator who changes the site. The rest are the same.
+    With `late_copies`, in half of the seeds some requests arrive long after their client gave them up.
     """
     started_s = time.process_time()
     case = draw_case(seed)
@@ -58,7 +66,10 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None, site_chang
     bound = Bound(simulation, case)
     gremlins.haunt(simulation, bound)
     operator = Operator(simulation, case)
-    Reuse(simulation, gremlins.counts)
+    reuse = Reuse(simulation, gremlins.counts)
+    gremlins.late_copies = late = (
+        LateCopies(simulation, operator, reuse, gremlins.counts) if late_copies else None
+    )
     site_operator = SiteOperator(simulation, case, bound) if site_changes and changes_the_site(case) else None
 
     def watch(second: int) -> None:
@@ -87,6 +98,10 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None, site_chang
             Failure("stuck", f"{name_of(robot)} runs, but never got rid of its parcel")
             for robot in simulation.physics.carriers()
             if not drained
+        ]
+        failures += [
+            Failure("priority undone", f"{task}: a late copy replaced a priority that was acknowledged since")
+            for task in (late.undone if late else ())
         ]
         reached += history.counters + Counter(_seen_from_outside(history))
         judged = {

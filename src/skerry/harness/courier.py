@@ -11,7 +11,7 @@ from yarl import URL
 from skerry.harness.stage import Stage
 from skerry.hub.errors import RunFailed
 from skerry.hub.names import id_of, name_of
-from skerry.hub.orders import Answer, Order, State, TaskStatus, Verdict
+from skerry.hub.orders import STAMP_HEADER, STATION_HEADER, Answer, Order, State, TaskStatus, Verdict
 from skerry.world.client import ANSWER_S, Client, Request
 
 _CONNECTIONS_A_STATION = 128
@@ -56,18 +56,21 @@ class Courier:
                 timer.cancel()
 
     async def _carry(self, session: aiohttp.ClientSession, request: Request) -> None:
-        answer, retry_after = None, True
+        answer, retry_after, stamp = None, True, None
         method, path, body = self._form(request)
+        headers = {STATION_HEADER: name_of(request.to), STAMP_HEADER: request.stamp}
         try:
             url = URL(self._stage.url(request.to) + path, encoded=True)
-            async with session.request(method, url, json=body) as response:
+            async with session.request(method, url, json=body, headers=headers) as response:
                 data = await response.read()
         except (aiohttp.ClientError, TimeoutError, OSError):
             pass
         else:
             retry_after = response.status != Verdict.FULL or "Retry-After" in response.headers
-            answer = _answer(request, response.status, data)
-        self._client.on_answer(request, answer, self._now(), retry_after)
+            answer, stamp = _answer(request, response.status, data), response.headers.get(STAMP_HEADER)
+        self._client.on_answer(request, answer, self._now(), retry_after, stamp)
+        if answer and answer.verdict is Verdict.STALE:
+            self.stir()
 
     def _form(self, request: Request) -> tuple[str, str, dict[str, object] | None]:
         arrival, induct = request.arrival, name_of(request.induct)

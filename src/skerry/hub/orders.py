@@ -7,6 +7,15 @@ from msgspec import Struct
 from skerry.hub.floor import Cell
 from skerry.hub.names import NodeId
 
+STATION_HEADER = "Skerry-Station"
+"""In a request: the station that it is meant for."""
+
+STAMP_HEADER = "Skerry-Stamp"
+"""In an answer: the station's stamp (see `induct.stamps`). In a write: the last one that its client saw."""
+
+NO_STAMP = "none"
+"""What a client sends until it has seen a stamp. It is always stale."""
+
 
 class State(StrEnum):
     WAITING = "waiting"
@@ -50,6 +59,7 @@ class Verdict(IntEnum):
     SAVED = 201
     NOT_FOUND = 404
     CONFLICT = 409
+    STALE = 412  # it may be a late copy: repeat it with this answer's stamp
     INVALID = 422
     FULL = 429
     UNAVAILABLE = 503

@@ -2,9 +2,12 @@
 
 Every call is answered exactly once. One that has to wait, for a commit or for the station to catch up,
 is tried again until `answer_s` has passed, and then gets a 503 that says what it was waiting for.
+
+A write takes the `stamp` that its client last saw, and gets 412 where it might be a late copy (see `stamps`).
 """
 
 from collections.abc import Callable, Mapping
+from functools import partial
 from math import inf
 
 from msgspec.structs import replace
@@ -16,12 +19,13 @@ from skerry.hub.task_id import NEWEST, TaskId, is_barcode
 from skerry.induct.answers import PAGE_MAX, Health, Outcome, Outcomes, Page, Query, Reply
 from skerry.induct.fence import Fence
 from skerry.induct.health import RETIRED, Condition
-from skerry.induct.intake import PRIORITIES, Intake, fault_in
+from skerry.induct.intake import PRIORITIES, STALE, Intake, fault_in
 from skerry.induct.notices import NoticeBoard
-from skerry.induct.reading import Reading, unknown
+from skerry.induct.reading import QuorumCheck, Reading, unknown
 from skerry.induct.retirement import DECIDED_WITHIN_S, Retirement
 from skerry.induct.roles import HeldLedger, Primary
 from skerry.induct.rules import InductRules
+from skerry.induct.stamps import Stamps
 from skerry.induct.waits import Waits
 from skerry.ledger.ledgers import Ledgers
 from skerry.wire.entries import Service
@@ -54,22 +58,41 @@ class Counter:
         self._condition = Condition(self._own, ledgers, board, fence, rules)
         self._heard_at: dict[NodeId, float] = {}  # of the stations on the wire
         self._due = -inf
+        self.stamps = Stamps(wire.life, setting.recorder)
 
-    def submit(self, order: Order, now: float, reply: Reply) -> None:
+    def submit(self, order: Order, now: float, reply: Reply, stamp: str | None = None) -> None:
         """201 saved, 200 a repeat, 409 other contents, 422, 429 full, 503 unknown."""
+        quorum = QuorumCheck(self._own.ledger)
+        # Even a request with no stamp is new only as it arrives: its repeat may get a 429 while it waits.
+        admit = partial(self.stamps.admit, order.barcode, self.stamps.latest if stamp is None else stamp)
+
+        def attempt(intake: Intake, now: float) -> Answer | None:
+            answer = intake.submit(order, now, self._condition.obstacle(), admit)
+            if answer is STALE and stamp is None:
+                return Answer(Verdict.UNAVAILABLE, detail="another request for this id has overtaken it")
+            # A station that was cut off may have been retired unawares. Its tasks have then all ended.
+            return None if answer and answer.verdict is Verdict.FULL and not quorum.passed(now) else answer
+
         if fault := fault_in(order, self._setting.floor):
             reply(Answer(Verdict.INVALID, detail=fault))
         else:
-            self._ask_intake(
-                now, reply, lambda intake, now: intake.submit(order, now, self._condition.obstacle())
-            )
+            self._ask_intake(now, self.stamps.noting(order.barcode, reply), attempt)
 
-    def cancel(self, barcode: str, now: float, reply: Reply, attempt: int = NEWEST) -> None:
+    def cancel(
+        self, barcode: str, now: float, reply: Reply, attempt: int = NEWEST, stamp: str | None = None
+    ) -> None:
         """200 cancelled (also on a repeat), 409 too late, 404, 503."""
-        self._ask_about(barcode, attempt, now, reply, lambda intake, task, now: intake.cancel(task))
+        admit, reply = partial(self.stamps.admit, barcode, stamp), self.stamps.noting(barcode, reply)
+        self._ask_about(barcode, attempt, now, reply, lambda intake, task, now: intake.cancel(task, admit))
 
     def prioritise(
-        self, barcode: str, priority: int, now: float, reply: Reply, attempt: int = NEWEST
+        self,
+        barcode: str,
+        priority: int,
+        now: float,
+        reply: Reply,
+        attempt: int = NEWEST,
+        stamp: str | None = None,
     ) -> None:
         """200, 409 no longer on the belt, 404, 422, 503."""
         written = False
@@ -77,16 +100,25 @@ class Counter:
         def change(intake: Intake, task: str, now: float) -> Answer | None:
             nonlocal written
             if not written:  # only once, or two such requests would overwrite each other without end
-                intake.set_priority(task, priority)
                 written = True
+                if refusal := intake.set_priority(task, priority, partial(self.stamps.admit, barcode, stamp)):
+                    return refusal
             return intake.prioritise(task, priority)
 
         if priority in PRIORITIES:
-            self._ask_about(barcode, attempt, now, reply, change)
+            self._ask_about(barcode, attempt, now, self.stamps.noting(barcode, reply), change)
         else:
             reply(Answer(Verdict.INVALID, detail="priority: expected 0 to 9"))
 
-    def redirect(self, barcode: str, eject: NodeId, now: float, reply: Reply, attempt: int = NEWEST) -> None:
+    def redirect(
+        self,
+        barcode: str,
+        eject: NodeId,
+        now: float,
+        reply: Reply,
+        attempt: int = NEWEST,
+        stamp: str | None = None,
+    ) -> None:
         """200 the parcel goes to that eject station, 409 no longer on the belt, 404, 422, 503."""
         written = False
 
@@ -94,11 +126,11 @@ class Counter:
             nonlocal written
             if not written:
                 written = True
-                if refusal := intake.set_route(task, eject):
+                if refusal := intake.set_route(task, eject, partial(self.stamps.admit, barcode, stamp)):
                     return refusal
             return intake.redirect(task, eject)
 
-        self._ask_about(barcode, attempt, now, reply, change)
+        self._ask_about(barcode, attempt, now, self.stamps.noting(barcode, reply), change)
 
     def read(self, induct: NodeId, barcode: str, now: float, reply: Reply, attempt: int = NEWEST) -> None:
         """A task of this station or of one that it mirrors: 200, 404, 422 (no mirror of it) or 503."""
@@ -112,19 +144,24 @@ class Counter:
         else:
             self._ask(now, reply, Reading(held, TaskId(barcode, attempt, induct), now).attempt, held=held)
 
-    def retire(self, induct: NodeId, now: float, reply: Reply) -> None:
+    def retire(self, induct: NodeId, now: float, reply: Reply, stamp: str | None = None) -> None:
         """Of a station that is gone, for good: 200 (also on a repeat), 409 it is alive, 422, 503."""
-        if induct in self._rules.hosts or induct in self._board.retired:
+        if not self.stamps.admit(induct, stamp):
+            reply(STALE)
+        elif induct in self._rules.hosts or induct in self._board.retired:
             retirement = Retirement(self._setting, self._wire, self._board, self._heard_at, induct, now)
             self._ask(now, reply, retirement.attempt, max(self._rules.answer_s, DECIDED_WITHIN_S))
         else:
             reply(Answer(Verdict.INVALID, detail=f"there is no induct station {name_of(induct)}"))
 
-    def accept_loss(self, now: float, reply: Reply) -> None:
+    def accept_loss(self, now: float, reply: Reply, stamp: str | None = None) -> None:
         """After more disks were lost than a ledger can bear: it takes tasks again, and unknown ids are 404.
 
         This covers the station's own ledger, and those of retired stations that it holds.
         """
+        if not self.stamps.admit(self._setting.me, stamp):
+            reply(STALE)
+            return
         whose = {self._setting.me, *self._board.retired}
         ledgers = [
             held.ledger for owner, held in self._held.items() if owner in whose and held.ledger.head.has_gap
@@ -139,14 +176,16 @@ class Counter:
 
         self._ask_intake(now, reply, attempt)
 
-    def drain(self, on: bool, now: float, reply: Reply) -> None:
+    def drain(self, on: bool, now: float, reply: Reply, stamp: str | None = None) -> None:
         """A drained station hands out what it has and answers 503 to new tasks. Survives a restart."""
-        self._post(self._setting.me, on, now, reply)
+        self._post(self._setting.me, on, now, reply, stamp)
 
-    def drain_robot(self, robot: NodeId, on: bool, now: float, reply: Reply) -> None:
+    def drain_robot(
+        self, robot: NodeId, on: bool, now: float, reply: Reply, stamp: str | None = None
+    ) -> None:
         """Asked of any station; the robot learns of it when it next docks at an induct station."""
         if robot in self._setting.robots:
-            self._post(robot, on, now, reply)
+            self._post(robot, on, now, reply, stamp)
         else:
             reply(Answer(Verdict.INVALID, detail=f"the site's plan has no robot {name_of(robot)}"))
 
@@ -255,12 +294,14 @@ class Counter:
 
         self._ask_intake(now, reply, when_committed)
 
-    def _post(self, node: NodeId, drained: bool, now: float, reply: Reply) -> None:
+    def _post(self, node: NodeId, drained: bool, now: float, reply: Reply, stamp: str | None) -> None:
         posted = False
 
         def attempt(intake: Intake, now: float) -> Answer | None:
             nonlocal posted
             if not posted:
+                if not self.stamps.admit(node, stamp):
+                    return STALE
                 self._board.post(node, Service.DRAINED if drained else Service.IN_SERVICE)
                 posted = True
             return Answer(Verdict.OK) if self._board.written else None

@@ -8,7 +8,6 @@ is never told, so its task counts once it has had a few seconds to ask again.
 
 from collections.abc import Callable
 from math import isfinite
-from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -26,10 +25,11 @@ from skerry.wire.entries import Ending, Priority, Route, Terms
 PRIORITIES = range(10)
 _UNTOLD_S = 35.0  # a client that hasn't come back for its answer by now isn't going to
 _RETURN_S = 5.0  # one that is still asking is back by now, so its task can count towards a full belt
-_STRAGGLER_S = 1.0
-_REFUSED_MAX = 4096
 
-_Key = TypeVar("_Key")
+STALE = Answer(Verdict.STALE, detail="this may be a late copy: repeat it with the stamp of this answer")
+
+Admit = Callable[[], bool]
+"""Is asked just before a request changes anything. False: the request is stale (see `stamps`)."""
 
 
 def fault_in(order: Order, floor: Floor) -> str | None:
@@ -75,18 +75,16 @@ class Intake:
         # Rows that may need a place on the belt; those whose clients haven't been told, with since when.
         self._saving = {task for task, row in ledger.rows.items() if row.open and not row.picked}
         self._untold: dict[str, float] = {}
-        self._refused: dict[tuple[str, int], float] = {}
 
     @property
     def size(self) -> int:
-        return len(self._saving) + len(self._untold) + len(self._refused)
+        return len(self._saving) + len(self._untold)
 
-    def submit(self, order: Order, now: float, obstacle: str | None) -> Answer | None:
+    def submit(self, order: Order, now: float, obstacle: str | None, admit: Admit) -> Answer | None:
         """`obstacle` is why no new task can be saved now, if there is such a reason."""
-        request, ledger = (order.barcode, order.attempt), self._ledger
+        ledger = self._ledger
         _expire(self._untold, now - _UNTOLD_S)
-        _expire(self._refused, now - _STRAGGLER_S)
-        if task := ledger.index.find(*request):
+        if task := ledger.index.find(order.barcode, order.attempt):
             if task not in ledger.committed and self._untold.pop(task, None) is not None:
                 self._untold[task] = now  # its client is still asking, and there is nothing to tell yet
             return self._repeat(task, order)
@@ -101,21 +99,18 @@ class Intake:
         rows, belt = ledger.rows, self._bay.parcels
         self._saving = {t for t in self._saving if t in rows and rows[t].open and not rows[t].picked}
         if self._places_taken(now) >= self._rules.queue:
-            if len(self._refused) < _REFUSED_MAX:
-                self._refused.setdefault(request, now)
             return Answer(Verdict.FULL, detail=f"{self._rules.queue} tasks are waiting on the belt")
         if obstacle:
             return Answer(Verdict.UNAVAILABLE, detail=obstacle)
-        if request in self._refused:  # perhaps an earlier copy, overtaken by the one that was refused
-            self._recorder.count("submit_just_refused")
-            return Answer(Verdict.UNAVAILABLE, detail="this task was refused a moment ago")
         if len(self._saving | belt.keys()) < self._rules.queue:
+            if not admit():
+                return STALE
             task = self._sequencer.save(order)
             self._saving.add(task)
             self._untold[task] = now
         return None
 
-    def cancel(self, task: str) -> Answer | None:
+    def cancel(self, task: str, admit: Admit) -> Answer | None:
         """The parcel is off offer as soon as the row is written, so no docked robot can slip in between."""
         row, committed = self._ledger.rows[task], self._ledger.committed[task]
         if committed.end.ending is Ending.CANCELLED:
@@ -123,7 +118,9 @@ class Intake:
         if row.picked or not committed.open:
             self._recorder.count("cancel_too_late")
             return Answer(Verdict.CONFLICT, self._status(task), "the parcel has left the belt")
-        if task in self._bay.parcels:
+        if row.open and task in self._bay.parcels:
+            if not admit():
+                return STALE
             self._sequencer.end(task, Ending.CANCELLED)
         return None
 
@@ -135,16 +132,21 @@ class Intake:
             return Answer(Verdict.CONFLICT, self._status(task), "the parcel has left the belt")
         return None
 
-    def set_priority(self, task: str, level: int) -> None:
+    def set_priority(self, task: str, level: int, admit: Admit) -> Answer | None:
         if (row := self._ledger.rows[task]).level != level and task in self._bay.parcels:
+            if not admit():
+                return STALE
             self._ledger.write(replace(row, priority=Priority(row.priority.version + 1, level)))
+        return None
 
-    def set_route(self, task: str, eject: NodeId) -> Answer | None:
+    def set_route(self, task: str, eject: NodeId, admit: Admit) -> Answer | None:
         """The parcel is off offer from when the row is written until it is committed and relabelled."""
         row = self._ledger.rows[task]
         if row.eject != eject and row.open and task in self._bay.parcels:
             if fault := _fault_in_eject(eject, self._floor):
                 return Answer(Verdict.INVALID, detail=fault)
+            if not admit():
+                return STALE
             self._recorder.count("parcel_redirected")
             self._ledger.write(replace(row, route=Route(row.route.version + 1, eject)))
         return None
@@ -191,6 +193,6 @@ class Intake:
         return Answer(Verdict.CONFLICT, status, f"this id has been saved as attempt {status.order.attempt}")
 
 
-def _expire(times: dict[_Key, float], before: float) -> None:
+def _expire(times: dict[str, float], before: float) -> None:
     while times and times[oldest := next(iter(times))] < before:
         del times[oldest]

@@ -5,9 +5,12 @@ client. A final outcome is told at once. Anything less is told after a read quor
 has all that was committed. So is a mirror's word on which attempt of a barcode is the newest.
 """
 
+from math import inf
+
 from skerry.hub.orders import Answer, Verdict
 from skerry.hub.task_id import NEWEST, TaskId
 from skerry.induct.roles import HeldLedger
+from skerry.ledger.replica import Replica
 from skerry.wire.entries import Ending
 
 GAP = "more than one copy of the ledger was lost, so tasks may be missing; an operator has to accept the loss"
@@ -50,6 +53,24 @@ class Reading:
         tasks = list(ledger.index.attempts(self._wanted.barcode).values())
         earlier = [other for other in tasks[: tasks.index(task)] if other in ledger.committed][-EARLIER_MAX:]
         return Answer(Verdict.OK, held.status(task), earlier=tuple(map(held.status, reversed(earlier))))
+
+    def _hear(self) -> None:
+        self._answered = True
+
+
+class QuorumCheck:
+    """Asks until a read quorum has answered. The replicas that have retired a station don't answer it."""
+
+    def __init__(self, ledger: Replica) -> None:
+        self._ledger = ledger
+        self._probe_at = -inf
+        self._answered = False
+
+    def passed(self, now: float) -> bool:
+        if not self._answered and now >= self._probe_at:
+            self._probe_at = now + _PROBE_S
+            self._ledger.probe(None, self._hear)
+        return self._answered
 
     def _hear(self) -> None:
         self._answered = True

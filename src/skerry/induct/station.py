@@ -137,6 +137,8 @@ class Induct(Counter):
                 held.pursuit.on_voided(sender, life, content, now)
             case wired.Notices() if kind_of(sender) is Kind.INDUCT:
                 self._board.on_notices(sender, content)
+                for notice in content.notices:  # a client that gave this station up has asked another
+                    self.stamps.note(notice.node)
             case wired.Halted() if kind_of(sender) is Kind.EJECT:
                 self._standstill.on_robot(True, now)
             case wired.Halted():
@@ -162,6 +164,7 @@ class Induct(Counter):
             "parcels": len(self._bay.parcels),
             "robots": len(self._bay.robots),
             "waits": len(self._waits),
+            "stamped_subjects": len(self.stamps),
             "notices": len(self._board),
             "dock_peers": len(self._dock),
             "wire_peers": len(self._wire),

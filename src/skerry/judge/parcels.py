@@ -54,7 +54,7 @@ class Parcel:
 
     @property
     def destinations(self) -> list[NodeId]:
-        """Where it may go: the last place that was acknowledged, and any that got no clear answer."""
+        """Where it may go: the last place that was acknowledged, and any since with no clear answer."""
         if not self.submit:
             return []
         if self.submit.outside:  # only its label shows what its client has asked for since
@@ -72,6 +72,7 @@ class Parcel:
                 unclear.remove(event.eject)
             if event.status == Verdict.OK:
                 agreed = [*agreed, event.eject] if overlapping else [event.eject]
+                unclear = unclear if overlapping else []  # all were given up before this one was sent
         return agreed + unclear
 
     @property

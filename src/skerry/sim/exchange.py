@@ -1,7 +1,10 @@
 """What HTTP is to a real run: carries one request of the client's to a station, and the answer back."""
 
+from functools import partial
+
 from skerry.hub.orders import Answer, Order
 from skerry.induct import Induct
+from skerry.induct.answers import Reply
 from skerry.sim.hazards import Hazards
 from skerry.sim.host import Host
 from skerry.sim.timeline import Timeline, ms_of
@@ -36,34 +39,39 @@ class Exchange:
             self._timeline.after(1, self._end)
         else:
             self._timeline.after(ms_of(ANSWER_S), self._end)
-            self._host.call(self._ask)
+            if not self._hazards.holds_back(self._request):
+                self._host.call(self._ask)
 
     def _ask(self, station: Induct, now: float) -> None:
-        request, arrival = self._request, self._request.arrival
-        if arrival is None:
-            station.retire(request.induct, now, self._reply)
-        elif request.verb == "submit":
-            cutoff = START_UNIX_S + arrival.at_s + arrival.cutoff_s
-            station.submit(
-                Order(arrival.barcode, arrival.eject, cutoff, attempt=arrival.attempt), now, self._reply
-            )
-        elif request.verb == "read":
-            station.read(request.induct, arrival.barcode, now, self._reply, arrival.attempt)
-        elif request.verb == "redirect":
-            station.redirect(arrival.barcode, request.eject, now, self._reply, arrival.attempt)
-        else:
-            station.cancel(arrival.barcode, now, self._reply, arrival.attempt)
+        deliver(self._request, partial(self._reply, station), station, now)
 
-    def _reply(self, answer: Answer) -> None:
+    def _reply(self, station: Induct, answer: Answer) -> None:
         if self._replied:
             raise ValueError(f"a second answer to {self._request}")
         self._replied = True
         self._hazards.touch(self._request.to, "client")
         if self._health.wired(self._request.to):
-            self._timeline.after(1, lambda: self._end(answer))
+            self._timeline.after(1, partial(self._end, answer, station.stamps.latest))
         self._hazards.touch(self._request.to, "client")
 
-    def _end(self, answer: Answer | None = None) -> None:
+    def _end(self, answer: Answer | None = None, stamp: str | None = None) -> None:
         if not self._over:
             self._over = True
-            self._client.on_answer(self._request, answer, self._timeline.now)
+            self._client.on_answer(self._request, answer, self._timeline.now, stamp=stamp)
+
+
+def deliver(request: Request, reply: Reply, station: Induct, now: float) -> None:
+    arrival, stamp = request.arrival, request.stamp
+    if arrival is None:
+        station.retire(request.induct, now, reply, stamp=stamp)
+    elif request.verb == "submit":
+        cutoff = START_UNIX_S + arrival.at_s + arrival.cutoff_s
+        station.submit(
+            Order(arrival.barcode, arrival.eject, cutoff, attempt=arrival.attempt), now, reply, stamp
+        )
+    elif request.verb == "read":
+        station.read(request.induct, arrival.barcode, now, reply, arrival.attempt)
+    elif request.verb == "redirect":
+        station.redirect(arrival.barcode, request.eject, now, reply, arrival.attempt, stamp)
+    else:
+        station.cancel(arrival.barcode, now, reply, arrival.attempt, stamp)

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Literal
 
 from skerry.hub.names import NodeId
+from skerry.world.client import Request
 from skerry.world.facts import Hit
 from skerry.world.scenario import OLD_DISK_S, DiskFate, FaultSpec
 
@@ -20,6 +21,14 @@ class PowerCut(BaseException):
 class Hazards:
     report_lag_ms = 0
     """How much later than the world a robot learns of its vehicle's state."""
+
+    def requests_held(self) -> int:
+        """A run goes on until they have arrived."""
+        return 0
+
+    def holds_back(self, request: Request) -> bool:
+        """True: the request does not arrive before its client has given it up."""
+        return False
 
     def touch(self, node: NodeId, port: Port) -> None:
         """Called before and after each effect that a node has on the world. May raise `PowerCut`."""

@@ -79,7 +79,8 @@ class Simulation:
                 self._record_amounts()
             if each_second:
                 each_second(second)
-            idle_s = idle_s + 1 if drained(timeline.now, self.client, self._faults, self.physics) else 0
+            idle = drained(timeline.now, self.client, self._faults, self.physics)
+            idle_s = idle_s + 1 if idle and not self._hazards.requests_held() else 0
             done = idle_s > linger_s
         self.client.read_all(timeline.now)
         while not self.client.finished:

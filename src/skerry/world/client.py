@@ -8,6 +8,7 @@ it, with None if the connection failed or nothing came within `ANSWER_S`. A task
     last reading once the run has drained, to test that the outcome was final
 
 A task whose submission was never answered may have been saved all the same, so it is read too.
+Each request has its station's last stamp, and a write that gets 412 is sent again at once.
 """
 
 import heapq
@@ -21,7 +22,7 @@ from msgspec.structs import replace
 
 from skerry.history import Writer, events
 from skerry.hub.names import NOBODY, NodeId
-from skerry.hub.orders import OUTCOMES, Answer, TaskStatus, Verdict
+from skerry.hub.orders import NO_STAMP, OUTCOMES, Answer, TaskStatus, Verdict
 from skerry.ledger.placement import Mirrors
 from skerry.world.facts import Hit
 from skerry.world.faults import Faults
@@ -31,6 +32,7 @@ from skerry.world.physics import Physics
 ANSWER_S = 3.0
 REPEAT_FOR_S = 30.0
 _REPEAT_GAP_S = 0.25
+_STALE_TRIES = 8  # in a row, after which a 412 counts as a 503
 _GOLDEN_RATIO = (5**0.5 - 1) / 2  # its multiples spread any number of stations evenly over a period
 _LAST_READINGS_S = 1000  # a second, so that the end of a big run is no flood
 
@@ -60,6 +62,8 @@ class Request(Struct, frozen=True):
     arrival: Arrival | None = None  # None for "retire"
     last: bool = False
     eject: NodeId = NOBODY  # for "redirect"
+    stamp: str = NO_STAMP
+    stale_tries: int = 0
 
 
 @dataclass(slots=True)
@@ -85,6 +89,7 @@ class Client:
         self._unsettled = {arrival.task for arrival in load.arrivals}
         self._retire_s: dict[NodeId, float] = {}
         self._retiring: set[NodeId] = set()
+        self._stamps: dict[NodeId, str] = {}
         self._last_readings: int | None = None  # how many are still out
         self._order = itertools.count()
         self._agenda: list[tuple[float, int, Request]] = []
@@ -111,7 +116,7 @@ class Client:
             request = heapq.heappop(self._agenda)[2]
             if request.verb == "retire" and now < self._retire_s.get(request.induct, math.inf):
                 continue
-            requests.append(request)
+            requests.append(replace(request, stamp=self._stamps.get(request.to, NO_STAMP)))
             if (arrival := request.arrival) and arrival.task not in self._tasks:
                 self._tasks[arrival.task] = _Task(now)
                 self._write(events.Submit(arrival.task, arrival.induct, arrival.eject, arrival.cutoff_s))
@@ -179,9 +184,22 @@ class Client:
         self._last_readings = len(arrivals)
 
     def on_answer(
-        self, request: Request, answer: Answer | None, now: float, retry_after: bool = True
+        self,
+        request: Request,
+        answer: Answer | None,
+        now: float,
+        retry_after: bool = True,
+        stamp: str | None = None,
     ) -> None:
         """`retry_after`: whether a 429 came with its header."""
+        if stamp is not None:
+            self._stamps[request.to] = stamp
+        if answer and answer.verdict is Verdict.STALE:
+            if request.stale_tries < _STALE_TRIES:
+                self._plan(now, replace(request, stale_tries=request.stale_tries + 1))
+                return
+            answer = Answer(Verdict.UNAVAILABLE)
+        request = replace(request, stale_tries=0)
         if request.arrival is None:
             if answer is None or answer.verdict is not Verdict.OK:
                 mirrors = self._mirrors[request.induct]

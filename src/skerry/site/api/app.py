@@ -7,6 +7,8 @@ from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
 
 from skerry.hub.access import ApiToken
+from skerry.hub.names import name_of
+from skerry.hub.orders import STAMP_HEADER, STATION_HEADER
 from skerry.hub.ports import Setting
 from skerry.hub.strategy import Strategy
 from skerry.induct import InductRules
@@ -19,6 +21,13 @@ from skerry.site.api.problems import Problem, documented, on_bad_input, on_refus
 from skerry.site.api.station import add_probe_routes, add_station_routes
 from skerry.site.api.tasks import add_task_routes
 from skerry.site.clerk import Clerk
+
+_MEANT_FOR = {
+    "name": STATION_HEADER,
+    "in": "header",
+    "description": "The station that the request is meant for. Any other answers 421.",
+    "schema": {"type": "string", "examples": ["induct-0"]},
+}
 
 
 def build_app(
@@ -39,14 +48,20 @@ def build_app(
         generate_unique_id_function=lambda route: route.name,
         exception_handlers={HTTPException: on_refusal, RequestValidationError: on_bad_input},
     )
-    v1 = APIRouter(prefix="/v1", responses=documented(401, 403, 413, 422, 503))
+    v1 = APIRouter(prefix="/v1", responses=documented(401, 403, 413, 421, 422, 503))
     add_task_routes(v1, clerk, setting)
     add_outcome_routes(v1, clerk, setting.floor)
     add_station_routes(v1, clerk, setting, rules)
     add_fleet_routes(v1, clerk, setting, strategy, rules.queue)
     app.include_router(v1)
     add_probe_routes(app.router, clerk, metrics, OperationsMetrics(clerk, setting, strategy))
-    app.add_middleware(Gate, tokens=tokens, metrics=metrics)
+    app.add_middleware(
+        Gate,
+        tokens=tokens,
+        metrics=metrics,
+        name=name_of(setting.me),
+        stamp=lambda: clerk.station.stamps.latest,
+    )
 
     # Generated now, because later it would stall the station's logic for as long as it takes.
     document = app.openapi()
@@ -58,4 +73,7 @@ def build_app(
             operation["security"] = [] if path in OPEN_PATHS else [{"token": []}]
             if path not in OPEN_PATHS:
                 operation["x-role"] = role_for(method.upper(), path).value
+                operation.setdefault("parameters", []).append(_MEANT_FOR)
+            for answer in operation["responses"].values():
+                answer.setdefault("headers", {})[STAMP_HEADER] = {"schema": {"type": "string"}}
     return app

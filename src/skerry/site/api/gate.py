@@ -1,16 +1,18 @@
-"""What every request passes before a route sees it: the token and its role, the size limit, and the count.
+"""What every request passes before a route sees it: the token and its role, the station that it is
+meant for, the size limit, and the count. Every answer gets the station's stamp here.
 
 The token is checked before the body is read, so a stranger can't make the station parse anything.
 """
 
 import logging
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from skerry.hub.access import ApiToken, Role, token_hash
+from skerry.hub.orders import STAMP_HEADER, STATION_HEADER
 from skerry.site.api.metrics import Metrics
 from skerry.site.api.problems import problem
 
@@ -23,6 +25,7 @@ WARM_UP = "skerry.warm_up"
 """Marks the scope of a request that the server makes to itself. No client can set it."""
 
 _METHODS = frozenset({"GET", "POST", "PUT", "PATCH", "DELETE"})  # bounds the metrics' labels
+_STAMP, _STATION = STAMP_HEADER.lower().encode(), STATION_HEADER.lower().encode()
 
 
 def role_for(method: str, path: str) -> Role:
@@ -36,10 +39,19 @@ def role_for(method: str, path: str) -> Role:
 
 
 class Gate:
-    def __init__(self, app: ASGIApp, tokens: Mapping[str, ApiToken], metrics: Metrics) -> None:
+    def __init__(
+        self,
+        app: ASGIApp,
+        tokens: Mapping[str, ApiToken],
+        metrics: Metrics,
+        name: str,
+        stamp: Callable[[], str],
+    ) -> None:
         self._app = app
         self._tokens = {token.sha256: (name, token.role) for name, token in tokens.items()}
         self._metrics = metrics
+        self._name = name
+        self._stamp = stamp
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         began = time.monotonic()
@@ -51,6 +63,7 @@ class Gate:
                 answered = True
                 method = scope["method"] if scope["method"] in _METHODS else "other"
                 self._metrics.answered(method, message["status"], time.monotonic() - began)
+                message["headers"] = [*message.get("headers", ()), (_STAMP, self._stamp().encode())]
             await send(message)
 
         try:
@@ -76,7 +89,11 @@ class Gate:
 
     async def _admit(self, scope: Scope, receive: Receive, send: Send) -> None:
         headers = dict(scope["headers"])
-        if refusal := self._refusal(scope, headers.get(b"authorization", b"")):
+        refusal = self._refusal(scope, headers.get(b"authorization", b""))
+        meant = headers.get(_STATION, b"").decode(errors="replace")
+        if not refusal and meant not in ("", self._name):
+            refusal = problem(421, f"this address belongs to {self._name}, not to {meant}")
+        if refusal:
             await refusal(scope, receive, send)
             return
 

@@ -16,6 +16,7 @@ from skerry.site.api.bodies import Done, DrainableName, InductName, Ledger, Stat
 from skerry.site.api.metrics import MEDIA_TYPE, Metrics
 from skerry.site.api.operations_metrics import OperationsMetrics
 from skerry.site.api.problems import documented, require
+from skerry.site.api.tasks import Stamp
 from skerry.site.clerk import Clerk
 
 
@@ -25,13 +26,13 @@ def add_station_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules:
         require(answer.verdict, answer.detail)
         return Done(detail=answer.detail or what)
 
-    async def set_drained(name: str, on: bool) -> Answer:
+    async def set_drained(name: str, on: bool, stamp: str | None) -> Answer:
         node = id_of(name)
         if kind_of(node) is Kind.ROBOT:
-            return await clerk.ask(partial(clerk.station.drain_robot, node, on))
+            return await clerk.ask(partial(clerk.station.drain_robot, node, on, stamp=stamp))
         if node != setting.me:
             return Answer(Verdict.INVALID, detail=f"this is {name_of(setting.me)}: ask {name} itself")
-        return await clerk.ask(partial(clerk.station.drain, on))
+        return await clerk.ask(partial(clerk.station.drain, on, stamp=stamp))
 
     @router.get("/station")
     async def read_station() -> Station:
@@ -51,25 +52,27 @@ def add_station_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules:
         time = datetime.fromtimestamp(setting.wall(), UTC)
         return Station(name=name_of(setting.me), time=time, queue=rules.queue, **fields)
 
-    @router.post("/station/accept-loss")
-    async def accept_loss() -> Done:
+    @router.post("/station/accept-loss", responses=documented(412))
+    async def accept_loss(stamp: Stamp = None) -> Done:
         """After too many disks were lost: take tasks again, though some may be missing."""
-        return done(await clerk.ask(clerk.station.accept_loss), "the loss is accepted")
+        return done(await clerk.ask(partial(clerk.station.accept_loss, stamp=stamp)), "the loss is accepted")
 
-    @router.put("/nodes/{name}/drain")
-    async def drain_node(name: DrainableName) -> Done:
+    @router.put("/nodes/{name}/drain", responses=documented(412))
+    async def drain_node(name: DrainableName, stamp: Stamp = None) -> Done:
         """Takes this station, or any robot, out of service. It finishes what it has and takes no more."""
-        return done(await set_drained(name, True), f"{name} is drained")
+        return done(await set_drained(name, True, stamp), f"{name} is drained")
 
-    @router.delete("/nodes/{name}/drain")
-    async def put_node_back(name: DrainableName) -> Done:
+    @router.delete("/nodes/{name}/drain", responses=documented(412))
+    async def put_node_back(name: DrainableName, stamp: Stamp = None) -> Done:
         """Puts a drained robot or station back in service."""
-        return done(await set_drained(name, False), f"{name} is back in service")
+        return done(await set_drained(name, False, stamp), f"{name} is back in service")
 
-    @router.post("/nodes/{name}/retire", responses=documented(409))
-    async def retire_station(name: InductName) -> Done:
+    @router.post("/nodes/{name}/retire", responses=documented(409, 412))
+    async def retire_station(name: InductName, stamp: Stamp = None) -> Done:
         """Of another station, that will never return. Its tasks get their outcomes. 409: it's alive."""
-        return done(await clerk.ask(partial(clerk.station.retire, id_of(name))), f"{name} is retired")
+        return done(
+            await clerk.ask(partial(clerk.station.retire, id_of(name), stamp=stamp)), f"{name} is retired"
+        )
 
 
 def add_probe_routes(

@@ -9,11 +9,11 @@ from functools import partial
 from typing import Annotated, Any
 from urllib.parse import quote
 
-from fastapi import APIRouter, Depends, Query, Request, Response
+from fastapi import APIRouter, Depends, Header, Query, Request, Response
 
 from skerry import induct as logic
 from skerry.hub.names import NodeId, id_of, name_of
-from skerry.hub.orders import Answer, State, Verdict
+from skerry.hub.orders import STAMP_HEADER, Answer, State, Verdict
 from skerry.hub.ports import Setting
 from skerry.hub.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
 from skerry.induct.answers import PAGE_MAX
@@ -34,6 +34,14 @@ from skerry.site.clerk import Clerk
 
 Whose = Annotated[InductName | None, Query(description="Ask about a station that this one mirrors.")]
 Attempt = Annotated[int, Query(ge=0, le=ATTEMPT_MAX, description="Which use of the barcode. 0: the newest.")]
+Stamp = Annotated[
+    str | None,
+    Header(
+        alias=STAMP_HEADER,
+        description="The last stamp that this station gave the client, or `none`. With it, a late copy of the"
+        " request changes nothing. Without it, the request is taken as new whenever it arrives.",
+    ),
+]
 
 
 def node_or_none(name: str | None) -> NodeId | None:
@@ -64,11 +72,11 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting) -> None:
         dependencies=accepting(),
         status_code=201,
         response_description="Saved.",
-        responses={200: {"model": Task, "description": "Saved earlier."}, **documented(409, 429)},
+        responses={200: {"model": Task, "description": "Saved earlier."}, **documented(409, 412, 429)},
     )
-    async def submit_task(task: NewTask, response: Response) -> Task:
+    async def submit_task(task: NewTask, response: Response, stamp: Stamp = None) -> Task:
         """Saves a task. It is safe to repeat the request, and after a 503 or no answer you must."""
-        answer = await clerk.ask(partial(clerk.station.submit, task.order()))
+        answer = await clerk.ask(partial(clerk.station.submit, task.order(), stamp=stamp))
         response.status_code = int(answer.verdict)
         which = f"?attempt={task.attempt}" if task.attempt > 1 else ""
         response.headers["Location"] = f"/v1/tasks/{quote(task.id, safe='')}{which}"
@@ -117,23 +125,33 @@ def add_task_routes(router: APIRouter, clerk: Clerk, setting: Setting) -> None:
         earlier = [Task.of(status, setting.floor) for status in answer.earlier]
         return TaskAndEarlier(**dict(task_in(answer)), earlier=earlier)
 
-    @router.patch("/tasks/{id:path}", responses=documented(404, 409), dependencies=accepting("attempt"))
-    async def prioritise_task(id: TaskId, change: NewPriority, attempt: Attempt = NEWEST) -> Task:
+    @router.patch("/tasks/{id:path}", responses=documented(404, 409, 412), dependencies=accepting("attempt"))
+    async def prioritise_task(
+        id: TaskId, change: NewPriority, attempt: Attempt = NEWEST, stamp: Stamp = None
+    ) -> Task:
         """Changes the priority of a parcel that is still on the belt."""
         return task_in(
-            await clerk.ask(partial(clerk.station.prioritise, id, change.priority, attempt=attempt))
+            await clerk.ask(
+                partial(clerk.station.prioritise, id, change.priority, attempt=attempt, stamp=stamp)
+            )
         )
 
-    @router.post("/tasks/{id:path}/cancel", responses=documented(404, 409), dependencies=accepting("attempt"))
-    async def cancel_task(id: TaskId, attempt: Attempt = NEWEST) -> Task:
+    @router.post(
+        "/tasks/{id:path}/cancel", responses=documented(404, 409, 412), dependencies=accepting("attempt")
+    )
+    async def cancel_task(id: TaskId, attempt: Attempt = NEWEST, stamp: Stamp = None) -> Task:
         """200: no robot will ever get this parcel. 409: too late."""
-        return task_in(await clerk.ask(partial(clerk.station.cancel, id, attempt=attempt)))
+        return task_in(await clerk.ask(partial(clerk.station.cancel, id, attempt=attempt, stamp=stamp)))
 
     @router.post(
-        "/tasks/{id:path}/redirect", responses=documented(404, 409), dependencies=accepting("attempt")
+        "/tasks/{id:path}/redirect", responses=documented(404, 409, 412), dependencies=accepting("attempt")
     )
-    async def redirect_task(id: TaskId, change: NewRoute, attempt: Attempt = NEWEST) -> Task:
+    async def redirect_task(
+        id: TaskId, change: NewRoute, attempt: Attempt = NEWEST, stamp: Stamp = None
+    ) -> Task:
         """Sends a parcel that is still on the belt to another eject station. 409: too late."""
         return task_in(
-            await clerk.ask(partial(clerk.station.redirect, id, id_of(change.eject), attempt=attempt))
+            await clerk.ask(
+                partial(clerk.station.redirect, id, id_of(change.eject), attempt=attempt, stamp=stamp)
+            )
         )

@@ -1,0 +1,68 @@
+"""Stamps, by which a station tells a late copy of a request from a new request.
+
+The network can deliver a request minutes after its client gave it up. So every answer carries a *stamp*: the
+station's incarnation, and how many requests it has dealt with. A client sends the last stamp that it saw with
+each write. The write is *stale* if, since that stamp, the station has acted on or answered another write
+about the same *subject*, which is a barcode or a node. It is also stale if the station can't tell, because
+the stamp is from another incarnation or is older than its memory.
+
+A stale write changes nothing, and gets 412. If its client is still there, it repeats the write with the stamp
+of that answer. Nobody repeats a late copy. No clock and no disk is involved.
+"""
+
+from skerry.hub.names import NodeId
+from skerry.hub.orders import Answer, Verdict
+from skerry.hub.ports import Recorder
+from skerry.induct.answers import Reply
+
+SUBJECTS_MAX = 4096
+
+Subject = str | NodeId
+
+
+class Stamps:
+    def __init__(self, incarnation: int, recorder: Recorder) -> None:
+        self._prefix = f"{incarnation:x}-"
+        self._recorder = recorder
+        self._count = 0
+        self._noted_at: dict[Subject, int] = {}  # the count at each subject's last note, oldest first
+        self._forgotten_at = 0  # the same, of the last subject that there was no room for
+
+    def __len__(self) -> int:
+        return len(self._noted_at)
+
+    @property
+    def latest(self) -> str:
+        return f"{self._prefix}{self._count}"
+
+    def note(self, subject: Subject) -> None:
+        """Makes every stamp so far stale for this subject."""
+        self._count += 1
+        self._noted_at.pop(subject, None)
+        self._noted_at[subject] = self._count
+        if len(self._noted_at) > SUBJECTS_MAX:
+            self._forgotten_at = self._noted_at.pop(next(iter(self._noted_at)))
+
+    def admit(self, subject: Subject, stamp: str | None) -> bool:
+        """Whether a write may act now. If so, it is noted. One with no stamp is taken as new."""
+        if stamp is not None and self._count_in(stamp) < self._noted_at.get(subject, self._forgotten_at):
+            self._recorder.count("write_stale")
+            return False
+        self.note(subject)
+        return True
+
+    def noting(self, subject: Subject, reply: Reply) -> Reply:
+        """An answer that changed nothing, such as a 429, can be contradicted too. "Repeat it" can't."""
+
+        def note_and_reply(answer: Answer) -> None:
+            if answer.verdict not in (Verdict.STALE, Verdict.UNAVAILABLE):
+                self.note(subject)
+            reply(answer)
+
+        return note_and_reply
+
+    def _count_in(self, stamp: str) -> int:
+        """-1 for a stamp that this incarnation has not given out."""
+        digits = stamp.removeprefix(self._prefix)
+        is_ours = digits != stamp and digits.isdecimal() and len(digits) <= len(str(self._count))
+        return int(digits) if is_ours and int(digits) <= self._count else -1

@@ -1,0 +1,108 @@
+"""A request that arrives after its client gave it up never undoes an answer that the client has had since."""
+
+import pytest
+
+from skerry.hub.orders import NO_STAMP, Order, Verdict
+from skerry.induct import stamps
+from tests.induct.fittings import DiskFate
+from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, Hall
+
+P = Order("p", EJECT)
+
+
+def stamp(hall: Hall, station: int = HOME) -> str:
+    return hall.nodes[station].stamps.latest
+
+
+@pytest.mark.parametrize("inducts", [1, 3])
+@pytest.mark.parametrize("disk", [None, "kept", "old", "empty"])
+def test_a_429_stays_true_and_the_parcel_may_be_submitted_anew(inducts: int, disk: DiskFate | None) -> None:
+    hall = Hall(inducts, robots=0, queue=1)
+    hall.back_up()
+    hall.restart(HOME)  # so that an old disk makes a lone station use this epoch again
+    sent_with = stamp(hall)
+    hall.submit("q")
+    assert hall.ask(HOME, "submit", P, stamp=sent_with).verdict is Verdict.FULL
+    hall.ask(HOME, "cancel", "q")
+    if disk:
+        hall.restart(HOME, disk)
+    hall.run(300)
+    assert hall.ask(HOME, "submit", P, stamp=sent_with).verdict is Verdict.STALE
+    assert not hall.fittings[HOME].belt
+    assert hall.ask(HOME, "submit", P, stamp=stamp(hall)).verdict is Verdict.SAVED
+
+
+@pytest.mark.parametrize(("stamped", "verdict"), [(True, Verdict.STALE), (False, Verdict.UNAVAILABLE)])
+def test_a_copy_that_still_waits_in_the_station_when_its_repeat_is_refused_is_late(
+    stamped: bool, verdict: Verdict
+) -> None:
+    hall = Hall(robots=0, queue=1)
+    hall.submit("q")
+    more = {"stamp": stamp(hall)} if stamped else {}
+    hall.parted |= {frozenset((HOME, FIRST)), frozenset((HOME, SECOND))}
+    waiting = hall.send(HOME, "submit", P, **more)  # its question to the mirrors is lost
+    hall.run(0.01)
+    hall.parted.clear()
+    assert (hall.ask(HOME, "submit", P, **more).verdict, waiting) == (Verdict.FULL, [])
+    hall.ask(HOME, "cancel", "q")
+    hall.run(3)
+    assert ([answer.verdict for answer in waiting], hall.fittings[HOME].belt) == ([verdict], {})
+
+
+def test_a_later_redirect_or_priority_stands_even_if_it_changed_nothing() -> None:
+    hall = Hall(robots=0)
+    hall.submit("p")
+    for verb, late, later in (("redirect", OTHER_EJECT, EJECT), ("prioritise", 9, 0)):
+        sent_with = stamp(hall)
+        assert hall.ask(HOME, verb, "p", later, stamp=sent_with).verdict is Verdict.OK
+        assert hall.ask(HOME, verb, "p", late, stamp=sent_with).verdict is Verdict.STALE
+    assert hall.status("p").order == P
+
+
+def test_a_cancel_ends_no_later_attempt_and_a_submission_undoes_no_cancel() -> None:
+    hall = Hall(robots=0)
+    sent_with = stamp(hall)
+    assert hall.ask(HOME, "cancel", "p").verdict is Verdict.NOT_FOUND
+    assert hall.ask(HOME, "submit", P, stamp=sent_with).verdict is Verdict.STALE
+    hall.submit("p")
+    sent_with = stamp(hall)
+    hall.submit("p", attempt=2)
+    assert hall.ask(HOME, "cancel", "p", stamp=sent_with).verdict is Verdict.STALE
+    assert hall.outcome("p") == "waiting"
+
+
+def test_a_node_that_was_put_back_stays_in_service_whichever_station_was_asked() -> None:
+    hall = Hall()
+    sent_with = stamp(hall)
+    hall.ask(HOME, "drain", False)
+    hall.ask(FIRST, "drain_robot", 0, False)
+    hall.run(1)
+    assert hall.ask(HOME, "drain", True, stamp=sent_with).verdict is Verdict.STALE
+    assert hall.ask(HOME, "drain_robot", 0, True, stamp=sent_with).verdict is Verdict.STALE
+    assert (hall.get(HOME, "health").drained, hall.nodes[HOME].drained_robots()) == (False, [])
+
+
+def test_a_retirement_that_was_refused_and_a_loss_that_was_accepted_are_not_done_later() -> None:
+    hall = Hall()
+    sent_with = stamp(hall)
+    assert hall.ask(HOME, "retire", FIRST, stamp=sent_with).verdict is Verdict.CONFLICT
+    assert hall.ask(HOME, "accept_loss", stamp=sent_with).verdict is Verdict.OK
+    hall.crash(FIRST)
+    hall.run(60)
+    assert hall.ask(HOME, "retire", FIRST, stamp=sent_with).verdict is Verdict.STALE
+    assert hall.ask(HOME, "accept_loss", stamp=sent_with).verdict is Verdict.STALE
+
+
+def test_one_stamp_serves_other_barcodes_until_the_memory_is_overrun(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(stamps, "SUBJECTS_MAX", 3)
+    hall = Hall(robots=0)
+    first = stamp(hall)
+    verdicts = [hall.ask(HOME, "submit", Order(task, EJECT), stamp=first).verdict for task in "abcde"]
+    assert (verdicts, len(hall.nodes[HOME].stamps)) == ([201] * 4 + [412], 3)
+
+
+def test_a_stamp_that_the_station_never_gave_out_is_stale() -> None:
+    hall = Hall(robots=0)
+    prefix = stamp(hall).removesuffix("0")
+    for forged in (NO_STAMP, "", "0", stamp(hall, FIRST), prefix, prefix + "1", prefix + "9" * 5000):
+        assert hall.ask(HOME, "submit", P, stamp=forged).verdict is Verdict.STALE
