@@ -59,11 +59,20 @@ def test_a_later_redirect_or_priority_stands_even_if_it_changed_nothing() -> Non
     assert hall.status("p").order == P
 
 
-def test_a_cancel_ends_no_later_attempt_and_a_submission_undoes_no_cancel() -> None:
+def test_a_404_stays_true_but_polling_a_task_makes_no_write_stale() -> None:
     hall = Hall(robots=0)
+    for question in (("cancel", "p"), ("read", HOME, "p")):
+        sent_with = stamp(hall)
+        assert hall.ask(HOME, *question).verdict is Verdict.NOT_FOUND
+        assert hall.ask(HOME, "submit", P, stamp=sent_with).verdict is Verdict.STALE
+    hall.submit("p")
     sent_with = stamp(hall)
-    assert hall.ask(HOME, "cancel", "p").verdict is Verdict.NOT_FOUND
-    assert hall.ask(HOME, "submit", P, stamp=sent_with).verdict is Verdict.STALE
+    hall.status("p")
+    assert hall.ask(HOME, "cancel", "p", stamp=sent_with).verdict is Verdict.OK
+
+
+def test_a_cancel_ends_no_later_attempt() -> None:
+    hall = Hall(robots=0)
     hall.submit("p")
     sent_with = stamp(hall)
     hall.submit("p", attempt=2)

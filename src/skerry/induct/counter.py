@@ -140,7 +140,14 @@ class Counter:
             reply(Answer(Verdict.NOT_FOUND, detail="no task can have this id"))
         elif held is self._own:
             reading = Reading(held, TaskId(barcode, attempt, induct), now)
-            self._ask_about(barcode, attempt, now, reply, lambda intake, task, now: reading.attempt(now))
+
+            def tell(answer: Answer) -> None:
+                # If every read were noted, a client that polls a task could keep others from changing it.
+                if answer.verdict is Verdict.NOT_FOUND:
+                    self.stamps.note(barcode)
+                reply(answer)
+
+            self._ask_about(barcode, attempt, now, tell, lambda intake, task, now: reading.attempt(now))
         else:
             self._ask(now, reply, Reading(held, TaskId(barcode, attempt, induct), now).attempt, held=held)
 

@@ -3,8 +3,8 @@
 The network can deliver a request minutes after its client gave it up. So every answer carries a *stamp*: the
 station's incarnation, and how many requests it has dealt with. A client sends the last stamp that it saw with
 each write. The write is *stale* if, since that stamp, the station has acted on or answered another write
-about the same *subject*, which is a barcode or a node. It is also stale if the station can't tell, because
-the stamp is from another incarnation or is older than its memory.
+about the same *subject*, which is a barcode or a node, or has said that it has no such task. It is also stale
+if the station can't tell, because the stamp is from another incarnation or is older than its memory.
 
 A stale write changes nothing, and gets 412. If its client is still there, it repeats the write with the stamp
 of that answer. Nobody repeats a late copy. No clock and no disk is involved.
