@@ -58,6 +58,7 @@ class Fleet:
         self.retired: set[str] = set()
         self._control = endpoints.control
         self._origin_s = 0.0
+        self._stamps: dict[str, str] = {}
 
     def now(self) -> float:
         return time.monotonic() - self._origin_s
@@ -92,16 +93,27 @@ class Fleet:
     async def ask(
         self, purpose: Purpose, task: str, station: str, path: str, body: Mapping[str, object] | None = None
     ) -> Exchange:
+        """A write that gets 412 has changed nothing. It is sent again, with the stamp of that answer."""
+        while (exchange := await self._try(purpose, task, station, path, body)).code == 412:
+            pass
+        self.record.exchanges.append(exchange)
+        return exchange
+
+    async def _try(
+        self, purpose: Purpose, task: str, station: str, path: str, body: Mapping[str, object] | None
+    ) -> Exchange:
         sent_s = self.now()
+        meant = {"Skerry-Station": station, "Skerry-Stamp": self._stamps.get(station, "none")}
         try:
             async with self.session.request(
                 "GET" if purpose == "read" else "POST",
                 URL(self.urls[station] + path, encoded=True),
                 json=body,
-                headers={} if purpose == "no_token" else self.headers,
+                headers={} if purpose == "no_token" else self.headers | meant,
                 timeout=aiohttp.ClientTimeout(ANSWER_S),
             ) as response:
                 text = await response.text()
+                self._stamps[station] = response.headers.get("Skerry-Stamp", "none")
         except (aiohttp.ClientError, TimeoutError) as error:
             exchange = Exchange(purpose, task, station, sent_s, self.now(), 0, detail=type(error).__name__)
         else:
@@ -118,7 +130,6 @@ class Fleet:
                 response.content_type == "application/problem+json",
                 "" if response.ok else text[-120:],
             )
-        self.record.exchanges.append(exchange)
         return exchange
 
     async def take_pulse(self) -> None:

@@ -92,6 +92,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [72](72-silent-eject-stations.md) Eject stations that are dead, keep restarting, or forget.
 - [73](73-keys.md) A key for each node, and tokens with roles.
 - [74](74-twenty-thousand-seeds.md) Twenty thousand fuzz seeds after the rewrite, and what they found.
+- [75](75-late-requests.md) Requests that arrive after their client gave them up.
 
 **The audit**
 - [90](90-audit.md) The promises, checked from outside.

@@ -110,7 +110,7 @@ def test_the_fuzzer_catches(plant):
     pytest.fail(f"not caught in {MOST_SEEDS} seeds")
 
 
-LATE_COPIES = {"picked up": 0, "wrong eject": 0, "unasked cancel": 0, "priority undone": 0}
+LATE_COPIES = {"picked up": 0, "wrong eject": 2, "unasked cancel": 3, "priority undone": 10}
 
 
 @pytest.mark.parametrize("clause", LATE_COPIES)

@@ -44,3 +44,12 @@ def test_an_outside_client_may_cancel_and_redirect_unseen() -> None:
     )
     story.add(Submit("b", INDUCT, EJECT, outside=True, t=1), Ack("b", t=1), Outcome("b", "cancelled", t=5))
     assert not story.broken()
+
+
+@pytest.mark.parametrize(("later_s", "broken"), [(2.5, False), (3.5, True)])
+def test_a_redirect_that_was_given_up_counts_only_until_a_later_one_is_acknowledged(
+    later_s: float, broken: bool
+) -> None:
+    story = Story().picked_up().add(Redirect("a", EJECT + 1, t=2), Redirected("a", EJECT + 1, 0, t=3))
+    story.add(Redirect("a", EJECT, t=later_s), Redirected("a", EJECT, 200, t=4))
+    assert ((1, "wrong eject") in story.add(Drop("a", 0, EJECT + 1, t=20)).broken()) == broken

@@ -71,6 +71,17 @@ def test_reading_together_reads_as_often_and_wakes_a_station_once_for_all_its_ta
     assert len({round(mine[-1], 3) for mine in times.values()}) == len(cast.inducts)
 
 
+def test_a_412_is_repeated_at_once_with_its_stamp_and_is_never_the_final_answer():
+    run = Run()
+    (first,) = run.client.due(10)
+    run.client.on_answer(first, Answer(Verdict.STALE), 10, stamp="fresh")
+    (second,) = run.client.due(10)
+    assert (first.stamp, second.stamp) == ("none", "fresh")
+    run.client.on_answer(second, Answer(Verdict.STALE), 10)
+    run.until(41, lambda request: Answer(Verdict.STALE))
+    assert [event.status for event in run.told(events.Refuse)] == [503]
+
+
 def test_a_429_is_final():
     run = Run()
     run.until(1000, lambda request: Answer(Verdict.FULL))

@@ -1,0 +1,103 @@
+"""The client, the command line and the console say what their requests were meant for."""
+
+import json
+
+import httpx
+import pytest
+from click.testing import CliRunner
+
+from skerry.cli import skerry as command_line
+from skerry.client import Client, Full, Unknown
+from tests.console.test_site_server import start_console
+from tests.site.bench import bench, eventually, skerry
+
+
+@pytest.fixture
+def writes(monkeypatch):
+    """Every write that this process sends, so that a test can deliver it again."""
+    sent, send = [], httpx.Client.send
+
+    def record(self, request, **more):
+        if request.method != "GET":
+            sent.append(request)
+        return send(self, request, **more)
+
+    monkeypatch.setattr(httpx.Client, "send", record)
+    return sent
+
+
+def test_copies_of_all_earlier_writes_change_nothing_before_or_after_a_restart(tmp_path, writes):
+    with bench(tmp_path, inducts=1, ejects=2) as site, Client(site.folder, patience_s=90) as hub:
+        with site.editing("site") as config:
+            config["induct"]["queue"] = 2
+        site.start("induct-0", "eject-0", "eject-1")
+        site.await_ready()
+
+        def command(*words):
+            done = CliRunner().invoke(command_line, [*words, "--site", str(site.folder), "--patience", "90"])
+            assert done.exit_code == 0, done.output
+
+        command("submit", "a", "--induct", "induct-0", "--eject", "eject-0")
+        hub.submit("b", "induct-0", "eject-0")
+        with pytest.raises(Full):
+            hub.submit("refused", "induct-0", "eject-0")
+        hub.cancel("b", "induct-0")
+        hub.cancel("a", "induct-0")
+        hub.submit("a", "induct-0", "eject-0", attempt=2)
+        command("redirect", "a", "eject-1")
+        hub.prioritise("a", "induct-0", 9)
+        command("drain", "induct-0")
+        hub.drain("robot-0")
+        late = list(writes)
+        hub.redirect("a", "induct-0", "eject-0")
+        hub.prioritise("a", "induct-0", 1)
+        hub.drain("induct-0", on=False)
+        hub.drain("robot-0", on=False)
+
+        def state():
+            status = hub.status()
+            return list(hub.tasks("induct-0")), status.stations[0].drained, status.robots[0].drained
+
+        before = state()
+        for _ in range(2):
+            assert 412 in [site.http.send(request).status_code for request in late]
+            assert state() == before
+            site.kill("induct-0")
+            site.start("induct-0")
+            site.await_ready()
+
+        hub.task("a", "induct-0")  # any answer brings the new incarnation's stamp
+        writes.clear()
+        assert hub.submit("refused", "induct-0", "eject-0").state == "waiting"
+        assert len(writes) == 1
+
+
+def test_a_removed_station_s_tasks_are_read_and_its_address_serves_nobody_in_its_name(tmp_path):
+    with bench(tmp_path, inducts=3) as site:
+        site.start("induct-0", "induct-1", "induct-2", "robot-0")  # the robot will have nowhere to unload
+        site.await_ready()
+        site.submit("P", at="induct-2")
+        site.await_state("P", "picked_up", at="induct-2")
+        eventually(lambda: site.ask("GET", "/v1/tasks/P").json().get("state") == "picked_up")
+        site.kill("induct-2")
+        for step in (("remove", "induct-2"), ("apply", "--yes", "--patience", 60)):
+            done = skerry("plan", *step, "--site", site.folder)
+            assert done.returncode == 0, done.stdout + done.stderr
+        site.await_ready()
+
+        hub = Client(site.folder, patience_s=90)
+        assert "induct-2" not in hub.inducts
+        assert [(task.induct, task.state) for task in hub.find("P").tasks] == [("induct-2", "picked_up")]
+        told = skerry("status", "P", "--patience", 90, "--site", site.folder)
+        assert "P (induct-2 to eject-0): picked_up" in told.stdout
+        console = start_console(site)
+        (parcel,) = eventually(lambda: console.get("parcels", params={"search": "P"}).json().get("found"))
+        assert (parcel["induct"], parcel["state"]) == ("induct-2", "picked_up")
+        site.start("eject-0")
+        assert next(hub.outcomes()).task.id == "P"
+
+        old = tmp_path / "old.json"
+        old.write_text(json.dumps({"inducts": {"induct-2": site.urls["induct-0"]}, "token": site.token}))
+        with pytest.raises(Unknown, match="belongs to induct-0, not to induct-2"):
+            Client(old, patience_s=0).submit("W", "induct-2", "eject-0")
+        assert hub.find("W").tasks == []
