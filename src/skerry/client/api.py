@@ -66,10 +66,11 @@ class Client(Transport):
         def read(induct: str) -> Reply:
             return self.patiently(lambda: self.ask_ledger(induct, task_path(barcode), among))
 
-        if inducts is None:
-            inducts = list(dict.fromkeys([*self.inducts, *self.held_ledgers(among)]))
+        replies = self.each(read, inducts)
+        if inducts is None:  # only now, since those reads have waited for stations that were starting
+            replies |= self.each(read, [name for name in self.held_ledgers(among) if name not in replies])
         found = Found([], [])
-        for induct, reply in self.each(read, inducts).items():
+        for induct, reply in replies.items():
             if reply.unknown:
                 found.unanswered.append(induct)
             elif reply.status != HTTPStatus.NOT_FOUND:
