@@ -107,7 +107,7 @@ def test_one_stamp_serves_other_barcodes_until_the_memory_is_overrun(monkeypatch
     hall = Hall(robots=0)
     first = stamp(hall)
     verdicts = [hall.ask(HOME, "submit", Order(task, EJECT), stamp=first).verdict for task in "abcde"]
-    assert (verdicts, len(hall.nodes[HOME].stamps)) == ([201] * 4 + [412], 3)
+    assert verdicts == [201] * 4 + [412]
 
 
 def test_a_stamp_that_the_station_never_gave_out_is_stale() -> None:

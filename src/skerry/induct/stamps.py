@@ -28,9 +28,6 @@ class Stamps:
         self._noted_at: dict[Subject, int] = {}  # the count at each subject's last note, oldest first
         self._forgotten_at = 0  # the same, of the last subject that there was no room for
 
-    def __len__(self) -> int:
-        return len(self._noted_at)
-
     @property
     def latest(self) -> str:
         return f"{self._prefix}{self._count}"

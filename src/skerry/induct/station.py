@@ -164,7 +164,6 @@ class Induct(Counter):
             "parcels": len(self._bay.parcels),
             "robots": len(self._bay.robots),
             "waits": len(self._waits),
-            "stamped_subjects": len(self.stamps),
             "notices": len(self._board),
             "dock_peers": len(self._dock),
             "wire_peers": len(self._wire),
