@@ -35,7 +35,9 @@ become stricter: it had allowed the chute of any unanswered redirect, even after
 29 of seeds 0 to 99 fail: 10 pick up a refused task, 9 use the wrong chute, 15 cancel a later attempt, 10 undo a priority, and 5 carry a task twice,
 because a late submission came after the task had been pruned. Nobody had reported that last one.
 
-CAMPAIGN
+`skerry fuzz --first 9200000 --seeds 3000` passed 2,998. Late copies reached a station and were answered 18,377 times: 9,739 submissions, 4,017 cancels,
+3,815 redirects and 806 priorities. 3,346 of them got 412, and would otherwise have changed something. 3,394 came over a minute late, and 5,936 after a restart.
+The two failures (9200228 and 9200236) are needless 503s from a newly added station that waits to found its ledger. They involve no stamp.
 
 ## A 429 from a station that was not full
 Seed 7200987 had another cause. A station was cut from the wire and retired, and its mirrors ended its tasks. When clients could reach it again, it had not
