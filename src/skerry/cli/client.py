@@ -9,7 +9,6 @@ import json
 import os
 import sys
 from collections.abc import Callable
-from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 
@@ -128,15 +127,12 @@ def drain(client: Client, node: str, undo: bool) -> Reply:
 
 @_client_command
 @click.argument("station")
-def retire(client: Client, station: str) -> Reply:
+@click.option(
+    "--accept-loss",
+    is_flag=True,
+    help="State that it is off for good, though too few replicas of a ledger answer without it. Tasks that "
+    "only such stations hold are lost.",
+)
+def retire(client: Client, station: str, accept_loss: bool) -> Reply:
     """Give the tasks of an induct station that will never return their outcomes. There is no undo."""
-    others = [name for name in client.inducts if name != station]
-    if kind_of(id_of(station)) is not Kind.INDUCT or not others:
-        raise BadInput(f"{station}: expected an induct station of a site that has another")
-    # The others know only that it is silent on the wire. Retiring one that runs could split its ledger.
-    own_word = client.ask(station, "GET", "/v1/station") if station in client.inducts else None
-    if own_word and own_word.ok and own_word.body["name"] == station and own_word.body["phase"] != "retired":
-        raise Refused(
-            HTTPStatus.CONFLICT, f"{station} is alive, for its API answers: drain it, or switch it off"
-        )
-    return client.insist_at_any(others, "POST", f"/v1/nodes/{station}/retire")
+    return client.ask_to_retire(station, accept_loss=accept_loss)

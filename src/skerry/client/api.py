@@ -14,7 +14,7 @@ from msgspec import Struct
 from skerry.client.outcomes import Outcome, hub_outcomes
 from skerry.client.records import FloorPlan, Task
 from skerry.client.survey import HubStatus, Survey
-from skerry.client.transport import Reply, Transport
+from skerry.client.transport import Refused, Reply, Transport
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, id_of, kind_of
 from skerry.hub.task_id import NEWEST
@@ -101,6 +101,28 @@ class Client(Transport):
             raise BadInput(f"{node}: expected a robot or an induct station")
         stations = self.inducts if kind is Kind.ROBOT else [node]
         self.insist_at_any(stations, "PUT" if on else "DELETE", f"/v1/nodes/{node}/drain").as_type(object)
+
+    def retire(self, induct: str, *, accept_loss: bool = False) -> None:
+        """Gives the tasks of an induct station that will never return their outcomes. There is no undo.
+
+        The stations refuse if too few replicas of a ledger answer without it. `accept_loss` overrules that:
+        it states that the station is off for good, and accepts the loss of what only it holds.
+        """
+        self.ask_to_retire(induct, accept_loss=accept_loss).as_type(object)
+
+    def ask_to_retire(self, induct: str, *, accept_loss: bool = False) -> Reply:
+        """As `retire`, but it returns the stations' reply."""
+        others = [name for name in self.inducts if name != induct]
+        if kind_of(id_of(induct)) is not Kind.INDUCT or not others:
+            raise BadInput(f"{induct}: expected an induct station of a site that has another")
+        # The others know only that it is silent on the wire. One that runs would go on handing out parcels.
+        own = self.ask(induct, "GET", "/v1/station") if induct in self.inducts else None
+        if own and own.ok and own.body["name"] == induct and own.body["phase"] != "retired":
+            raise Refused(
+                HTTPStatus.CONFLICT, f"{induct} is alive, for its API answers: drain it, or switch it off"
+            )
+        query = "?accept_loss=true" if accept_loss else ""
+        return self.insist_at_any(others, "POST", f"/v1/nodes/{induct}/retire{query}")
 
     def floor(self) -> FloorPlan:
         return self.insist_at_any(self.inducts, "GET", "/v1/floor").as_type(FloorPlan)

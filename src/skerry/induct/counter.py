@@ -14,6 +14,7 @@ from skerry.hub.orders import Answer, Order, TaskStatus, Verdict
 from skerry.hub.ports import Setting
 from skerry.hub.task_id import NEWEST, TaskId, is_barcode
 from skerry.induct.answers import PAGE_MAX, Health, Outcome, Outcomes, Page, Query, Reply
+from skerry.induct.census import LedgerCensus
 from skerry.induct.fence import Fence
 from skerry.induct.health import RETIRED, Condition
 from skerry.induct.intake import PRIORITIES, Intake, fault_in
@@ -52,6 +53,7 @@ class Counter:
         self._fence = fence
         self._waits = waits
         self._condition = Condition(self._own, ledgers, board, fence, rules)
+        self._census = LedgerCensus(setting, wire, ledgers, board)
         self._heard_at: dict[NodeId, float] = {}  # of the stations on the wire
         self._due = -inf
 
@@ -112,10 +114,12 @@ class Counter:
         else:
             self._ask(now, reply, Reading(held, TaskId(barcode, attempt, induct), now).attempt, held=held)
 
-    def retire(self, induct: NodeId, now: float, reply: Reply) -> None:
-        """Of a station that is gone, for good: 200 (also on a repeat), 409 it is alive, 422, 503."""
+    def retire(self, induct: NodeId, now: float, reply: Reply, accept_loss: bool = False) -> None:
+        """Of a station that is gone for good: 200 (also on a repeat), 409 alive or needed, 422, 503."""
         if induct in self._rules.hosts or induct in self._board.retired:
-            retirement = Retirement(self._setting, self._wire, self._board, self._heard_at, induct, now)
+            retirement = Retirement(
+                self._setting, self._wire, self._board, self._census, self._heard_at, induct, now, accept_loss
+            )
             self._ask(now, reply, retirement.attempt, max(self._rules.answer_s, DECIDED_WITHIN_S))
         else:
             reply(Answer(Verdict.INVALID, detail=f"there is no induct station {name_of(induct)}"))

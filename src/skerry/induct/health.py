@@ -65,9 +65,15 @@ class Condition:
         if held is not self._own and not ledger.is_member:
             return f"catching up: the ledger of {name_of(ledger.owner)} is on its way here"
         if ledger.generation is None:
-            awaited = _names(self._ledgers.awaited) or "its mirrors"
+            awaited = in_words(self._ledgers.awaited) or "its mirrors"
             return f"looking for this station's ledger: waiting for {awaited}"
-        silent = _names(ledger.silent_peers if ledger.peers else self._ledgers.awaited)
+        silent = in_words(ledger.silent_peers or self._ledgers.awaited)
+        if missed := ledger.indispensable_retired:
+            return (
+                f"too few replicas of the ledger are left without {in_words(missed)}. "
+                + (f"Start {silent}, which may hold a newer copy. " if silent else "")
+                + "If the ledger has not moved on, `skerry retire --accept-loss` lets it go on without them"
+            )
         if not ledger.recovered:
             return f"catching up: waiting for {silent or 'the other replicas'}"
         if held is self._own and self._fence.up:
@@ -108,14 +114,14 @@ class Condition:
         lacks = self._ledgers.placement.shortfall(generation.replicas)
         behind = set(generation.members) - {self._me, *ledger.peers_in_step}
         if behind or generation.previous or not ledger.recovered:
-            why = f"replicas that are not in step: {_names(behind)}" if behind else "the ledger is moving"
+            why = f"replicas that are not in step: {in_words(behind)}" if behind else "the ledger is moving"
             return Protection.DEGRADED, "; ".join(filter(None, (why if ledger.recovered else "", lacks)))
         if len(generation.replicas) == 1:
             return Protection.NONE, lacks
         return Protection.REDUCED if lacks else Protection.FULL, lacks
 
 
-def _names(stations: Iterable[NodeId]) -> str:
+def in_words(stations: Iterable[NodeId]) -> str:
     names = [name_of(station) for station in sorted(stations)]
     more = f" and {len(names) - _NAMED_MAX} more" if len(names) > _NAMED_MAX else ""
     return ", ".join(names[:_NAMED_MAX]) + more

@@ -1,4 +1,4 @@
-"""Operators' notices (drained, back in service, retired), spread to every induct station.
+"""Operators' notices (drained, back in service, retired, written off), spread to every induct station.
 
 Each station passes news to its neighbours in the ring, among whom are those with whom it shares a
 ledger, until they echo it. A neighbour that has restarted is told everything again. There is at most one
@@ -36,6 +36,7 @@ class NoticeBoard:
         self._unwritten: set[NodeId] = set()
         self._due = inf
         self.retired: set[NodeId] = set()
+        self.written_off: set[NodeId] = set()  # some of the retired
         for key, value in stored.items():
             if key.startswith(_PREFIX):
                 with suppress(DecodeError):  # the neighbours will tell it again
@@ -61,8 +62,10 @@ class NoticeBoard:
         if (joined := self.about(node).join(notice)) != self.about(node):
             self._notices[node] = joined
             self._unwritten.add(node)
-            if joined.service is Service.RETIRED:
+            if joined.service >= Service.RETIRED:
                 self.retired.add(node)
+            if joined.service is Service.WRITTEN_OFF:
+                self.written_off.add(node)
             for owed in self._owed.values():
                 owed.add(node)
             self._due = -inf

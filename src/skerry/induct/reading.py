@@ -36,7 +36,8 @@ class Reading:
             self._probe_at, self._probes = now + _PROBE_S, self._probes + 1
             ledger.probe(self._wanted.name, self._hear)
         # Nothing is committed without an only mirror. The station itself may have been retired unawares.
-        needs_nobody = len(ledger.peers) == 1 and ledger.owner in ledger.peers
+        members = ledger.generation.members if ledger.generation else ()
+        needs_nobody = len(members) == 2 and ledger.owner in ledger.peers
         if not ledger.recovered or not (self._answered or (needs_nobody and self._probes > 1)):
             return None
         if (row := ledger.rows.get(task)) is None:

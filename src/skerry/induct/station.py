@@ -137,6 +137,10 @@ class Induct(Counter):
                 held.pursuit.on_voided(sender, life, content, now)
             case wired.Notices() if kind_of(sender) is Kind.INDUCT:
                 self._board.on_notices(sender, content)
+            case wired.AskGenerations(owners):
+                self._wire.send(sender, self._census.known_here(owners))
+            case wired.KnownGenerations() if kind_of(sender) is Kind.INDUCT:
+                self._census.on_report(sender, content, now)
             case wired.Halted() if kind_of(sender) is Kind.EJECT:
                 self._standstill.on_robot(True, now)
             case wired.Halted():
@@ -245,6 +249,7 @@ class Induct(Counter):
         for node in sorted(self._board.retired - self._parted - {self._setting.me}):
             self._parted.add(node)
             self._ledgers.retire(node)
+        self._ledgers.write_off(self._board.written_off)
 
 
 def _is_robots_word(message: object) -> bool:

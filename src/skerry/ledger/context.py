@@ -18,6 +18,7 @@ class Context:
     placement: Placement
     detector: FailureDetector
     retired: set[NodeId]  # only `Ledgers` adds to it
+    written_off: set[NodeId]  # likewise: those of the retired whose loss an operator has accepted
 
     @property
     def me(self) -> NodeId:
@@ -26,7 +27,19 @@ class Context:
     def leads(self, generation: Generation) -> bool:
         """Only the first replica that answers moves a ledger, so that two opinions don't take turns."""
         answering = [node for node in generation.members if node not in self.detector.silent | self.retired]
-        return answering[:1] == [self.me] and can_commit(generation, answering, self.retired)
+        return answering[:1] == [self.me] and can_commit(generation, answering)
+
+    def in_service(self) -> set[NodeId]:
+        return self.placement.hosts.keys() - self.retired
+
+    def is_stranded(self, generation: Generation) -> bool:
+        """So many of its members are retired that it will never commit again."""
+        return bool(self.retired) and not can_commit(generation, set(generation.members) - self.retired)
+
+    def may_abandon(self, generation: Generation) -> bool:
+        """It is stranded, and an operator has accepted the loss of enough members to make up a quorum."""
+        gone = self.retired - self.written_off
+        return self.is_stranded(generation) and can_commit(generation, set(generation.members) - gone)
 
     def wanted_replicas(
         self, owner: NodeId, current: tuple[NodeId, ...], willing: set[NodeId] | None = None

@@ -8,7 +8,7 @@ A station that stands alone in its plan has nobody to greet, but its plan file a
 the site grew. So it first calls the eject stations, any of which would give it a newer plan.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from math import inf
 
 from skerry.hub.names import NodeId
@@ -38,7 +38,8 @@ class Ledgers:
         replace_after_s: float,
     ) -> None:
         self.placement = Placement(hosts)
-        self._context = Context(setting, wire, self.placement, FailureDetector(wire, replace_after_s), set())
+        detector = FailureDetector(wire, replace_after_s)
+        self._context = Context(setting, wire, self.placement, detector, set(), set())
         self._disk = disk
         self._replicas: dict[NodeId, Replica] = {}
         self.replicas: Mapping[NodeId, Replica] = self._replicas
@@ -86,6 +87,13 @@ class Ledgers:
         self._consider_founding()
         for replica in self._replicas.values():
             replica.on_retired()
+
+    def write_off(self, stations: Set[NodeId]) -> None:
+        """These are retired already."""
+        if not stations <= self._context.written_off:
+            self._context.written_off.update(stations)
+            for replica in self._replicas.values():
+                replica.on_retired()
 
     def on_heard(self, station: NodeId) -> None:
         """Whoever is heard on the wire holds the same plan."""

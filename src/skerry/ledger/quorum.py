@@ -13,10 +13,14 @@ the number of disks that may have gone back in time unnoticed, which is two.
 A replica that has run since it last joined a generation has certainly not lost its disk. A commit quorum with
 N - W + 1 of those in it can therefore recover too.
 
-A retired station never votes. It counts as a lost disk, and no quorum is larger than those who are left.
+These sizes never change. A retired station does not vote, and still counts towards its generation's size.
+
+Sometimes a generation's members can't prove that it is the latest: too many of them are retired or have lost
+their disks, or it is from a time when the site was smaller, so that all who knew better may be on old disks.
+Then every station in service has to take part, since any of them may hold a later generation.
 """
 
-from collections.abc import Collection, Mapping, Sequence, Set
+from collections.abc import Collection, Mapping, Set
 
 from skerry.hub.names import NodeId
 from skerry.wire.replication import NO_BALLOT, Generation, ReplicaStatus
@@ -42,29 +46,33 @@ def read_size(replicas: int) -> int:
     return min(replicas // 2, LOST_DISKS_BORNE) + 1
 
 
-def can_commit(generation: Generation, voters: Collection[NodeId], retired: Set[NodeId]) -> bool:
-    return all(_reaches(group, commit_size(len(group)), voters, retired) for group in generation.groups)
+def disks_borne(replicas: int) -> int:
+    """So many disks may have gone back unnoticed, and a recovery still finds all that was committed."""
+    return commit_size(replicas) + recovery_size(replicas) - replicas - 1
 
 
-def can_read(generation: Generation, voters: Collection[NodeId], retired: Set[NodeId]) -> bool:
-    return all(_reaches(group, read_size(len(group)), voters, retired) for group in generation.groups)
+def can_commit(generation: Generation, voters: Collection[NodeId]) -> bool:
+    return all(
+        sum(node in voters for node in group) >= commit_size(len(group)) for group in generation.groups
+    )
 
 
-def can_recover(
-    generation: Generation, statuses: Mapping[NodeId, ReplicaStatus], retired: Set[NodeId]
-) -> bool:
-    """Whether these replicas hold all that was committed in `generation`, or else nobody does."""
+def can_read(generation: Generation, voters: Collection[NodeId]) -> bool:
+    return all(sum(node in voters for node in group) >= read_size(len(group)) for group in generation.groups)
+
+
+def can_recover(generation: Generation, statuses: Mapping[NodeId, ReplicaStatus], planned_size: int) -> bool:
+    """Whether these members prove that no generation has followed theirs, and hold all that it committed."""
     lost = lost_disks(generation, statuses)
+    outgrown = disks_borne(len(generation.replicas)) < disks_borne(planned_size)
     for group in generation.groups:
-        size, heard = len(group), [node for node in group if node in statuses and node not in retired]
-        if _reaches(group, size, heard, retired):
-            continue
+        size, heard = len(group), [node for node in group if node in statuses]
         good = [node for node in heard if node not in lost]
-        probably_covered = _reaches(group, recovery_size(size), heard, retired)
+        probably_covered = len(heard) >= recovery_size(size) and not outgrown
         certainly_covered = sum(statuses[node].recovered for node in heard) >= covering_size(size)
         if len(good) < covering_size(size) or not (probably_covered or certainly_covered):
             return False
-    return can_commit(generation, statuses, retired)
+    return can_commit(generation, statuses)
 
 
 def is_damaged(
@@ -87,8 +95,3 @@ def lost_disks(generation: Generation, statuses: Mapping[NodeId, ReplicaStatus])
             or any(other.seen.get(node, status.version) > status.version for other in statuses.values())
         )
     }
-
-
-def _reaches(group: Sequence[NodeId], size: int, voters: Collection[NodeId], retired: Set[NodeId]) -> bool:
-    left = [node for node in group if node not in retired] if retired else group
-    return sum(node in voters for node in left) >= min(size, len(left))

@@ -11,6 +11,10 @@
 
 Only those who confirmed may install the new generation. New replicas are added in a joint generation, which
 needs quorums of the old and of the new ones; once that is established, a further change drops the old.
+
+If the members can't prove that their generation is the latest (`quorum.py`), the proposer starts again with
+every station in service. Only then may it also leave out members whose loss an operator has accepted. So an
+old disk never uses that acceptance a second time: it finds the generations that came of the first.
 """
 
 from collections.abc import Callable
@@ -22,7 +26,7 @@ from msgspec.structs import replace
 
 from skerry.hub.names import NodeId, name_of
 from skerry.ledger.context import Context
-from skerry.ledger.quorum import can_commit, can_recover, commit_size, is_damaged, lost_disks, recovery_size
+from skerry.ledger.quorum import can_commit, can_recover, commit_size, is_damaged, lost_disks
 from skerry.ledger.transfer import Snapshot, Transfer
 from skerry.wire.entries import Head
 from skerry.wire.replication import (
@@ -87,6 +91,7 @@ class Proposal:
         self._send = send
         self._only_to_move = only_to_move
         self._nonce = context.setting.random.getrandbits(62) + 1
+        self._needs_everybody = False
         self._incarnations: dict[NodeId, int] = {}
         self._highest = NO_BALLOT
         self._statuses: dict[NodeId, ReplicaStatus] = {}
@@ -146,23 +151,24 @@ class Proposal:
 
     def _poll(self, now: float) -> float:
         context, generation, answered = self._context, self._generation, self._incarnations.keys()
-        witnesses = self._witnesses()
+        self._needs_everybody |= generation is not None and context.is_stranded(generation)
+        witnesses = context.in_service() if self._needs_everybody else set()
         if now >= self._retry_at:
             current = generation.replicas if generation else ()
             candidates = context.wanted_replicas(self._owner, current) if self._may_move() else ()
             members = generation.members if generation else ()
             self._asked = {*members, *candidates, *witnesses} - context.retired
             self._repeat(now, lambda node: Poll(self._owner, self._nonce), self._asked - answered)
-        enough = (
-            can_commit(generation, answered, context.retired)
-            if generation
-            else self._can_found(set(answered))
-        )
-        enough &= len(answered & witnesses) >= recovery_size(len(witnesses))
+        if generation is None:
+            enough = self._can_found(set(answered))
+        elif self._needs_everybody:
+            enough = self._suffices_with_everybody(generation, set(answered))
+        else:
+            enough = can_commit(generation, answered - context.retired)
         awaited = self._asked - answered - context.detector.silent
         if not self._may_proceed(now, enough=enough and context.me in answered, complete=not awaited):
             return min(self._retry_at, self._proceed_at)
-        self._asked = set(answered)
+        self._asked = answered - context.retired
         if self._only_to_move and generation and self._next_generation().groups == generation.groups:
             self.phase = Phase.FAILED
             return inf
@@ -170,19 +176,31 @@ class Proposal:
         self._enter(Phase.PREPARE, now)
         return now
 
-    def _witnesses(self) -> set[NodeId]:
-        """A generation of one has no other member to say that this disk is old, and that the ledger has since
-        moved to more stations. So after a restart, those on which the plan puts it have to be asked."""
+    def _suffices_with_everybody(self, generation: Generation, heard: set[NodeId]) -> bool:
         context = self._context
-        if self._only_to_move or self._generation is None or len(self._generation.members) > 1:
-            return set()
-        retired = context.retired
-        return set(context.placement.choose(self._owner, retired, lambda station: station not in retired))
+        return context.in_service() <= heard and (
+            can_commit(generation, heard - context.retired) or context.may_abandon(generation)
+        )
+
+    def _poll_everybody(self, now: float) -> float:
+        self._needs_everybody, self._nonce = True, self._nonce + 2
+        self._incarnations, self._statuses, self.ballot = {}, {}, NO_BALLOT
+        self._context.setting.recorder.count("every_station_polled")
+        self._enter(Phase.POLL, now)
+        return now
 
     def _gather_promises(self, now: float) -> float:
         context, generation, statuses = self._context, self._generation, self._statuses
         retired, complete = context.retired, self._asked <= statuses.keys()
-        enough = can_recover(generation, statuses, retired) if generation else self._can_found(set(statuses))
+        if generation is None:
+            enough = self._can_found(set(statuses))
+        elif self._needs_everybody:
+            enough = self._suffices_with_everybody(generation, set(statuses))
+        else:
+            voters = {node: status for node, status in statuses.items() if node not in retired}
+            enough = can_recover(generation, voters, context.placement.size(retired))
+            if not enough and set(generation.members) - retired <= statuses.keys():
+                return self._poll_everybody(now)
         if now >= self._retry_at and complete and not enough and generation:
             missing = set(generation.members) - self._asked - retired
             self._repeat(now, lambda node: Poll(self._owner, self._nonce + 1), missing)
@@ -224,9 +242,12 @@ class Proposal:
         self._transfer = Transfer(self._owner, self.ballot, self._sources.pop(), base, initial=False)
 
     def _next_generation(self) -> Generation:
-        generation, willing = self._generation, set(self._asked)
+        generation, willing, retired = self._generation, set(self._asked), self._context.retired
         if generation is None:
             return Generation(self.ballot, self._context.wanted_replicas(self._owner, (), willing))
+        if self._needs_everybody and self._context.may_abandon(generation):
+            left = (tuple(node for node in group if node not in retired) for group in generation.groups)
+            return Generation(self.ballot, *filter(None, left))
         if generation.previous:
             return Generation(
                 self.ballot,
@@ -236,7 +257,7 @@ class Proposal:
         if self._may_move():
             wanted = self._context.wanted_replicas(self._owner, generation.replicas, willing)
             joint = Generation(self.ballot, wanted, generation.replicas)
-            if set(wanted) != set(generation.replicas) and can_commit(joint, willing, self._context.retired):
+            if set(wanted) != set(generation.replicas) and can_commit(joint, willing - retired):
                 return joint
         return Generation(self.ballot, generation.replicas)
 

@@ -125,9 +125,16 @@ class Replica:
         """Enough replicas answer for a write to be committed."""
         if (generation := self.generation) is None:
             return False
-        return can_commit(
-            generation, set(generation.members) - self._context.detector.silent, self._context.retired
-        )
+        context = self._context
+        return can_commit(generation, set(generation.members) - context.detector.silent - context.retired)
+
+    @property
+    def indispensable_retired(self) -> set[NodeId]:
+        """Retired members without which the ledger can't go on, unless an operator accepts their loss."""
+        context, generation = self._context, self.generation
+        if generation is None or not context.is_stranded(generation) or context.may_abandon(generation):
+            return set()
+        return (context.retired - context.written_off).intersection(generation.members)
 
     @property
     def disk_failing(self) -> bool:
@@ -172,8 +179,6 @@ class Replica:
 
     def on_retired(self) -> None:
         self._due = -inf
-        if self._replication:
-            self._replication.on_retired()
 
     def on_greeting(self, station: NodeId) -> None:
         """Either it has started, and may have lost its disk, or it has found this station silent, and the
@@ -286,6 +291,8 @@ class Replica:
         context, generation = self._context, self.generation
         if self._replication is None:
             needed = self.is_member or (generation is None and self._may_found)
+        elif context.may_abandon(self._replication.generation):
+            needed = True
         elif self._placed_at == revision or self._offer or not self._replication.established:
             return inf
         else:

@@ -127,7 +127,7 @@ class Replication:
     def send(self, task: str) -> None:
         """This replica has changed the row, and wants it committed."""
         self._pending[task] = _Pending(inf, {self._context.me})
-        self._recount |= len(self._outboxes) <= len(self._context.retired)
+        self._recount |= not self._outboxes
         for outbox in self._outboxes.values():
             outbox.add(task)
 
@@ -144,13 +144,10 @@ class Replication:
         for outbox in self._outboxes.values():
             outbox.remove(task)
 
-    def on_retired(self) -> None:
-        self._recount = True
-
     def probe(self, ask: str | None, then: Callable[[], None]) -> None:
         """Asks just enough peers for a read quorum, preferring those with no request outstanding."""
         context, asked = self._context, {self._context.me}
-        if can_read(self.generation, asked, context.retired):
+        if can_read(self.generation, asked):
             then()
             return
         self._probed += 1
@@ -161,7 +158,7 @@ class Replication:
         for peer in sorted(peers, key=context.detector.asked_at, reverse=True):
             self._request(peer, request, context.wire.now)
             asked.add(peer)
-            if can_read(self.generation, asked, context.retired):
+            if can_read(self.generation, asked):
                 break
 
     def is_mere_question(self, sender: NodeId, message: Replicate) -> bool:
@@ -213,7 +210,7 @@ class Replication:
             for row in message.rows:
                 self.hasten(row.task)
             probe.answered.add(sender)
-            if can_read(self.generation, probe.answered, self._context.retired):
+            if can_read(self.generation, probe.answered):
                 self._probes.pop(message.probe).then()
 
     def reply(self, sender: NodeId, request: Replicate) -> None:
@@ -251,7 +248,7 @@ class Replication:
 
     def _establish(self) -> None:
         """Every value held in this generation contains the initial one, so that is part of the chain too."""
-        if self._initial and can_commit(self.generation, self.joined, self._context.retired):
+        if self._initial and can_commit(self.generation, self.joined):
             self._commits.add_head(self._initial.head)
             for task, row in self._initial.rows.items():
                 if task in self._storage.rows:
@@ -266,7 +263,7 @@ class Replication:
 
     def _count(self, task: str, now: float) -> None:
         pending = self._pending[task]
-        if not can_commit(self.generation, pending.holders, self._context.retired):
+        if not can_commit(self.generation, pending.holders):
             return
         del self._pending[task]
         if task == _HEAD:

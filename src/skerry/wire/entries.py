@@ -174,6 +174,7 @@ class Service(IntEnum):
     IN_SERVICE = 0
     DRAINED = 1
     RETIRED = 2
+    WRITTEN_OFF = 3  # retired, and an operator has accepted the loss of what only this station holds
 
 
 class Notice(NamedTuple):
@@ -184,4 +185,4 @@ class Notice(NamedTuple):
     service: Service = Service.IN_SERVICE
 
     def join(self, other: "Notice") -> "Notice":
-        return max(self, other, key=lambda notice: (notice.service is Service.RETIRED, notice))
+        return max(self, other, key=lambda notice: (max(notice.service, Service.DRAINED), notice))

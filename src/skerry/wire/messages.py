@@ -7,11 +7,12 @@ from skerry.channel import Channel
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Label, Line, Setting
 from skerry.wire.entries import Clearances, Notice
-from skerry.wire.replication import LedgerMessage
+from skerry.wire.replication import Generation, LedgerMessage
 
 TASKS_A_MESSAGE = 12
 NOTICES_A_MESSAGE = 64
 SIGHTINGS_A_MESSAGE = 40
+GENERATIONS_A_MESSAGE = 16
 
 
 class _Message(Struct, frozen=True, array_like=True):
@@ -92,6 +93,16 @@ class Notices(_Message, frozen=True, tag=15):
     notices: tuple[Notice, ...]
 
 
+class AskGenerations(_Message, frozen=True, tag=31):
+    """From an induct station that has been asked to retire another: where are these ledgers?"""
+
+    owners: tuple[NodeId, ...]
+
+
+class KnownGenerations(_Message, frozen=True, tag=32):
+    latest: dict[NodeId, Generation | None]  # by owner
+
+
 class Halted(_Message, frozen=True, tag=16):
     """A robot is under an emergency stop. An eject station tells one induct station, which tells all."""
 
@@ -123,6 +134,8 @@ Message = (
     | Voided
     | Ping
     | Notices
+    | AskGenerations
+    | KnownGenerations
     | Halted
     | EjectStatus
     | Suspect

@@ -67,9 +67,14 @@ def add_station_routes(router: APIRouter, clerk: Clerk, setting: Setting, rules:
         return done(await set_drained(name, False), f"{name} is back in service")
 
     @router.post("/nodes/{name}/retire", responses=documented(409))
-    async def retire_station(name: InductName) -> Done:
-        """Of another station, that will never return. Its tasks get their outcomes. 409: it's alive."""
-        return done(await clerk.ask(partial(clerk.station.retire, id_of(name))), f"{name} is retired")
+    async def retire_station(name: InductName, accept_loss: bool = False) -> Done:
+        """Of another station, that will never return. Its tasks get their outcomes.
+
+        409: it is alive, or too few replicas of a ledger answer without it. `accept_loss` overrules the
+        second. It states that the station is off for good, and accepts the loss of what only it holds.
+        """
+        retire = partial(clerk.station.retire, id_of(name), accept_loss=accept_loss)
+        return done(await clerk.ask(retire), f"{name} is retired")
 
 
 def add_probe_routes(
