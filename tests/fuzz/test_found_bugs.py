@@ -86,7 +86,7 @@ def test_a_station_that_was_retired_behind_its_back_does_not_answer_alone(picked
     hall.submit("p")
     hall.run(1)
     hall.cut.add(HOME)
-    assert hall.ask(FIRST, "retire", HOME).verdict is Verdict.OK
+    assert hall.ask(FIRST, "retire", HOME, accept_loss=True).verdict is Verdict.OK
     hall.run(20)
     assert hall.status("p", FIRST).state in OUTCOMES
     hall.crash(FIRST)

@@ -227,13 +227,14 @@ class TestRetirement:
         hall = Hall()
         hall.crash(HOME)
         hall.crash(SECOND)
-        assert [hall.ask(FIRST, "retire", dead).verdict for dead in (HOME, SECOND)] == [Verdict.OK] * 2
+        for dead in (HOME, SECOND):
+            assert hall.ask(FIRST, "retire", dead, accept_loss=True).verdict is Verdict.OK
 
     def test_the_last_station_answers_for_a_retired_one_after_a_restart(self) -> None:
         hall = Hall(inducts=2, robots=0)
         hall.submit("p")
         hall.crash(HOME)
-        hall.ask(FIRST, "retire", HOME)
+        hall.ask(FIRST, "retire", HOME, accept_loss=True)
         hall.run(2)
         hall.restart(FIRST)
         hall.run(30)

@@ -216,7 +216,7 @@ def test_an_heir_that_is_the_last_station_left_still_gives_outcomes() -> None:
     hall = loaded(inducts=2)
     for node in (HOME, EJECT, OTHER_EJECT):
         hall.crash(node)
-    hall.ask(FIRST, "retire", HOME)
+    hall.ask(FIRST, "retire", HOME, accept_loss=True)
     for _ in range(58):
         hall.run(5)
         outcome = hall.outcome("p", FIRST)

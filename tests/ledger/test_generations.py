@@ -329,11 +329,13 @@ class TestLostDisks:
 
 
 class TestRetirement:
-    def retire(self, hall: Hall, *stations: NodeId) -> None:
+    def retire(self, hall: Hall, *stations: NodeId, accept_loss: bool = False) -> None:
         for station in stations:
             hall.crash(station)
         for station in stations:
-            assert hall.ask(hall.inducts[-1], "retire", station).verdict is Verdict.OK
+            assert (
+                hall.ask(hall.inducts[-1], "retire", station, accept_loss=accept_loss).verdict is Verdict.OK
+            )
 
     def test_every_ledger_is_fully_protected_again_with_nothing_more_to_do(self) -> None:
         hall = Hall(7, robots=0)
@@ -348,7 +350,7 @@ class TestRetirement:
     def test_two_neighbours_die_together(self, inducts: int) -> None:
         hall = Hall(inducts, robots=0)
         hall.submit("p")
-        self.retire(hall, HOME, A)
+        self.retire(hall, HOME, A, accept_loss=inducts == 5)
         restart_all(hall, HOME, A)
         hall.run(25)
         assert (hall.outcome("p", B), verdict(hall, B, "never")) == ("induct_retired", Verdict.NOT_FOUND)
@@ -356,7 +358,7 @@ class TestRetirement:
 
     def test_the_loss_of_a_retired_stations_tasks_can_be_accepted(self) -> None:
         hall = Hall(3, robots=0)
-        self.retire(hall, HOME, A)
+        self.retire(hall, HOME, A, accept_loss=True)
         hall.run(3)
         assert verdict(hall, B, "never") is Verdict.UNAVAILABLE
         assert hall.ask(B, "accept_loss").verdict is Verdict.OK

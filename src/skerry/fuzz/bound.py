@@ -36,6 +36,10 @@ class Bound:
         """The site is going to change, and its first plan has only these stations."""
         self._allowed, self._alone = 1, len(inducts) == 1
 
+    def reserve_all(self) -> None:
+        """For an operator who decides on every lost disk, and keeps within the bound itself."""
+        self._allowed = 0
+
     def allow(self, node: NodeId, fate: DiskFate) -> DiskFate:
         if node not in self._inducts or fate == "kept":
             return fate

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from skerry.fuzz.backups import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry.fuzz.bound import Bound
 from skerry.fuzz.case import draw_case
 from skerry.fuzz.gremlins import Gremlins
@@ -48,10 +49,13 @@ class Trial(Struct, frozen=True):
 def run_trial(seed: int, strategy: Strategy, out: Path | None = None, site_changes: bool = False) -> Trial:
     """With `out`, the history is kept in that folder, and an exception comes with its traceback.
 
-    With `site_changes`, half of the seeds also get an operator who changes the site. The rest are the same.
+    With `site_changes`, half of the seeds also get an operator who changes the site, and some of the
+    others one who rebuilds it and restores backups. The rest are the same.
     """
     started_s = time.process_time()
     case = draw_case(seed)
+    if restoring := site_changes and restores_backups(case):
+        case = with_time_to_rebuild(case)
     gremlins = Gremlins(case.scenario.dice("gremlins"))
     writer = partial(FileWriter, out, "sim") if out else MemoryWriter
     simulation = Simulation(Cast(case.scenario, case.floor), strategy, writer, case.rules, gremlins)
@@ -60,6 +64,8 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None, site_chang
     operator = Operator(simulation, case)
     Reuse(simulation, gremlins.counts)
     site_operator = SiteOperator(simulation, case, bound) if site_changes and changes_the_site(case) else None
+    if restoring:
+        site_operator = BackupOperator(simulation, case, bound)
 
     def watch(second: int) -> None:
         bound.watch()
@@ -128,6 +134,8 @@ def _seen_from_outside(history: History) -> Iterator[str]:
                 yield f"redirect: {event.status}"
             case events.Drop(at=None):
                 yield "world: reject lane"
+            case events.Retire(accept_loss=True):
+                yield "operator: retire, accepting the loss"
             case events.Retire() | events.Cancel() | events.Drain(on=True):
                 yield f"operator: {type(event).__name__.lower()}"
             case events.Outcome():

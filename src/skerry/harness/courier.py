@@ -72,7 +72,7 @@ class Courier:
     def _form(self, request: Request) -> tuple[str, str, dict[str, object] | None]:
         arrival, induct = request.arrival, name_of(request.induct)
         if arrival is None:
-            return "POST", f"/v1/nodes/{induct}/retire", None
+            return "POST", f"/v1/nodes/{induct}/retire?accept_loss={str(request.accept_loss).lower()}", None
         if request.verb == "submit":
             cutoff = datetime.fromtimestamp(
                 self._stage.panel.start_unix[0] + arrival.at_s + arrival.cutoff_s, UTC

@@ -113,6 +113,7 @@ class Retire(Event):
 
     node: NodeId
     mirrors: Sequence[NodeId] = ()
+    accept_loss: bool = False
 
 
 class Drain(Event):

@@ -1,9 +1,12 @@
 """When a ledger could not commit anything, by what the world did to its replicas (docs/ledger.md).
 
 A replica is *out* while it is stopped, off the wire or short of a working disk, and after a start until it
-has had a moment with a recovery quorum. No other station's trouble has any bearing. Which stations hold a
-ledger is the stations' own word, but they can't buy an excuse with it: unless the site's plan has changed,
-a ledger that has had time to grow to its planned size is judged as if it had.
+has had a moment with a recovery quorum. A retirement makes no quorum smaller. Other stations matter only to a
+ledger whose members are too few to prove anything by themselves. That waits for every station in service,
+and if too few are left to commit, for an operator to accept the loss as well.
+
+Which stations hold a ledger is the stations' own word, but they can't buy an excuse with it: unless the
+site's plan has changed, a ledger that has had time to grow to its planned size is judged as if it had.
 """
 
 import math
@@ -11,6 +14,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cache, cached_property
 from itertools import pairwise
 
+from skerry.history.events import Retire
 from skerry.hub.names import NodeId
 from skerry.judge.evidence import Evidence
 from skerry.judge.spans import Span, common, gaps, union
@@ -27,6 +31,7 @@ _ENOUGH_STATIONS = 5
 # By the number of replicas. These are written down a second time on purpose: the checker trusts no node.
 TO_COMMIT = {1: 1, 2: 2, 3: 2, 4: 3, 5: 4, 6: 4}
 TO_RECOVER = {1: 1, 2: 2, 3: 3, 4: 4, 5: 4, 6: 5}
+DISKS_BORNE = {1: 0, 2: 1, 3: 1, 4: 2, 5: 2, 6: 2}
 
 
 class Quorums:
@@ -37,6 +42,9 @@ class Quorums:
         self._stations = list(mirrors_of)
         self._planned = (induct, *mirrors_of.get(induct, ()))
         self._retired_s = {node: event.t + _RETIRING_S for node, event in evidence.retired.items()}
+        self._written_off_s = {
+            event.node: event.t + _RETIRING_S for event in evidence.history.of(Retire) if event.accept_loss
+        }
         self._generations: list[Generation] = [
             (-math.inf, [self._planned]),
             *evidence.replicas.get(induct, ()),
@@ -88,14 +96,22 @@ class Quorums:
 
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
         def short(t: float, gone: set[NodeId]) -> bool:
-            for group in self._groups_at(t):
-                left = set(group) - self._retired(t)
-                if len(left - gone) < min(sizes[len(group)], len(left)):
-                    return True
-            return False
+            groups, retired = self._groups_at(t), self._retired(t)
+            outgrown = sizes is TO_RECOVER and DISKS_BORNE[len(groups[0])] < DISKS_BORNE[len(self._planned)]
+            if not outgrown and all(
+                len(set(group) - gone - retired) >= sizes[len(group)] for group in groups
+            ):
+                return False
+            missed = {node for node in retired if self._written_off_s.get(node, math.inf) > t}
+            stranded = any(len(set(group) - missed) < TO_COMMIT[len(group)] for group in groups)
+            return stranded or bool(gone - retired)
 
-        changes = [*(t for t, _ in self._generations), *self._retired_s.values()]
-        return _when(short, {node: out(node) for node in self.nodes}, changes)
+        changes = [
+            *(t for t, _ in self._generations),
+            *self._retired_s.values(),
+            *self._written_off_s.values(),
+        ]
+        return _when(short, {node: out(node) for node in {*self.nodes, *self._stations}}, changes)
 
     def _grown(self, generations: list[Generation]) -> Iterator[Generation]:
         """Adds the planned stations to any generation that stayed too small while they could be reached."""

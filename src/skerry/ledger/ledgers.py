@@ -4,8 +4,8 @@ A disk may be old or empty, so at its start a station greets every other. Each a
 that name the newcomer, and says whether it knows the newcomer's own ledger. That ledger is founded only if
 nobody does: the plan says where a ledger ought to be, never that it doesn't exist.
 
-A station that stands alone in its plan has nobody to greet, but its plan file and its disk may be from before
-the site grew. So it first calls the eject stations, any of which would give it a newer plan.
+With one or two stations in service, all the disks and plan files may be from before the site grew, and
+nothing on them shows it. So such a station first calls the eject stations, which may have a newer plan.
 """
 
 from collections.abc import Mapping, Set
@@ -16,6 +16,7 @@ from skerry.hub.ports import Disk, Setting
 from skerry.ledger.context import Context
 from skerry.ledger.failure_detector import FailureDetector
 from skerry.ledger.placement import ENOUGH_REPLICAS, Hosts, Placement
+from skerry.ledger.quorum import LOST_DISKS_BORNE
 from skerry.ledger.replica import Replica
 from skerry.ledger.storage import LedgerStorage, owners_in
 from skerry.wire.messages import Ping, Wire
@@ -24,7 +25,7 @@ from skerry.wire.replication import Hello, LedgerMessage, Replicate, Welcome
 _GREETINGS_AT_ONCE = 32
 _FIRST_RETRY_S = 0.05
 _LAST_RETRY_S = 2.0
-_PLAN_CHECK_S = 5.0  # a lone station waits this long for eject stations that are silent
+_PLAN_CHECK_S = 5.0  # such a station waits this long for eject stations that are silent
 
 
 class Ledgers:
@@ -50,12 +51,12 @@ class Ledgers:
         self.own = self._replicas[setting.me]
         # Those that have not answered the greeting, the nearest in the ring first.
         self._awaited = dict.fromkeys(self.placement.ring_from(setting.me)[1:])
-        alone = setting.membership is not None and len(hosts) == 1
-        self._plan_witnesses = set(setting.floor.eject_ids[:_GREETINGS_AT_ONCE] if alone else ())
+        self._plan_witnesses: set[NodeId] = set()
         self._plan_check_ends = inf
         self._greeted_back: set[NodeId] = set()
         self._greet_at = -inf
         self._retry_s = _FIRST_RETRY_S
+        self._consider_checking_plan()
         self._consider_founding()
 
     @property
@@ -84,6 +85,7 @@ class Ledgers:
         context.retired.add(station)
         context.detector.clear(station)
         self._awaited.pop(station, None)
+        self._consider_checking_plan()
         self._consider_founding()
         for replica in self._replicas.values():
             replica.on_retired()
@@ -160,6 +162,11 @@ class Ledgers:
             self._context.detector.expect(station, now)
         self._greet_at = now + self._retry_s
         self._retry_s = self._retry_s if many else min(2 * self._retry_s, _LAST_RETRY_S)
+
+    def _consider_checking_plan(self) -> None:
+        setting, starting = self._context.setting, self._greet_at == -inf
+        if starting and setting.membership and len(self._context.in_service()) <= LOST_DISKS_BORNE:
+            self._plan_witnesses = set(setting.floor.eject_ids[:_GREETINGS_AT_ONCE])
 
     def _consider_founding(self) -> None:
         if self.own.generation or self._plan_witnesses:

@@ -41,7 +41,7 @@ class Exchange:
     def _ask(self, station: Induct, now: float) -> None:
         request, arrival = self._request, self._request.arrival
         if arrival is None:
-            station.retire(request.induct, now, self._reply)
+            station.retire(request.induct, now, self._reply, request.accept_loss)
         elif request.verb == "submit":
             cutoff = START_UNIX_S + arrival.at_s + arrival.cutoff_s
             station.submit(

@@ -60,6 +60,7 @@ class Request(Struct, frozen=True):
     arrival: Arrival | None = None  # None for "retire"
     last: bool = False
     eject: NodeId = NOBODY  # for "redirect"
+    accept_loss: bool = False  # for "retire"
 
 
 @dataclass(slots=True)
@@ -84,7 +85,8 @@ class Client:
         self._tasks: dict[str, _Task] = {}
         self._unsettled = {arrival.task for arrival in load.arrivals}
         self._retire_s: dict[NodeId, float] = {}
-        self._retiring: set[NodeId] = set()
+        self._retiring: set[tuple[NodeId, bool]] = set()  # whom it has asked to retire, and with what flag
+        self._gone_for_good: set[NodeId] = set()
         self._last_readings: int | None = None  # how many are still out
         self._order = itertools.count()
         self._agenda: list[tuple[float, int, Request]] = []
@@ -115,9 +117,9 @@ class Client:
             if (arrival := request.arrival) and arrival.task not in self._tasks:
                 self._tasks[arrival.task] = _Task(now)
                 self._write(events.Submit(arrival.task, arrival.induct, arrival.eject, arrival.cutoff_s))
-            elif request.verb == "retire" and request.induct not in self._retiring:
-                self._retiring.add(request.induct)
-                self._write(events.Retire(request.induct, self._mirrors[request.induct]))
+            elif request.verb == "retire" and (request.induct, request.accept_loss) not in self._retiring:
+                self._retiring.add((request.induct, request.accept_loss))
+                self._write(events.Retire(request.induct, self._mirrors[request.induct], request.accept_loss))
         return requests
 
     def apply(self, hit: Hit) -> None:
@@ -125,11 +127,17 @@ class Client:
             for node in hit.nodes:
                 if not hit.on:
                     self._retire_s.pop(node, None)  # it has come back after all
+                    self._gone_for_good.discard(node)
                 else:
-                    self.retire(node, hit.t + self._rules.retire_after_s)
+                    self.retire(node, hit.t + self._rules.retire_after_s, gone_for_good=True)
 
-    def retire(self, node: NodeId, at_s: float) -> None:
-        """From then on, asks an induct station's mirrors in turn until one has retired it."""
+    def retire(self, node: NodeId, at_s: float, *, gone_for_good: bool = False) -> None:
+        """From then on, asks an induct station's mirrors in turn until one has retired it.
+
+        If they refuse, it accepts the loss, but only of a station that it knows to be gone for good.
+        """
+        if gone_for_good:
+            self._gone_for_good.add(node)
         if mirrors := self._mirrors.get(node):
             self._retire_s.setdefault(node, at_s)
             self._plan(at_s, Request("retire", mirrors[0], node))
@@ -185,7 +193,13 @@ class Client:
         if request.arrival is None:
             if answer is None or answer.verdict is not Verdict.OK:
                 mirrors = self._mirrors[request.induct]
-                self._plan(now + 1.0, replace(request, to=mirrors[mirrors.index(request.to) - 1]))
+                refused = answer is not None and answer.verdict is Verdict.CONFLICT
+                accept_loss = (refused or request.accept_loss) and request.induct in self._gone_for_good
+                if accept_loss and not request.accept_loss:
+                    self._plan(now, replace(request, accept_loss=True))
+                else:
+                    to = mirrors[mirrors.index(request.to) - 1]
+                    self._plan(now + 1.0, replace(request, to=to, accept_loss=accept_loss))
         elif request.verb == "submit":
             self._submitted(request, request.arrival, answer, now, retry_after)
         elif request.verb == "read":
