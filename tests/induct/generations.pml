@@ -8,21 +8,26 @@
  * An answer counts from the moment it is given, also after its sender has crashed. A lost disk goes back to
  * the start, and nobody can tell. At most LOST disks are lost and not caught up at any one time.
  *
- * MOVED replicas leave, and as many join. With RETIRE, those that leave have been retired but go on running,
- * and each quorum is counted by somebody who may or may not know that. Replicas of one kind are alike, so they
- * are kept sorted, which makes the search hundreds of times smaller.
+ * MOVED replicas leave, and as many join. With RETIRE, those that leave have been retired but go on running, and
+ * count as lost disks. With REMOVE, they are switched off for good at any moment, and count as lost disks only
+ * until the ledger has left them. With WRITE_OFF as well, an operator has accepted their loss, which every disk
+ * knows. GROWN further replicas join, and a second disk may be lost once they hold the ledger. Replicas of one
+ * kind are alike, so they are kept sorted, which makes the search hundreds of times smaller.
  *
  * Because of the confirm round, a generation is formed from what a quorum held at one instant. So by default nothing
  * else happens while a proposer gathers its quorum. STEPWISE drops that shortcut, and checks the round itself.
  *
- * -DREPLICAS, -DMOVED, -DBALLOTS, -DCRASHES, -DLOST, -DRETIRE and -DSTEPWISE set the size. The other options
- * each plant one bug.
+ * REPLICAS, MOVED, GROWN, BALLOTS, CRASHES, LOST, RETIRE, REMOVE, WRITE_OFF and STEPWISE set the size. The other
+ * options each plant one bug.
  */
 #ifndef REPLICAS
 #define REPLICAS 6
 #endif
 #ifndef MOVED
 #define MOVED 0
+#endif
+#ifndef GROWN
+#define GROWN 0
 #endif
 #ifndef BALLOTS
 #define BALLOTS 2
@@ -34,20 +39,23 @@
 #define LOST 2
 #endif
 
+/* Quorums, by the size of a group. */
 #ifdef COMMIT_ON_THREE
-#define TO_COMMIT 3
+#define to_commit(size) 3
 #else
-#define TO_COMMIT (REPLICAS == 6 -> 4 : REPLICAS - 1)
+#define to_commit(size) ((size) <= 2 -> (size) : ((size) == 6 -> 4 : (size) - 1))
 #endif
 #ifdef RECOVER_FROM_ONE_TOO_FEW
-#define TO_RECOVER (REPLICAS - 2)
+#define to_recover(size) ((size) - 2)
 #else
-#define TO_RECOVER (REPLICAS >= 5 -> REPLICAS - 1 : REPLICAS)
+#define to_recover(size) ((size) >= 5 -> (size) - 1 : (size))
 #endif
-#define COVERING (REPLICAS == 6 -> 3 : 2) /* so many that have certainly kept their disks are enough too */
+/* So many that have certainly kept their disks are enough too. */
+#define covering(size) ((size) == 6 -> 3 : ((size) <= 2 -> 1 : 2))
 
 #define STAYING (REPLICAS - MOVED)
-#define NODES (REPLICAS + MOVED)
+#define NEW_SIZE (REPLICAS + GROWN)
+#define NODES (NEW_SIZE + MOVED)
 #define kind(n) ((n) < STAYING -> 0 : ((n) < REPLICAS -> 1 : 2)) /* staying, leaving, joining */
 
 /* A tally of votes has one octal digit for each kind. */
@@ -56,17 +64,25 @@
 #define among_old(t) (staying(t) + ((t) >> 3 & 7))
 #define among_new(t) (staying(t) + ((t) >> 6 & 7))
 #ifdef RETIRE
-#define old_quorum(t, size) (among_old(t) >= (size) || staying(t) == STAYING)
 #define GONE MOVED
 #else
-#define old_quorum(t, size) (among_old(t) >= (size))
 #define GONE 0
 #endif
+#ifdef QUORUMS_SHRINK
+#define old_quorum(t, size) (among_old(t) >= (size) || (removed && staying(t) == STAYING))
+#else
+#define old_quorum(t, size) (among_old(t) >= (size))
+#endif
 
+/* The groups of a generation. LEFT is what remains of OLD when the others have been written off. */
 #define OLD 1
 #define NEW 2
 #define JOINT 3
-#define quorum(g, t, size) ((!((g) & OLD) || old_quorum(t, size)) && (!((g) & NEW) || among_new(t) >= (size)))
+#define LEFT 4
+#define quorum(g, t, needed) ( \
+    (!((g) & OLD) || old_quorum(t, needed(REPLICAS))) && \
+    (!((g) & LEFT) || staying(t) >= needed(STAYING)) && \
+    (!((g) & NEW) || among_new(t) >= needed(NEW_SIZE)))
 #define is_member(n, g) (kind(n) == 0 || (g) & kind(n))
 
 /* A replica is one number, so that replicas can be sorted. The first three fields are on its disk. */
@@ -91,6 +107,8 @@
 
 int node[NODES];
 byte crashes, lost = GONE;
+bool removed;
+bool moved;     /* a generation of the new replicas alone is established */
 byte gathering; /* the ballot for which all else waits */
 
 byte phase[BALLOTS + 1];
@@ -104,8 +122,11 @@ bool written;
 byte written_in;
 short holders;
 
-#define established(b) ((b) == 0 || (phase[b] == FORMED && quorum(groups[b], votes[b], TO_COMMIT)))
-#define committed_where_written (written && quorum(groups[written_in], holders, TO_COMMIT))
+#define established(b) ((b) == 0 || (phase[b] == FORMED && quorum(groups[b], votes[b], to_commit)))
+#define may_answer(n) (!removed || kind(n) != 1)
+#define lost_for_now (lost + (removed && !moved -> MOVED : 0))
+#define may_be_lost (GROWN && !moved -> REPLICAS > 1 : LOST)
+#define committed_where_written (written && quorum(groups[written_in], holders, to_commit))
 
 hidden byte i, j;
 hidden int swap;
@@ -122,6 +143,7 @@ inline finish_step() {
     for (j : 1 .. BALLOTS) {
         if
         :: phase[j] == FORMED ->
+            moved = moved || (MOVED + GROWN && groups[j] == NEW && established(j));
             /* What is committed is in every later generation. */
             assert(initial_has_write[j] || !committed_where_written || j <= written_in);
             for (i : 0 .. j - 1) {
@@ -161,7 +183,7 @@ proctype promiser(byte n; byte b) {
 end:
     do
     :: d_step {
-        phase[b] == PREPARING && get(n, PROMISED) < b && (!gathering || gathering == b) ->
+        may_answer(n) && phase[b] == PREPARING && get(n, PROMISED) < b && (!gathering || gathering == b) ->
         set(n, PROMISED, b);
         set(n, MODE, PREPARED);
 #ifndef STEPWISE
@@ -173,12 +195,12 @@ end:
         finish_step()
        }
     :: d_step {
-        phase[b] == CONFIRMING && get(n, PROMISED) == b && get(n, MODE) == PREPARED ->
+        may_answer(n) && phase[b] == CONFIRMING && get(n, PROMISED) == b && get(n, MODE) == PREPARED ->
         report(n, b);
         finish_step()
        }
     :: d_step {
-        !gathering && phase[b] == FORMED &&
+        may_answer(n) && !gathering && phase[b] == FORMED &&
         get(n, PROMISED) == b && get(n, MODE) == CONFIRMED && is_member(n, groups[b]) ->
         set(n, INSTALLED, b); set(n, HAS_WRITE, initial_has_write[b]); set(n, MODE, ACTIVE);
         set(n, RECOVERED, REPLICAS != 5);
@@ -193,7 +215,7 @@ proctype replica(byte n) {
 end:
     do
     :: d_step {
-        !gathering &&
+        may_answer(n) && !gathering &&
         get(n, MODE) == ACTIVE && !get(n, HAS_WRITE) && (!written || written_in == get(n, INSTALLED)) ->
         written = true; written_in = get(n, INSTALLED);
         set(n, HAS_WRITE, 1);
@@ -202,8 +224,8 @@ end:
        }
     /* A crash with the disk kept is left out: a silent replica can do all that a restarted one can. */
     :: d_step {
-        !gathering && crashes < CRASHES &&
-        node[n] && (lost < LOST || get(n, IS_LOST) || (GONE && kind(n) == 1)) ->
+        may_answer(n) && !gathering && crashes < CRASHES &&
+        node[n] && (lost_for_now < may_be_lost || get(n, IS_LOST) || (GONE && kind(n) == 1)) ->
         crashes++;
         if
         :: GONE && kind(n) == 1 -> node[n] = 0
@@ -215,8 +237,31 @@ end:
 }
 
 #define known groups[base[b]]
-#define enough(g) (quorum(g, votes[b], TO_RECOVER) || (quorum(g, votes[b], TO_COMMIT) && quorum(g, sure[b], COVERING)))
-#define may_form (phase[b] != FORMED && (!(known & OLD) || enough(OLD)) && (!(known & NEW) || enough(NEW)))
+#ifdef TRUST_AN_OUTGROWN_GENERATION
+#define outgrown false
+#else
+#define outgrown (!(known & NEW) && (GROWN || known == LEFT))
+#endif
+#define enough(g) ((quorum(g, votes[b], to_recover) && !outgrown) || \
+    (quorum(g, votes[b], to_commit) && quorum(g, sure[b], covering)))
+#define proven ((!(known & ~NEW) || enough(known & ~NEW)) && (!(known & NEW) || enough(NEW)))
+#define everybody (among_new(votes[b]) == NEW_SIZE && (removed || GONE || among_old(votes[b]) == REPLICAS))
+#define may_form (phase[b] != FORMED && (proven || (everybody && quorum(known, votes[b], to_commit))))
+#ifdef ACCEPTANCE_IS_A_STANDING_LICENCE
+#define may_abandon (staying(votes[b]) == STAYING)
+#else
+#define may_abandon everybody
+#endif
+
+/* Without an acceptance of loss, the bound holds when the leaving replicas are switched off. */
+proctype operator() {
+end:
+#ifdef WRITE_OFF
+    d_step { !gathering && !lost -> removed = true }
+#else
+    d_step { !gathering && (moved || lost + MOVED <= LOST) -> removed = true }
+#endif
+}
 
 proctype proposer(byte b) {
 end:
@@ -226,14 +271,18 @@ end:
 #endif
     :: d_step { may_form -> form(b, known) }
 #ifdef NO_JOINT_GENERATION
-    :: d_step { MOVED && may_form && known == OLD -> form(b, NEW) }
+    :: d_step { may_form && known == OLD -> form(b, NEW) }
 #else
-    :: d_step { MOVED && may_form && known == OLD -> form(b, JOINT) }
+    :: d_step { MOVED + GROWN && may_form && !(known & NEW) -> form(b, known | NEW) }
+#endif
+#ifdef WRITE_OFF
+    :: d_step { phase[b] != FORMED && removed && known == OLD && may_abandon -> form(b, LEFT) }
+    :: d_step { phase[b] != FORMED && removed && known == JOINT && may_abandon -> form(b, LEFT | NEW) }
 #endif
 #ifdef DROP_THE_OLD_REPLICAS_TOO_SOON
-    :: d_step { may_form && known == JOINT -> form(b, NEW) }
+    :: d_step { may_form && known & NEW && known != NEW -> form(b, NEW) }
 #else
-    :: d_step { may_form && known == JOINT && established(base[b]) -> form(b, NEW) }
+    :: d_step { may_form && known & NEW && known != NEW && established(base[b]) -> form(b, NEW) }
 #endif
     od
 }
@@ -248,5 +297,8 @@ init {
             for (b : 1 .. BALLOTS) { run promiser(n, b) }
         }
         for (b : 1 .. BALLOTS) { run proposer(b) }
+#ifdef REMOVE
+        run operator()
+#endif
     }
 }

@@ -139,7 +139,17 @@ def test_the_model_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:
 
 @pytest.mark.full
 @pytest.mark.parametrize(
-    "size", ["BALLOTS=2", "REPLICAS=5 MOVED=1 CRASHES=1", "REPLICAS=3 LOST=1", "STEPWISE BALLOTS=1"]
+    "size",
+    [
+        "BALLOTS=2",
+        "REPLICAS=5 MOVED=1 CRASHES=1",
+        "REPLICAS=3 LOST=1",
+        "STEPWISE BALLOTS=1",
+        "REPLICAS=2 LOST=1 MOVED=1 REMOVE BALLOTS=3 CRASHES=1",
+        "REPLICAS=3 LOST=1 MOVED=1 REMOVE BALLOTS=3 CRASHES=1",
+        "REPLICAS=2 LOST=1 MOVED=1 REMOVE WRITE_OFF BALLOTS=4 CRASHES=1",
+        "REPLICAS=2 GROWN=2 BALLOTS=3",
+    ],
 )
 def test_no_generation_loses_a_committed_write_or_revives_a_dropped_one(size: str, tmp_path: Path) -> None:
     report = spin(tmp_path, *size.split(), model_file="generations.pml")
@@ -157,6 +167,10 @@ def test_no_generation_loses_a_committed_write_or_revives_a_dropped_one(size: st
         "NO_CONFIRM_ROUND STEPWISE CRASHES=3",
         "NO_JOINT_GENERATION MOVED=1",
         "DROP_THE_OLD_REPLICAS_TOO_SOON REPLICAS=3 LOST=1 MOVED=2 BALLOTS=3 CRASHES=0",
+        "QUORUMS_SHRINK REPLICAS=2 LOST=1 MOVED=1 REMOVE BALLOTS=3 CRASHES=1",
+        "QUORUMS_SHRINK REPLICAS=3 LOST=1 MOVED=2 REMOVE BALLOTS=3 CRASHES=1",
+        "ACCEPTANCE_IS_A_STANDING_LICENCE REPLICAS=2 LOST=1 MOVED=1 REMOVE WRITE_OFF BALLOTS=4 CRASHES=1",
+        "TRUST_AN_OUTGROWN_GENERATION REPLICAS=2 GROWN=2 BALLOTS=3",
     ],
 )
 def test_the_model_of_generations_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:

@@ -250,11 +250,13 @@ class TestFiveReplicas:
         restarts = [event for node in (INDUCT, self.B, self.C, self.D) for event in crashed(node, 60, 61)]
         assert self.refused(*crashed(self.A, 50, 900), *restarts) == NEEDLESS
 
-    def test_two_do_unless_one_was_replaced_or_retired(self) -> None:
+    def test_two_do_unless_one_was_replaced_or_written_off(self) -> None:
         two = *crashed(self.A, 20, 900), *paused(self.B, 90, 900)
         assert not self.refused(*two)
         assert self.refused(*two, self.moved(50, self.B, self.C, self.D, self.E)) == NEEDLESS
-        assert self.refused(*two, Retire(self.A, t=91), Retire(self.B, t=91)) == NEEDLESS
+        written_off = [Retire(node, accept_loss=True, t=91) for node in (self.A, self.B)]
+        assert self.refused(*two, *written_off) == NEEDLESS
+        assert not self.refused(*two, Retire(self.A, t=91), Retire(self.B, t=91))
 
     def test_of_six_replicas_two_excuse_nothing_until_the_station_restarts(self) -> None:
         self.SETUP = replace(self.SETUP, mirrors_of={INDUCT: (self.A, self.B, self.C, self.D, self.E)})

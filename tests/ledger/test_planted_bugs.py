@@ -3,9 +3,11 @@
 import pytest
 
 from skerry.ledger import quorum
+from skerry.ledger.context import Context
 from skerry.ledger.recovery import Proposal
 from skerry.ledger.storage import LedgerStorage
 from skerry.wire.replication import Generation
+from tests.ledger import test_changed_sites as changes
 from tests.ledger import test_generations as stories
 
 
@@ -34,3 +36,15 @@ def test_keeping_rows_that_the_new_generation_left_out(monkeypatch: pytest.Monke
     )
     with pytest.raises(AssertionError, match="cancelled"):
         stories.TestLostDisks().test_a_cancellation_that_reached_one_mirror_does_not_come_back_after_the_pickup()
+
+
+def test_an_acceptance_of_loss_that_needs_no_word_from_the_others(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Context, "in_service", lambda self: {self.me})
+    with pytest.raises(AssertionError, match="it went on alone"):
+        changes.TestOldDisks().test_from_before_the_other_stations_were_replaced(2, 1)
+
+
+def test_trusting_a_generation_that_the_site_has_outgrown(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(quorum, "is_outgrown", lambda *_: False)
+    with pytest.raises(AssertionError, match="it went on alone"):
+        changes.TestOldDisks().test_from_before_the_site_grew(2, 4, 2)

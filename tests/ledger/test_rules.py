@@ -8,9 +8,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from skerry.hub.names import Kind
-from skerry.judge.quorums import TO_COMMIT, TO_RECOVER
+from skerry.judge.quorums import DISKS_BORNE, TO_COMMIT, TO_RECOVER
 from skerry.ledger.placement import Placement, shortfall
-from skerry.ledger.quorum import commit_size, read_size, recovery_size
+from skerry.ledger.quorum import commit_size, disks_borne, read_size, recovery_size
 from skerry.ledger.transfer import Snapshot, Transfer
 from skerry.wire.entries import Head, Row, Terms
 from skerry.wire.replication import Ballot
@@ -27,6 +27,7 @@ def test_quorums_overlap_and_the_checker_knows_the_same_ones(replicas: int) -> N
     assert replicas < 4 or commit + recovery - replicas > 2
     assert replicas < 5 or max(commit, recovery) < replicas
     assert (commit, recovery) == (TO_COMMIT[replicas], TO_RECOVER[replicas])
+    assert disks_borne(replicas) == DISKS_BORNE[replicas]
 
 
 @given(st.text("abcdefg", min_size=1, max_size=30))

@@ -117,6 +117,26 @@ def test_a_disk_from_when_the_station_stood_alone_is_not_believed(plan_file):
     assert site.submit("P", EJECT) is Verdict.OK and site.read("P").status.state == "delivered"
 
 
+def test_a_site_of_two_that_comes_back_as_it_was_before_it_grew_waits_for_word_from_an_eject_station():
+    site = Site("EE" + "." * 40 + "EE.S", "induct-2", "induct-3", toml="radio.range_m = 0.5")
+    simulation, disks = site.simulation, site.simulation.fleet.disks
+    backups = {node: disks[node].copy(node) for node in (HOME, HOME + 1)}
+    site.apply()
+    site.run(30)
+    simulation.strike(FaultSpec(kind="crash"), [0])
+    assert site.submit("P", EJECT) is Verdict.SAVED
+    simulation.strike(FaultSpec(kind="crash", for_s=20), [HOME + 2, HOME + 3])
+    simulation.strike(FaultSpec(kind="crash", for_s=3), [EJECT])
+    simulation.strike(FaultSpec(kind="crash", for_s=0.01), list(backups))
+    for node, backup in backups.items():
+        disks[node], site.machines[node].plan_file = backup, site.plans[0]
+    site.run(0.011)
+    for _ in range(4):
+        assert site.submit("P", EJECT) is Verdict.UNAVAILABLE
+    site.run(20)
+    assert site.submit("P", EJECT) is Verdict.OK
+
+
 def test_stations_that_were_added_later_cannot_vouch_that_a_ledger_never_existed():
     """Two grow to five. Before the new ones start, one of the two loses its disk and the other is silent."""
     site = Site("EEEEE..S", "induct-2", "induct-3", "induct-4")

@@ -40,6 +40,7 @@ class Quorums:
         self._own = induct
         mirrors_of = evidence.setup.mirrors_of if evidence.setup else {}
         self._stations = list(mirrors_of)
+        self._all_planned = [{station, *mirrors} for station, mirrors in mirrors_of.items()]
         self._planned = (induct, *mirrors_of.get(induct, ()))
         self._retired_s = {node: event.t + _RETIRING_S for node, event in evidence.retired.items()}
         self._written_off_s = {
@@ -97,10 +98,8 @@ class Quorums:
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
         def short(t: float, gone: set[NodeId]) -> bool:
             groups, retired = self._groups_at(t), self._retired(t)
-            outgrown = sizes is TO_RECOVER and DISKS_BORNE[len(groups[0])] < DISKS_BORNE[len(self._planned)]
-            if not outgrown and all(
-                len(set(group) - gone - retired) >= sizes[len(group)] for group in groups
-            ):
+            reached = all(len(set(group) - gone - retired) >= sizes[len(group)] for group in groups)
+            if reached and not (sizes is TO_RECOVER and self._outgrown(groups[0], gone)):
                 return False
             missed = {node for node in retired if self._written_off_s.get(node, math.inf) > t}
             stranded = any(len(set(group) - missed) < TO_COMMIT[len(group)] for group in groups)
@@ -112,6 +111,12 @@ class Quorums:
             *self._written_off_s.values(),
         ]
         return _when(short, {node: out(node) for node in {*self.nodes, *self._stations}}, changes)
+
+    def _outgrown(self, replicas: tuple[NodeId, ...], gone: set[NodeId]) -> bool:
+        """They bear fewer lost disks than the plan's ledgers do, or are scattered over those."""
+        size, present = len(self._planned), set(replicas) - gone
+        together = max((len(present & planned) for planned in self._all_planned), default=size)
+        return DISKS_BORNE[len(replicas)] < DISKS_BORNE[size] or together < TO_COMMIT[size]
 
     def _grown(self, generations: list[Generation]) -> Iterator[Generation]:
         """Adds the planned stations to any generation that stayed too small while they could be reached."""

@@ -32,6 +32,9 @@ class Context:
     def in_service(self) -> set[NodeId]:
         return self.placement.hosts.keys() - self.retired
 
+    def planned_replicas(self, owner: NodeId) -> tuple[NodeId, ...]:
+        return self.placement.choose(owner, self.retired, lambda station: station not in self.retired)
+
     def is_stranded(self, generation: Generation) -> bool:
         """So many of its members are retired that it will never commit again."""
         return bool(self.retired) and not can_commit(generation, set(generation.members) - self.retired)

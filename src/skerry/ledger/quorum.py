@@ -16,11 +16,11 @@ N - W + 1 of those in it can therefore recover too.
 These sizes never change. A retired station does not vote, and still counts towards its generation's size.
 
 Sometimes a generation's members can't prove that it is the latest: too many of them are retired or have lost
-their disks, or it is from a time when the site was smaller, so that all who knew better may be on old disks.
+their disks, or the site has outgrown it, so that all who knew better may be on old disks.
 Then every station in service has to take part, since any of them may hold a later generation.
 """
 
-from collections.abc import Collection, Mapping, Set
+from collections.abc import Collection, Mapping, Sequence, Set
 
 from skerry.hub.names import NodeId
 from skerry.wire.replication import NO_BALLOT, Generation, ReplicaStatus
@@ -52,19 +52,32 @@ def disks_borne(replicas: int) -> int:
 
 
 def can_commit(generation: Generation, voters: Collection[NodeId]) -> bool:
-    return all(
-        sum(node in voters for node in group) >= commit_size(len(group)) for group in generation.groups
-    )
+    return all(_count(group, voters) >= commit_size(len(group)) for group in generation.groups)
 
 
 def can_read(generation: Generation, voters: Collection[NodeId]) -> bool:
-    return all(sum(node in voters for node in group) >= read_size(len(group)) for group in generation.groups)
+    return all(_count(group, voters) >= read_size(len(group)) for group in generation.groups)
 
 
-def can_recover(generation: Generation, statuses: Mapping[NodeId, ReplicaStatus], planned_size: int) -> bool:
+def is_outgrown(generation: Generation, heard: Set[NodeId], planned: Sequence[tuple[NodeId, ...]]) -> bool:
+    """More of these members may be on old disks than their generation bears, and yet within the bound.
+
+    The bound is on each ledger as the plan now places it. So the generation has to bear as many disks as
+    those ledgers do, and its members must not be scattered over them.
+    """
+    return not any(
+        disks_borne(len(generation.replicas)) >= disks_borne(len(replicas))
+        and _count(replicas, heard) >= commit_size(len(replicas))
+        for replicas in planned
+    )
+
+
+def can_recover(
+    generation: Generation, statuses: Mapping[NodeId, ReplicaStatus], planned: Sequence[tuple[NodeId, ...]]
+) -> bool:
     """Whether these members prove that no generation has followed theirs, and hold all that it committed."""
     lost = lost_disks(generation, statuses)
-    outgrown = disks_borne(len(generation.replicas)) < disks_borne(planned_size)
+    outgrown = is_outgrown(generation, statuses.keys(), planned)
     for group in generation.groups:
         size, heard = len(group), [node for node in group if node in statuses]
         good = [node for node in heard if node not in lost]
@@ -95,3 +108,7 @@ def lost_disks(generation: Generation, statuses: Mapping[NodeId, ReplicaStatus])
             or any(other.seen.get(node, status.version) > status.version for other in statuses.values())
         )
     }
+
+
+def _count(group: tuple[NodeId, ...], voters: Collection[NodeId]) -> int:
+    return sum(node in voters for node in group)

@@ -198,7 +198,8 @@ class Proposal:
             enough = self._suffices_with_everybody(generation, set(statuses))
         else:
             voters = {node: status for node, status in statuses.items() if node not in retired}
-            enough = can_recover(generation, voters, context.placement.size(retired))
+            planned = [context.planned_replicas(owner) for owner in {self._owner, *generation.members}]
+            enough = can_recover(generation, voters, planned)
             if not enough and set(generation.members) - retired <= statuses.keys():
                 return self._poll_everybody(now)
         if now >= self._retry_at and complete and not enough and generation:
