@@ -34,6 +34,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [16](16-generations.md) Generations: one mechanism for restarts, retirements and moves.
 - [17](17-how-many-replicas.md) Six replicas, of which four commit.
 - [18](18-checking-generations.md) Checking generations: a second model, ordeals, and planted bugs.
+- [19](19-quorums-do-not-shrink.md) Quorums do not shrink: old disks on a changed site, and retirement across a cut.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.

@@ -108,6 +108,13 @@ def test_a_station_that_returns_after_all_is_not_retired(saved):
     assert not saved.told(events.Retire)
 
 
+@pytest.mark.parametrize(("presumed", "flags"), [(False, [False, True]), (True, [False])])
+def test_a_loss_is_accepted_only_after_a_refusal_and_of_a_station_known_to_be_gone(saved, presumed, flags):
+    saved.client.apply(Hit(20.0, 0, "crash", (saved.home,), endless=True), presumed=presumed)
+    saved.until(400, lambda request: Answer(Verdict.OK if request.accept_loss else Verdict.CONFLICT))
+    assert [event.accept_loss for event in saved.told(events.Retire)] == flags
+
+
 def test_only_a_station_that_never_returns_is_retired_after_five_minutes(saved):
     saved.client.apply(Hit(20.0, 0, "crash", (saved.mirrors[0],)))
     saved.client.apply(Hit(20.0, 1, "crash", (saved.home,), endless=True))

@@ -242,13 +242,14 @@ class Conductor:
             await asyncio.sleep(_TURN_S)
 
     def _give_up_on_the_lost(self) -> None:
-        """A machine that stays away is like an endless crash: its stations are retired."""
+        """A machine that stays away is like an endless crash: its stations are retired, if they can be."""
         for machine, seen_s in self._last_seen.items():
             back = machine in self._present
             overdue = self._now() - seen_s > ClientRules().retire_after_s and self._present[0] == self._place
             if (back and seen_s == math.inf) or (overdue and not back):
                 nodes = tuple(node for node in self._stage.cast.inducts if self._stage.home[node] == machine)
-                self._shares.client.apply(Hit(seen_s, -1, "crash", nodes, on=not back, endless=True))
+                hit = Hit(seen_s, -1, "crash", nodes, on=not back, endless=True)
+                self._shares.client.apply(hit, presumed=True)
                 self._last_seen[machine] = math.inf
             if back:
                 self._last_seen[machine] = self._now()

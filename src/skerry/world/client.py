@@ -122,14 +122,15 @@ class Client:
                 self._write(events.Retire(request.induct, self._mirrors[request.induct], request.accept_loss))
         return requests
 
-    def apply(self, hit: Hit) -> None:
+    def apply(self, hit: Hit, *, presumed: bool = False) -> None:
+        """A fault is `presumed` if it is only inferred from silence, which may be that of a cut."""
         if hit.endless and hit.kind in ("crash", "pause", "wire_cut"):
             for node in hit.nodes:
                 if not hit.on:
                     self._retire_s.pop(node, None)  # it has come back after all
                     self._gone_for_good.discard(node)
                 else:
-                    self.retire(node, hit.t + self._rules.retire_after_s, gone_for_good=True)
+                    self.retire(node, hit.t + self._rules.retire_after_s, gone_for_good=not presumed)
 
     def retire(self, node: NodeId, at_s: float, *, gone_for_good: bool = False) -> None:
         """From then on, asks an induct station's mirrors in turn until one has retired it.
