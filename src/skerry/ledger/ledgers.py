@@ -4,7 +4,7 @@ A disk may be old or empty, so at its start a station greets every other. Each a
 that name the newcomer, and says whether it knows the newcomer's own ledger. That ledger is founded only if
 nobody does: the plan says where a ledger ought to be, never that it doesn't exist.
 
-With one or two stations in service, all the disks and plan files may be from before the site grew, and
+On a site of only one or two hosts, all the disks and plan files may be from before the site grew, and
 nothing on them shows it. So such a station first calls the eject stations, which may have a newer plan.
 """
 
@@ -165,7 +165,8 @@ class Ledgers:
 
     def _consider_checking_plan(self) -> None:
         setting, starting = self._context.setting, self._greet_at == -inf
-        if starting and setting.membership and len(self._context.in_service()) <= LOST_DISKS_BORNE:
+        hosts = {self.placement.hosts[station] for station in self._context.in_service()}
+        if starting and setting.membership and len(hosts) <= LOST_DISKS_BORNE:
             self._plan_witnesses = set(setting.floor.eject_ids[:_GREETINGS_AT_ONCE])
 
     def _consider_founding(self) -> None:
