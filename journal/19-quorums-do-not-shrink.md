@@ -15,6 +15,8 @@ and of the witnesses for a generation of one, and it is what founding a ledger a
 An acceptance lets those who are left form the next generation, and changes no quorum of the old one. [docs/ledger.md](../docs/ledger.md#quorums-never-shrink) has the rules.
 
 ## Options
+These were ruled out by counterexamples on paper, and not built.
+
 | option | why not |
 | --- | --- |
 | Ask the planned replicas if at most two members are left. | It mends the first two stories only. Six stations that once shared a host still outvote their successors. |

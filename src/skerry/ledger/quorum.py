@@ -16,8 +16,8 @@ N - W + 1 of those in it can therefore recover too.
 These sizes never change. A retired station does not vote, and still counts towards its generation's size.
 
 Sometimes a generation's members can't prove that it is the latest: too many of them are retired or have lost
-their disks, or the site has outgrown it, so that all who knew better may be on old disks.
-Then every station in service has to take part, since any of them may hold a later generation.
+their disks, or the site has outgrown it, so that all who knew better may be on old disks. Then every station
+in service has to take part, since any of them may hold a later generation.
 """
 
 from collections.abc import Collection, Mapping, Sequence, Set
