@@ -81,7 +81,12 @@ class BackupOperator(SiteOperator):
             yield from self._settle()
             disks = {node: fleet.disks[node].copy(node) for node in self._inducts()}
             self._backups.append(Backup(disks, self.plans[-1]))
-            dispensable = [node for node in self._inducts() if node not in kept]
+            # The load's client asks only the mirrors that a station has on the whole site.
+            dispensable = [
+                node
+                for node in disks
+                if node not in kept and not disks.keys().isdisjoint(fleet.mirrors[node])
+            ]
             if dispensable and replaces and (not self._not_yet_added or dice.random() < 0.6):
                 yield from self._take_out(dispensable[0])
             for node in self._not_yet_added[: dice.choice((1, 1, 2, 5))]:
@@ -98,8 +103,8 @@ class BackupOperator(SiteOperator):
     def _take_out(self, node: NodeId) -> Pauses:
         """It is switched off for good, retired, and only then removed from the plan."""
         simulation = self._simulation
-        simulation.strike(FaultSpec(kind="crash"), [node])
         simulation.client.retire(node, self._now, gone_for_good=True)
+        simulation.strike(FaultSpec(kind="crash"), [node])
         del self._nodes[node]
         while any(self._is_replica(node, at) for at in self._inducts()):
             yield 0.5
