@@ -139,6 +139,10 @@ class Induct(Counter):
                 self._board.on_notices(sender, content)
                 for notice in content.notices:  # a client that gave this station up has asked another
                     self.stamps.note(notice.node)
+            case wired.AskGenerations(owners):
+                self._wire.send(sender, self._census.known_here(owners))
+            case wired.KnownGenerations() if kind_of(sender) is Kind.INDUCT:
+                self._census.on_report(sender, content, now)
             case wired.Halted() if kind_of(sender) is Kind.EJECT:
                 self._standstill.on_robot(True, now)
             case wired.Halted():
@@ -247,6 +251,7 @@ class Induct(Counter):
         for node in sorted(self._board.retired - self._parted - {self._setting.me}):
             self._parted.add(node)
             self._ledgers.retire(node)
+        self._ledgers.write_off(self._board.written_off)
 
 
 def _is_robots_word(message: object) -> bool:

@@ -63,7 +63,7 @@ class Exchange:
 def deliver(request: Request, reply: Reply, station: Induct, now: float) -> None:
     arrival, stamp = request.arrival, request.stamp
     if arrival is None:
-        station.retire(request.induct, now, reply, stamp=stamp)
+        station.retire(request.induct, now, reply, request.accept_loss, stamp)
     elif request.verb == "submit":
         cutoff = START_UNIX_S + arrival.at_s + arrival.cutoff_s
         station.submit(
