@@ -100,6 +100,12 @@ class Channel(Generic[M]):
     def __len__(self) -> int:
         return len(self._peers)
 
+    def on_plan(self) -> None:
+        """The keys change. Lives and tickets stay, so no peer takes this node for restarted."""
+        assert self._membership is not None
+        self._binding = self._membership.binding
+        self._macs.clear()
+
     def send(self, to: NodeId, message: M) -> None:
         body = _encode(message)
         if len(body) <= BODY_BYTES:

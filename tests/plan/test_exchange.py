@@ -1,6 +1,7 @@
 """Nodes on different plans understand nothing of each other but the way to the newer plan."""
 
 from collections import Counter, deque
+from functools import partial
 from random import Random
 
 import pytest
@@ -12,7 +13,7 @@ from skerry.channel import Channel
 from skerry.hub.errors import MustStop
 from skerry.hub.names import id_of
 from skerry.hub.ports import Datagram, Setting
-from skerry.plan import PlanChanged, PlanExchange, transfer
+from skerry.plan import PlanExchange, transfer
 from tests.plan.sites import FIRST, OTHER_KEY, signed
 
 SECOND = signed(FIRST, eject_2=3)
@@ -30,7 +31,7 @@ class Node:
 
     def start(self, plan):
         self.plan, dice = plan, Random(_lives.random())
-        self.exchange = PlanExchange(self.me, plan, self, dice)
+        self.exchange = PlanExchange(self.me, plan, self, dice, partial(setattr, self, "plan"))
         self.exchange.use_radio(Radio(self.frames))
         setting = Setting(
             self.me, plan.plan.floor(), 1.0, b"key", dice, float, self, membership=self.exchange
@@ -53,11 +54,13 @@ class Node:
         self.channel.send(peer.me, message)
         while self.in_flight:
             receiver, datagram = self.in_flight.popleft()
-            try:
-                if not lose() and (received := receiver.channel.receive(datagram, 0.0)):
-                    receiver.heard.append(received.message)
-            except PlanChanged as change:
-                receiver.start(change.plan)
+            if not lose() and (received := receiver.channel.receive(datagram, 0.0)):
+                receiver.heard.append(received.message)
+            receiver.adopt()
+
+    def adopt(self):
+        if self.exchange.adopt(self.cell):
+            self.channel.on_plan()
 
 
 class Radio:
@@ -83,10 +86,8 @@ def on_the_air(fleet, neighbours, seconds, loss=0.3):
             sent += sum(map(len, node.frames))
             node.frames.clear()
             heard = [frame for other in neighbours(place) for frame in frames[other] if dice.random() > loss]
-            try:
-                assert node.exchange.step(node.ticks / 5, [*heard, b"a bid"], node.cell) == [b"a bid"]
-            except PlanChanged as change:
-                node.start(change.plan)
+            assert node.exchange.step(node.ticks / 5, [*heard, b"a bid"]) == [b"a bid"]
+            node.adopt()
             node.ticks += 1  # its clock runs on from one call to the next
     return sent
 
@@ -144,7 +145,8 @@ def test_a_stamp_that_lies_about_its_plan_gains_nothing():
     for plan in (signed(SECOND, key=OTHER_KEY, eject_2=3), FIRST):
         pieces = (transfer.piece_of(plan, transfer.Fetch(plan.digest, index)) for index in range(9))
         lie = transfer.Stamp(SECOND.site, 0, 99, plan.digest, "", False)
-        station.exchange.step(0.0, [transfer.encode(message) for message in (lie, *filter(None, pieces))], 0)
+        station.exchange.step(0.0, [transfer.encode(message) for message in (lie, *filter(None, pieces))])
+        station.adopt()
     assert station.counts["plan_refused"] == 2
 
 
@@ -208,7 +210,7 @@ def test_a_deeply_nested_datagram_from_anybody_crashes_no_node():
     node, stranger = nodes(("induct-0", FIRST), ("robot-0", FIRST))
     fetch = transfer.encode(transfer.Fetch(b"", 0))
     nested = transfer.MARK + b"\x94" + fetch[len(transfer.MARK) + 1 :] + b"\x91" * 1100 + b"\x00"
-    assert node.exchange.step(0.0, [nested], None) == []
+    assert node.exchange.step(0.0, [nested]) == []
     stranger.peer = node
     stranger.send(node.me, nested)
     assert node.channel.receive(node.in_flight.pop()[1], 0.0) is None

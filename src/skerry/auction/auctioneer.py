@@ -26,6 +26,7 @@ from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.dock_sync import read_note, write_note
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.rebalancing.demand import DemandAdvertiser
+from skerry.auction.trips import basis_of_bids
 from skerry.hub.names import NOBODY, NodeId
 from skerry.hub.ports import Radio, Setting
 from skerry.radio.clock import LAST_TIME_S
@@ -100,14 +101,28 @@ class Auctioneer:
         self._start()
 
     def _start(self) -> None:
-        """Makes everything that holds a logical time."""
+        """Makes everything that holds a logical time, or is derived from the plan."""
         setting = self._setting
+        self._basis = basis_of_bids(setting, self._radio)
         self._table = ClaimTable(setting.floor, setting.recorder.view)
         self._admission = Admission(self._me, self._table, self._config.bidding, setting.equipment.berths)
         self._adverts = Adverts(setting.floor, setting.random)
         self._gossip = Gossip(setting, self._radio, self._config.gossip, self._table, self._adverts)
         self._demand = DemandAdvertiser(setting, self._adverts, self._gossip, self._config.rebalancing)
         self._proxy = ProxyBidder(setting, self._table, self._config.bidding)
+
+    def on_plan(self, now: float) -> None:
+        """On another floor the robots bid afresh, so it lists its parcels again, in its next epoch."""
+        if self._basis != basis_of_bids(self._setting, self._radio):
+            self._start_again(now)
+            if self._opened:
+                self._table.epochs[self._me] = self._epoch
+
+    def _start_again(self, now: float) -> None:
+        self._table.clear()
+        self._start()
+        self._unlist(until=now)
+        self._started = now
 
     def open(self, epoch: int, now: float) -> None:
         self._ledger_epoch, self._opening = epoch, True
@@ -203,10 +218,7 @@ class Auctioneer:
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         logical_now_s = self._gossip.receive(frames, now)
         if logical_now_s >= LAST_TIME_S:
-            self._table.clear()
-            self._start()
-            self._unlist(until=now)
-            self._started = now
+            self._start_again(now)
             return now
         if self._deferring and not self._fleet_stands(logical_now_s):
             self._resume(now)

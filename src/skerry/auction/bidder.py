@@ -10,6 +10,7 @@ from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.dock_sync import read_note, write_note
 from skerry.auction.planner import Planner
 from skerry.auction.rebalancing.adverts import Adverts
+from skerry.auction.trips import basis_of_bids
 from skerry.hub.floor import Cell
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Radio, Setting
@@ -35,8 +36,9 @@ class AuctionBidder:
         self._start()
 
     def _start(self) -> None:
-        """Makes everything that holds a logical time."""
+        """Makes everything that holds a logical time, or is derived from the plan."""
         setting, config = self._setting, self._config
+        self._basis = basis_of_bids(setting, self._radio)
         self._table = table = ClaimTable(setting.floor, setting.recorder.view)
         self._adverts = adverts = Adverts(setting.floor, setting.random)
         self._gossip = gossip = Gossip(setting, self._radio, config.gossip, table, adverts)
@@ -60,6 +62,16 @@ class AuctionBidder:
         elif logical_now_s >= self._renew_s:
             self._renew(now, logical_now_s)
         return self._gossip.send(now, logical_now_s, min(self._bid_s, bundle.due_s))
+
+    def on_plan(self, now: float) -> None:
+        """On another floor it bids afresh, as after a start, but drives on while it listens."""
+        if self._basis != basis_of_bids(self._setting, self._radio):
+            floor = self._setting.floor
+            self._table.clear()
+            self._start()
+            self._outlook = None
+            self.goal = self.goal if self.goal in floor.induct_ids else None
+            self.charger = self.charger if self.charger in floor.chargers else None
 
     def on_outlook(self, outlook: Outlook, now: float) -> None:
         before = self._outlook

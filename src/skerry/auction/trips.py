@@ -3,7 +3,7 @@
 from skerry.auction.consensus.claim import Claim
 from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind, NodeId
-from skerry.hub.ports import Setting
+from skerry.hub.ports import Radio, Setting
 
 _FIRST_INDUCT = int(Kind.INDUCT)
 
@@ -44,6 +44,11 @@ class Trips:
         trips = Trips(setting, setting.floor.cell_of(parcel.eject), 0.0, self.speed_m_s)
         trips.free_in_s = self.cost_s(parcel.induct) + trips.drive_s(parcel.induct) + 2 * setting.handling_s
         return trips
+
+
+def basis_of_bids(setting: Setting, radio: Radio) -> tuple[object, ...]:
+    """What a plan can change under the auction. While this stays the same, its claims stay too."""
+    return setting.floor, setting.equipment, setting.handling_s, radio.kbit_s
 
 
 def nearest(floor: Floor, cell: Cell, count: int) -> list[NodeId]:

@@ -26,6 +26,7 @@ class CbbaBidder:
         self._setting = setting
         self.peer = Peer(setting, radio)
         self.bundle = Bundle(setting)
+        self._floor = setting.floor
         self._outlook: Outlook | None = None
         self._priced_for: Outlook | None = None
         self._reprice_at = -inf
@@ -38,6 +39,13 @@ class CbbaBidder:
     def goal(self) -> NodeId | None:
         induct = self.bundle.path[0].book.induct if self.bundle.path else self._haunt
         return None if induct is None else Kind.INDUCT + induct
+
+    def on_plan(self, now: float) -> None:
+        if self._floor is not self._setting.floor:
+            self.bundle.release_from(0, now)
+            self.bundle, self._floor = Bundle(self._setting), self._setting.floor
+            self._haunt = self._priced_for = None
+            self._filled_at_changes = -1
 
     def on_outlook(self, outlook: Outlook, now: float) -> None:
         self._outlook = outlook
@@ -83,6 +91,7 @@ class CbbaBidder:
             self._priced_for = outlook
             self.bundle.reprice(outlook, now)
         books = [book for book in self.peer.books.values() if book.induct not in self._shunned_until]
+        books = [book for book in books if self._floor.has(Kind.INDUCT + book.induct)]
         if self._filled_at_changes != sum(book.changes for book in books):
             self.bundle.fill(books, outlook, now)
             self._filled_at_changes = sum(book.changes for book in books)

@@ -41,6 +41,9 @@ class CbbaDesk:
         self._serial = 0
         self._relist_at = inf
 
+    def on_plan(self, now: float) -> None:
+        """It derives nothing from the floor."""
+
     def open(self, epoch: int, now: float) -> None:
         for task in list(self._parcels):
             self.close(task, now)

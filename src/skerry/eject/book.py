@@ -51,7 +51,7 @@ class Book:
     def __init__(self, disk: Disk, recorder: Recorder, retention_s: float, life: int) -> None:
         self._disk = disk
         self._recorder = recorder
-        self._retention_s = retention_s
+        self.retention_s = retention_s
         self._life = life
         self._earlier_lives: tuple[int, ...] = ()
         self._signed = False
@@ -118,7 +118,7 @@ class Book:
         """Prunes, and says when there is next something to send or to prune."""
         if len(self._expiry) + len(self.unfiled) < len(self._entries):  # read from the disk, of unknown age
             loaded = (label for label in self._entries if label not in self.unfiled)
-            self._expiry = dict.fromkeys(loaded, now + self._retention_s)
+            self._expiry = dict.fromkeys(loaded, now + self.retention_s)
         pruned, prune_at = False, inf
         while self._expiry:
             label, expires_at = next(iter(self._expiry.items()))
@@ -129,7 +129,7 @@ class Book:
             entry, until = self._entries[label], self._undecided_until.pop(label, now + _UNDECIDED_KEPT_S)
             decided = entry.void or entry.filed
             if not decided and now < until and len(self._expiry) < ENTRIES_MAX:
-                self._expiry[label], self._undecided_until[label] = now + self._retention_s, until
+                self._expiry[label], self._undecided_until[label] = now + self.retention_s, until
                 continue
             del self._entries[label]
             self._unwritten[_key(label)] = None
@@ -143,7 +143,7 @@ class Book:
         self._unwritten[_key(entry.label)] = msgpack.encode(entry)
         self._expiry.pop(entry.label, None)
         if entry.label not in self.unfiled:
-            self._expiry[entry.label] = now + self._retention_s
+            self._expiry[entry.label] = now + self.retention_s
 
     def _commit(self) -> None:
         """A failing disk stops nothing: the ledger knows that this life was cleared, and won't guess."""

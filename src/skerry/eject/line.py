@@ -17,11 +17,7 @@ _ROBOTS_REMEMBERED = 4096
 
 class WaitingLine:
     def __init__(self, setting: Setting) -> None:
-        swap_s = setting.equipment.swap_s
-        self._hidden = swap_s > 0
-        # The longest silence with robots in line: one is unloaded, and crashes; the next crashes as it
-        # arrives.
-        self._longest_gap_s = setting.handling_s + 2 * (PUSH_CLEAR_S + swap_s) + _GREETING_S
+        self._setting = setting
         self._heard_at = inf
         self._held_s: dict[NodeId, tuple[Label, float]] = {}
 
@@ -32,7 +28,11 @@ class WaitingLine:
     def may_hide_a_robot(self, now: float) -> bool:
         if self._heard_at == inf:  # the station has just started
             self._heard_at = now
-        return self._hidden and now < self._heard_at + self._longest_gap_s
+        swap_s = self._setting.equipment.swap_s
+        # The longest silence with robots in line: one is unloaded, and crashes; the next crashes as it
+        # arrives.
+        longest_gap_s = self._setting.handling_s + 2 * (PUSH_CLEAR_S + swap_s) + _GREETING_S
+        return swap_s > 0 and now < self._heard_at + longest_gap_s
 
     def hold(self, robot: NodeId, label: Label, for_s: float) -> float:
         """Adds to the time that a robot has waited in the berth for a clearance, over all its visits with

@@ -32,7 +32,7 @@ _LAST_RETRY_S = 1.0
 _CHUTE_RETRY_S = 0.02
 
 
-class EjectRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class EjectRules(Struct, kw_only=True, forbid_unknown_fields=True):
     hosts: Hosts
     retention_s: float = 900.0
     """How long filed receipts and voids are kept."""
@@ -73,6 +73,8 @@ class Eject:
         self._free_at = -inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
+        if (membership := self._setting.membership) and membership.adopt(None):
+            self._on_plan()
         self._dock.now = self._wire.now = now
         wake = self._serve(now)
         for label, robot, tries in self._book.due(now):
@@ -120,6 +122,13 @@ class Eject:
                 self._void(sender, label, now)
             case wired.Ping(is_reply=False):
                 self._wire.send(sender, wired.Ping(is_reply=True))
+
+    def _on_plan(self) -> None:
+        self._dock.on_plan()
+        self._wire.on_plan()
+        self._telemetry.on_plan(self._setting)
+        self._placement.on_plan(self._rules.hosts)
+        self._book.retention_s = self._rules.retention_s
 
     def _arrived(self, robot: NodeId, label: Label, token: str, now: float) -> _Visit | None:
         if self._book[label].void:

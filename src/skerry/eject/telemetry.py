@@ -1,7 +1,5 @@
 """Tells the induct stations that this eject station is alive, and which robots it has seen at its dock."""
 
-from itertools import cycle
-
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Setting
 from skerry.hub.telemetry import unpack_report
@@ -14,11 +12,15 @@ _PHASES = 97
 class StatusSender:
     def __init__(self, setting: Setting, wire: Wire) -> None:
         self._wire = wire
-        self._collectors = cycle(collectors_of(setting.me, setting.floor))
+        self._collectors = collectors_of(setting.me, setting.floor)
+        self._sent = 0
         self._seen: dict[NodeId, tuple[bytes, float]] = {}
         # Stations that start together do not all report at the same instant.
         self._first_wait_s = EJECT_STATUS_EVERY_S * (1 + setting.me % _PHASES) / _PHASES
         self._send_at: float | None = None
+
+    def on_plan(self, setting: Setting) -> None:
+        self._collectors = collectors_of(setting.me, setting.floor)
 
     def on_report(self, robot: NodeId, packed: bytes, now: float) -> None:
         report = unpack_report(packed)
@@ -32,6 +34,9 @@ class StatusSender:
         if now >= self._send_at:
             self._send_at = now + EJECT_STATUS_EVERY_S
             sightings = tuple((packed, now - at) for packed, at in self._seen.values())
-            self._wire.send(next(self._collectors), EjectStatus(queue, sightings))
+            self._wire.send(
+                self._collectors[self._sent % len(self._collectors)], EjectStatus(queue, sightings)
+            )
+            self._sent += 1
             self._seen.clear()
         return self._send_at

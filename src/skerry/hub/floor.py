@@ -1,7 +1,7 @@
 """The floor: which cells are free, where the stations stand, and how far it is to drive.
 
 A cell is one integer, `y * width + x`. A *field* holds every cell's distance, in steps, to one goal.
-The induct stations' fields are made once, since every bid reads them; others are made on demand.
+The induct stations' fields are made once and kept, since every bid reads them; others are made on demand.
 A field of *legs* holds, for every cell, the fewest straight legs that a shortest way to the goal can have.
 
 A station's number lasts for ever. `inducts` and `ejects` are indexed by it, so they also hold the last cell
@@ -26,6 +26,7 @@ Cell = int
 
 _FIELD_CACHE_BYTES = 1 << 30
 _HEADER_LINES = 4
+_TABLES = ("reachable", "to_inducts", "to_chargers", "legs_to_inducts", "legs_to_chargers")
 
 
 class Floor:
@@ -55,13 +56,6 @@ class Floor:
         self._stations = frozenset((*self.induct_ids, *self.eject_ids))
         self._station_at = {self.cell_of(station): station for station in self._stations}
         self.keep_fields(max(1, _FIELD_CACHE_BYTES // (2 * free.size)))
-        # One row a cell, so that a bidder reads its distance to every station from one cache line or two.
-        # A column is a station's number. A removed station is UNREACHABLE from everywhere.
-        self.to_inducts: Field = np.full((free.size, len(self.inducts)), UNREACHABLE, np.uint16)
-        for induct in self.induct_ids:
-            self.to_inducts[:, number_of(induct)] = self._flood(self.cell_of(induct))
-        self.reachable: NDArray[np.bool_] = self.to_inducts[:, number_of(self.induct_ids[0])] != UNREACHABLE
-        """For each cell, whether a robot can drive from it to the stations."""
 
     def _existing(self, kind: Kind, cells: Sequence[Cell]) -> tuple[NodeId, ...]:
         return tuple(node for node in range(kind, kind + len(cells)) if node not in self.removed)
@@ -69,6 +63,30 @@ class Floor:
     def keep_fields(self, most: int) -> None:
         """The test world wants every goal's field at hand. A lone node needs only its last few."""
         self.field = lru_cache(maxsize=most)(self._flood)
+
+    def take_tables_of(self, other: "Floor") -> None:
+        """Spares this floor the making of its tables, if it has the same ones as an earlier plan's."""
+        same_goals = (self.inducts, self.induct_ids, self.chargers) == (
+            other.inducts,
+            other.induct_ids,
+            other.chargers,
+        )
+        if same_goals and np.array_equal(self.free, other.free):
+            vars(self).update({name: table for name, table in vars(other).items() if name in _TABLES})
+
+    @cached_property
+    def reachable(self) -> NDArray[np.bool_]:
+        """For each cell, whether a robot can drive from it to the stations."""
+        return np.not_equal(self._flood(self.cell_of(self.induct_ids[0])), UNREACHABLE)
+
+    @cached_property
+    def to_inducts(self) -> Field:
+        """One row a cell, so that a bidder reads its distance to every station from one cache line or two.
+        A column is a station's number. A removed station is UNREACHABLE from everywhere."""
+        table = np.full((self.free.size, len(self.inducts)), UNREACHABLE, np.uint16)
+        for induct in self.induct_ids:
+            table[:, number_of(induct)] = self._flood(self.cell_of(induct))
+        return table
 
     @cached_property
     def to_chargers(self) -> Field:

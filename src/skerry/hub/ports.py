@@ -91,10 +91,14 @@ class Membership(Protocol):
     def on_unauthentic(self, packet: bytes) -> bool:
         """Takes each packet that fails its tag. True if it was part of the exchange of plans."""
 
-    def step(self, now: float, frames: Sequence[bytes], cell: Cell | None) -> Sequence[bytes]:
-        """Does the radio's part of that exchange, and returns the frames that are the strategy's.
+    def step(self, now: float, frames: Sequence[bytes]) -> Sequence[bytes]:
+        """Does the radio's part of that exchange, and returns the frames that are the strategy's."""
 
-        `cell` is where the node is, or None while it had better not be restarted for a new plan.
+    def adopt(self, cell: Cell | None) -> bool:
+        """Goes over to a newer plan, if one has been fetched. `cell` is where the node is, if it knows.
+
+        True if it did. The node's `Setting` and rules have then been changed in place, and the node has to
+        bring whatever it has derived from them up to date, before it does anything else.
         """
 
 
@@ -218,9 +222,13 @@ def _afresh(work: Callable[[bytes], T]) -> Callable[[bytes], T]:
 _IDEAL = Equipment()
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Setting:
-    """What every node is given at its start."""
+    """What every node is given at its start, and all its parts share.
+
+    A new plan changes the floor, the robots, the equipment, `handling_s` and the keys in place (see
+    `Membership.adopt`). So a part reads those when it needs them, or has an `on_plan` method.
+    """
 
     me: NodeId
     floor: Floor

@@ -46,6 +46,10 @@ class Party(Protocol):
     def on_note(self, note: bytes, now: float) -> None:
         """The other end's note, already authenticated."""
 
+    def on_plan(self, now: float) -> None:
+        """The node has adopted a new plan, which may have changed its `Setting`. Whatever was derived from
+        the old floor is out of date, and a bidder's `goal` and `charger` must exist on the new one."""
+
 
 class Bidder(Party, Protocol):
     @property

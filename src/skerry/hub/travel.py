@@ -29,6 +29,7 @@ class TravelTimes:
 
     def prepare(self) -> None:
         """Builds the tables now, and not at their first use. Call it before forking."""
+        _ = self._floor.to_inducts
         if self._has_body:
             _ = self._floor.legs_to_inducts
         if self._equipment.battery:

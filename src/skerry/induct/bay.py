@@ -99,6 +99,13 @@ class Bay:
         self.parcels.clear()
         self._award, self.undecided = None, False
 
+    def on_plan(self, now: float) -> None:
+        """The plan may have changed the number of berths, and added or removed a parcel's eject station."""
+        berths = self._setting.equipment.berths
+        self._berths_free_at = ([-inf] * berths + self._berths_free_at)[-berths:]
+        for task in list(self.parcels):
+            self.on_news(task, now)
+
     def on_news(self, task: str, now: float) -> None:
         """Brings the belt and the desk into line with a task's row."""
         row, committed = self._ledger.rows.get(task), self._ledger.committed.get(task)

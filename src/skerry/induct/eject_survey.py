@@ -22,6 +22,10 @@ class EjectSurvey:
     def __init__(self, setting: Setting, wire: Wire, lookout: Lookout) -> None:
         self._wire = wire
         self._lookout = lookout
+        self._turn = 0
+        self.on_plan(setting)
+
+    def on_plan(self, setting: Setting) -> None:
         inducts = setting.floor.induct_ids
         self._others = [induct for induct in inducts if induct != setting.me]
         stride = max(len(inducts) // MONITORS, 1)  # neighbours in the list are likely to share a host
@@ -30,15 +34,14 @@ class EjectSurvey:
             for number, eject in enumerate(setting.floor.eject_ids)
             if setting.me in (inducts[(number + k * stride) % len(inducts)] for k in range(MONITORS))
         ]
-        self._turn = 0
         self.due = -inf if self._monitored else inf
 
     def step(self, now: float) -> None:
         if now < self.due:
             return
         self.due = now + ROUND_S / len(self._monitored)
-        eject = self._monitored[self._turn]
-        self._turn = (self._turn + 1) % len(self._monitored)
+        eject = self._monitored[self._turn % len(self._monitored)]
+        self._turn += 1
         self._lookout.watch(eject)
         if silent_s := self._lookout.silent_s(eject):
             for induct in self._others:

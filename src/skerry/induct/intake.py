@@ -65,7 +65,7 @@ class Intake:
         rules: InductRules,
         status: Callable[[str], TaskStatus],
     ) -> None:
-        self._floor = setting.floor
+        self._setting = setting
         self._recorder = setting.recorder
         self._ledger = ledger
         self._sequencer = sequencer
@@ -96,7 +96,7 @@ class Intake:
             return self._too_late(newest)
         if ledger.head.has_gap:  # it may be a repeat of a task that has been forgotten
             return Answer(Verdict.UNAVAILABLE, detail=obstacle or "")
-        if fault := _fault_in_eject(order.eject, self._floor):
+        if fault := _fault_in_eject(order.eject, self._setting.floor):
             return Answer(Verdict.INVALID, detail=fault)
         rows, belt = ledger.rows, self._bay.parcels
         self._saving = {t for t in self._saving if t in rows and rows[t].open and not rows[t].picked}
@@ -143,7 +143,7 @@ class Intake:
         """The parcel is off offer from when the row is written until it is committed and relabelled."""
         row = self._ledger.rows[task]
         if row.eject != eject and row.open and task in self._bay.parcels:
-            if fault := _fault_in_eject(eject, self._floor):
+            if fault := _fault_in_eject(eject, self._setting.floor):
                 return Answer(Verdict.INVALID, detail=fault)
             self._recorder.count("parcel_redirected")
             self._ledger.write(replace(row, route=Route(row.route.version + 1, eject)))
@@ -175,8 +175,8 @@ class Intake:
             return None
         same = row.terms == Terms(order.eject, order.cutoff, order.priority)
         if not same and not (row.adopted and row.terms.eject == order.eject):
-            if not self._floor.knows(order.eject):
-                return Answer(Verdict.INVALID, detail=_fault_in_eject(order.eject, self._floor) or "")
+            if not self._setting.floor.knows(order.eject):
+                return Answer(Verdict.INVALID, detail=_fault_in_eject(order.eject, self._setting.floor) or "")
             detail = "this id was saved with other contents; a parcel that comes again needs a higher attempt"
             return Answer(Verdict.CONFLICT, self._status(task), detail)
         first = self._untold.pop(task, None) is not None

@@ -76,6 +76,10 @@ class Lookout:
             del self._watches[eject]
         return was_silent
 
+    def forget(self, ejects: Iterable[NodeId]) -> None:
+        for eject in ejects:
+            self._watches.pop(eject, None)
+
     def woke(self) -> None:
         for watch in self._watches.values():
             watch.judge_at = inf

@@ -49,6 +49,11 @@ class NoticeBoard:
     def written(self) -> bool:
         return not self._unwritten
 
+    def on_plan(self, placement: Placement, me: NodeId) -> None:
+        """A new neighbour is told everything."""
+        self._owed = {node: self._owed.get(node, set(self._notices)) for node in _neighbours(placement, me)}
+        self._due = -inf
+
     def about(self, node: NodeId) -> Notice:
         return self._notices.get(node) or Notice(node)
 

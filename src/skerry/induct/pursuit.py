@@ -134,6 +134,12 @@ class Pursuit:
         self._due = min(wake, now + _TICK_S)
         return self._due
 
+    def on_plan(self) -> None:
+        """Every deadline stands, and so does what the lookout knows of eject stations that still exist."""
+        self.lookout.forget(self._setting.floor.removed - {row.eject for row in self.open_rows()})
+        if self._survey:
+            self._survey.on_plan(self._setting)
+
     def on_suspect(self, suspect: Suspect) -> None:
         if self._setting.floor.has(suspect.eject):
             self.lookout.watch(suspect.eject, suspect.silent_s)

@@ -94,6 +94,13 @@ class HeldLedger:
         claimant = self._desk.claimant(task) if self._desk and self.intake else None
         return status_of(self.ledger, task, self._setting.floor, claimant)
 
+    def on_plan(self) -> None:
+        if isinstance(self.role, Primary | TakingOver):
+            sequencer = self.role.sequencer
+            sequencer.retention_s, sequencer.rows_max = self._rules.retention_s, self._rules.rows_max
+        if self.pursuit:
+            self.pursuit.on_plan()
+
     def react(self, now: float) -> None:
         """Takes up the role that the ledger's generation gives this station, and acts on what has changed."""
         while self._role_is_out_of_date():

@@ -1,11 +1,11 @@
-"""An induct station's settings. Every station of a site has the same."""
+"""An induct station's settings. Every station of a site has the same. A new plan changes them in place."""
 
 from msgspec import Struct
 
 from skerry.ledger.placement import Hosts
 
 
-class InductRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class InductRules(Struct, kw_only=True, forbid_unknown_fields=True):
     hosts: Hosts
     replace_after_s: float = 20.0
     """A mirror that has left requests unanswered for this long is replaced, until it is back."""

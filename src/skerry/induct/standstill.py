@@ -5,11 +5,10 @@ A robot on its own dock that can drive overrules them all, since the stop may be
 Being wrong costs only time: parcels are given up on later, by `InductRules.standstill_max_s` at most.
 """
 
-from collections.abc import Iterable
 from math import inf
 
 from skerry.dock import PRESENT_S
-from skerry.hub.names import NodeId
+from skerry.hub.ports import Setting
 from skerry.wire.messages import Halted, Wire
 
 _TELL_EVERY_S = 4.0
@@ -17,9 +16,9 @@ _VALID_S = 6.0
 
 
 class Standstill:
-    def __init__(self, wire: Wire, others: Iterable[NodeId]) -> None:
+    def __init__(self, setting: Setting, wire: Wire) -> None:
         self._wire = wire
-        self._others = tuple(others)
+        self._setting = setting
         self._told_at = -inf  # by this station or to it, so that about one station speaks for all
         self._moving_at = -inf
 
@@ -31,8 +30,9 @@ class Standstill:
             self._moving_at = now
         elif now >= self._told_at + _TELL_EVERY_S and not self._moving(now):
             self._told_at = now
-            for station in self._others:
-                self._wire.send(station, Halted())
+            for station in self._setting.floor.induct_ids:
+                if station != self._setting.me:
+                    self._wire.send(station, Halted())
 
     def on_word(self, now: float) -> None:
         self._told_at = now

@@ -50,11 +50,9 @@ class Induct(Counter):
         board = NoticeBoard(setting, channel, disk, stored, ledgers.placement)
         fence = Fence(ledgers.own, setting.recorder)
         super().__init__(setting, rules, channel, ledgers, self._opened, board, fence, waits)
-        for removed in setting.floor.removed:
-            if kind_of(removed) is Kind.INDUCT:
-                board.learn(Notice(removed, 1, Service.RETIRED))
+        self._retire_removed()
         self._hold_new_ledgers()
-        self._standstill = Standstill(channel, sorted(rules.hosts.keys() - {setting.me}))
+        self._standstill = Standstill(setting, channel)
         self._passed_on = 0
         self._parted: set[NodeId] = set()
         self._greeted: dict[NodeId, None] = {}  # robots that are owed a welcome
@@ -62,7 +60,9 @@ class Induct(Counter):
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         if membership := self._setting.membership:
-            frames = membership.step(now, frames, self._setting.floor.cell_of(self._setting.me))
+            frames = membership.step(now, frames)
+            if membership.adopt(self._setting.floor.cell_of(self._setting.me)):
+                self._on_plan(now)
         if now >= self._due:
             self._turn(now)
         wake = self._desk.step(now, frames)
@@ -166,6 +166,25 @@ class Induct(Counter):
             "dock_peers": len(self._dock),
             "wire_peers": len(self._wire),
         }
+
+    def _on_plan(self, now: float) -> None:
+        self._stir(now)
+        self._dock.on_plan()
+        self._wire.on_plan()
+        self._ledgers.on_plan(self._rules.hosts, self._rules.replace_after_s)
+        self._board.on_plan(self._ledgers.placement, self._setting.me)
+        self._retire_removed()
+        self._hold_new_ledgers()
+        for held in self._held.values():
+            held.on_plan()
+        self.telemetry.on_plan(now)
+        self._desk.on_plan(now)
+        self._bay.on_plan(now)
+
+    def _retire_removed(self) -> None:
+        for removed in self._setting.floor.removed:
+            if kind_of(removed) is Kind.INDUCT:
+                self._board.learn(Notice(removed, 1, Service.RETIRED))
 
     def _pass_on(self, word: wired.Receipt | wired.Rejected, now: float) -> None:
         """From a robot at the dock to the replicas of the parcel's ledger, of which this may be one."""

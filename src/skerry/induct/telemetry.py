@@ -10,7 +10,7 @@ from typing import NamedTuple
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Setting
 from skerry.hub.strategy import Desk
-from skerry.hub.telemetry import Sighting, latest, unpack_report
+from skerry.hub.telemetry import SILENT_AFTER_S, Sighting, latest, unpack_report
 from skerry.wire.messages import EjectStatus
 from skerry.wire.telemetry import collectors_of
 
@@ -24,13 +24,11 @@ class EjectSighting(NamedTuple):
 
 class Telemetry:
     def __init__(self, setting: Setting, desk: Desk) -> None:
-        self._floor = floor = setting.floor
-        self._known_robots = setting.robots
+        self._setting = setting
         self._desk = desk
         self._robots: dict[NodeId, Sighting] = {}
-        self._ejects: dict[NodeId, EjectSighting | None] = {
-            eject: None for eject in floor.eject_ids if setting.me in collectors_of(eject, floor)
-        }
+        self._ejects: dict[NodeId, EjectSighting | None] = dict.fromkeys(self._collected())
+        self._hand_over_at = inf
         self._started_at = inf
         self._collect_at = -inf
 
@@ -46,11 +44,23 @@ class Telemetry:
     def listening_s(self, now: float) -> float:
         return max(0.0, now - self._started_at)
 
+    def on_plan(self, now: float) -> None:
+        """The plan may give an eject station other collectors. The earlier ones go on saying when they last
+        heard it until the new ones can tell, or a live station would pass for silent meanwhile."""
+        setting = self._setting
+        self._robots = {robot: seen for robot, seen in self._robots.items() if robot in setting.robots}
+        known = {eject: seen for eject, seen in self._ejects.items() if setting.floor.has(eject)}
+        self._ejects = dict.fromkeys(self._collected()) | known
+        self._hand_over_at = now + SILENT_AFTER_S
+
     def step(self, now: float) -> None:
         """Needs no timer: reports arrive in frames, and a station that hears frames is stepped."""
         if now >= self._collect_at:
             self._collect_at = now + _COLLECT_EVERY_S
             self._started_at = min(self._started_at, now)
+            if now >= self._hand_over_at:
+                self._ejects = {eject: self._ejects[eject] for eject in self._collected()}
+                self._hand_over_at = inf
             for packed in self._desk.take_reports():
                 self._learn(packed, now)
 
@@ -65,8 +75,12 @@ class Telemetry:
                 if 0 <= age_s < inf:
                     self._learn(packed, now - age_s)
 
+    def _collected(self) -> list[NodeId]:
+        floor = self._setting.floor
+        return [eject for eject in floor.eject_ids if self._setting.me in collectors_of(eject, floor)]
+
     def _learn(self, packed: bytes, made_by: float) -> None:
         report = unpack_report(packed)
-        if report and report.robot in self._known_robots and report.cell < self._floor.free.size:
+        if report and report.robot in self._setting.robots and report.cell < self._setting.floor.free.size:
             sighting, known = Sighting(report, made_by), self._robots.get(report.robot)
             self._robots[report.robot] = sighting if known is None else latest(known, sighting)

@@ -18,7 +18,7 @@ _GREETINGS_AT_ONCE = 32
 class FailureDetector:
     def __init__(self, wire: Wire, replace_after_s: float) -> None:
         self._wire = wire
-        self._replace_after_s = replace_after_s
+        self.replace_after_s = replace_after_s
         self._asked_at: dict[NodeId, float] = {}  # the oldest unanswered request; next to be greeted first
         self._due = inf
         self.silent: set[NodeId] = set()  # for over a second
@@ -48,7 +48,7 @@ class FailureDetector:
             self._due = now + _GREET_EVERY_S
             waits = {station: now - at for station, at in self._asked_at.items()}
             silent = {station for station, wait_s in waits.items() if wait_s >= SILENT_S}
-            absent = {station for station in silent if waits[station] >= self._replace_after_s}
+            absent = {station for station in silent if waits[station] >= self.replace_after_s}
             if (silent, absent) != (self.silent, self.absent):
                 self.silent, self.absent, self.revision = silent, absent, self.revision + 1
             for station in [station for station in waits if station in silent][:_GREETINGS_AT_ONCE]:

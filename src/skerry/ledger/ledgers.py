@@ -43,13 +43,29 @@ class Ledgers:
         self._replicas: dict[NodeId, Replica] = {}
         self.replicas: Mapping[NodeId, Replica] = self._replicas
         """By owner. Some hold only a promise, or the generation to which their ledger has moved."""
-        planned = {owner for owner in hosts if setting.me in self.placement.planned(owner)}
-        for owner in sorted(owners_in(stored) | planned | {setting.me}):
+        for owner in sorted(owners_in(stored) | self._planned_here() | {setting.me}):
             self._open(owner, stored)
         self.own = self._replicas[setting.me]
+        self._begin_greeting()
+
+    def on_plan(self, hosts: Hosts, replace_after_s: float) -> None:
+        """It greets every station again, since the last plan may have lacked some that hold its ledgers."""
+        self.placement.on_plan(hosts)
+        self._context.detector.replace_after_s = replace_after_s
+        for owner in sorted(self._planned_here() - self._replicas.keys()):
+            self._open(owner, {})
+        for replica in self._replicas.values():
+            replica.on_plan()
+        self._begin_greeting()
+
+    def _planned_here(self) -> set[NodeId]:
+        return {owner for owner in self.placement.hosts if self._context.me in self.placement.planned(owner)}
+
+    def _begin_greeting(self) -> None:
+        setting, others = self._context.setting, self.placement.ring_from(self._context.me)[1:]
         # Those that have not answered the greeting, the nearest in the ring first.
-        self._awaited = dict.fromkeys(self.placement.ring_from(setting.me)[1:])
-        alone = setting.membership is not None and len(hosts) == 1
+        self._awaited = dict.fromkeys(node for node in others if node not in self._context.retired)
+        alone = setting.membership is not None and not others and not self.own.recovered
         self._plan_witnesses = set(setting.floor.eject_ids[:_GREETINGS_AT_ONCE] if alone else ())
         self._plan_check_ends = inf
         self._greeted_back: set[NodeId] = set()

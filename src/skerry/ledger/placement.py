@@ -28,6 +28,9 @@ _FURTHER_A_TRY = 8
 
 class Placement:
     def __init__(self, hosts: Hosts) -> None:
+        self.on_plan(hosts)
+
+    def on_plan(self, hosts: Hosts) -> None:
         self.hosts = hosts
         sharing: dict[str, list[NodeId]] = {}
         for station in sorted(hosts):

@@ -170,6 +170,13 @@ class Replica:
         """No station has heard of this ledger, so its owner may form the first generation."""
         self._may_found, self._due = True, -inf
 
+    def on_plan(self) -> None:
+        """Its generation stays until the ledger belongs elsewhere. But whom a founding or a recovery has to
+        ask depends on the plan, so those begin again."""
+        self._may_found, self._placed_at, self._due = False, None, -inf
+        if self._change and not self._replication:
+            self._change.phase = Phase.FAILED
+
     def on_retired(self) -> None:
         self._due = -inf
         if self._replication:

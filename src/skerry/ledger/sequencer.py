@@ -40,8 +40,8 @@ class Sequencer:
         self._wall = setting.wall
         self._recorder = setting.recorder
         self._ledger = ledger
-        self._retention_s = retention_s
-        self._rows_max = rows_max
+        self.retention_s = retention_s
+        self.rows_max = rows_max
         self.epoch = max(ledger.head.epoch, ledger.head.doubt_epoch) + 1
         self._term = self.epoch, incarnation
         self._numbered = self.epoch << EPOCH_SHIFT | setting.random.getrandbits(EPOCH_SHIFT - 1)
@@ -126,8 +126,8 @@ class Sequencer:
     def _prune(self, now: float) -> None:
         """Moves the horizon past the oldest outcomes. Unlike deleting them, no stale copy can undo that."""
         ledger = self._ledger
-        excess = len(ledger.rows) - self._rows_max * 9 // 10
-        expired_by = now - self._retention_s
+        excess = len(ledger.rows) - self.rows_max * 9 // 10
+        expired_by = now - self.retention_s
         if excess <= 0 and next(iter(self._finished_at.values()), inf) > expired_by:
             return
         expendable_by = now - _KEPT_AT_LEAST_S

@@ -75,6 +75,17 @@ def check_succession(old: SitePlan, new: SitePlan) -> None:
             )
 
 
+def needs_restart(node: NodeId, old: SitePlan, new: SitePlan) -> bool:
+    """Whether a node can't adopt a plan in place, because its sockets or its strategy must be made anew."""
+
+    def fixed_for_a_run(plan: SitePlan) -> tuple[object, ...]:
+        member, settings = plan.nodes[node], plan.settings
+        on_air = (settings.radio.channel, settings.radio.mtu, settings.strategy)
+        return member.dock, member.wire, member.http, kind_of(node) is Kind.EJECT or on_air
+
+    return fixed_for_a_run(old) != fixed_for_a_run(new)
+
+
 def describe(old: SitePlan, new: SitePlan) -> list[str]:
     """Each difference as a line for the operator. Empty if only the version differs."""
     places = [*_node_changes(old, new), *_floor_changes(old.layout, new.layout)]

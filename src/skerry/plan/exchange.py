@@ -16,9 +16,12 @@ datagram came from, since an old plan may not have the other's address.
 That would never reach a robot that stands idle away from the docks. So each radio also broadcasts its stamp
 every few seconds, and more often just after a start or while it is behind. A node that hears an older stamp
 broadcasts its whole plan, unless a neighbour has just done so. This is Trickle (RFC 6206), simplified.
+
+A plan that has been fetched is adopted at the start of the node's next step, when none of its parts is in the
+middle of anything. The node keeps all its state, and its channels their tickets, so the next packet is heard.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from math import inf, log
 from random import Random
@@ -51,40 +54,56 @@ _CROWD = 64  # the most neighbours for which the delay before an answer is recko
 _REMEMBERED_MAX = 4096
 
 
-class PlanChanged(Exception):
-    """Ends a node's incarnation. Its driver starts the next one with this plan."""
-
-    def __init__(self, plan: SignedPlan) -> None:
-        self.plan = plan
-
-
 @dataclass(frozen=True, slots=True)
 class _Fetched:
     signed: SignedPlan
-    reachable: NDArray[np.bool_]
+    reachable: NDArray[np.bool_] | None  # None if it came by dock or wire, and so to a station's cell
 
 
 class PlanExchange:
-    """A node's `Membership` port."""
+    """A node's `Membership` port. `install` is the driver's part of adopting a plan: it writes the plan to
+    the disk, and changes the node's setting, rules and addresses, or else raises."""
 
-    def __init__(self, me: NodeId, signed: SignedPlan, recorder: Recorder, random: Random) -> None:
-        self.binding = signed.digest
-        self.has = signed.plan.has
-        self.inducts_as_old_as = signed.plan.inducts_as_old_as
-        self.stamp = encode(stamp_of(signed, me, is_reply=False))
+    def __init__(
+        self,
+        me: NodeId,
+        signed: SignedPlan,
+        recorder: Recorder,
+        random: Random,
+        install: Callable[[SignedPlan], None] = lambda signed: None,
+    ) -> None:
         self._me = me
-        self._signed = signed
         self._recorder = recorder
         self._random = random
-        self._downloads = Downloads()
+        self._install = install
         self._refused: set[bytes] = set()
         self._reported: set[str] = set()
         self._radio: Radio | None = None
+        self._hold(signed)
+
+    def _hold(self, signed: SignedPlan) -> None:
+        self.binding = signed.digest
+        self.has = signed.plan.has
+        self.inducts_as_old_as = signed.plan.inducts_as_old_as
+        self.stamp = encode(stamp_of(signed, self._me, is_reply=False))
+        self._signed = signed
+        self._downloads = Downloads()
         self._stamped_at = self._stamp_at = self._quiet_until = -inf
         self._stamp_gap_s = _ROUND_S
         self._broadcast_at = inf
         self._next_piece = 0
-        self._fetched: _Fetched | None = None  # by radio, and not yet adopted
+        self._fetched: _Fetched | None = None  # and not yet adopted
+
+    def adopt(self, cell: Cell | None) -> bool:
+        if (fetched := self._fetched) is None:
+            return False
+        # A robot in an aisle that the new plan closes has to find its way out by the old one.
+        if fetched.reachable is not None and (cell is None or not fetched.reachable[cell]):
+            return False
+        self._recorder.count("plan_fetched" if fetched.reachable is None else "plan_heard")
+        self._hold(fetched.signed)
+        self._install(fetched.signed)
+        return True
 
     def use_radio(self, radio: Radio) -> None:
         self._radio = radio
@@ -103,16 +122,16 @@ class PlanExchange:
             case Piece():
                 outcome = self._add(message)
                 if isinstance(outcome, SignedPlan):
-                    self._recorder.count("plan_fetched")
-                    raise PlanChanged(outcome)
-                answer = outcome
+                    self._fetched = _Fetched(outcome, None)
+                else:
+                    answer = outcome
             case None if not packet.startswith(MARK):
                 answer = stamp_of(self._signed, self._me, is_reply=False)
         if answer:
             packet.reply(encode(answer))
         return message is not None
 
-    def step(self, now: float, frames: Sequence[bytes], cell: Cell | None) -> Sequence[bytes]:
+    def step(self, now: float, frames: Sequence[bytes]) -> Sequence[bytes]:
         if self._radio is None:
             return frames
         others = []
@@ -121,10 +140,6 @@ class PlanExchange:
                 self._hear(frame, now)
             else:
                 others.append(frame)
-        # A robot in an aisle that the new plan closes has to find its way out by the old one.
-        if self._fetched and cell is not None and self._fetched.reachable[cell]:
-            self._recorder.count("plan_heard")
-            raise PlanChanged(self._fetched.signed)
         if now >= self._stamp_at and not self._fetched:
             self._stamped_at, self._stamp_at = now, now + self._stamp_gap_s * self._random.uniform(0.5, 1.5)
             self._stamp_gap_s = min(1.5 * self._stamp_gap_s, _STAMP_GAP_MAX_S)
@@ -150,7 +165,7 @@ class PlanExchange:
                 if self._next_piece == 0:
                     self._broadcast_at, self._quiet_until = inf, now + _ROUND_S
             case Piece() if isinstance(signed := self._add(message), SignedPlan):
-                self._fetched = _Fetched(signed, signed.plan.reachable())
+                self._fetched = _Fetched(signed, signed.plan.floor().reachable)
 
     def _broadcast(self, radio: Radio, now: float) -> None:
         if self._next_piece == 0:

@@ -5,7 +5,7 @@ plan from anybody, and needs no other secret or certificate to do so.
 """
 
 import zlib
-from collections.abc import Mapping
+from collections.abc import Hashable, Mapping
 from dataclasses import dataclass
 from enum import StrEnum
 from hashlib import blake2b
@@ -127,11 +127,10 @@ class SitePlan(Struct, frozen=True, kw_only=True):
         named = min((count for count in self.induct_counts if count > number), default=number + 1)
         return {node for node in self.existing(Kind.INDUCT) if number_of(node) < named}
 
-    def reachable(self) -> NDArray[np.bool_]:
-        """As `Floor.reachable`, without the cost of every station's distances."""
-        induct = next(iter(self.existing(Kind.INDUCT).values()))
-        assert induct.cell is not None
-        return Floor(self.layout.free_cells(), [induct.cell], []).reachable
+    def floor_key(self) -> Hashable:
+        """Equal for two plans that have the same floor."""
+        stations = ((node, m.cell, m.status) for node, m in self.nodes.items() if m.cell is not None)
+        return self.layout, tuple(stations)
 
     def floor(self) -> Floor:
         stations = {node: member.cell for node, member in self.nodes.items() if member.cell is not None}

@@ -12,7 +12,7 @@ from msgspec import DecodeError, Struct, msgpack
 from skerry.hub.errors import BadInput, MustStop
 from skerry.hub.names import NodeId, name_of
 from skerry.hub.ports import Disk, DiskError
-from skerry.plan.change import check_succession
+from skerry.plan.change import check_succession, needs_restart
 from skerry.plan.record import SignedPlan
 
 FORMAT = 1
@@ -20,6 +20,13 @@ FORMAT = 1
 
 _LABEL_KEY = "site/label"
 _PLAN_KEY = "site/plan"
+
+
+class PlanChanged(Exception):
+    """Ends the incarnation of a node that can't adopt this plan in place. Its driver starts the next one."""
+
+    def __init__(self, plan: SignedPlan) -> None:
+        self.plan = plan
 
 
 class _Label(Struct, frozen=True):
@@ -85,6 +92,13 @@ def choose_plan(node: NodeId, disk: LabelledDisk, given: SignedPlan) -> SignedPl
             "Leave it off, or add its machine to the plan under a new name"
         )
     return stored
+
+
+def keep_successor(node: NodeId, disk: LabelledDisk, running: SignedPlan, fetched: SignedPlan) -> None:
+    """Writes a running node's next plan to its disk. Returns only if the node can adopt it in place."""
+    choose_plan(node, disk, fetched)
+    if needs_restart(node, running.plan, fetched.plan):
+        raise PlanChanged(fetched)
 
 
 def _check_label(stored: bytes, wanted: _Label) -> None:

@@ -35,8 +35,8 @@ class Transceiver:
         self._radio = radio
         self._mtu = radio.mtu
         self._count = setting.recorder.count
-        self._mac = mac_for(setting.site_key)
-        self._open = setting.memo(self._mac.open)
+        self._setting = setting
+        self._take_key()
         self._stamp = 0
         self._random = setting.random
         self._greeted = False
@@ -49,6 +49,12 @@ class Transceiver:
         self._older_heads: set[int] = set()
         self._forget_at_s = 0.0
 
+    def _take_key(self) -> None:
+        """A new plan may change the key at any step. Doing this here spares every strategy the duty."""
+        self._key = self._setting.site_key
+        self._mac = mac_for(self._key)
+        self._open = self._setting.memo(self._mac.open)
+
     def send(self, payload: bytes, now: float, *, urgent: bool = True) -> None:
         """Until a neighbour has answered, a greeting goes out in the payload's place."""
         if self._greeted:
@@ -59,6 +65,8 @@ class Transceiver:
                 self._greet(now)
 
     def receive(self, frames: Sequence[bytes], now: float) -> list[Heard]:
+        if self._key is not self._setting.site_key:
+            self._take_key()
         heard = []
         logical_now_s = self.clock.at(now)
         if logical_now_s >= self._forget_at_s:
@@ -122,5 +130,7 @@ class Transceiver:
         self._to_echo.clear()
 
     def _transmit(self, payload: bytes, now: float, *, greeting: bool, urgent: bool) -> None:
+        if self._key is not self._setting.site_key:
+            self._take_key()
         self._stamp = max(self._stamp + 1, int(self.clock.at(now) * 1000) << SERIAL_BITS)
         self._radio.send(self._mac.close(self._me, self._stamp, payload, greeting=greeting), urgent)

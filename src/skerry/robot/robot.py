@@ -29,7 +29,7 @@ _REORDER_S = 0.5
 _OUTWAITING = 1.5
 
 
-class RobotRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class RobotRules(Struct, kw_only=True, forbid_unknown_fields=True):
     eject_patience_s: float = 270.0
     """How long it waits at an eject station that doesn't answer, before it uses the reject lane."""
 
@@ -44,11 +44,9 @@ class Robot:
         disk: Disk,
         rules: RobotRules | None = None,
     ) -> None:
-        self._floor = setting.floor
+        self._setting = setting
         self._membership = setting.membership
-        self._travel = setting.travel
-        self._handling_s = setting.handling_s
-        self._swaps = setting.equipment.swap_s > 0
+        self._read_setting()
         self._yielding = Yielding(setting.floor)
         self._recorder = setting.recorder
         self._bidder = bidder
@@ -70,10 +68,31 @@ class Robot:
         self._reporter = Reporter(setting, self._dock.life)
         self._report_at = -inf
 
+    def _read_setting(self) -> None:
+        setting = self._setting
+        self._floor = setting.floor
+        self._travel = setting.travel
+        self._handling_s = setting.handling_s
+        self._swaps = setting.equipment.swap_s > 0
+
+    def _on_plan(self, now: float) -> None:
+        """Its stay, and so its patience with a station that doesn't answer, goes on while that exists."""
+        if self._floor is not self._setting.floor:
+            self._yielding = Yielding(self._setting.floor)
+        self._read_setting()
+        if self._stay and not self._floor.has(self._stay.station):
+            self._stay = None
+        self._dock.on_plan()
+        self._witness.on_plan(self._floor, self._rules.eject_patience_s)
+        self._bidder.on_plan(now)
+        self._tell_outlook(now)
+        self._due = now
+
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         if self._membership:
-            state = self._state
-            frames = self._membership.step(now, frames, None if not state or state.handling else state.cell)
+            frames = self._membership.step(now, frames)
+            if self._membership.adopt(self._state.cell if self._state else None):
+                self._on_plan(now)
         if now >= self._report_at:
             self._report_at = now + REPORT_EVERY_S
             if status := self._status(now):

@@ -6,17 +6,16 @@ from skerry.hub.telemetry import TICK_S, TICKS, Activity, RobotReport
 
 class Reporter:
     def __init__(self, setting: Setting, incarnation: int) -> None:
-        self._me = setting.me
-        self._has_battery = setting.equipment.battery is not None
+        self._setting = setting
         # The incarnation is random. Starting the clock from it keeps two incarnations' stamps far apart.
         self._first_tick, self._incarnation = divmod(incarnation, 256)
 
     def packed(self, state: VehicleState, drained: bool, now: float) -> bytes:
         return RobotReport(
-            robot=self._me,
+            robot=self._setting.me,
             stamp=(self._first_tick + int(now / TICK_S)) % TICKS,
             incarnation=self._incarnation,
-            charge=state.charge if self._has_battery else None,
+            charge=state.charge if self._setting.equipment.battery else None,
             cell=state.cell,
             loaded=state.deck is not None,
             activity=_activity(state, drained),

@@ -36,6 +36,11 @@ class Witness:
     def has_word(self) -> bool:
         return bool(self._pocket.drops or self._unfiled_reject)
 
+    def on_plan(self, floor: Floor, patience_s: float) -> None:
+        self._floor, self._patience_s = floor, patience_s
+        if self.staying_for and not floor.has(self.staying_for.eject):
+            self._stay_until = -inf
+
     def on_vehicle(self, before: VehicleState | None, state: VehicleState, now: float) -> None:
         if state.rejected and not (before and before.rejected == state.rejected):
             self._unfiled_reject = state.rejected

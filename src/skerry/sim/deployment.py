@@ -1,12 +1,13 @@
 """A simulated site whose nodes are installed as real ones are: from a signed plan, at an address, on a disk.
 
 A plain simulation has none of this, since its nodes never change. Here the world still holds every node that
-will ever exist, and each node's plan says which of them it knows. A node that takes a new plan, or refuses to
-run, is a crash to the rest of the simulation.
+will ever exist, and each node's plan says which of them it knows. A node that restarts for a new plan, or
+refuses to run, is a crash to the rest of the simulation.
 """
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
+from copy import copy
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import takewhile
@@ -15,7 +16,16 @@ from skerry.hub.errors import MustStop
 from skerry.hub.floor import Floor
 from skerry.hub.names import NOBODY, Kind, NodeId, kind_of
 from skerry.hub.ports import Datagram, Node
-from skerry.plan import LabelledDisk, PlanChanged, PlanExchange, SignedPlan, choose_plan, transfer
+from skerry.plan import (
+    LabelledDisk,
+    NodeKeyring,
+    PlanChanged,
+    PlanExchange,
+    SignedPlan,
+    choose_plan,
+    keep_successor,
+    transfer,
+)
 from skerry.sim.fleet import Parts
 from skerry.sim.hazards import PowerCut
 from skerry.sim.host import Host
@@ -34,7 +44,7 @@ class Machine:
     address: str
 
 
-@dataclass(frozen=True, slots=True, eq=False)
+@dataclass(slots=True, eq=False)
 class _Process:
     node: NodeId
     address: str
@@ -42,22 +52,27 @@ class _Process:
 
 
 class Deployment:
-    """`on_refusal` is told when a node stops itself, and says how long it stays off; None for ever."""
+    """`on_refusal` is told when a node stops itself, and says how long it stays off; None for ever.
+
+    With `secret_of`, nodes use the keys that their plans give them. Without, all share one, which is faster.
+    """
 
     def __init__(
         self,
         simulation: Simulation,
         machines: dict[NodeId, Machine],
         on_refusal: Callable[[NodeId, MustStop], float | None],
+        secret_of: Callable[[NodeId], bytes] | None = None,
     ) -> None:
         self.machines = machines
         self.counts: Counter[str] = Counter()
         self._simulation = simulation
         self._on_refusal = on_refusal
+        self._secret_of = secret_of
         self._processes: dict[NodeId, _Process] = {}
         self._handed_on: dict[NodeId, SignedPlan] = {}  # from one incarnation to the next of a process
         self._old_copies: dict[NodeId, tuple[_Process, Host]] = {}
-        self._floors: dict[bytes, Floor] = {}
+        self._floors: dict[Hashable, Floor] = {}
         simulation.fleet.install = self._install
         for node, host in simulation.hosts.items():
             host.on_exit = partial(self._exited, node)
@@ -85,9 +100,9 @@ class Deployment:
 
         The caller then crashes the node, and the next start is the new copy.
         """
-        copy = self._simulation.fleet.split_off(node)
-        copy.on_exit = self._old_copy_exited
-        self._old_copies[node] = self._processes[node], copy
+        host = self._simulation.fleet.split_off(node)
+        host.on_exit = self._old_copy_exited
+        self._old_copies[node] = self._processes[node], host
 
     def switch_off_old_copy(self, node: NodeId) -> None:
         if node in self._old_copies:
@@ -103,20 +118,37 @@ class Deployment:
         if plan.nodes[me].dock != machine.address:
             raise MustStop(f"can't listen on {plan.nodes[me].dock}")
         process = self._processes[me] = _Process(me, machine.address, signed)
-        exchange = PlanExchange(me, signed, parts.setting.recorder, parts.setting.random)
-        if parts.radio:
-            exchange.use_radio(parts.radio)
-        if signed.digest not in self._floors:
-            self._floors[signed.digest] = plan.floor()
-        floor, robots = self._floors[signed.digest], plan.existing(Kind.ROBOT).keys()
-        return replace(
+        parts = replace(
             parts,
-            setting=replace(parts.setting, floor=floor, robots=robots, membership=exchange),
             disk=disk,
             dock=replace(parts.dock, carry=partial(self._send, parts.dock, process)),
             wire=replace(parts.wire, carry=partial(self._send, parts.wire, process)),
-            hosts=plan.hosts(),
+            induct_rules=copy(parts.induct_rules),
+            eject_rules=copy(parts.eject_rules),
         )
+
+        def adopt(fetched: SignedPlan) -> None:
+            keep_successor(me, disk, process.signed, fetched)
+            process.signed = fetched
+            self._configure(parts, fetched)
+            self.counts[f"adopted a plan in place: {kind_of(me).name.lower()}"] += 1
+
+        exchange = PlanExchange(me, signed, parts.setting.recorder, parts.setting.random, adopt)
+        if parts.radio:
+            exchange.use_radio(parts.radio)
+        parts.setting.membership = exchange
+        self._configure(parts, signed)
+        return parts
+
+    def _configure(self, parts: Parts, signed: SignedPlan) -> None:
+        plan, setting = signed.plan, parts.setting
+        if (key := plan.floor_key()) not in self._floors:
+            self._floors[key] = plan.floor()
+        setting.floor, setting.robots = self._floors[key], plan.existing(Kind.ROBOT).keys()
+        parts.induct_rules.hosts = parts.eject_rules.hosts = plan.hosts()
+        if self._secret_of:
+            setting.keyring = keyring = NodeKeyring(setting.me, [self._secret_of(setting.me)], plan)
+            setting.site_key = keyring.radio_key()
 
     def _send(self, line: SimLine, sender: _Process, _: NodeId, to: NodeId, message: bytes) -> None:
         plan = sender.signed.plan
@@ -147,17 +179,17 @@ class Deployment:
     def _exited(self, node: NodeId, error: Exception) -> PowerCut | None:
         if isinstance(error, PlanChanged):
             self._handed_on[node] = error.plan
-            self.counts[f"took a new plan: {kind_of(node).name.lower()}"] += 1
+            self.counts[f"restarted for a new plan: {kind_of(node).name.lower()}"] += 1
             return PowerCut(FaultSpec(kind="crash", for_s=_REBUILD_S))
         if isinstance(error, MustStop):
             return PowerCut(FaultSpec(kind="crash", for_s=self._on_refusal(node, error)))
         return None
 
     def _old_copy_exited(self, error: Exception) -> PowerCut | None:
-        """One that takes a new plan finds its address in use, or not its own."""
+        """One that restarts for a new plan finds that the plan's address is not its own."""
         if not isinstance(error, PlanChanged | MustStop):
             return None
-        self.counts[f"old copy stopped by {'a peer' if isinstance(error, MustStop) else 'a new plan'}"] += 1
+        self.counts[f"old copy stopped by {'a peer' if 'second copy' in str(error) else 'a new plan'}"] += 1
         return PowerCut(FaultSpec(kind="crash"))
 
 

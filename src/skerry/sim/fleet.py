@@ -9,12 +9,12 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
-from skerry.eject import Eject
+from skerry.eject import Eject, EjectRules
 from skerry.history import Writer, events
 from skerry.hub.names import Kind, NodeId, kind_of
 from skerry.hub.ports import Disk, Setting
 from skerry.hub.strategy import Strategy
-from skerry.induct import Induct
+from skerry.induct import Induct, InductRules
 from skerry.ledger.placement import planned_mirrors
 from skerry.robot import Robot, RobotRules
 from skerry.sim.disk import MemoryDisk
@@ -51,7 +51,8 @@ class Parts:
     dock: SimLine
     wire: SimLine
     radio: SimRadio | None
-    hosts: Mapping[NodeId, str]
+    induct_rules: InductRules
+    eject_rules: EjectRules
 
 
 class Fleet:
@@ -144,19 +145,17 @@ class Fleet:
             SimLine(me, "dock", self._hazards, self._network.dock),
             SimLine(me, "wire", self._hazards, self._network.wire),
             None if kind_of(me) is Kind.EJECT else self._radio(me),
-            {},
+            self.induct_rules,
+            self._eject_rules,
         )
-        induct_rules, eject_rules = self.induct_rules, self._eject_rules
         if self.install:
             parts = self.install(parts)
-            induct_rules = replace(induct_rules, hosts=parts.hosts)
-            eject_rules = replace(eject_rules, hosts=parts.hosts)
         setting, disk, dock, wire = parts.setting, parts.disk, parts.dock, parts.wire
         if parts.radio is None:
-            return Eject(setting, self._machinery(me, "chute"), dock, wire, disk, eject_rules)
+            return Eject(setting, self._machinery(me, "chute"), dock, wire, disk, parts.eject_rules)
         if kind_of(me) is Kind.INDUCT:
             desk = self._strategy.desk(setting, parts.radio)
-            return Induct(setting, desk, self._machinery(me, "belt"), dock, wire, disk, induct_rules)
+            return Induct(setting, desk, self._machinery(me, "belt"), dock, wire, disk, parts.induct_rules)
         bidder = self._strategy.bidder(setting, parts.radio)
         return Robot(setting, bidder, self._machinery(me, "vehicle"), dock, disk, self._robot_rules)
 

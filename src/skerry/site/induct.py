@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import replace
 from typing import NoReturn
 
 from skerry.hub.errors import RunFailed
@@ -41,8 +40,7 @@ def run_induct(
     Building the API takes a tenth of a second, in which the station would hear nothing. So it comes first,
     and then `before_start`, which may block. Only after that is any of the hardware touched.
     """
-    metrics = Metrics(setting, rules)
-    setting = replace(setting, recorder=metrics)
+    setting.recorder = metrics = Metrics(setting, rules)
     cable = _Cable(wire, plugged)
 
     async def main() -> None:

@@ -1,11 +1,11 @@
 """Starts one node from its config file, on the drivers in `hardware`.
 
-Each version of the plan is one incarnation of the node. When it has fetched a newer plan, the incarnation
-ends, its sockets are closed, and the next is built from the disk in the same process.
+A node adopts a new plan while it runs (`resolved.py`). Only if the plan changes its own addresses, its
+radio's channel or its strategy does the incarnation end: its sockets are closed, and the next is built from
+the disk in the same process.
 """
 
 import logging
-import math
 import socket
 import ssl
 from collections.abc import Callable
@@ -14,13 +14,19 @@ from pathlib import Path
 from time import monotonic
 from typing import NoReturn
 
-import numpy as np
-
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind, id_of, kind_of
 from skerry.ledger.placement import shortfall
-from skerry.plan import LabelledDisk, NodeKeyring, PlanChanged, SignedPlan, choose_plan, describe
+from skerry.plan import (
+    LabelledDisk,
+    NodeKeyring,
+    PlanChanged,
+    SignedPlan,
+    choose_plan,
+    describe,
+    keep_successor,
+)
 from skerry.site.config import (
     Bench,
     EjectFile,
@@ -38,13 +44,13 @@ from skerry.site.draft import cell_at
 from skerry.site.eject import run_eject
 from skerry.site.folder import SiteFolder
 from skerry.site.hardware.bell import Bell
-from skerry.site.hardware.bench import BenchChassis
+from skerry.site.hardware.bench import BenchChassis, pushed_clear
 from skerry.site.hardware.carrier import Carrier, CarrierDock, read_deck
 from skerry.site.hardware.chassis import Chassis
 from skerry.site.hardware.radio import UdpRadio
 from skerry.site.hardware.stand import Stand, StandBelt
 from skerry.site.logs import log_as
-from skerry.site.resolved import ResolvedConfig
+from skerry.site.resolved import ResolvedConfig, resolve
 from skerry.site.robot import run_robot
 from skerry.site.udp import Address, UdpLine, bind_udp, cannot_listen
 
@@ -52,7 +58,7 @@ log = logging.getLogger(__name__)
 
 
 class _Process:
-    """What outlives a change of plan: the node's own file, and its disks."""
+    """What outlives an incarnation: the node's own file, and its disks."""
 
     def __init__(self, path: Path, node: EjectFile, kind: Kind) -> None:
         log_as(node.name, node.log_level)
@@ -74,15 +80,25 @@ class _Process:
         while True:
             with blaming(self._node.plan):
                 signed = choose_plan(self._me, self.disk, self._given)
-            secrets = read_keys(self._node.key_file)
-            with blaming(self._node.key_file):
-                keyring = NodeKeyring(self._me, secrets, signed.plan)
+            keyring = self._keyring(signed)
             try:
                 with ExitStack() as opened:
-                    incarnation(ResolvedConfig(signed, self._node.plan, self._me, keyring), opened)
+                    incarnation(
+                        ResolvedConfig(signed, self._node.plan, self._me, keyring, self._prepare), opened
+                    )
             except PlanChanged as change:
-                log.info("plan_changed", extra={"plan_version": change.plan.version})
+                log.info("restarting_for_plan", extra={"plan_version": change.plan.version})
                 self._given = change.plan
+
+    def _prepare(self, running: SignedPlan, fetched: SignedPlan) -> NodeKeyring:
+        with blaming(self._node.plan):
+            keep_successor(self._me, self.disk, running, fetched)
+        return self._keyring(fetched)
+
+    def _keyring(self, signed: SignedPlan) -> NodeKeyring:
+        secrets = read_keys(self._node.key_file)
+        with blaming(self._node.key_file):
+            return NodeKeyring(self._me, secrets, signed.plan)
 
 
 def launch_robot(path: Path) -> NoReturn:
@@ -111,7 +127,8 @@ def launch_robot(path: Path) -> NoReturn:
             _radio(config, node, opened),
         )
         opened.callback(dock.finish_transfer)
-        log.info("started", extra={"plan_version": config.version})
+        config.drivers_on_plan += [carrier.on_plan, lambda: dock.on_plan(config.docks, config.exchange.stamp)]
+        log.info("started", extra={"plan_version": config.signed.version})
         run_robot(
             setting, config.strategy, config.robot_rules, radio=radio, dock=dock, vehicle=carrier, disk=disk
         )
@@ -129,15 +146,16 @@ def launch_induct(path: Path) -> NoReturn:
     memory = process.open_disk(node.belt_memory, "belt")
 
     def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
-        setting, me = config.setting, config.setting.me
-        api = Api(opened.enter_context(_listen(config.https[me])), config.tokens, *tls)
+        setting = config.setting
+        http = resolve(config.signed.plan.nodes[setting.me].http)
+        api = Api(opened.enter_context(_listen(http)), config.tokens, *tls)
         dock, wire = _lines(config, opened)
         belt = StandBelt(opened.enter_context(closing(Stand(setting, config.docks))), memory)
         radio = _radio(config, node, opened)
-        url = "{}://{}:{}".format("https" if tls else "http", *config.https[me])
-        log.info("started", extra={"url": url, "plan_version": config.version})
-        if lacks := shortfall(config.induct_rules.hosts):
-            log.warning("protection_lacking", extra={"why": lacks})
+        url = "{}://{}:{}".format("https" if tls else "http", *http)
+        log.info("started", extra={"url": url, "plan_version": config.signed.version})
+        _warn_of_lacking_protection(config)
+        config.drivers_on_plan.append(lambda: _warn_of_lacking_protection(config))
         run_induct(
             setting,
             config.strategy,
@@ -159,7 +177,7 @@ def launch_eject(path: Path) -> NoReturn:
     def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
         dock, wire = _lines(config, opened)
         chute = opened.enter_context(closing(Stand(config.setting, config.docks)))
-        log.info("started", extra={"plan_version": config.version})
+        log.info("started", extra={"plan_version": config.signed.version})
         run_eject(config.setting, config.eject_rules, chute=chute, dock=dock, wire=wire, disk=process.disk)
 
     process.run(incarnation)
@@ -178,6 +196,11 @@ def _warn_of_unapplied_edits(folder: SiteFolder, given: SignedPlan) -> None:
         )
 
 
+def _warn_of_lacking_protection(config: ResolvedConfig) -> None:
+    if lacks := shortfall(config.induct_rules.hosts):
+        log.warning("protection_lacking", extra={"why": lacks})
+
+
 def _lines(config: ResolvedConfig, opened: ExitStack) -> tuple[UdpLine, UdpLine]:
     """A station's dock link and wire."""
     dock, wire = (
@@ -188,15 +211,18 @@ def _lines(config: ResolvedConfig, opened: ExitStack) -> tuple[UdpLine, UdpLine]
 
 
 def _radio(config: ResolvedConfig, node: InductFile | RobotFile, opened: ExitStack) -> UdpRadio:
-    radio = UdpRadio(
-        address_of(config.radio.channel), node.radio_interface, config.radio.mtu, config.radio.kbit_s
-    )
+    settings = config.signed.plan.settings.radio
+    radio = UdpRadio(address_of(settings.channel), node.radio_interface, settings.mtu, settings.kbit_s)
+
+    def on_plan() -> None:
+        radio.kbit_s = config.signed.plan.settings.radio.kbit_s
+
+    config.drivers_on_plan.append(on_plan)
     config.exchange.use_radio(radio)
     return opened.enter_context(closing(radio))
 
 
 def _bench_cell(floor: Floor, vehicle: Bench, last: Cell | None) -> Cell:
-    """Where a bench vehicle stands. One that is in an aisle that has been closed is pushed out of it."""
     if last is None:
         start = cell_at(floor, *vehicle.start)
         if not floor.reachable[start]:
@@ -204,8 +230,7 @@ def _bench_cell(floor: Floor, vehicle: Bench, last: Cell | None) -> Cell:
                 f"start = {list(vehicle.start)}: expected a floor cell from which the stations can be reached"
             )
         return start
-    cells: list[Cell] = np.flatnonzero(floor.reachable).tolist()
-    return last if floor.reachable[last] else min(cells, key=lambda c: math.dist(floor.xy(c), floor.xy(last)))
+    return pushed_clear(floor, last)
 
 
 def _listen(address: Address) -> socket.socket:

@@ -4,7 +4,7 @@ from msgspec import Struct
 from msgspec.msgpack import Decoder
 
 from skerry.channel import Channel
-from skerry.hub.names import NodeId
+from skerry.hub.names import CAPACITY, Kind, NodeId
 from skerry.hub.ports import Label, Line, Setting
 from skerry.wire.entries import Clearances, Notice
 from skerry.wire.replication import LedgerMessage
@@ -133,5 +133,4 @@ _DECODER: Decoder[Message] = Decoder(Message)
 
 
 def open_wire(setting: Setting, line: Line) -> Wire:
-    stations = len(setting.floor.inducts) + len(setting.floor.ejects)
-    return Channel(setting, line, "wire", _DECODER, max(stations, 64))
+    return Channel(setting, line, "wire", _DECODER, CAPACITY[Kind.INDUCT] + CAPACITY[Kind.EJECT])

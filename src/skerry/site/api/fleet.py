@@ -4,7 +4,7 @@ Ages are in seconds, so that no reader needs this station's clock. One station h
 `skerry.client` puts the parts together.
 """
 
-from functools import cache
+from functools import lru_cache
 from hashlib import sha256
 from math import inf
 from typing import Annotated
@@ -18,6 +18,7 @@ from skerry.hub.names import name_of
 from skerry.hub.ports import Setting
 from skerry.hub.strategy import Strategy
 from skerry.hub.telemetry import SILENT_AFTER_S, UNRELAYED_SILENT_AFTER_S, Activity
+from skerry.induct import InductRules
 from skerry.site.api.bodies import Place
 from skerry.site.clerk import Clerk
 
@@ -73,16 +74,18 @@ def robots_silent_after_s(strategy: Strategy) -> float:
 
 
 def add_fleet_routes(
-    router: APIRouter, clerk: Clerk, setting: Setting, strategy: Strategy, queue: int
+    router: APIRouter, clerk: Clerk, setting: Setting, strategy: Strategy, rules: InductRules
 ) -> None:
-    floor = setting.floor
-
     def place_of(cell: Cell) -> Place:
-        x, y = floor.xy(cell)
+        x, y = setting.floor.xy(cell)
         return Place(x=x, y=y)
 
-    @cache
     def floor_plan() -> FloorPlan:
+        return floor_under(setting.membership.binding if setting.membership else b"")
+
+    @lru_cache(maxsize=1)
+    def floor_under(plan_digest: bytes) -> FloorPlan:
+        floor = setting.floor
         letters = np.where(floor.free, ord("."), ord("@")).astype(np.uint8)
         plan = FloorPlan(
             rows=[row.tobytes().decode() for row in letters],
@@ -93,7 +96,7 @@ def add_fleet_routes(
             chargers=[place_of(cell) for cell in floor.chargers],
             robots=[name_of(robot) for robot in sorted(setting.robots)],
             strategy=strategy.name,
-            queue=queue,
+            queue=rules.queue,
         )
         plan.version = sha256(plan.model_dump_json().encode()).hexdigest()[:16]
         return plan

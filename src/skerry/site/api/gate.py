@@ -1,6 +1,7 @@
 """What every request passes before a route sees it: the token and its role, the size limit, and the count.
 
-The token is checked before the body is read, so a stranger can't make the station parse anything.
+The token is checked before the body is read, so a stranger can't make the station parse anything. It is
+checked again for each part of a streamed answer, or a stream would outlast its token.
 """
 
 import logging
@@ -35,15 +36,20 @@ def role_for(method: str, path: str) -> Role:
     return Role.SUBMIT if submits or cancels or (method == "PATCH" and about_a_task) else Role.OPERATE
 
 
+class _Revoked(Exception):
+    """Ends a streamed answer."""
+
+
 class Gate:
     def __init__(self, app: ASGIApp, tokens: Mapping[str, ApiToken], metrics: Metrics) -> None:
         self._app = app
-        self._tokens = {token.sha256: (name, token.role) for name, token in tokens.items()}
+        self._tokens = tokens  # a new plan changes them in place
         self._metrics = metrics
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         began = time.monotonic()
         answered = False
+        authorization = dict(scope["headers"]).get(b"authorization", b"")
 
         async def counted(message: Message) -> None:
             nonlocal answered
@@ -51,11 +57,16 @@ class Gate:
                 answered = True
                 method = scope["method"] if scope["method"] in _METHODS else "other"
                 self._metrics.answered(method, message["status"], time.monotonic() - began)
+            elif message.get("more_body") and self._refusal(scope, authorization):
+                await send({"type": "http.response.body"})
+                raise _Revoked
             await send(message)
 
         try:
             await self._admit(scope, receive, counted)
-        except Exception:
+        except* _Revoked:
+            pass
+        except* Exception:
             log.exception("request_failed", extra={"method": scope["method"], "path": scope["path"]})
             if not answered:
                 await problem(503, "the station failed to answer; see its log")(scope, receive, counted)
@@ -67,7 +78,9 @@ class Gate:
         if scheme.lower() != b"bearer":
             return problem(401, "expected the header 'Authorization: Bearer TOKEN'")
         # The time that this lookup takes can tell only of the hash, which is no secret.
-        if (known := self._tokens.get(token_hash(token.strip()))) is None:
+        shown = token_hash(token.strip())
+        known = next(((name, one.role) for name, one in self._tokens.items() if one.sha256 == shown), None)
+        if known is None:
             return problem(401, "header Authorization: this token is not among the site's [tokens]")
         (name, role), needed = known, role_for(scope["method"], scope["path"])
         if not role.covers(needed):

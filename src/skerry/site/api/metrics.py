@@ -44,7 +44,7 @@ class Metrics:
         self._gauges = {
             name: Gauge(f"skerry_{name}", meaning, registry=registry) for name, meaning in _GAUGES.items()
         }
-        self._gauges["queue_limit"].set(rules.queue)
+        self._gauges["queue_limit"].set_function(lambda: rules.queue)
         self._tables = Gauge("skerry_table_entries", "Entries in a table.", ["table"], registry=registry)
         self._events = Counter("skerry_events", "What the logic counted.", ["event"], registry=registry)
         self._answers = Counter("skerry_http_answers", "HTTP answers.", ["method", "code"], registry=registry)

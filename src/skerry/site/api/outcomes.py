@@ -12,9 +12,9 @@ from typing import Annotated
 from fastapi import APIRouter, Header, Query
 from fastapi.responses import StreamingResponse
 
-from skerry.hub.floor import Floor
 from skerry.hub.names import NodeId
 from skerry.hub.orders import Verdict
+from skerry.hub.ports import Setting
 from skerry.site.api.bodies import InductName, Task
 from skerry.site.api.problems import require
 from skerry.site.api.tasks import node_or_none
@@ -35,14 +35,14 @@ class _EventStream(StreamingResponse):
     media_type = "text/event-stream"
 
 
-def add_outcome_routes(router: APIRouter, clerk: Clerk, floor: Floor) -> None:
+def add_outcome_routes(router: APIRouter, clerk: Clerk, setting: Setting) -> None:
     async def events(cursor: int, induct: NodeId | None, follow: bool) -> AsyncIterator[str]:
         yield "retry: 1000\n\n"
         spoke_at = clerk.clock()
         while (batch := clerk.station.outcomes(cursor, _BATCH, clerk.clock(), induct)).verdict is Verdict.OK:
             for outcome in batch.outcomes:
                 cursor = outcome.cursor
-                task = Task.of(outcome.status, floor).model_dump_json()
+                task = Task.of(outcome.status, setting.floor).model_dump_json()
                 yield f"id: {cursor}\nevent: outcome\ndata: {task}\n\n"
             if not (batch.outcomes or follow):
                 return

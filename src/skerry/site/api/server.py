@@ -87,7 +87,7 @@ async def serve(app: ASGIApp, api: Api, plugged: Callable[[], bool]) -> None:
     server = Server(config)
     try:
         await server.serve([api.listener])
-    finally:  # the process may live on with a new plan, and no client is to wait on a dead connection
+    finally:  # the process may live on at a new address, and no client is to wait on a dead connection
         drop_connections()
 
 

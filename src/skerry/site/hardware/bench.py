@@ -1,11 +1,23 @@
 """A chassis with no wheels, for trying a site out on a bench: it dead-reckons, and nothing ever blocks it."""
 
+import math
 from collections import deque
 
+import numpy as np
+
 from skerry.hub.floor import Cell, Floor
+from skerry.hub.ports import Setting
 from skerry.site.hardware.chassis import Aim, Lift, Pose, route
 
 _LONGEST_TICK_S = 0.5  # a longer gap was a pause, and a paused robot stands still
+
+
+def pushed_clear(floor: Floor, cell: Cell) -> Cell:
+    """A bench vehicle in an aisle that has been closed is pushed out of it, to the nearest open cell."""
+    if floor.reachable[cell]:
+        return cell
+    cells: list[Cell] = np.flatnonzero(floor.reachable).tolist()
+    return min(cells, key=lambda other: math.dist(floor.xy(other), floor.xy(cell)))
 
 
 class BenchChassis:
@@ -18,6 +30,11 @@ class BenchChassis:
         self._ahead: deque[Cell] = deque()
         self._spent_s = 0.0  # on the lift, or on the way to the next cell
         self._then: float | None = None
+
+    def on_plan(self, setting: Setting) -> None:
+        self._floor, self._handling_s = setting.floor, setting.handling_s
+        if not all(self._floor.reachable[cell] for cell in (self._cell, *self._ahead)):
+            self._cell, self._aim, self._ahead = pushed_clear(self._floor, self._cell), None, deque()
 
     def pursue(self, aim: Aim, now: float) -> Pose:
         if self._then is not None:

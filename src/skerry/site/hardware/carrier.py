@@ -14,6 +14,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
+import numpy as np
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
@@ -71,8 +72,16 @@ class Carrier:
     def fileno(self) -> int:
         return self._bell.fileno()
 
+    def on_plan(self) -> None:
+        """If aisles have changed, the vehicle stops, and the robot's next order gives it a new route."""
+        if not np.array_equal(self._floor.free, self._setting.floor.free):
+            self._goal, self._reported = None, ()
+            self._bell.ring()
+        self._floor = self._setting.floor
+        self._chassis.on_plan(self._setting)
+
     def drive(self, goal: Cell) -> None:
-        self._goal = goal
+        self._goal = goal if self._floor.reachable[goal] else None  # a new plan may just have closed it
         self._reported = ()
         self._bell.ring()
 
@@ -190,10 +199,13 @@ class CarrierDock(UdpInbox):
         super().__init__(sock)
         self._setting = setting
         self._carrier = carrier
-        self._stamp = stamp
         self._unanswered = 0
+        self.on_plan(docks, stamp)
+
+    def on_plan(self, docks: Mapping[NodeId, Address], stamp: bytes) -> None:
+        self._stamp = stamp
         self._stations = {
-            setting.floor.cell_of(node): (node, address)
+            self._setting.floor.cell_of(node): (node, address)
             for node, address in docks.items()
             if kind_of(node) is not Kind.ROBOT
         }

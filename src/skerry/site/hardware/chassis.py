@@ -9,7 +9,7 @@ from typing import Literal, Protocol
 from msgspec import Struct
 
 from skerry.hub.floor import Cell, Floor
-from skerry.hub.ports import Docking
+from skerry.hub.ports import Docking, Setting
 
 
 class Lift(Struct, frozen=True):
@@ -36,6 +36,9 @@ class Pose(Struct, frozen=True):
 class Chassis(Protocol):
     @property
     def speed_m_s(self) -> float: ...
+
+    def on_plan(self, setting: Setting) -> None:
+        """Routes from now on are over the setting's new floor."""
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         """Called at least ten times a second. None until it knows where it is."""

@@ -16,6 +16,7 @@ from paho.mqtt.enums import CallbackAPIVersion
 
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Floor
+from skerry.hub.ports import Setting
 from skerry.site.config import Vda5050, address_of, read_secret
 from skerry.site.hardware.chassis import Aim, Pose
 from skerry.site.hardware.vda5050 import Body, Pilot, Topic, instant
@@ -61,6 +62,9 @@ class MqttChassis:
         self._publish("instantActions", instant("cancelOrder"))
         self._client.disconnect()
         self._client.loop_stop()
+
+    def on_plan(self, setting: Setting) -> None:
+        self._pilot.on_plan(setting.floor)
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         while self._heard:

@@ -36,8 +36,7 @@ class Stand:
         self._sock = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self._sock.bind((docks[setting.me][0], 0))
         self._sock.settimeout(_REPEAT_S)
-        berths = setting.equipment.berths if kind_of(setting.me) is Kind.INDUCT else 1
-        self._berths_free_at = [0.0] * berths  # the soonest first
+        self._busy_until: list[float] = []  # of the berths that are in use
 
     def close(self) -> None:
         self._sock.close()
@@ -49,7 +48,9 @@ class Stand:
         return hold is not None
 
     def hold(self, task: str, robot: NodeId, *, loading: bool) -> bytes | None:
-        if time.monotonic() < self._berths_free_at[0] or robot not in self._docks:
+        self._busy_until = [until for until in self._busy_until if time.monotonic() < until]
+        berths = self._setting.equipment.berths if kind_of(self._setting.me) is Kind.INDUCT else 1
+        if len(self._busy_until) >= berths or robot not in self._docks:
             return None
         answer = self._call(robot, Ask(secrets.token_bytes(8), self._setting.me, robot, task, loading))
         hold = answer.hold if isinstance(answer, Held) else None
@@ -57,7 +58,7 @@ class Stand:
         return hold
 
     def go(self, task: str, robot: NodeId, hold: bytes, deck: Label | None) -> None:
-        self._berths_free_at = [*self._berths_free_at[1:], time.monotonic() + self._setting.handling_s]
+        self._busy_until.append(time.monotonic() + self._setting.handling_s)
         if self._call(robot, Go(secrets.token_bytes(8), hold, deck)) is None:
             log.error("transfer_unconfirmed", extra={"task": task, "robot": name_of(robot)})
         termination.defer(0)

@@ -145,6 +145,9 @@ class Pilot:
             None  # it has stood on a charger, wanting charge and getting none
         )
 
+    def on_plan(self, floor: Floor) -> None:
+        self._floor = floor
+
     def on_message(self, topic: str, payload: bytes, now: float) -> None:
         try:
             if topic == "state":

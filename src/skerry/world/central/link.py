@@ -71,6 +71,9 @@ class CentralBidder(_NoNotes):
     def charger(self) -> Cell | None:
         return self._errand.charger
 
+    def on_plan(self, now: float) -> None:
+        """The dispatcher has no plan: it knows the whole world."""
+
     def on_outlook(self, outlook: Outlook, now: float) -> None:
         self._outlook = outlook
         self._report_at = now
@@ -140,6 +143,9 @@ class CentralDesk(_NoNotes):
 
     def take_reports(self) -> list[bytes]:
         return []
+
+    def on_plan(self, now: float) -> None:
+        """The dispatcher has no plan: it knows the whole world."""
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         waiting = self._waiting()
