@@ -3,8 +3,8 @@
     python benchmarks/live_change.py                     # 600 robots, 40 inducts, 300 ejects: about 32 cores
     python benchmarks/live_change.py --robots 30 --inducts 6 --ejects 8 --per-hour 600
 
-It is a site as `skerry init` writes it, with bench vehicles, changed by the operator's own commands. Every radio
-hears every other. The nodes are forked from this process, to save memory and time at the start.
+It is a site as `skerry init` writes it, with bench vehicles, changed by the operator's own commands. Every
+radio hears every other. The nodes are forked from this process, to save memory and time at the start.
 
 Parcels come too seldom to time a short refusal. So each induct station is also probed ten times a second: it
 must say that it is ready, and answer 404 for an unknown task, which takes a quorum of its ledger. A change's
@@ -82,7 +82,8 @@ def run_node(folder: Path, name: str) -> None:
 class StationClient:
     """One induct station's parcels and probes, each in a thread of its own."""
 
-    def __init__(self, url: str, token: str) -> None:
+    def __init__(self, name: str, url: str, token: str) -> None:
+        self._unknown = f"/v1/tasks/none?induct={name}"
         self._address = urlsplit(url).netloc
         self._headers = {"Authorization": f"Bearer {token}"}
         self.good_at: list[float] = []
@@ -92,7 +93,7 @@ class StationClient:
         line = http.client.HTTPConnection(self._address, timeout=5)
         while True:
             began = time.monotonic()
-            if self._ask(line, "GET", "/readyz") == 200 and self._ask(line, "GET", "/v1/tasks/none") == 404:
+            if self._ask(line, "GET", "/readyz") == 200 and self._ask(line, "GET", self._unknown) == 404:
                 self.good_at.append(time.monotonic())
             time.sleep(max(0.0, began + PROBE_EVERY_S - time.monotonic()))
 
@@ -149,7 +150,7 @@ def unasked(command: str) -> list[str]:
 
 def measure(site: LiveSite, arguments: argparse.Namespace) -> None:
     endpoints = json.loads((site.folder / "endpoints.json").read_text())
-    clients = [StationClient(url, endpoints["token"]) for url in endpoints["inducts"].values()]
+    clients = [StationClient(name, url, endpoints["token"]) for name, url in endpoints["inducts"].items()]
     for client in clients:
         threading.Thread(target=client.probe, daemon=True).start()
     deadline = time.monotonic() + START_PATIENCE_S
@@ -198,7 +199,8 @@ def main() -> None:
         site = LiveSite(Path(scratch) / "site")
         counts = (f"--{kind}={getattr(arguments, kind)}" for kind in ("robots", "inducts", "ejects"))
         host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
-        site.command("init", arguments.map, "--out", site.folder, "--host", host, *counts)
+        port = random.randint(10_000, 30_000)
+        site.command("init", arguments.map, "--out", site.folder, "--host", host, "--port", port, *counts)
         try:
             for path in sorted(site.folder.glob("*-*.toml")):
                 site.start(path.stem)
