@@ -3,8 +3,10 @@
     python benchmarks/live_change.py                     # 600 robots, 40 inducts, 300 ejects: about 32 cores
     python benchmarks/live_change.py --robots 30 --inducts 6 --ejects 8 --per-hour 600
 
-It is a site as `skerry init` writes it, with bench vehicles, changed by the operator's own commands. Every
-radio hears every other. The nodes are forked from this process, to save memory and time at the start.
+It is a site as `skerry init` writes it, with bench vehicles, changed by the operator's own commands. The
+nodes are forked from this process, to save memory and time at the start. Two things stand in for a real site's
+many machines: robots run at a lower priority than stations, and the radios are dealt out among 20 channels.
+Each then hears about 30 others. With one channel, every frame would be handled 640 times on this one machine.
 
 Parcels come too seldom to time a short refusal. So each induct station is also probed ten times a second: it
 must say that it is ready, and answer 404 for an unknown task, which takes a quorum of its ledger. A change's
@@ -32,18 +34,22 @@ from urllib.parse import urlsplit
 import numpy as np
 
 import skerry.site.induct  # noqa: F401  # so that the forked stations share the web framework
+from skerry.hub.names import Kind, id_of, kind_of, number_of
+from skerry.site import launch
 from skerry.site.folder import SiteFolder
-from skerry.site.launch import launch_eject, launch_induct, launch_robot
+from skerry.site.hardware.radio import UdpRadio
 
-LAUNCH = {"robot": launch_robot, "induct": launch_induct, "eject": launch_eject}
+LAUNCH = {Kind.ROBOT: launch.launch_robot, Kind.INDUCT: launch.launch_induct, Kind.EJECT: launch.launch_eject}
+RADIOS_A_CHANNEL = 32
 PROBE_EVERY_S = 0.1
 START_PATIENCE_S = 120
 INDUCT_ZIPF = 0.4  # as in scenarios/peak.toml
 
 
 class LiveSite:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, channels: int) -> None:
         self.folder = folder
+        self.channels = channels
         self.nodes: dict[str, multiprocessing.process.BaseProcess] = {}
 
     def command(self, *words: object) -> None:
@@ -59,7 +65,7 @@ class LiveSite:
 
     def start(self, name: str, method: str = "fork") -> None:
         self.nodes[name] = multiprocessing.get_context(method).Process(
-            target=run_node, args=(self.folder, name)
+            target=run_node, args=(self.folder, name, self.channels)
         )
         self.nodes[name].start()
 
@@ -74,9 +80,13 @@ class LiveSite:
         return Counter({log.stem: log.read_text().count(f'"ev": "{event}"') for log in logs})
 
 
-def run_node(folder: Path, name: str) -> None:
+def run_node(folder: Path, name: str, channels: int) -> None:
     os.dup2(os.open(folder / f"{name}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
-    LAUNCH[name.partition("-")[0]](folder / f"{name}.toml")
+    node = id_of(name)
+    offset = 2 * (number_of(node) % channels)  # a channel takes two ports
+    launch.UdpRadio = lambda channel, *rest: UdpRadio((channel[0], channel[1] + 5000 + offset), *rest)
+    os.nice(10 if kind_of(node) is Kind.ROBOT else 0)
+    LAUNCH[kind_of(node)](folder / f"{name}.toml")
 
 
 class StationClient:
@@ -196,10 +206,12 @@ def main() -> None:
     parser.add_argument("--disks", type=Path, help="Where the site's folder goes. All its nodes sync there.")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=arguments.disks) as scratch:
-        site = LiveSite(Path(scratch) / "site")
+        site = LiveSite(
+            Path(scratch) / "site", max(1, (arguments.robots + arguments.inducts) // RADIOS_A_CHANNEL)
+        )
         counts = (f"--{kind}={getattr(arguments, kind)}" for kind in ("robots", "inducts", "ejects"))
         host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
-        port = random.randint(10_000, 30_000)
+        port = random.randint(10_000, 25_000)
         site.command("init", arguments.map, "--out", site.folder, "--host", host, "--port", port, *counts)
         try:
             for path in sorted(site.folder.glob("*-*.toml")):

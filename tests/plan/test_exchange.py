@@ -160,7 +160,8 @@ def test_a_damaged_datagram_raises_nothing(data):
         datagram = Datagram(packet)
         datagram.reply = len
         assert station.channel.receive(datagram, 0.0) is None
-        station.exchange.step(0.0, [bytes(packet)], 0)
+        station.exchange.step(0.0, [bytes(packet)])
+        station.adopt()
 
 
 def test_a_plan_crosses_ten_lossy_hops_to_robots_that_never_dock():
