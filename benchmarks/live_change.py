@@ -5,7 +5,7 @@
 
 It is a site as `skerry init` writes it, with bench vehicles, changed by the operator's own commands. The
 nodes are forked from this process, to save memory and time at the start. Two things stand in for a real site's
-many machines: robots run at a lower priority than stations, and the radios are dealt out among 20 channels.
+many machines: the robots share cores of their own, and the radios are dealt out among 20 channels.
 Each then hears about 30 others. With one channel, every frame would be handled 640 times on this one machine.
 
 Parcels come too seldom to time a short refusal. So each induct station is also probed ten times a second: it
@@ -41,6 +41,8 @@ from skerry.site.hardware.radio import UdpRadio
 
 LAUNCH = {Kind.ROBOT: launch.launch_robot, Kind.INDUCT: launch.launch_induct, Kind.EJECT: launch.launch_eject}
 RADIOS_A_CHANNEL = 32
+CORES = sorted(os.sched_getaffinity(0))
+OTHER_CORES, ROBOT_CORES = CORES[: 1 + len(CORES) * 3 // 8], CORES[len(CORES) * 3 // 8 + 1 :] or CORES
 PROBE_EVERY_S = 0.1
 START_PATIENCE_S = 120
 INDUCT_ZIPF = 0.4  # as in scenarios/peak.toml
@@ -85,7 +87,7 @@ def run_node(folder: Path, name: str, channels: int) -> None:
     node = id_of(name)
     offset = 2 * (number_of(node) % channels)  # a channel takes two ports
     launch.UdpRadio = lambda channel, *rest: UdpRadio((channel[0], channel[1] + 5000 + offset), *rest)
-    os.nice(10 if kind_of(node) is Kind.ROBOT else 0)
+    os.sched_setaffinity(0, ROBOT_CORES if kind_of(node) is Kind.ROBOT else OTHER_CORES)
     LAUNCH[kind_of(node)](folder / f"{name}.toml")
 
 
@@ -216,6 +218,7 @@ def main() -> None:
         try:
             for path in sorted(site.folder.glob("*-*.toml")):
                 site.start(path.stem)
+            os.sched_setaffinity(0, OTHER_CORES)
             measure(site, arguments)
         finally:
             site.kill(*site.nodes)

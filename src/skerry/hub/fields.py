@@ -1,5 +1,7 @@
 """Fields over a grid: for every cell, the steps and the straight legs of the best way to one goal."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -8,12 +10,16 @@ Field = NDArray[np.uint16]
 UNREACHABLE = 0xFFFF
 
 
-def count_steps(free: NDArray[np.bool_], x: int, y: int) -> Field:
-    """Breadth first from the goal, a whole frontier at a time, on a grid with a rim of shelving."""
-    stride = free.shape[1] + 2
-    unseen = np.pad(free, 1).ravel()
+def count_steps(free: NDArray[np.bool_], goals: Sequence[tuple[int, int]]) -> Field:
+    """One field for each goal (x, y). Breadth first, a whole frontier at a time, on a copy of the grid for
+    each goal, with a rim of shelving. Many goals together cost a fraction of what they do one by one."""
+    rimmed = np.pad(free, 1)
+    stride = rimmed.shape[1]
+    unseen = np.tile(rimmed.ravel(), len(goals))
     steps = np.full(unseen.size, UNREACHABLE, np.uint16)
-    frontier = np.array([(y + 1) * stride + x + 1])
+    frontier = np.array(
+        [n * rimmed.size + (y + 1) * stride + x + 1 for n, (x, y) in enumerate(goals)], np.intp
+    )
     unseen[frontier] = False
     distance = 0
     while frontier.size:
@@ -26,7 +32,7 @@ def count_steps(free: NDArray[np.bool_], x: int, y: int) -> Field:
             unseen[cells] = False
             reached.append(cells)
         frontier = np.concatenate(reached)
-    return steps.reshape(-1, stride)[1:-1, 1:-1]
+    return steps.reshape(len(goals), *rimmed.shape)[:, 1:-1, 1:-1]
 
 
 def count_legs(steps: Field) -> Field:

@@ -26,7 +26,7 @@ Cell = int
 
 _FIELD_CACHE_BYTES = 1 << 30
 _HEADER_LINES = 4
-_TABLES = ("reachable", "to_inducts", "to_chargers", "legs_to_inducts", "legs_to_chargers")
+_FLOODS_AT_ONCE = 64  # bounds the memory
 
 
 class Floor:
@@ -55,6 +55,8 @@ class Floor:
         self.eject_ids = self._existing(Kind.EJECT, self.ejects)
         self._stations = frozenset((*self.induct_ids, *self.eject_ids))
         self._station_at = {self.cell_of(station): station for station in self._stations}
+        self._steps_to: dict[Cell, Field] = {}  # the columns of the tables, by their goals
+        self._legs_to: dict[Cell, Field] = {}
         self.keep_fields(max(1, _FIELD_CACHE_BYTES // (2 * free.size)))
 
     def _existing(self, kind: Kind, cells: Sequence[Cell]) -> tuple[NodeId, ...]:
@@ -65,14 +67,9 @@ class Floor:
         self.field = lru_cache(maxsize=most)(self._flood)
 
     def take_tables_of(self, other: "Floor") -> None:
-        """Spares this floor the making of its tables, if it has the same ones as an earlier plan's."""
-        same_goals = (self.inducts, self.induct_ids, self.chargers) == (
-            other.inducts,
-            other.induct_ids,
-            other.chargers,
-        )
-        if same_goals and np.array_equal(self.free, other.free):
-            vars(self).update({name: table for name, table in vars(other).items() if name in _TABLES})
+        """If an earlier plan's floor has the same aisles, only the columns of new goals have to be made."""
+        if np.array_equal(self.free, other.free):
+            self._steps_to, self._legs_to = dict(other._steps_to), dict(other._legs_to)
 
     @cached_property
     def reachable(self) -> NDArray[np.bool_]:
@@ -83,23 +80,25 @@ class Floor:
     def to_inducts(self) -> Field:
         """One row a cell, so that a bidder reads its distance to every station from one cache line or two.
         A column is a station's number. A removed station is UNREACHABLE from everywhere."""
-        table = np.full((self.free.size, len(self.inducts)), UNREACHABLE, np.uint16)
-        for induct in self.induct_ids:
-            table[:, number_of(induct)] = self._flood(self.cell_of(induct))
+        table = self._steps_table(self.inducts)
+        removed = [number_of(node) for node in self.removed if kind_of(node) is Kind.INDUCT]
+        if removed:  # in a copy, since a new station may stand on the same cell
+            table = table.copy()
+            table[:, removed] = UNREACHABLE
         return table
 
     @cached_property
     def to_chargers(self) -> Field:
         """Like `to_inducts`. The floor must have a charger."""
-        return np.stack([self.field(cell) for cell in self.chargers], axis=1)
+        return self._steps_table(self.chargers)
 
     @cached_property
     def legs_to_inducts(self) -> Field:
-        return np.stack([self._count_legs(cell) for cell in self.inducts], axis=1)
+        return self._legs_table(self.inducts)
 
     @cached_property
     def legs_to_chargers(self) -> Field:
-        return np.stack([self._count_legs(cell) for cell in self.chargers], axis=1)
+        return self._legs_table(self.chargers)
 
     def has(self, station: NodeId) -> bool:
         """Whether this station exists: it has been added, and has not been removed."""
@@ -134,10 +133,31 @@ class Floor:
         return min(cells, key=lambda other: other in self._station_at or other in self.chargers)
 
     def _flood(self, goal: Cell) -> Field:
-        return count_steps(self.free, *self.xy(goal)).ravel()
+        return count_steps(self.free, [self.xy(goal)]).ravel()
 
-    def _count_legs(self, goal: Cell) -> Field:
-        return count_legs(self.field(goal).reshape(self.free.shape)).ravel()
+    def _find_steps_to(self, goals: Sequence[Cell]) -> None:
+        new = [goal for goal in goals if goal not in self._steps_to]
+        for first in range(0, len(new), _FLOODS_AT_ONCE):
+            some = new[first : first + _FLOODS_AT_ONCE]
+            fields = count_steps(self.free, [self.xy(goal) for goal in some])
+            self._steps_to.update(zip(some, fields.reshape(len(some), -1), strict=True))
+
+    def _steps_table(self, goals: Sequence[Cell]) -> Field:
+        self._find_steps_to(goals)
+        return _table_of(self._steps_to, goals)
+
+    def _legs_table(self, goals: Sequence[Cell]) -> Field:
+        self._find_steps_to(goals)
+        for goal in set(goals) - self._legs_to.keys():
+            self._legs_to[goal] = count_legs(self._steps_to[goal].reshape(self.free.shape)).ravel()
+        return _table_of(self._legs_to, goals)
+
+
+def _table_of(columns: dict[Cell, Field], goals: Sequence[Cell]) -> Field:
+    """The columns become views of the table, so that nothing is held twice."""
+    table = np.stack([columns[goal] for goal in goals], axis=1)
+    columns.update(zip(goals, table.T, strict=True))
+    return table
 
 
 def read_floor(

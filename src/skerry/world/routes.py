@@ -115,7 +115,7 @@ def _box(floor: Floor, origin: Cell, goal: Cell) -> _Box:
     while True:
         left, top = max(min(x, goal_x) - margin, 0), max(min(y, goal_y) - margin, 0)
         free = floor.free[top : max(y, goal_y) + margin + 1, left : max(x, goal_x) + margin + 1]
-        steps = count_steps(free, goal_x - left, goal_y - top)
+        steps = count_steps(free, [(goal_x - left, goal_y - top)])[0]
         # A way that leaves the box makes a detour of more than the margin, there and back.
         detour = steps.item(y - top, x - left) - abs(goal_x - x) - abs(goal_y - y)
         if detour <= 2 * margin or free.shape == floor.free.shape:
