@@ -4,9 +4,9 @@
     python benchmarks/live_change.py --robots 30 --inducts 6 --ejects 8 --per-hour 600
 
 It is a site as `skerry init` writes it, with bench vehicles, changed by the operator's own commands. The
-nodes are forked from this process, to save memory and time at the start. Two things stand in for a real site's
-many machines: the robots share cores of their own, and the radios are dealt out among 20 channels.
-Each then hears about 30 others. With one channel, every frame would be handled 640 times on this one machine.
+nodes are forked from this process, to save memory and time at the start. Two things stand in for the many
+machines of a real site: the robots share cores of their own, and the radios are dealt out among channels, 32
+to each. With one channel, this one machine would have to handle every frame 640 times.
 
 Parcels come too seldom to time a short refusal. So each induct station is also probed ten times a second: it
 must say that it is ready, and answer 404 for an unknown task, which takes a quorum of its ledger. A change's

@@ -7,7 +7,6 @@ under the old key from when it takes that plan, by radio or at a dock.
 """
 
 import sys
-from dataclasses import replace as with_fields
 from functools import cache
 from pathlib import Path
 
@@ -18,13 +17,12 @@ from skerry.auction import STRATEGY
 from skerry.history import MemoryWriter, events
 from skerry.hub.names import Kind, NodeId, kind_of
 from skerry.judge.figures import Spread
-from skerry.plan import Draft, Member, NodeKeyring, RadioSettings, Settings, SignedPlan, successor
+from skerry.plan import Draft, Member, RadioSettings, Settings, SignedPlan, successor
 from skerry.plan.keys import public_key_of, with_radio_key
 from skerry.plan.record import Layout
 from skerry.report import record_of
 from skerry.sim import Simulation
 from skerry.sim.deployment import Deployment, Machine
-from skerry.sim.fleet import Parts
 from skerry.world.cast import Cast
 from skerry.world.scenario import read_scenario
 
@@ -53,25 +51,16 @@ def measure(path: Path, seed: int) -> None:
     second = sign([node for node in cast.nodes if node != REVOKED], first)
     simulation = Simulation(cast, STRATEGY, MemoryWriter)
     machines = {node: Machine(first, member(node).dock) for node in cast.nodes}
-    deployment = Deployment(simulation, machines, lambda node, refusal: None)
-    install, switched_s = simulation.fleet.install, dict[NodeId, float]()
-
-    def install_with_keys(parts: Parts) -> Parts:
-        assert install is not None
-        parts = install(parts)
-        me, membership = parts.setting.me, parts.setting.membership
-        signed = second if membership and membership.binding.endswith(second.digest) else first
-        if signed is second:
-            switched_s.setdefault(me, simulation.timeline.now - REVOKE_AT_S)
-        keyring = NodeKeyring(me, [secret(me)], signed.plan)
-        setting = with_fields(parts.setting, keyring=keyring, site_key=keyring.radio_key())
-        return with_fields(parts, setting=setting)
+    deployment = Deployment(simulation, machines, lambda node, refusal: None, secret)
+    switched_s: dict[NodeId, float] = {}
 
     def each_second(second_s: int) -> None:
         for station in (*cast.inducts, *cast.ejects) if second_s == REVOKE_AT_S else ():
             deployment.push(station, second)
+        for robot in cast.robots:
+            if (held := deployment.plan_of(robot)) and held.version == second.version:
+                switched_s.setdefault(robot, second_s - REVOKE_AT_S)
 
-    simulation.fleet.install = install_with_keys
     simulation.run(0, each_second)
     assert isinstance(simulation.writer, MemoryWriter)
     history = simulation.writer.history()

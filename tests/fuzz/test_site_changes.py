@@ -28,6 +28,8 @@ ACTIONS = (
     "old copy stopped by a peer",
     "peer_of_other_site",
     "peer_on_rival_plan",
+    *(f"adopted a plan in place: {kind}" for kind in ("robot", "induct", "eject")),
+    "restarted for a new plan",
     "plan_fetched",
     "plan_heard",
 )
@@ -57,15 +59,15 @@ def test_a_fixed_sample_passes_and_reaches_every_action():
 
 @pytest.mark.full
 def test_the_fuzzer_catches_nodes_that_talk_across_plans(monkeypatch):
-    begin = PlanExchange.__init__
+    hold = PlanExchange._hold
 
-    def unbound(self, *arguments):
-        begin(self, *arguments)
+    def unbound(self, signed):
+        hold(self, signed)
         self.binding = b""
 
     for seed in changing_seeds(300):
         with monkeypatch.context() as patch:
-            patch.setattr(PlanExchange, "__init__", unbound)
+            patch.setattr(PlanExchange, "_hold", unbound)
             caught = trial_of(seed).failures
         if caught:
             assert not trial_of(seed).failures, "that seed fails without the bug too"

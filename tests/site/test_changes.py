@@ -199,11 +199,52 @@ def test_a_site_of_two_induct_stations_grows_to_five_only_in_two_steps(tmp_path)
         assert "add one or two, apply, start them" in plan(site, "apply", "--yes", status=1)
 
 
-def test_requests_that_a_new_plan_cuts_off_lose_their_connections_and_leave_no_traceback(tmp_path):
+def test_a_station_keeps_its_epoch_and_its_connections_through_a_new_plan_and_a_new_key(tmp_path):
+    with bench(tmp_path, inducts=3) as site:
+        site.start(*site.names)
+        site.await_ready()
+        with site.http.stream("GET", site.urls["induct-0"] + "/v1/outcomes") as stream:
+            before = site.insist("GET", "/v1/station").json()
+            site.submit("P")
+            plan(site, "close", "--aisle", 3, 1, 5, 1)
+            with site.editing("site") as config:
+                config["induct"]["queue"] = 3
+            plan(site, "apply", "--yes")
+            assert skerry("keys", "rotate", "--site", site.folder).returncode == 0
+            site.submit("Q")
+            outcomes = (line for line in stream.iter_lines() if line.startswith("data:"))
+            assert all('"delivered"' in next(outcomes) for _ in "PQ")
+        after, floor = (site.insist("GET", path).json() for path in ("/v1/station", "/v1/floor"))
+        assert (after["epoch"], after["queue"], floor["queue"]) == (before["epoch"], 3, 3)
+        assert floor["rows"][1][3:6] == "@@@"
+        assert [site.log(name).count('"started"') for name in site.names] == [1] * len(site.names)
+
+
+def test_a_stream_ends_when_its_token_is_revoked(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        token = skerry("token", "add", "leaked", "--role", "read", "--site", site.folder).stdout.strip()
+        plan(site, "apply", "--yes")
+        site.start("induct-0", "eject-0")
+        site.await_ready()
+        headers = {"Authorization": f"Bearer {token}"}
+        with site.http.stream("GET", site.urls["induct-0"] + "/v1/outcomes", headers=headers) as stream:
+            with site.editing("site") as config:
+                del config["tokens"]["leaked"]
+            plan(site, "apply", "--yes")
+            site.submit("SECRET")
+            site.insist("POST", "/v1/tasks/SECRET/cancel")
+            assert stream.status_code == 200
+            assert not any("SECRET" in line for line in stream.iter_lines())
+        assert "Traceback" not in site.log("induct-0") and '"error"' not in site.log("induct-0")
+
+
+def test_requests_that_a_new_address_cuts_off_lose_their_connections_and_leave_no_traceback(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         site.start("induct-0", "eject-0")
         site.await_ready()
-        plan(site, "close", "--aisle", 3, 1, 5, 1)
+        with site.editing("site") as config:
+            table = config["nodes"]["induct-0"]
+            table["dock"] = table["dock"].replace(site.host, own_address()[0])
         address = httpx.URL(site.urls["induct-0"])
         with (
             socket.create_connection((address.host, address.port), timeout=90) as slow,
