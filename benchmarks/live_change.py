@@ -28,6 +28,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -80,6 +81,14 @@ class LiveSite:
     def logged(self, event: str) -> Counter[str]:
         logs = self.folder.glob("*.log")
         return Counter({log.stem: log.read_text().count(f'"ev": "{event}"') for log in logs})
+
+    def mixed_s(self) -> float:
+        """From the first induct station's adoption of the newest plan to the last one's."""
+        lines = (line for log in self.folder.glob("induct-*.log") for line in log.read_text().splitlines())
+        adoptions = [json.loads(line) for line in lines if '"plan_changed"' in line]
+        newest = max((one["plan_version"] for one in adoptions), default=0)
+        times = [datetime.fromisoformat(one["time"]) for one in adoptions if one["plan_version"] == newest]
+        return (max(times) - min(times)).total_seconds() if times else 0.0
 
 
 def run_node(folder: Path, name: str, channels: int) -> None:
@@ -190,7 +199,7 @@ def measure(site: LiveSite, arguments: argparse.Namespace) -> None:
             f"{name}: {len(restarted) - robots} stations and {robots} robots restarted; longest refusal "
             f"{refusal_s:.2f} s; {len(answers)} parcels, {sum(one[2] == 429 for one in answers)} refused, "
             f"slowest {max((end - began for began, end, _ in answers), default=0):.2f} s; "
-            f"{adopted} robots have the plan; load {os.getloadavg()[0]:.0f}",
+            f"inducts differed for {site.mixed_s():.2f} s; {adopted} robots have the plan",
             flush=True,
         )
     ended = [name for name, node in site.nodes.items() if not node.is_alive()]

@@ -1,4 +1,4 @@
-"""A change forgets nothing: nodes adopt a plan while they run. On virtual time, with a real site's timeouts."""
+"""A change forgets nothing: nodes adopt a plan while they run. These stories are on virtual time."""
 
 import pytest
 
@@ -15,6 +15,10 @@ LATE_S = 5  # the lookout asks every 4 s
 
 def history(site, kind):
     return site.simulation.writer.history().of(kind)
+
+
+def generations(site):
+    return [site.simulation.hosts[one].node._own.ledger.generation for one in site.simulation.cast.inducts]
 
 
 def silent_ejects(site):
@@ -79,13 +83,13 @@ def test_a_robots_patience_at_a_dead_chute_runs_on():
 def test_an_added_chute_restarts_no_node_and_no_ledger_and_takes_parcels_at_once():
     site = Site("EEEEEE..S.S", "eject-1")
     site.run(30)
-    before = len(history(site, events.Replicas))
+    before = generations(site)
     site.apply()
     assert site.submit("P", OTHER_EJECT) is Verdict.SAVED
     site.run(60)
     assert site.read("P").status.state == "delivered"
     assert {down.node for down in history(site, events.Down)} == {OTHER_EJECT}  # until it was in the plan
-    assert len(history(site, events.Replicas)) == before
+    assert generations(site) == before
 
 
 def test_a_site_with_two_dead_induct_stations_goes_on_saving_under_a_new_plan():

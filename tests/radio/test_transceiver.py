@@ -17,7 +17,8 @@ class End:
     def __init__(self, me: int, key: bytes = b"site", seed: int = 0) -> None:
         self.sent: list[bytes] = []
         self.counts: Counter[str] = Counter()
-        self.link = Transceiver(Setting(me, FLOOR, 3.0, key, Random(me + seed), lambda: 0.0, self), self)
+        self.setting = Setting(me, FLOOR, 3.0, key, Random(me + seed), lambda: 0.0, self)
+        self.link = Transceiver(self.setting, self)
 
     def send(self, frame: bytes, urgent: bool = True) -> None:
         self.sent.append(frame)
@@ -48,6 +49,14 @@ def test_a_frame_is_heard_once_even_out_of_order() -> None:
     for now in (1.5, 1.99, 2.0, 2.5, 60.0):
         assert b.hear([first], now) == []
     assert b.counts["radio_replayed"] + b.counts["radio_stale"] == 6
+
+
+def test_a_new_key_counts_from_the_next_frame_and_needs_no_new_greeting() -> None:
+    a, b = acquainted()
+    b.setting.site_key = b"new"
+    assert b.hear([a.say(b"revoked", 1.0)], 1.0) == []
+    a.setting.site_key = b"new"
+    assert b.hear([a.say(b"trusted", 1.0)], 1.0) == [(1, b"trusted")]
 
 
 def test_a_frame_that_waited_out_a_pause_is_stale() -> None:

@@ -10,13 +10,16 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from skerry.hub.errors import BadInput
-from skerry.hub.names import NOBODY, Kind, NodeId
+from skerry.hub.names import NOBODY, Kind, NodeId, kind_of
 from skerry.plan import SignedPlan
 from skerry.plan.transfer import Downloads, Fetch, Piece, Stamp, decode, encode, piece_of, stamp_of
 from skerry.site.resolved import resolve
 from skerry.site.udp import DATAGRAM_BYTES, RECEIVE_BUFFER_BYTES, Address
 
 _REPEAT_S = 0.2
+_HEAD_START_S = 0.5
+"""The induct stations are offered a plan this long before the rest. No ledger commits while its stations are
+on different plans, and that moment is shorter if they needn't take turns with hundreds of eject stations."""
 
 
 class Rollout:
@@ -26,7 +29,7 @@ class Rollout:
         self.stamps: dict[NodeId, Stamp] = {}
         """Each station's last answer."""
         self._local = local
-        self._addresses: set[Address] = set()
+        self._addresses: dict[Address, Kind] = {}
         self._downloads = Downloads()
         self._learn(local)
 
@@ -50,20 +53,22 @@ class Rollout:
     def _learn(self, signed: SignedPlan) -> None:
         """A station that is being moved listens at its old address until it has the new plan."""
         self.plans[signed.digest] = signed
-        for member in signed.plan.existing(Kind.INDUCT, Kind.EJECT).values():
+        for node, member in signed.plan.existing(Kind.INDUCT, Kind.EJECT).items():
             with suppress(BadInput):
-                self._addresses.add(resolve(member.wire))
+                self._addresses[resolve(member.wire)] = kind_of(node)
 
     def _rounds(self, patience_s: float, offer: SignedPlan | None) -> Iterator[None]:
         """Asks every station again and again, and yields whenever the answers have paused."""
         question = encode(stamp_of(offer, NOBODY, is_reply=False)) if offer else self._question()
+        ejects_from = time.monotonic() + (min(_HEAD_START_S, patience_s / 2) if offer else 0.0)
         deadline = time.monotonic() + patience_s
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sock:
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
             while time.monotonic() < deadline:
-                for address in list(self._addresses):
-                    with suppress(OSError):
-                        sock.sendto(question, address)
+                for address, kind in list(self._addresses.items()):
+                    if kind is Kind.INDUCT or time.monotonic() >= ejects_from:
+                        with suppress(OSError):
+                            sock.sendto(question, address)
                 round_ends = time.monotonic() + _REPEAT_S
                 while (left_s := round_ends - time.monotonic()) > 0:
                     sock.settimeout(left_s)
