@@ -50,9 +50,9 @@ def build_app(
     )
     v1 = APIRouter(prefix="/v1", responses=documented(401, 403, 413, 421, 422, 503))
     add_task_routes(v1, clerk, setting)
-    add_outcome_routes(v1, clerk, setting.floor)
+    add_outcome_routes(v1, clerk, setting)
     add_station_routes(v1, clerk, setting, rules)
-    add_fleet_routes(v1, clerk, setting, strategy, rules.queue)
+    add_fleet_routes(v1, clerk, setting, strategy, rules)
     app.include_router(v1)
     add_probe_routes(app.router, clerk, metrics, OperationsMetrics(clerk, setting, strategy))
     app.add_middleware(
