@@ -1,15 +1,15 @@
 """`skerry keys` and `skerry token`: who belongs to a site, and who may use its API. The site keeps running.
 
-Exit status: 0 done, 2 bad input, 3 some stations lack the new plan: run `skerry plan apply`.
+Exit status: 0 done, 1 refused, 2 bad input, 3 not known to be done everywhere: repeat the command.
 """
 
 import click
 
-from skerry.cli.plan import patience_option, publish, running_plan, site_option
+from skerry.cli.change import SiteChange, change_options, site_option, yes_option
 from skerry.hub.access import Role
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, NodeId, id_of, kind_of, name_of
-from skerry.plan import Draft, describe, successor
+from skerry.plan.change import with_new_radio_key
 from skerry.site.edits import add_token, forget_robots, give_new_key
 from skerry.site.folder import SiteFolder
 
@@ -21,22 +21,21 @@ def keys() -> None:
 
 @keys.command()
 @click.argument("robots", nargs=-1, required=True)
-@site_option
-@patience_option
-def revoke(robots: tuple[str, ...], folder: SiteFolder, patience: float) -> None:
+@change_options
+@yes_option
+def revoke(change: SiteChange, robots: tuple[str, ...], yes: bool) -> None:
     """Shut robots out for good, at once, and change the radio's key. Other edits of site.toml are left."""
     for name in robots:
         if kind_of(id_of(name)) is not Kind.ROBOT:
             raise BadInput(f"{name}: expected a robot. Remove a station with `skerry plan apply`")
-    _change_radio_key(folder, [id_of(name) for name in robots], patience)
+    _change_radio_key(change, list(map(id_of, robots)), None if yes else "This can't be undone. Revoke?")
 
 
 @keys.command()
-@site_option
-@patience_option
-def rotate(folder: SiteFolder, patience: float) -> None:
+@change_options
+def rotate(change: SiteChange) -> None:
     """Change the radio's key. A robot that is away gets the new one when it comes back."""
-    _change_radio_key(folder, [], patience)
+    _change_radio_key(change, [], None)
 
 
 @keys.command()
@@ -63,15 +62,12 @@ def add(name: str, role: str, folder: SiteFolder) -> None:
     click.echo("It is shown only now, and works once you have run `skerry plan apply`.", err=True)
 
 
-def _change_radio_key(folder: SiteFolder, revoked: list[NodeId], patience_s: float) -> None:
-    rollout, running = running_plan(folder)
-    old = running.plan
+def _change_radio_key(change: SiteChange, revoked: list[NodeId], question: str | None) -> None:
+    """Builds on the stations' plan, so it works from an old copy of the folder too."""
+    old, edited_from = change.running.plan, change.folder.edited_from()
     for robot in revoked:
         if robot not in old.nodes:
             raise BadInput(f"{name_of(robot)}: plan version {old.version} has no such robot")
-    nodes = {node: member for node, member in old.existing(*Kind).items() if node not in revoked}
-    plan = successor(Draft(old.layout, nodes, old.settings, old.tokens, new_radio_key=True), [old])
-    signed = folder.sign(plan, running.site)
-    forget_robots(folder, map(name_of, revoked))
-    click.echo(f"Version {plan.version} will {'; '.join(describe(old, plan))}.")
-    publish(folder, rollout, signed, patience_s)
+    signed = change.decide(with_new_radio_key(old, revoked), question)
+    forget_robots(change.folder, map(name_of, revoked))
+    change.publish(signed, "" if edited_from == old.draft_id else edited_from)  # a stale draft stays stale

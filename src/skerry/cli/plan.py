@@ -1,52 +1,25 @@
 """`skerry plan`: change a site, running or not, by editing its `site.toml` and map.
 
-Exit status: 0 done, 1 refused as unsafe, 2 bad input, 3 some stations lack the plan: repeat the command.
+Exit status: 0 done, 1 refused, 2 bad input, 3 not known to be done everywhere: repeat the command.
 """
-
-import sys
-from pathlib import Path
-from typing import NamedTuple
 
 import click
 
-from skerry.client import Client
+from skerry.cli.change import SiteChange, change_options, site_option, yes_option
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, name_of
-from skerry.plan import SignedPlan, SitePlan, describe
-from skerry.plan.change import check_succession
+from skerry.plan import Draft
+from skerry.plan.rollout import Rollout
 from skerry.site.config import blaming
 from skerry.site.draft import read_draft
 from skerry.site.edits import Aisle, remove_node, set_aisle_closed, set_chute_closed
 from skerry.site.folder import SiteFolder
 from skerry.site.init import add_node
-from skerry.site.preflight import objections
+from skerry.site.pull import write_draft
 from skerry.site.resolved import resolve
-from skerry.site.rollout import Rollout
+from skerry.site.rollout import over_the_wire
 
-_SURVEY_S = 2.0
-
-site_option = click.option(
-    "--site",
-    "folder",
-    type=click.Path(path_type=Path),
-    default=".",
-    envvar="SKERRY_SITE",
-    show_envvar=True,
-    callback=lambda _context, _option, path: SiteFolder(path),
-    help="The folder that `skerry init` wrote.",
-)
-_ca = click.option("--ca", type=click.Path(path_type=Path), help="Trust this certificate, for TLS.")
 _aisle = click.option("--aisle", type=(int,) * 4, metavar="X1 Y1 X2 Y2", help="Two opposite corners.")
-patience_option = click.option(
-    "--patience", default=20.0, show_default=True, help="Seconds to wait for stations."
-)
-
-
-class _Review(NamedTuple):
-    rollout: Rollout
-    newest: SignedPlan
-    proposed: SitePlan | None  # None if the newest plan is already what the operator wants
-    safe: bool
 
 
 @click.group()
@@ -55,45 +28,27 @@ def plan() -> None:
 
 
 @plan.command()
-@site_option
-@_ca
-@patience_option
-def diff(folder: SiteFolder, ca: Path | None, patience: float) -> None:
+@change_options
+def diff(change: SiteChange) -> None:
     """Show what `apply` would change, and why it would refuse."""
-    sys.exit(0 if _review(folder, ca, patience).safe else 1)
+    change.check(_draft(change.folder))
+
+
+@plan.command()
+@change_options
+@yes_option
+def apply(change: SiteChange, yes: bool) -> None:
+    """Show what has been edited, sign it as the next version, and give it to the running stations."""
+    change.publish(change.decide(_draft(change.folder), None if yes else "Apply it?"))
 
 
 @plan.command()
 @site_option
-@_ca
-@patience_option
-@click.option("--yes", is_flag=True, help="Don't ask before applying.")
-@click.option("--force", is_flag=True, help="Apply a valid plan even if it is unsafe now.")
-def apply(folder: SiteFolder, ca: Path | None, patience: float, yes: bool, force: bool) -> None:
-    """Show what has been edited, sign it as the next version, and give it to the running stations."""
-    rollout, signed, proposed, safe = _review(folder, ca, patience)
-    if not (safe or force):
-        click.echo("skerry: nothing was changed", err=True)
-        sys.exit(1)
-    if proposed is not None:
-        signed = folder.sign(proposed, signed.site)
-        if not yes:
-            click.confirm("Apply it?", abort=True)
-    publish(folder, rollout, signed, patience)
-
-
-def publish(folder: SiteFolder, rollout: Rollout, signed: SignedPlan, patience: float) -> None:
-    folder.save(signed)  # first, so that this version's number is never given to another plan
-    behind = rollout.spread(signed, patience)
-    stations = signed.plan.existing(Kind.INDUCT, Kind.EJECT)
-    running = [n for n in stations if n in rollout.stamps and rollout.stamps[n].digest == signed.digest]
-    click.echo(
-        f"Version {signed.version} is in {folder.plan_file}, and {len(running)} of {len(stations)} stations "
-        "run it. A node that lacks it fetches it from the first one that it meets by radio, dock or wire."
-    )
-    if behind:
-        click.echo(f"skerry: still without it: {', '.join(map(name_of, behind))}. See their logs", err=True)
-        sys.exit(3)
+def pull(folder: SiteFolder) -> None:
+    """Bring an old copy of the folder up to date: write the stations' plan into site.toml and the map."""
+    signed = SiteChange(folder).stations_plan()
+    kept = write_draft(folder, signed)
+    click.echo(f"{folder.path} is at version {signed.version}. Your files are now {kept[0]} and {kept[1]}.")
 
 
 @plan.command()
@@ -101,7 +56,7 @@ def publish(folder: SiteFolder, rollout: Rollout, signed: SignedPlan, patience: 
 def status(folder: SiteFolder) -> None:
     """Show which plan and which release of Skerry each station runs."""
     rollout = Rollout(local := folder.plan())
-    rollout.survey(_SURVEY_S)
+    over_the_wire(rollout, rollout.survey())
     click.echo(f"site {local.site}: {folder.plan_file} is version {local.version}")
     for node in sorted({*local.plan.existing(Kind.INDUCT, Kind.EJECT), *rollout.stamps}):
         if (stamp := rollout.stamps.get(node)) is None:
@@ -162,49 +117,11 @@ def _set_closed(folder: SiteFolder, eject: str | None, aisle: Aisle | None, *, c
     click.echo(f"{'Closed' if closed else 'Reopened'} {eject or 'the aisle'}. Next: `skerry plan apply`")
 
 
-def _review(folder: SiteFolder, ca: Path | None, patience_s: float) -> _Review:
-    """Prints the changes and the objections to them. Any station may hold a newer plan than the folder."""
-    rollout = Rollout(local := folder.plan())
-    read_draft(folder.draft_file)  # bad input is refused before anybody is asked
-    rollout.survey(_SURVEY_S)
-    known = list(rollout.plans.values())
-    newest, proposed = max(known, key=lambda signed: signed.version), folder.next_plan(known)
-    for node, member in proposed.existing(*Kind).items():
+def _draft(folder: SiteFolder) -> Draft:
+    """Bad input is refused before any station is asked."""
+    draft = read_draft(folder.draft_file)
+    for node, member in draft.nodes.items():
         with blaming(folder.draft_file, f"nodes.{name_of(node)}"):
             for address in filter(None, (member.dock, member.wire, member.http)):
                 resolve(address)
-    # Lineages can part only if two operators applied plans to parts of a site that were cut apart.
-    heads = [signed for signed in known if signed is newest or not _follows(newest, signed)]
-    changes = dict.fromkeys(line for signed in heads for line in describe(signed.plan, proposed))
-    if not changes:
-        click.echo(f"No change: {folder.draft_file} and its map are plan version {newest.version}.")
-        return _Review(rollout, newest, None, safe=True)
-    if newest.digest != local.digest:
-        click.echo(f"The site runs version {newest.version}, which was not applied from this folder.")
-    click.echo(f"Version {proposed.version} would:")
-    for line in changes:
-        click.echo(f"  {line}")
-    running = [node for node, stamp in rollout.stamps.items() if stamp.site == local.site]
-    client = Client(folder.endpoints_file, ca, patience_s)
-    found = dict.fromkeys(why for head in heads for why in objections(head.plan, proposed, running, client))
-    for objection in found:
-        click.echo(f"Unsafe: {objection}")
-    return _Review(rollout, newest, proposed, safe=not found)
-
-
-def running_plan(folder: SiteFolder) -> tuple[Rollout, SignedPlan]:
-    """The newest plan that the folder or any station holds, for a change that leaves all else as it is."""
-    rollout = Rollout(folder.plan())
-    rollout.survey(_SURVEY_S)
-    newest = max(rollout.plans.values(), key=lambda signed: signed.version)
-    if not all(signed is newest or _follows(newest, signed) for signed in rollout.plans.values()):
-        raise BadInput("parts of the site hold rival plans: edit site.toml and run `skerry plan apply`")
-    return rollout, newest
-
-
-def _follows(later: SignedPlan, earlier: SignedPlan) -> bool:
-    try:
-        check_succession(earlier.plan, later.plan)
-    except BadInput:
-        return False
-    return later.version > earlier.version
+    return draft._replace(edited_from=folder.edited_from())

@@ -5,8 +5,10 @@ keep every name's meaning (`change`). Each node keeps its plan on its disk, unde
 it is (`store`). Two nodes talk over a dock link or the wire only while they hold the same plan; the one that
 is behind first fetches the other's (`exchange`), and then starts again from its disk, as after a crash.
 The plan also lists each node's public key, from which the keys of all links follow (`keys`).
+The induct stations agree on one plan for each version (`ballot`), at the request of a command (`rollout`).
 """
 
+from skerry.plan.ballot import Acceptor
 from skerry.plan.change import Draft, describe, successor
 from skerry.plan.exchange import PlanChanged, PlanExchange
 from skerry.plan.keys import NodeKeyring
@@ -14,6 +16,7 @@ from skerry.plan.record import Member, RadioSettings, Settings, SignedPlan, Site
 from skerry.plan.store import LabelledDisk, choose_plan
 
 __all__ = [
+    "Acceptor",
     "Draft",
     "LabelledDisk",
     "Member",

@@ -1,22 +1,26 @@
 """How one version of a plan follows from others.
 
-The invariant is that a name means one node for ever. So a later plan holds every name of an earlier one, a
-removed node stays removed, and a station stays on its cell. The operator's command checks that before it
-signs, and each node checks it again against its own plan, which may be one that the command never saw.
+There are two invariants. A name means one node for ever: a later plan holds every name of an earlier one, a
+removed node stays removed, and a station stays on its cell. And a revocation is for good: a token or a node's
+key that has left the plan is listed in every later one, and never comes back. The operator's command checks
+both before it signs, and each node checks them again against its own plan, which may be one that the command
+never saw. A station also requires that the new plan names its own among those that it replaces.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from hashlib import blake2b
 from types import MappingProxyType
 from typing import NamedTuple
 
-from msgspec import to_builtins
+from msgspec import msgpack, to_builtins
 from msgspec.structs import replace
 
 from skerry.hub.access import ApiToken
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, NodeId, kind_of, name_of, number_of
 from skerry.plan.record import Layout, Member, Settings, SitePlan, Status
+
+_VERSIONS_NAMED = 32  # a plan names those that it replaces this far back
 
 
 class Draft(NamedTuple):
@@ -27,6 +31,25 @@ class Draft(NamedTuple):
     settings: Settings
     tokens: Mapping[str, ApiToken] = MappingProxyType({})
     new_radio_key: bool = False  # even if no node's leaving calls for one
+    edited_from: str = ""  # the `draft_id` of the plan that the operator began with
+
+
+def draft_of(plan: SitePlan) -> Draft:
+    """The draft that changes nothing."""
+    nodes = {node: replace(member, radio_key=b"") for node, member in plan.existing(*Kind).items()}
+    return Draft(plan.layout, nodes, plan.settings, plan.tokens, edited_from=plan.draft_id)
+
+
+def with_new_radio_key(plan: SitePlan, revoked: Collection[NodeId]) -> Draft:
+    draft = draft_of(plan)
+    nodes = {node: member for node, member in draft.nodes.items() if node not in revoked}
+    return draft._replace(nodes=nodes, new_radio_key=True)
+
+
+def id_of_draft(draft: Draft) -> str:
+    """It leaves the version and the radio's key out, so that a change of that key makes no draft stale."""
+    parts = (draft.layout, sorted(draft.nodes.items()), draft.settings, dict(draft.tokens))
+    return blake2b(msgpack.encode(parts, order="deterministic"), digest_size=8).hexdigest()
 
 
 def successor(draft: Draft, earlier: Sequence[SitePlan]) -> SitePlan:
@@ -41,7 +64,8 @@ def successor(draft: Draft, earlier: Sequence[SitePlan]) -> SitePlan:
     version = 1 + max((plan.version for plan in earlier), default=0)
     new = SitePlan(version=version, layout=draft.layout, nodes=nodes, settings=draft.settings)
     new = replace(new, tokens=dict(draft.tokens), radio_key_id=_radio_key_id(draft, new, earlier))
-    new = replace(new, induct_counts=_induct_counts(new, earlier))
+    new = replace(new, induct_counts=_induct_counts(new, earlier), draft_id=id_of_draft(draft))
+    new = replace(new, replaces=_replaced(new, earlier), revoked=_revoked(new, earlier))
     for old in earlier:
         check_succession(old, new)
     _check_stations(new)
@@ -49,7 +73,8 @@ def successor(draft: Draft, earlier: Sequence[SitePlan]) -> SitePlan:
 
 
 def check_succession(old: SitePlan, new: SitePlan) -> None:
-    """Raises unless every name and cell of the old plan means the same in the new one."""
+    """Raises unless every name and cell of the old plan means the same in the new one, and all that the old
+    one revoked stays revoked."""
     was, now = ((plan.layout.width, plan.layout.height, plan.layout.cell_m) for plan in (old, new))
     if was != now:
         raise BadInput(
@@ -73,12 +98,53 @@ def check_succession(old: SitePlan, new: SitePlan) -> None:
                 f"{new.layout.place(after.cell)}, and saved tasks rely on that. To move a station, "
                 f"add {_next_name(new, kind_of(node))} in the new place and remove {name}"
             )
+    revoked, credentials = set(new.revoked), _credentials(new)
+    for revived in sorted(revoked & credentials.keys()):
+        raise BadInput(f"{credentials[revived]}: it was revoked, and that is for good. Make a new one")
+    if not revoked >= {*old.revoked, *_credentials(old).keys() - credentials.keys()}:
+        raise BadInput(f"version {new.version} was made without the tokens and keys of version {old.version}")
+
+
+def check_acceptable(node: NodeId, old: SitePlan, new: SitePlan) -> None:
+    """Raises unless this node, which holds the old plan, may take the new one.
+
+    A robot takes a plan that doesn't name its own, since no command can ask a robot which plan it holds.
+    """
+    if new.version <= old.version:
+        raise BadInput(f"is version {new.version}, no newer than {old.version}")
+    check_succession(old, new)
+    if kind_of(node) is not Kind.ROBOT and not descends_from(new, old):
+        raise BadInput(f"version {new.version} was made from another plan than this version {old.version}")
+
+
+def descends_from(later: SitePlan, earlier: SitePlan) -> bool:
+    """True also if `earlier` is from before the oldest plan that `later` names."""
+    oldest = min((version for version, _ in later.replaces), default=later.version)
+    return earlier.version < oldest or earlier.identity() in later.replaces
 
 
 def describe(old: SitePlan, new: SitePlan) -> list[str]:
     """Each difference as a line for the operator. Empty if only the version differs."""
     places = [*_node_changes(old, new), *_floor_changes(old.layout, new.layout)]
     return [*places, *_setting_changes(old, new), *_key_changes(old, new)]
+
+
+def _replaced(new: SitePlan, earlier: Sequence[SitePlan]) -> tuple[tuple[int, bytes], ...]:
+    named = {identity for plan in earlier for identity in (*plan.replaces, plan.identity())}
+    return tuple(sorted(identity for identity in named if identity[0] >= new.version - _VERSIONS_NAMED))
+
+
+def _revoked(new: SitePlan, earlier: Sequence[SitePlan]) -> tuple[bytes, ...]:
+    dropped = {hashed for plan in earlier for hashed in _credentials(plan)} - _credentials(new).keys()
+    return tuple(sorted(dropped.union(*(plan.revoked for plan in earlier))))
+
+
+def _credentials(plan: SitePlan) -> dict[bytes, str]:
+    """A hash of each token and of each node's key, with its place in `site.toml`."""
+    places = {token.sha256.encode(): f"tokens.{name}" for name, token in plan.tokens.items()}
+    for node, member in plan.existing(*Kind).items():
+        places[member.public_key] = f"nodes.{name_of(node)}.public_key"
+    return {blake2b(value, digest_size=8).digest(): place for value, place in places.items() if value}
 
 
 def _induct_counts(new: SitePlan, earlier: Sequence[SitePlan]) -> tuple[int, ...]:

@@ -30,7 +30,8 @@ from skerry.hub.errors import BadInput
 from skerry.hub.floor import Cell
 from skerry.hub.names import NOBODY, NodeId, name_of
 from skerry.hub.ports import Datagram, Radio, Recorder
-from skerry.plan.change import check_succession
+from skerry.plan.ballot import Acceptor
+from skerry.plan.change import check_acceptable
 from skerry.plan.record import SignedPlan, digest_of
 from skerry.plan.transfer import (
     MARK,
@@ -80,6 +81,7 @@ class PlanExchange:
         self._refused: set[bytes] = set()
         self._reported: set[str] = set()
         self._radio: Radio | None = None
+        self._acceptor: Acceptor | None = None
         self._stamped_at = self._stamp_at = self._quiet_until = -inf
         self._stamp_gap_s = _ROUND_S
         self._broadcast_at = inf
@@ -88,6 +90,10 @@ class PlanExchange:
 
     def use_radio(self, radio: Radio) -> None:
         self._radio = radio
+
+    def use_acceptor(self, acceptor: Acceptor) -> None:
+        """For an induct station, which votes on the next plan."""
+        self._acceptor = acceptor
 
     def on_unauthentic(self, packet: bytes) -> bool:
         if not isinstance(packet, Datagram):
@@ -110,6 +116,8 @@ class PlanExchange:
                 answer = stamp_of(self._signed, self._me, is_reply=False)
         if answer:
             packet.reply(encode(answer))
+        if message and self._acceptor and (vote := self._acceptor.answer(message, self._signed)):
+            packet.reply(encode(vote))
         return message is not None
 
     def step(self, now: float, frames: Sequence[bytes], cell: Cell | None) -> Sequence[bytes]:
@@ -185,9 +193,7 @@ class PlanExchange:
             return data
         try:
             signed = SignedPlan.read(data, self._signed.site)
-            if signed.version <= self._signed.version:
-                raise BadInput(f"is version {signed.version}, no newer than {self._signed.version}")
-            check_succession(self._signed.plan, signed.plan)
+            check_acceptable(self._me, self._signed.plan, signed.plan)
         except BadInput as error:
             if len(self._refused) < _REMEMBERED_MAX:
                 self._refused.add(digest_of(data))

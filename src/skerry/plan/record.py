@@ -29,6 +29,7 @@ FORMAT = 1
 _MAGIC = b"skerry site plan\n"
 _KEY_BYTES = 32
 _SIGNATURE_BYTES = 64
+_BODY_AT = len(_MAGIC) + 1 + _KEY_BYTES + _SIGNATURE_BYTES
 
 
 class Status(StrEnum):
@@ -107,6 +108,14 @@ class SitePlan(Struct, frozen=True, kw_only=True):
     radio_key_id: bytes = b""
     wrapper_key: bytes = b""  # the public key with which nodes unwrap the radio's key
     induct_counts: tuple[int, ...] = ()  # how many induct stations had been named, in each version so far
+    draft_id: str = ""  # a hash of all that `site.toml` and the map say (see `change.id_of_draft`)
+    replaces: tuple[tuple[int, bytes], ...] = ()  # the `identity` of each recent plan that came before it
+    revoked: tuple[bytes, ...] = ()  # a hash of each token and node's key that the site has ever given up
+
+    def identity(self) -> tuple[int, bytes]:
+        """Its version, and a hash that tells it from any other plan of that version."""
+        parts = msgpack.encode((self.draft_id, self.radio_key_id, self.replaces))
+        return self.version, blake2b(parts, digest_size=8).digest()
 
     def existing(self, *kinds: Kind) -> dict[NodeId, Member]:
         return {n: member for n, member in self.nodes.items() if kind_of(n) in kinds and not member.removed}
@@ -159,16 +168,25 @@ class SignedPlan:
     def version(self) -> int:
         return self.plan.version
 
+    @property
+    def body(self) -> bytes:
+        """The compressed plan. Without the signature, no node would run it."""
+        return self.data[_BODY_AT:]
+
     @classmethod
     def sign(cls, plan: SitePlan, key: Ed25519PrivateKey) -> "SignedPlan":
-        head, body = _MAGIC + bytes([FORMAT]), zlib.compress(msgpack.encode(plan), 9)
+        return cls.sign_body(zlib.compress(msgpack.encode(plan), 9), key)
+
+    @classmethod
+    def sign_body(cls, body: bytes, key: Ed25519PrivateKey) -> "SignedPlan":
+        """The same body always gives the same bytes, whoever signs it."""
+        head = _MAGIC + bytes([FORMAT])
         return cls.read(head + key.public_key().public_bytes_raw() + key.sign(head + body) + body)
 
     @classmethod
     def read(cls, data: bytes, site: str | None = None) -> "SignedPlan":
         """Nothing is decompressed or parsed before the site and the signature have been checked."""
-        key_at = len(_MAGIC) + 1
-        body_at = key_at + _KEY_BYTES + _SIGNATURE_BYTES
+        key_at, body_at = len(_MAGIC) + 1, _BODY_AT
         if not data.startswith(_MAGIC) or len(data) < body_at:
             raise BadInput("not a site plan: expected the site.plan that `skerry init` wrote")
         if data[key_at - 1] != FORMAT:
@@ -178,12 +196,17 @@ class SignedPlan:
             raise BadInput(f"is a plan of site {site_of(signer)}, not of {site}: use that site's site.plan")
         try:
             Ed25519PublicKey.from_public_bytes(signer).verify(signature, data[:key_at] + data[body_at:])
-            plan = msgpack.decode(zlib.decompress(data[body_at:]), type=SitePlan)
         except InvalidSignature:
             raise BadInput("fails its signature, so it is damaged or forged: copy site.plan again") from None
-        except (DecodeError, zlib.error) as error:
-            raise BadInput(f"is signed, but this Skerry can't read it ({error}): upgrade Skerry") from None
-        return cls(plan, site_of(signer), digest_of(data), data)
+        return cls(read_body(data[body_at:]), site_of(signer), digest_of(data), data)
+
+
+def read_body(body: bytes) -> SitePlan:
+    """Only for bytes whose signature has been checked."""
+    try:
+        return msgpack.decode(zlib.decompress(body), type=SitePlan)
+    except (DecodeError, zlib.error) as error:
+        raise BadInput(f"is signed, but this Skerry can't read it ({error}): upgrade Skerry") from None
 
 
 def site_of(public_key: bytes) -> str:

@@ -12,7 +12,7 @@ from msgspec import DecodeError, Struct, msgpack
 from skerry.hub.errors import BadInput, MustStop
 from skerry.hub.names import NodeId, name_of
 from skerry.hub.ports import Disk, DiskError
-from skerry.plan.change import check_succession
+from skerry.plan.change import check_acceptable
 from skerry.plan.record import SignedPlan
 
 FORMAT = 1
@@ -20,6 +20,7 @@ FORMAT = 1
 
 _LABEL_KEY = "site/label"
 _PLAN_KEY = "site/plan"
+_BALLOT_KEYS = ("site/promised", "site/accepted")
 
 
 class _Label(Struct, frozen=True):
@@ -39,6 +40,7 @@ class LabelledDisk:
         if stored:
             _check_label(stored.get(_LABEL_KEY, b""), label)
         self.plan = SignedPlan.read(stored[_PLAN_KEY], site) if _PLAN_KEY in stored else None
+        self.ballots = [stored.get(key, b"") for key in _BALLOT_KEYS]
         if not stored:
             self._write(_LABEL_KEY, msgpack.encode(label))
 
@@ -47,8 +49,14 @@ class LabelledDisk:
             self.plan = plan
             self._write(_PLAN_KEY, plan.data)
 
+    def keep_ballots(self, promised: bytes, accepted: bytes) -> None:
+        """Unlike a plan, a vote must not be acted on before it is on the disk. So this raises `DiskError`."""
+        self.commit(dict(zip(_BALLOT_KEYS, (promised, accepted), strict=True)))
+        self.ballots = [promised, accepted]
+
     def load(self) -> Mapping[str, bytes]:
-        return {key: value for key, value in self._disk.load().items() if key not in (_LABEL_KEY, _PLAN_KEY)}
+        own = (_LABEL_KEY, _PLAN_KEY, *_BALLOT_KEYS)
+        return {key: value for key, value in self._disk.load().items() if key not in own}
 
     def commit(self, changes: Mapping[str, bytes | None]) -> None:
         self._disk.commit({**changes, **self._unwritten} if self._unwritten else changes)
@@ -66,7 +74,8 @@ def choose_plan(node: NodeId, disk: LabelledDisk, given: SignedPlan) -> SignedPl
     stored = disk.plan
     if stored is None or given.version > stored.version:
         try:
-            check_succession(stored.plan if stored else given.plan, given.plan)
+            if stored:
+                check_acceptable(node, stored.plan, given.plan)
         except BadInput as error:
             raise MustStop(
                 f"plan version {given.version} does not follow from the one on the disk ({error}). "

@@ -1,7 +1,7 @@
 """The datagrams by which a plan travels, and the assembly of one from its pieces.
 
 They are not authenticated, because the two ends may share no key yet. They need not be: a plan is believed
-only for its signature.
+only for its signature. A ballot (`ballot.py`) is signed too, and travels in the same pieces.
 """
 
 from msgspec import DecodeError, Struct, msgpack
@@ -41,7 +41,21 @@ class Piece(Struct, frozen=True, array_like=True, tag=3):
     data: bytes
 
 
-Message = Stamp | Fetch | Piece
+class Canvass(Struct, frozen=True, array_like=True, tag=4):
+    """Asks an induct station to fetch this ballot, and to say how it has voted."""
+
+    digest: bytes
+
+
+class Vote(Struct, frozen=True, array_like=True, tag=5):
+    """The digests of the two ballots that a station has on its disk, or empty bytes."""
+
+    node: NodeId
+    promised: bytes
+    accepted: bytes
+
+
+Message = Stamp | Fetch | Piece | Canvass | Vote
 
 _DECODER: msgpack.Decoder[Message] = msgpack.Decoder(Message)
 
@@ -79,10 +93,15 @@ def stamp_of(signed: SignedPlan, node: NodeId, *, is_reply: bool) -> Stamp:
 def piece_of(signed: SignedPlan, fetch: Fetch) -> Piece | None:
     """Every holder of a plan cuts it alike, into pieces that fit its radio."""
     size = min(_PIECE_BYTES_MAX, signed.plan.settings.radio.mtu - _PIECE_OVERHEAD_BYTES)
-    count = -(-len(signed.data) // size)
-    if fetch.digest != signed.digest or not 0 <= fetch.index < count:
+    return cut(signed.data, fetch, size) if fetch.digest == signed.digest else None
+
+
+def cut(data: bytes, fetch: Fetch, size: int = _PIECE_BYTES_MAX) -> Piece | None:
+    """The piece that was asked for. The caller has checked that the digest is that of `data`."""
+    count = -(-len(data) // size)
+    if not 0 <= fetch.index < count:
         return None
-    return Piece(signed.digest, fetch.index, count, signed.data[fetch.index * size :][:size])
+    return Piece(fetch.digest, fetch.index, count, data[fetch.index * size :][:size])
 
 
 def encode(message: Message) -> bytes:

@@ -15,7 +15,7 @@ from skerry.hub.errors import MustStop
 from skerry.hub.floor import Floor
 from skerry.hub.names import NOBODY, Kind, NodeId, kind_of
 from skerry.hub.ports import Datagram, Node
-from skerry.plan import LabelledDisk, PlanChanged, PlanExchange, SignedPlan, choose_plan, transfer
+from skerry.plan import Acceptor, LabelledDisk, PlanChanged, PlanExchange, SignedPlan, choose_plan, transfer
 from skerry.sim.fleet import Parts
 from skerry.sim.hazards import PowerCut
 from skerry.sim.host import Host
@@ -52,6 +52,7 @@ class Deployment:
     ) -> None:
         self.machines = machines
         self.counts: Counter[str] = Counter()
+        self.far_side: set[NodeId] = set()  # stations that a split of the wire parts from the others
         self._simulation = simulation
         self._on_refusal = on_refusal
         self._processes: dict[NodeId, _Process] = {}
@@ -80,6 +81,12 @@ class Deployment:
             datagram.reply = lambda _: None
             self._simulation.hosts[station].call(partial(_on_wire, datagram))
 
+    def ask(self, station: NodeId, message: bytes, reply: Callable[[bytes], None]) -> None:
+        """One datagram of an operator's command, over the wire."""
+        datagram = Datagram(message)
+        datagram.reply = reply
+        self._simulation.hosts[station].call(partial(_on_wire, datagram))
+
     def leave_running(self, node: NodeId) -> None:
         """The node's process lives on as an old copy, with its links but without its machinery.
 
@@ -104,6 +111,8 @@ class Deployment:
             raise MustStop(f"can't listen on {plan.nodes[me].dock}")
         process = self._processes[me] = _Process(me, machine.address, signed)
         exchange = PlanExchange(me, signed, parts.setting.recorder, parts.setting.random)
+        if kind_of(me) is Kind.INDUCT:
+            exchange.use_acceptor(Acceptor(me, disk))
         if parts.radio:
             exchange.use_radio(parts.radio)
         if signed.digest not in self._floors:
@@ -129,6 +138,8 @@ class Deployment:
         def hears(process: _Process) -> bool:
             return line.port == "dock" or process.address == address
 
+        if line.port == "wire" and (sender.node in self.far_side) != (to in self.far_side):
+            return
         if (process := self._processes.get(to)) and hears(process):
             line.carry(sender.node, to, self._datagram(line, sender, process, message))
         if to in self._old_copies and hears((old := self._old_copies[to])[0]):

@@ -51,6 +51,7 @@ class SiteFile(_Table, frozen=True, kw_only=True):
     radio: RadioSettings
     nodes: Mapping[str, Mapping[str, Any]]  # each is converted to a NodeTable, so that an error can name it
     tokens: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)  # likewise, to ApiTokens
+    edited_from: str = ""  # written by the commands: which plan this file last agreed with
     handling_s: Positive = 3.0
     equipment: Equipment = Equipment()
     strategy: str | None = None

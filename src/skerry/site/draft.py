@@ -36,7 +36,7 @@ def read_draft(path: Path) -> Draft:
         _check_every_letter_is_named(nodes, floor, site.floor.map)
     with blaming(path, "floor.closed"):
         layout = _layout(floor, site.floor.closed)
-    return Draft(layout, nodes, _settings(site, path), _tokens(site, path))
+    return Draft(layout, nodes, _settings(site, path), _tokens(site, path), edited_from=site.edited_from)
 
 
 def _public_key(name: str, table: NodeTable) -> bytes:

@@ -10,6 +10,7 @@ endpoints.json          where clients find the induct stations
 """
 
 import json
+import re
 import secrets
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -22,7 +23,7 @@ from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.plan import SignedPlan, SitePlan, successor
 from skerry.plan.keys import KEY_BYTES, public_key_of, with_radio_key
 from skerry.plan.record import site_of
-from skerry.site.config import read_keys, read_plan
+from skerry.site.config import SiteFile, read_file, read_keys, read_plan
 from skerry.site.draft import read_draft
 
 
@@ -45,17 +46,27 @@ class SiteFolder:
         except BadInput as error:
             raise BadInput(f"{self.draft_file}: {error}") from None
 
-    def sign(self, plan: SitePlan, site: str | None) -> SignedPlan:
-        secret = read_keys(self.key_file)[-1]
-        key = Ed25519PrivateKey.from_private_bytes(secret)
+    def edited_from(self) -> str:
+        """The `draft_id` of the plan that `site.toml` last agreed with."""
+        return read_file(self.draft_file, SiteFile).edited_from or self.plan().plan.draft_id
+
+    def signing_key(self, site: str | None) -> Ed25519PrivateKey:
+        key = Ed25519PrivateKey.from_private_bytes(read_keys(self.key_file)[-1])
         if site not in (None, theirs := site_of(key.public_key().public_bytes_raw())):
             raise BadInput(
                 f"{self.key_file}: signs for site {theirs}, not for {site}: restore it from a backup"
             )
-        return SignedPlan.sign(with_radio_key(plan, secret), key)
+        return key
 
-    def save(self, signed: SignedPlan) -> None:
-        """Also brings the addresses in `endpoints.json` up to date, and keeps whatever else that has."""
+    def sign(self, plan: SitePlan, site: str | None) -> SignedPlan:
+        key = self.signing_key(site)
+        return SignedPlan.sign(with_radio_key(plan, key.private_bytes_raw()), key)
+
+    def save(self, signed: SignedPlan, edited_from: str = "") -> None:
+        """Also brings the addresses in `endpoints.json` up to date, and keeps whatever else that has.
+
+        `site.toml` is marked as agreeing with this plan, unless `edited_from` names an older one.
+        """
         try:
             endpoints = json.loads(self.endpoints_file.read_bytes())
             scheme = next(iter(endpoints["inducts"].values()), "http").partition(":")[0]
@@ -67,6 +78,10 @@ class SiteFolder:
         endpoints["inducts"] = {
             name_of(node): f"{scheme}://{member.http}" for node, member in inducts.items()
         }
+        text = self.draft_file.read_text(encoding="utf-8")
+        line = f'edited_from = "{edited_from or signed.plan.draft_id}"'
+        text, found = re.subn(r"(?m)^[ \t]*edited_from[ \t]*=.*$", line, text, count=1)
+        write_file(self.draft_file, (text if found else f"{line}\n{text}").encode())
         write_file(self.plan_file, signed.data)
         write_file(self.endpoints_file, json.dumps(endpoints, indent=2).encode(), secret=True)
 

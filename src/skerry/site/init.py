@@ -18,9 +18,11 @@ from skerry.hub.access import ApiToken, Role
 from skerry.hub.errors import BadInput
 from skerry.hub.floor import Floor, read_floor
 from skerry.hub.names import CAPACITY, Kind, NodeId, id_of, kind_of, name_of
-from skerry.site.config import SiteFile, address_of, blaming, read_file
+from skerry.site.config import EjectFile, InductFile, SiteFile, address_of, blaming, read_file
 from skerry.site.draft import LETTERS, LINKS, cell_at
 from skerry.site.folder import SiteFolder, write_file, write_toml
+from skerry.site.resolved import resolve
+from skerry.site.udp import bind_udp
 
 _GROUP = "239.255.83.75"  # administratively scoped (RFC 2365)
 _MAP_HEADER_LINES = 4
@@ -53,7 +55,7 @@ def write_site(
         (folder.endpoints_file, json.dumps({"inducts": {}, "token": token})),
     ):
         write_file(path, f"{secret}\n".encode(), secret=True)
-    write_file(out / "floor.map", _drawn(floor).encode())
+    write_file(out / "floor.map", drawn(floor).encode())
     head = {
         "handling_s": 3.0,
         "floor": {"map": "floor.map", "cell_m": 1.0, "closed": []},
@@ -98,6 +100,20 @@ def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | No
     return folder.write_node_file(node, signed.site, host, at)
 
 
+def has_never_started(folder: SiteFolder) -> bool:
+    """True only where that can be seen from here: every station's address is free on this very machine, and
+    none has a disk yet. Of a station on another machine, silence says nothing."""
+    try:
+        for node, member in folder.plan().plan.existing(Kind.INDUCT, Kind.EJECT).items():
+            kind = InductFile if kind_of(node) is Kind.INDUCT else EjectFile
+            if read_file(folder.path / f"{name_of(node)}.toml", kind).disk.exists():
+                return False
+            bind_udp(resolve(member.wire)).close()
+    except BadInput:
+        return False
+    return True
+
+
 def draw_on_map(path: Path, x: int, y: int, letter: str) -> None:
     lines = path.read_text(encoding="ascii").splitlines()
     row = lines[_MAP_HEADER_LINES + y]
@@ -124,7 +140,7 @@ def _append(path: Path, text: str) -> None:
     write_file(path, path.read_bytes() + text.encode())
 
 
-def _drawn(floor: Floor) -> str:
+def drawn(floor: Floor) -> str:
     """The map with only the stations that were kept."""
     grid = np.where(floor.free, ".", "@")
     for letter, cells in (("E", floor.inducts), ("S", floor.ejects), ("C", floor.chargers)):

@@ -20,7 +20,7 @@ from skerry.hub.errors import BadInput
 from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind, id_of, kind_of
 from skerry.ledger.placement import shortfall
-from skerry.plan import LabelledDisk, NodeKeyring, PlanChanged, SignedPlan, choose_plan, describe
+from skerry.plan import Acceptor, LabelledDisk, NodeKeyring, PlanChanged, SignedPlan, choose_plan, describe
 from skerry.site.config import (
     Bench,
     EjectFile,
@@ -130,6 +130,7 @@ def launch_induct(path: Path) -> NoReturn:
 
     def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
         setting, me = config.setting, config.setting.me
+        config.exchange.use_acceptor(Acceptor(me, process.disk))
         api = Api(opened.enter_context(_listen(config.https[me])), config.tokens, *tls)
         dock, wire = _lines(config, opened)
         belt = StandBelt(opened.enter_context(closing(Stand(setting, config.docks))), memory)

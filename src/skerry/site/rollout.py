@@ -1,93 +1,53 @@
-"""The operator's end of the exchange of plans: asks the stations which plan they hold, and gives them one.
-
-It speaks on the wire as a peer would (`plan/exchange.py`), so it reaches eject stations too, and needs no
-token: a station takes a plan for its signature alone.
-"""
+"""Runs the steps of a `Rollout` (`plan/rollout.py`) over the stations' wire."""
 
 import socket
 import time
-from collections.abc import Iterator
 from contextlib import suppress
+from functools import cache, partial
+from typing import TypeVar
 
 from skerry.hub.errors import BadInput
-from skerry.hub.names import NOBODY, Kind, NodeId
-from skerry.plan import SignedPlan
-from skerry.plan.transfer import Downloads, Fetch, Piece, Stamp, decode, encode, piece_of, stamp_of
+from skerry.hub.names import Kind
+from skerry.plan.rollout import REPEAT_S, Exchanges, Rollout
 from skerry.site.resolved import resolve
 from skerry.site.udp import DATAGRAM_BYTES, RECEIVE_BUFFER_BYTES, Address
 
-_REPEAT_S = 0.2
+T = TypeVar("T")
 
 
-class Rollout:
-    def __init__(self, local: SignedPlan) -> None:
-        self.plans = {local.digest: local}
-        """The operator's own plan, and every one of this site's that a station has been found to hold."""
-        self.stamps: dict[NodeId, Stamp] = {}
-        """Each station's last answer."""
-        self._local = local
-        self._addresses: set[Address] = set()
-        self._downloads = Downloads()
-        self._learn(local)
+def over_the_wire(rollout: Rollout, step: Exchanges[T]) -> T:
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sock:
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+        while True:
+            try:
+                datagrams = next(step)
+            except StopIteration as end:
+                result: T = end.value
+                return result
+            for address in _addresses(rollout):
+                for datagram in datagrams:
+                    _send(sock, address, datagram)
+            repeat_at = time.monotonic() + REPEAT_S
+            while (left_s := repeat_at - time.monotonic()) > 0:
+                sock.settimeout(left_s)
+                with suppress(OSError):
+                    datagram, source = sock.recvfrom(DATAGRAM_BYTES)
+                    rollout.answer(datagram, partial(_send, sock, source))
 
-    def survey(self, patience_s: float) -> None:
-        """Ends when every station has answered and its plan has been fetched. It changes nothing."""
-        for _ in self._rounds(patience_s, offer=None):
-            newest = max(self.plans.values(), key=lambda signed: signed.version)
-            stamps = (self.stamps.get(node) for node in newest.plan.existing(Kind.INDUCT, Kind.EJECT))
-            if all(stamp and (stamp.digest in self.plans or stamp.site != newest.site) for stamp in stamps):
-                return
 
-    def spread(self, signed: SignedPlan, patience_s: float) -> list[NodeId]:
-        """Returns the stations that had answered the survey, and still don't run this plan."""
-        self._learn(signed)
-        behind = [n for n, stamp in self.stamps.items() if signed.plan.has(n) and stamp.site == signed.site]
-        for _ in self._rounds(patience_s, offer=signed):
-            if not (behind := [node for node in behind if self.stamps[node].digest != signed.digest]):
-                break
-        return behind
+def _addresses(rollout: Rollout) -> set[Address]:
+    """Of all known plans: a station that is being moved listens at its old address until it has the new."""
+    stations = (signed.plan.existing(Kind.INDUCT, Kind.EJECT) for signed in rollout.plans.values())
+    return set(filter(None, (_resolved(member.wire) for members in stations for member in members.values())))
 
-    def _learn(self, signed: SignedPlan) -> None:
-        """A station that is being moved listens at its old address until it has the new plan."""
-        self.plans[signed.digest] = signed
-        for member in signed.plan.existing(Kind.INDUCT, Kind.EJECT).values():
-            with suppress(BadInput):
-                self._addresses.add(resolve(member.wire))
 
-    def _rounds(self, patience_s: float, offer: SignedPlan | None) -> Iterator[None]:
-        """Asks every station again and again, and yields whenever the answers have paused."""
-        question = encode(stamp_of(offer, NOBODY, is_reply=False)) if offer else self._question()
-        deadline = time.monotonic() + patience_s
-        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sock:
-            sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
-            while time.monotonic() < deadline:
-                for address in list(self._addresses):
-                    with suppress(OSError):
-                        sock.sendto(question, address)
-                round_ends = time.monotonic() + _REPEAT_S
-                while (left_s := round_ends - time.monotonic()) > 0:
-                    sock.settimeout(left_s)
-                    with suppress(OSError):
-                        datagram, source = sock.recvfrom(DATAGRAM_BYTES)
-                        if answer := self._answer(datagram, offer):
-                            sock.sendto(encode(answer), source)
-                yield
+@cache
+def _resolved(text: str) -> Address | None:
+    with suppress(BadInput):
+        return resolve(text)
+    return None
 
-    def _question(self) -> bytes:
-        """A stamp of version 0, so that no station asks for the operator's plan."""
-        return encode(Stamp(self._local.site, NOBODY, 0, b"", "", is_reply=False))
 
-    def _answer(self, datagram: bytes, offer: SignedPlan | None) -> Fetch | Piece | None:
-        match decode(datagram):
-            case Stamp() as stamp if Kind.INDUCT <= stamp.node < NOBODY:
-                self.stamps[stamp.node] = stamp
-                if stamp.site == self._local.site and stamp.digest not in self.plans:
-                    return self._downloads.resume(stamp.digest)
-            case Fetch() as fetch if offer:
-                return piece_of(offer, fetch)
-            case Piece() as piece:
-                if not isinstance(outcome := self._downloads.add(piece), bytes):
-                    return outcome
-                with suppress(BadInput):
-                    self._learn(SignedPlan.read(outcome, self._local.site))
-        return None
+def _send(sock: socket.socket, address: Address, datagram: bytes) -> None:
+    with suppress(OSError):
+        sock.sendto(datagram, address)
