@@ -54,12 +54,9 @@ class SiteOperator:
         self._layout = Layout.of(cast.floor)
         self._addresses = self._faults = 0
         self._own_disks: dict[NodeId, MemoryDisk] = {}  # of nodes that have been given another's
-        self._not_yet_added = [
-            node
-            # A station that is lost for good while it has no mirror takes its tasks with it.
-            for nodes, least in ((cast.robots, 1), (cast.inducts, 1 + case.loses_a_station), (cast.ejects, 1))
-            for node in nodes[max(least, len(nodes) - dice.choice((0, 0, 0, 1, 2))) :]
-        ]
+        self.complaints: list[tuple[str, str]] = []
+        """A clause and a story for each fault that it has seen and the checker can't."""
+        self._not_yet_added = self._left_out()
         self._nodes = {node: self._member(node) for node in cast.nodes if node not in self._not_yet_added}
         self.plans = [self._sign([])]
         """Every version that it has signed for the site."""
@@ -83,6 +80,16 @@ class SiteOperator:
         """Whether any plan lacked this eject station, or had it closed."""
         members = (signed.plan.nodes.get(eject) for signed in self.plans)
         return any(member is None or member.status is not Status.OPEN for member in members)
+
+    def _left_out(self) -> list[NodeId]:
+        """The nodes that the first plan lacks."""
+        cast, case, dice = self._simulation.cast, self._case, self._dice
+        return [
+            node
+            # A station that is lost for good while it has no mirror takes its tasks with it.
+            for nodes, least in ((cast.robots, 1), (cast.inducts, 1 + case.loses_a_station), (cast.ejects, 1))
+            for node in nodes[max(least, len(nodes) - dice.choice((0, 0, 0, 1, 2))) :]
+        ]
 
     def _schedule(self) -> None:
         dice, duration_s = self._dice, self._case.scenario.duration_s

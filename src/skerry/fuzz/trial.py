@@ -13,6 +13,7 @@ from skerry.fuzz.bound import Bound
 from skerry.fuzz.case import draw_case
 from skerry.fuzz.gremlins import Gremlins
 from skerry.fuzz.operator import Operator
+from skerry.fuzz.plan_commands import PlanCommands, uses_commands
 from skerry.fuzz.reuse import Reuse
 from skerry.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry.history import FileWriter, History, MemoryWriter, events, read_history
@@ -59,7 +60,8 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None, site_chang
     gremlins.haunt(simulation, bound)
     operator = Operator(simulation, case)
     Reuse(simulation, gremlins.counts)
-    site_operator = SiteOperator(simulation, case, bound) if site_changes and changes_the_site(case) else None
+    kind = PlanCommands if uses_commands(case) else SiteOperator
+    site_operator = kind(simulation, case, bound) if site_changes and changes_the_site(case) else None
 
     def watch(second: int) -> None:
         bound.watch()
@@ -83,6 +85,7 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None, site_chang
             violations = list(_through_changes(judgement.violations, history, site_operator))
             reached += site_operator.counts
         failures = [Failure(violation.clause, str(violation)) for violation in violations]
+        failures += [Failure(*complaint) for complaint in site_operator.complaints] if site_operator else []
         failures += [
             Failure("stuck", f"{name_of(robot)} runs, but never got rid of its parcel")
             for robot in simulation.physics.carriers()
