@@ -9,8 +9,10 @@ import pytest
 from skerry.auction import STRATEGY
 from skerry.fuzz import run_trial
 from skerry.fuzz.case import draw_case
+from skerry.fuzz.plan_commands import uses_commands
 from skerry.fuzz.site_operator import changes_the_site
 from skerry.plan import PlanExchange
+from skerry.plan.rollout import Agreement
 
 ACTIONS = (
     *(f"site operator: add: {kind}" for kind in ("robot", "induct", "eject")),
@@ -31,10 +33,24 @@ ACTIONS = (
     "plan_fetched",
     "plan_heard",
 )
+COMMAND_PATHS = (
+    "command: done",
+    "command: refused: stale",
+    "command: another came first",
+    "command across a cut: done",
+    "command across a cut: refused: off",
+    "command across a cut: refused: site-stopped",
+    "command across a cut: retired",
+    "complete another's plan",
+    "remove by a command: robot",
+)
 
 
-def changing_seeds(many):
-    return list(islice((seed for seed in count() if changes_the_site(draw_case(seed))), many))
+def changing_seeds(many, commands=False):
+    cases = ((seed, draw_case(seed)) for seed in count())
+    return list(
+        islice((n for n, case in cases if changes_the_site(case) and uses_commands(case) == commands), many)
+    )
 
 
 def trial_of(seed):
@@ -42,7 +58,7 @@ def trial_of(seed):
 
 
 def test_a_few_seeds_pass():
-    for trial in map(trial_of, changing_seeds(3)):
+    for trial in map(trial_of, [*changing_seeds(3), *changing_seeds(2, commands=True)]):
         assert not trial.failures, f"skerry fuzz --seed {trial.seed}"
 
 
@@ -71,3 +87,33 @@ def test_the_fuzzer_catches_nodes_that_talk_across_plans(monkeypatch):
             assert not trial_of(seed).failures, "that seed fails without the bug too"
             return
     pytest.fail("not caught")
+
+
+@pytest.mark.full
+def test_the_commands_meet_cuts_old_folders_and_each_other():
+    with Pool(4) as pool:
+        trials = pool.map(trial_of, changing_seeds(60, commands=True), chunksize=1)
+    assert not [trial.seed for trial in trials if trial.failures]
+    reached = sum((Counter(trial.reached) for trial in trials), Counter())
+    assert not [path for path in COMMAND_PATHS if not reached[f"site operator: {path}"]]
+
+
+def no_vote(self, own, *_):
+    yield ()
+    return Agreement(own, proposed=True)
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    ("target", "bug", "clause"),
+    [
+        ("skerry.plan.rollout.Rollout.agree", no_vote, "rival plans"),
+        ("skerry.site.preflight._is_stale", lambda *_: False, "change undone"),
+        ("skerry.site.preflight._majority", lambda _: 0, "minority"),
+        ("skerry.plan.change._credentials", lambda _: {}, "revived"),
+    ],
+)
+def test_the_fuzzer_catches_a_command_that_lacks_a_safeguard(monkeypatch, target, bug, clause):
+    monkeypatch.setattr(target, bug)
+    trials = map(trial_of, changing_seeds(100, commands=True))
+    assert any(failure.clause == clause for trial in trials for failure in trial.failures)

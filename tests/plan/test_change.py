@@ -3,10 +3,13 @@
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
+from skerry.hub.access import ApiToken, Role
 from skerry.hub.errors import BadInput
 from skerry.hub.names import id_of
-from skerry.plan import SignedPlan, describe
+from skerry.plan import Member, SignedPlan, describe, successor
+from skerry.plan.change import check_acceptable, draft_of
 from tests.plan.sites import FIRST, OTHER_KEY, signed
 
 
@@ -76,3 +79,27 @@ def test_a_station_is_as_old_as_only_those_that_no_plan_had_it_without():
     assert joined.plan.inducts_as_old_as(home) == {home}
     assert joined.plan.inducts_as_old_as(second) == {home, second}
     assert signed(joined, induct_1=False, induct_2=2).plan.inducts_as_old_as(third) == {home, third}
+
+
+def test_a_revoked_token_or_key_never_comes_back_under_any_name():
+    token, member = ApiToken.of("leaked", Role.READ), Member(dock="r:1", public_key=b"captured")
+    plain = draft_of(FIRST.plan)
+    with_both = successor(plain._replace(tokens={"a": token}, nodes={**plain.nodes, 2: member}), [FIRST.plan])
+    later = successor(plain, [successor(plain, [with_both])])
+    for draft in (plain._replace(tokens={"b": token}), plain._replace(nodes={**plain.nodes, 3: member})):
+        with pytest.raises(BadInput, match="it was revoked"):
+            successor(draft, [later])
+    forgetful = replace(later, version=9, tokens={"a": token}, revoked=())
+    with pytest.raises(BadInput, match="made without the tokens and keys"):
+        check_acceptable(0, later, forgetful)
+
+
+def test_a_station_takes_no_plan_that_was_made_from_a_rival_of_its_own():
+    mine, rival = signed(FIRST, rows=("E.@.....S", ".........")), signed(FIRST)
+    with pytest.raises(BadInput, match="made from another plan"):
+        check_acceptable(id_of("eject-0"), mine.plan, signed(rival).plan)
+    later = signed(mine, rival)
+    for _ in range(40):
+        check_acceptable(id_of("eject-0"), mine.plan, later.plan)
+        later = signed(later)
+    assert len(later.plan.replaces) == 32

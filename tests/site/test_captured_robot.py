@@ -202,7 +202,7 @@ def test_once_revoked_it_gets_no_parcel_and_the_radio_has_another_key(site):
     with closing(radio):
         eventually(lambda: 0 in senders_under(old_key, on_the_air()))
         before = setting_of(site, CAPTURED, CAPTURED)
-        assert skerry("keys", "revoke", CAPTURED, "--site", site.folder).returncode == 0
+        assert skerry("keys", "revoke", CAPTURED, "--yes", "--site", site.folder).returncode == 0
         new_key = radio_key(site, "robot-0")
         assert new_key != old_key
         # A node has one key at a time, so once it speaks under the new one it drops frames under the old.

@@ -143,7 +143,7 @@ def test_a_node_refuses_the_disk_of_another_node_or_site(tmp_path):
             assert words in (said := refusal(site, "eject-1")) and str(disk) in said
 
 
-def test_edits_keep_the_operators_comments_and_a_stale_folder_builds_on_the_running_plan(tmp_path):
+def test_edits_keep_the_operators_comments_and_an_old_plan_file_takes_no_version_back(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         draft, first = site.folder / "site.toml", (site.folder / "site.plan").read_bytes()
         draft.write_text("# the north hall\n" + draft.read_text())
@@ -157,13 +157,13 @@ def test_edits_keep_the_operators_comments_and_a_stale_folder_builds_on_the_runn
         (site.folder / "site.plan").write_bytes(first)
         plan(site, "reopen", "--aisle", 3, 1, 5, 1)
         said = plan(site, "apply", "--yes")
-        assert "runs version 3, which was not applied from this folder" in said and "open 3 cells" in said
+        assert "Version 4 would:\n  open 3 cells" in said
         assert "eject-0: version 4, Skerry" in plan(site, "status")
         assert draft.read_text().startswith("# the north hall\n")
 
 
 @pytest.mark.full
-def test_no_node_is_removed_while_a_parcel_depends_on_it_unless_by_force(tmp_path):
+def test_no_node_is_removed_while_a_parcel_depends_on_it_unless_that_is_accepted(tmp_path):
     with bench(tmp_path, inducts=3, ejects=2) as site:
         with site.editing("robot-0") as robot:
             robot["vehicle"] |= {"start": [0, 0], "speed_m_s": 0.02}
@@ -182,7 +182,9 @@ def test_no_node_is_removed_while_a_parcel_depends_on_it_unless_by_force(tmp_pat
 
         site.kill("induct-2", "eject-1", "robot-0")
         assert "induct-2 may have parcels on its belt (WAITING of induct-2)" in plan(site, "diff", status=1)
-        plan(site, "apply", "--yes", "--force")
+        accepted = [f"--accept=stranded:{name}" for name in ("robot-0", "eject-1", "induct-2")]
+        plan(site, "apply", "--yes", *accepted[:2], status=1)
+        assert "induct-2 is retired" in plan(site, "apply", "--yes", *accepted)
 
         def outcome():
             return site.ask("GET", "/v1/tasks/WAITING?induct=induct-2").json().get("reason")

@@ -16,7 +16,7 @@ from tests.site.bench import MAP, own_address, skerry
 def folder(tmp_path, monkeypatch):
     monkeypatch.setattr(launch, "log_as", lambda *_: None)
     monkeypatch.setattr(launch, "run_robot", lambda *_, **__: pytest.fail("it started"))
-    monkeypatch.setattr("skerry.cli.plan._SURVEY_S", 0.0)
+    monkeypatch.setattr("skerry.plan.rollout.SURVEY_S", 0.0)
     host, port = own_address()
     write_site(MAP, tmp_path, 1, 0, 0, host, itertools.count(port))
     return tmp_path
@@ -80,7 +80,7 @@ def test_a_wrong_config_is_named(folder, file, key, value, complaint):
     before = (folder / "site.plan").read_bytes()
     with pytest.raises(BadInput) as raised:
         if file == "site":
-            plan(["apply", "--yes", "--force", "--site", str(folder)], standalone_mode=False)
+            plan(["apply", "--yes", "--site", str(folder)], standalone_mode=False)
         else:
             launch.launch_robot(folder / "robot-0.toml")
     assert complaint in str(raised.value)

@@ -64,7 +64,7 @@ def test_the_integration_guide_and_the_runbook_are_true(tmp_path):
         time.sleep(3)
         assert site.insist("GET", "/v1/tasks/P-4").json()["state"] in ("waiting", "claimed")
         site.kill(*site.names)
-        assert skerry("keys", "rotate", "--site", site.folder).returncode == 0
+        assert skerry("keys", "rotate", "--accept=site-stopped", "--site", site.folder).returncode == 0
         site.start(*site.names)
         assert skerry("drain", "robot-0", "--undo", "--patience", 90, "--site", site.folder).returncode == 0
         site.await_state("P-4", "delivered")

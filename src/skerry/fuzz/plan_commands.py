@@ -180,17 +180,24 @@ class PlanCommands(SiteOperator):
 
     def _retire(self, operator: int, inducts: Sequence[NodeId]) -> Exchanges[str]:
         simulation = self._simulation
-        near = [node for node in self._reachable(operator) if kind_of(node) is Kind.INDUCT]
+        running = filter(simulation.physics.health.running, self._reachable(operator))
+        near = [node for node in running if kind_of(node) is Kind.INDUCT]
         if len(inducts) > 1 or not near or not self._bound.spend():
             return "given up: beyond the bound"
-        answers: list[Answer] = []
-        simulation.writer.write(events.Retire(inducts[0], simulation.fleet.mirrors[inducts[0]]))
+        verdicts: list[Verdict] = []
+
+        def reply(answer: Answer) -> None:
+            verdicts.append(answer.verdict)
+            if answer.verdict is Verdict.OK:  # only now, since the checker takes the event for the deed
+                simulation.writer.write(events.Retire(inducts[0], simulation.fleet.mirrors[inducts[0]]))
+
         host = simulation.hosts[self._own_dice.choice(near)]
-        host.call(lambda station, now: station.retire(inducts[0], now, answers.append))
+        host.call(lambda station, now: station.retire(inducts[0], now, reply))
         for _ in range(_RETIRE_REPEATS):
             yield ()
-            if answers:
-                return "retired" if answers[0].verdict is Verdict.OK else "refused: not retired"
+            if verdicts:
+                return "retired" if verdicts[0] is Verdict.OK else "refused: not retired"
+        simulation.client.retire(inducts[0], self._now)  # it may have been done, so it is repeated
         return "no answer"
 
     def _drive(self, operator: int, rollout: Rollout, steps: Exchanges[str], left: int = -1) -> None:
