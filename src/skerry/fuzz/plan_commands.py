@@ -53,7 +53,7 @@ class PlanCommands(SiteOperator):
     def watch(self, second: int) -> None:
         """Nobody pushes a plan, but by a command."""
 
-    def _left_out(self) -> list[NodeId]:
+    def _choose_latecomers(self) -> list[NodeId]:
         return []
 
     def _schedule(self) -> None:

@@ -54,15 +54,15 @@ class SiteOperator:
         self._layout = Layout.of(cast.floor)
         self._addresses = self._faults = 0
         self._own_disks: dict[NodeId, MemoryDisk] = {}  # of nodes that have been given another's
-        self.complaints: list[tuple[str, str]] = []
-        """A clause and a story for each fault that it has seen and the checker can't."""
-        self._not_yet_added = self._left_out()
+        self._not_yet_added = self._choose_latecomers()
         self._nodes = {node: self._member(node) for node in cast.nodes if node not in self._not_yet_added}
         self.plans = [self._sign([])]
         """Every version that it has signed for the site."""
         machines = {node: Machine(self.plans[0], "") for node in cast.nodes}
         self._deployment = Deployment(simulation, machines, self._on_refusal)
         self.counts = self._deployment.counts
+        self.complaints: list[tuple[str, str]] = []
+        """A clause and a story for each fault that it has seen and the checker can't."""
         for node in self._nodes:
             self._set_up(node)
         bound.begin_with([node for node in self._nodes if kind_of(node) is Kind.INDUCT])
@@ -81,8 +81,7 @@ class SiteOperator:
         members = (signed.plan.nodes.get(eject) for signed in self.plans)
         return any(member is None or member.status is not Status.OPEN for member in members)
 
-    def _left_out(self) -> list[NodeId]:
-        """The nodes that the first plan lacks."""
+    def _choose_latecomers(self) -> list[NodeId]:
         cast, case, dice = self._simulation.cast, self._case, self._dice
         return [
             node
