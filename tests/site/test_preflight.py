@@ -66,6 +66,12 @@ def test_new_keys_for_so_many_stations_that_the_site_could_stop_are_refused():
     assert risks(with_new_keys(2), range(5)) == ["stop:induct-0", "stop:induct-1"]
 
 
+def test_no_station_is_restarted_while_one_that_it_may_need_is_silent():
+    draft, node = draft_of(PLAN.plan), id_of("induct-0")
+    draft = draft._replace(nodes={**draft.nodes, node: replace(draft.nodes[node], dock="induct-0:2")})
+    assert (risks(draft, range(6)), risks(draft, range(5))) == ([], ["stop:induct-0"])
+
+
 def test_rival_plans_are_joined_only_if_the_operator_says_so():
     rival = signed(**SIX, robot_2=None)
     assert risks(ROTATION, range(6), rival=rival) == ["rival-plans"]

@@ -124,6 +124,26 @@ def _to_stopping(old: SitePlan, new: SitePlan, running: Collection[NodeId]) -> I
             "may be left to save a task: change fewer at a time, or check its machine"
         )
         yield Objection(why, f"stop:{name}")
+    silent = [name_of(node) for node in old.existing(Kind.INDUCT) if node not in running and new.has(node)]
+    for node in inducts if silent else ():
+        if _sockets(old, node) != _sockets(new, node):
+            why = (
+                f"{name_of(node)} restarts for its new address or radio, and may then have to wait for "
+                f"{', '.join(silent)}: start those first, or retire and remove them"
+            )
+            yield Objection(why, f"stop:{name_of(node)}")
+
+
+def _sockets(plan: SitePlan, node: NodeId) -> tuple[object, ...]:
+    member, settings = plan.nodes[node], plan.settings
+    return (
+        member.dock,
+        member.wire,
+        member.http,
+        settings.radio.channel,
+        settings.radio.mtu,
+        settings.strategy,
+    )
 
 
 def _machine(member: Member) -> tuple[object, ...]:
