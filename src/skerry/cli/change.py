@@ -170,6 +170,10 @@ class SiteChange:
 
     def _retire(self, station: str) -> None:
         reply = self._client.insist_at_any(self._answering(), "POST", f"/v1/nodes/{station}/retire")
+        if reply.unknown:
+            _fail(
+                UNFINISHED, f"{station} may have been retired, and the plan was not changed: {reply.detail}"
+            )
         if not reply.ok:
             _fail(REFUSED, f"the plan was not changed, since {station} was not retired: {reply.detail}")
         click.echo(f"{station} is retired.")

@@ -187,7 +187,9 @@ class PlanCommands(SiteOperator):
         verdicts: list[Verdict] = []
 
         def reply(answer: Answer) -> None:
-            verdicts.append(answer.verdict)
+            # A 503 leaves it unknown, unless it only says that this station is in no position to decide.
+            if answer.verdict is not Verdict.UNAVAILABLE or "ask another" in answer.detail:
+                verdicts.append(answer.verdict)
             if answer.verdict is Verdict.OK:  # only now, since the checker takes the event for the deed
                 simulation.writer.write(events.Retire(inducts[0], simulation.fleet.mirrors[inducts[0]]))
 
