@@ -3,9 +3,11 @@
 Exit status: 0 done, 1 refused, 2 bad input, 3 not known to be done everywhere: repeat the command.
 """
 
+import sys
+
 import click
 
-from skerry.cli.change import SiteChange, change_options, site_option, yes_option
+from skerry.cli.change import REFUSED, SiteChange, change_options, site_option, yes_option
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, name_of
 from skerry.plan import Draft
@@ -67,6 +69,7 @@ def status(folder: SiteFolder) -> None:
             rival = stamp.version == local.version and stamp.digest != local.digest
             state = f"{'another ' if rival else ''}version {stamp.version}, Skerry {stamp.release}"
         click.echo(f"{name_of(node)}: {state}")
+    sys.exit(0 if rollout.stamps else REFUSED)
 
 
 @plan.command()

@@ -81,8 +81,8 @@ class SiteFolder:
         text = self.draft_file.read_text(encoding="utf-8")
         line = f'edited_from = "{edited_from or signed.plan.draft_id}"'
         text, found = re.subn(r"(?m)^[ \t]*edited_from[ \t]*=.*$", line, text, count=1)
-        write_file(self.draft_file, (text if found else f"{line}\n{text}").encode())
         write_file(self.plan_file, signed.data)
+        write_file(self.draft_file, (text if found else f"{line}\n{text}").encode())
         write_file(self.endpoints_file, json.dumps(endpoints, indent=2).encode(), secret=True)
 
     def new_node_key(self, node: NodeId) -> str:
