@@ -61,6 +61,8 @@ class SiteOperator:
         machines = {node: Machine(self.plans[0], "") for node in cast.nodes}
         self._deployment = Deployment(simulation, machines, self._on_refusal)
         self.counts = self._deployment.counts
+        self.complaints: list[tuple[str, str]] = []
+        """A clause and a story for each fault that it has seen and the checker can't."""
         for node in self._nodes:
             self._set_up(node)
         bound.begin_with([node for node in self._nodes if kind_of(node) is Kind.INDUCT])

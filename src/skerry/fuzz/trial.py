@@ -15,6 +15,7 @@ from skerry.fuzz.case import draw_case
 from skerry.fuzz.gremlins import Gremlins
 from skerry.fuzz.late_copies import LateCopies
 from skerry.fuzz.operator import Operator
+from skerry.fuzz.plan_commands import PlanCommands, uses_commands
 from skerry.fuzz.reuse import Reuse
 from skerry.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry.history import FileWriter, History, MemoryWriter, events, read_history
@@ -74,7 +75,8 @@ def run_trial(
     gremlins.late_copies = late = (
         LateCopies(simulation, operator, reuse, gremlins.counts) if late_copies else None
     )
-    site_operator = SiteOperator(simulation, case, bound) if site_changes and changes_the_site(case) else None
+    kind = PlanCommands if uses_commands(case) else SiteOperator
+    site_operator = kind(simulation, case, bound) if site_changes and changes_the_site(case) else None
     if restoring:
         site_operator = BackupOperator(simulation, case, bound)
 
@@ -100,6 +102,7 @@ def run_trial(
             violations = list(_through_changes(judgement.violations, history, site_operator))
             reached += site_operator.counts
         failures = [Failure(violation.clause, str(violation)) for violation in violations]
+        failures += [Failure(*complaint) for complaint in site_operator.complaints] if site_operator else []
         failures += [
             Failure("stuck", f"{name_of(robot)} runs, but never got rid of its parcel")
             for robot in simulation.physics.carriers()

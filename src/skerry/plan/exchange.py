@@ -33,7 +33,8 @@ from skerry.hub.errors import BadInput
 from skerry.hub.floor import Cell
 from skerry.hub.names import NOBODY, NodeId, name_of
 from skerry.hub.ports import Datagram, Radio, Recorder
-from skerry.plan.change import check_succession
+from skerry.plan.ballot import Acceptor
+from skerry.plan.change import check_acceptable
 from skerry.plan.record import SignedPlan, digest_of
 from skerry.plan.transfer import (
     MARK,
@@ -79,6 +80,7 @@ class PlanExchange:
         self._refused: set[bytes] = set()
         self._reported: set[str] = set()
         self._radio: Radio | None = None
+        self._acceptor: Acceptor | None = None
         self._hold(signed)
 
     def _hold(self, signed: SignedPlan) -> None:
@@ -108,6 +110,10 @@ class PlanExchange:
     def use_radio(self, radio: Radio) -> None:
         self._radio = radio
 
+    def use_acceptor(self, acceptor: Acceptor) -> None:
+        """For an induct station, which votes on the next plan."""
+        self._acceptor = acceptor
+
     def on_unauthentic(self, packet: bytes) -> bool:
         if not isinstance(packet, Datagram):
             return False
@@ -129,6 +135,8 @@ class PlanExchange:
                 answer = stamp_of(self._signed, self._me, is_reply=False)
         if answer:
             packet.reply(encode(answer))
+        if message and self._acceptor and (vote := self._acceptor.answer(message, self._signed)):
+            packet.reply(encode(vote))
         return message is not None
 
     def step(self, now: float, frames: Sequence[bytes]) -> Sequence[bytes]:
@@ -200,9 +208,7 @@ class PlanExchange:
             return data
         try:
             signed = SignedPlan.read(data, self._signed.site)
-            if signed.version <= self._signed.version:
-                raise BadInput(f"is version {signed.version}, no newer than {self._signed.version}")
-            check_succession(self._signed.plan, signed.plan)
+            check_acceptable(self._me, self._signed.plan, signed.plan)
         except BadInput as error:
             if len(self._refused) < _REMEMBERED_MAX:
                 self._refused.add(digest_of(data))

@@ -17,6 +17,7 @@ from skerry.hub.floor import Floor
 from skerry.hub.names import NOBODY, Kind, NodeId, kind_of
 from skerry.hub.ports import Datagram, Node
 from skerry.plan import (
+    Acceptor,
     LabelledDisk,
     NodeKeyring,
     PlanChanged,
@@ -66,6 +67,7 @@ class Deployment:
     ) -> None:
         self.machines = machines
         self.counts: Counter[str] = Counter()
+        self.far_side: set[NodeId] = set()  # stations that a split of the wire parts from the others
         self._simulation = simulation
         self._on_refusal = on_refusal
         self._secret_of = secret_of
@@ -94,6 +96,12 @@ class Deployment:
             datagram = Datagram(transfer.encode(message))
             datagram.reply = lambda _: None
             self._simulation.hosts[station].call(partial(_on_wire, datagram))
+
+    def ask(self, station: NodeId, message: bytes, reply: Callable[[bytes], None]) -> None:
+        """One datagram of an operator's command, over the wire."""
+        datagram = Datagram(message)
+        datagram.reply = reply
+        self._simulation.hosts[station].call(partial(_on_wire, datagram))
 
     def leave_running(self, node: NodeId) -> None:
         """The node's process lives on as an old copy, with its links but without its machinery.
@@ -134,6 +142,8 @@ class Deployment:
             self.counts[f"adopted a plan in place: {kind_of(me).name.lower()}"] += 1
 
         exchange = PlanExchange(me, signed, parts.setting.recorder, parts.setting.random, adopt)
+        if kind_of(me) is Kind.INDUCT:
+            exchange.use_acceptor(Acceptor(me, disk))
         if parts.radio:
             exchange.use_radio(parts.radio)
         parts.setting.membership = exchange
@@ -161,6 +171,8 @@ class Deployment:
         def hears(process: _Process) -> bool:
             return line.port == "dock" or process.address == address
 
+        if line.port == "wire" and (sender.node in self.far_side) != (to in self.far_side):
+            return
         if (process := self._processes.get(to)) and hears(process):
             line.carry(sender.node, to, self._datagram(line, sender, process, message))
         if to in self._old_copies and hears((old := self._old_copies[to])[0]):

@@ -19,6 +19,7 @@ from skerry.hub.floor import Cell, Floor
 from skerry.hub.names import Kind, id_of, kind_of
 from skerry.ledger.placement import shortfall
 from skerry.plan import (
+    Acceptor,
     LabelledDisk,
     NodeKeyring,
     PlanChanged,
@@ -147,6 +148,7 @@ def launch_induct(path: Path) -> NoReturn:
 
     def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
         setting = config.setting
+        config.exchange.use_acceptor(Acceptor(setting.me, process.disk))
         http = resolve(config.signed.plan.nodes[setting.me].http)
         api = Api(opened.enter_context(_listen(http)), config.tokens, *tls)
         dock, wire = _lines(config, opened)
