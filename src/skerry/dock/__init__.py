@@ -64,6 +64,7 @@ class Arrived(_Message, frozen=True, tag=6):
     outlasted: int = 0  # a life of this station that began while the parcel was certainly still aboard
     visit: int = 0  # echoed from the last `Hold`, to show that these are no old words
     status: bytes = b""  # as in `Ready`
+    battery_low: bool = False  # if it waited much longer, it could no longer reach a charger
 
 
 class Hold(_Message, frozen=True, tag=7):

@@ -8,11 +8,9 @@ have.
 from math import inf
 
 from skerry.hub.equipment import PUSH_CLEAR_S
-from skerry.hub.names import NodeId
-from skerry.hub.ports import Label, Setting
+from skerry.hub.ports import Setting
 
 _GREETING_S = 2.0  # for a robot that has got the berth to be heard
-_ROBOTS_REMEMBERED = 4096
 
 
 class WaitingLine:
@@ -23,7 +21,6 @@ class WaitingLine:
         # arrives.
         self._longest_gap_s = setting.handling_s + 2 * (PUSH_CLEAR_S + swap_s) + _GREETING_S
         self._heard_at = inf
-        self._held_s: dict[NodeId, tuple[Label, float]] = {}
 
     def heard(self, now: float) -> None:
         """A robot has spoken from the berth."""
@@ -33,12 +30,3 @@ class WaitingLine:
         if self._heard_at == inf:  # the station has just started
             self._heard_at = now
         return self._hidden and now < self._heard_at + self._longest_gap_s
-
-    def hold(self, robot: NodeId, label: Label, for_s: float) -> float:
-        """Adds to the time that a robot has waited in the berth for a clearance, over all its visits with
-        this parcel, and gives the sum. Time in line doesn't count, since no clearance was asked for then."""
-        known, held_s = self._held_s.pop(robot, (None, 0.0))
-        self._held_s[robot] = label, (held_s := held_s + for_s if known == label else for_s)
-        if len(self._held_s) > _ROBOTS_REMEMBERED:
-            del self._held_s[next(iter(self._held_s))]
-        return held_s

@@ -30,14 +30,13 @@ _TURN_S = 0.3  # a robot that can't be served holds up those behind it for this 
 _FIRST_RETRY_S = 0.1
 _LAST_RETRY_S = 1.0
 _CHUTE_RETRY_S = 0.02
+_ASKS_FOR_A_LOW_BATTERY = 6  # they take 3.5 s, which is within a robot's turn in the berth
 
 
 class EjectRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     hosts: Hosts
     retention_s: float = 900.0
     """How long filed receipts and voids are kept."""
-    clearance_patience_s: float = 420.0
-    """How long a robot is held while no replica answers: enough for an operator to retire a dead one."""
 
 
 @dataclass(slots=True)
@@ -52,6 +51,7 @@ class _Visit:
     echoed: bool = False  # the robot has answered since the visit began
     cleared: bool = False
     aboard: bool = False  # the robot is sure that it had the parcel after this life began
+    battery_low: bool = False
 
 
 class Eject:
@@ -91,6 +91,7 @@ class Eject:
                 if visit := self._arrived(robot, label, token, now):
                     visit.echoed |= number == visit.number
                     visit.aboard |= outlasted == self._dock.life
+                    visit.battery_low = arrived.battery_low
             case said.Halted():
                 self._wire.send(self._setting.random.choice(sorted(self._rules.hosts)), wired.Halted())
             case said.Dropped(label) if label.eject == self._setting.me and self._has_ledger(label):
@@ -166,11 +167,11 @@ class Eject:
         return wake
 
     def _ask(self, robot: NodeId, visit: _Visit, now: float) -> float:
+        """A ledger that can't commit costs time and no parcel, so it is asked while the robot can wait."""
         if now >= visit.ask_at:
             retry_s = min(_FIRST_RETRY_S * 2 ** min(visit.asks, 8), _LAST_RETRY_S)
-            held_s = max(visit.asks * _LAST_RETRY_S, self._line.hold(robot, visit.label, retry_s))
-            if held_s > self._rules.clearance_patience_s:
-                self._turn_away(robot, visit.label, "clearance_never_came", now)
+            if visit.battery_low and visit.asks >= _ASKS_FOR_A_LOW_BATTERY:
+                self._turn_away(robot, visit.label, "battery_too_low_to_wait", now)
                 return inf
             self._book.sign()
             clear = wired.Clear(visit.label, robot, visit.token, visit.number)

@@ -62,7 +62,6 @@ _STATION_WHENS: tuple[When, ...] = ("any", "busiest")
 HASTY = Rules(
     robot={"eject_patience_s": 30.0},
     induct={"overdue_s": 5.0, "grace_s": 10.0, "give_up_s": 28.0, "withhold_s": 12.0},
-    eject={"clearance_patience_s": 45.0},
     client=ClientRules(read_every_s=2.0, retire_after_s=30.0, reread_every_s=5.0),
 )
 

@@ -15,6 +15,7 @@ from skerry.fuzz.gremlins import Gremlins
 from skerry.fuzz.operator import Operator
 from skerry.fuzz.reuse import Reuse
 from skerry.fuzz.site_operator import SiteOperator, changes_the_site
+from skerry.fuzz.wire_split import plan_wire_split
 from skerry.history import FileWriter, History, MemoryWriter, events, read_history
 from skerry.hub.names import kind_of, name_of
 from skerry.hub.orders import Verdict
@@ -60,6 +61,9 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None, site_chang
     operator = Operator(simulation, case)
     Reuse(simulation, gremlins.counts)
     site_operator = SiteOperator(simulation, case, bound) if site_changes and changes_the_site(case) else None
+
+    if not site_operator:
+        plan_wire_split(simulation, case, gremlins.counts)
 
     def watch(second: int) -> None:
         bound.watch()

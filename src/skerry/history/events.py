@@ -228,6 +228,7 @@ class Drop(Event):
     task: str
     robot: NodeId
     at: NodeId | None  # an eject station; None for a reject lane
+    charge: float = 1.0  # the robot's, at a reject lane
 
     @property
     def place(self) -> str:

@@ -2,7 +2,8 @@
 
 Silence proves nothing to a station that is itself cut off or paused. So it is not measured by the clock, but
 summed over questions that went unanswered *while somebody else on the wire did answer*. While tasks
-hang on it, a silent station is also called ten times a second, lest loss hide a brief return.
+hang on it, a silent station is also called ten times a second, lest loss hide a brief return. Only a silence
+throughout which the ledger could commit decides an outcome.
 """
 
 from collections.abc import Callable, Iterable
@@ -28,7 +29,7 @@ class _Watch:
     silent_s: float = 0.0
     watched_s: float = 0.0  # the last part of that, in which it had open tasks
     surveyed: bool = False  # it has had no task, so one answer ends the watch
-    surveyed_s: float = 0.0  # the first part of the silence, before it had any task
+    unproven_s: float = 0.0  # the first part of the silence, before it had any task or the ledger worked
     reported_s: float = 0.0  # how much longer another station has found it silent
 
 
@@ -52,7 +53,15 @@ class Lookout:
 
     def proven_s(self, eject: NodeId) -> float:
         """Leaves out the time before its first task, when it was asked too seldom to rule out mere loss."""
-        return self.silent_s(eject) - (self._watches[eject].surveyed_s if eject in self._watches else 0.0)
+        return self.silent_s(eject) - (self._watches[eject].unproven_s if eject in self._watches else 0.0)
+
+    def begin_proofs_anew(self) -> None:
+        """The wire may be split, so any of them may be running on its other side."""
+        for watch in self._watches.values():
+            watch.unproven_s = watch.silent_s
+
+    def misses_any(self, ejects: Iterable[NodeId]) -> bool:
+        return any(self._watches[eject].missed for eject in ejects if eject in self._watches)
 
     def watch(self, eject: NodeId, reported_s: float = 0.0) -> None:
         """Asks it at the next step, and from then on until it answers."""
@@ -71,7 +80,7 @@ class Lookout:
         if watch is None:
             return False
         was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
-        watch.watched_s = watch.surveyed_s = watch.reported_s = 0.0
+        watch.watched_s = watch.unproven_s = watch.reported_s = 0.0
         if watch.surveyed:
             del self._watches[eject]
         return was_silent
@@ -92,7 +101,7 @@ class Lookout:
             if now >= watch.judge_at:
                 if watch.missed and self._wire_heard_at >= watch.asked_at:
                     watch.silent_s += _KEEN_S
-                    watch.surveyed_s += _KEEN_S if watch.surveyed else 0.0
+                    watch.unproven_s += _KEEN_S if watch.surveyed else 0.0
                     watch.watched_s = watch.watched_s + _KEEN_S if eject in wanted else 0.0
                     silent.append(eject)
                 watch.judge_at, watch.missed = inf, True

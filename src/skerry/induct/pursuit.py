@@ -8,6 +8,9 @@ Then the eject station is asked. Its `Voided` speaks for its present life only: 
 cleared and left no note that it didn't use the clearance, it may have taken the parcel and lost the receipt,
 and the outcome is `unconfirmed`, unless the carrier says that it used the reject lane. It is `unconfirmed`
 too when the eject station is gone. Parcels still on the belt for it are then diverted.
+
+Only a ledger that can commit loses patience. While a parcel is late or an eject station is silent, the
+sequencer tests that every second, and after a failed test all its patience begins anew.
 """
 
 from collections.abc import Callable, Container
@@ -28,6 +31,7 @@ from skerry.wire.entries import EPOCH_SHIFT, LIVES_MAX, NO_LIFE, Ending, Row, Si
 from skerry.wire.messages import TASKS_A_MESSAGE, Inquiry, Report, Suspect, Void, Voided, Wire
 
 _TICK_S = 1.0
+_STALL_S = 2.5  # a commit that takes longer is not merely held up by loss or by a change of generation
 _ASK_AHEAD_S = 10.0  # so that a robot in a long queue is seen there before it counts as overdue
 _ABSENT_S = 3.0  # an eject station that has just started or woken has yet to hear who is waiting
 _NEW_LIFE_S = 15.0  # one that has restarted needs a handshake with each of them, on a link that may be bad
@@ -85,6 +89,7 @@ class Pursuit:
         self._open: dict[str, None] = {}
         self._trails: dict[str, _Trail] = {}  # for those that have left the belt, or whose station is retired
         self._due = self._ticked_at = -inf
+        self._tested_at = inf  # when the last test of the ledger began; infinite while none is needed
         self.lookout = Lookout(setting, wire, self._ask)
         self._survey = EjectSurvey(setting, wire, self.lookout) if ledger.owner == setting.me else None
 
@@ -129,6 +134,7 @@ class Pursuit:
         wanted = {row.eject for row in rows}
         keen = {row.eject for row in rows if self._is_late(row, now)}
         silent, wake = self.lookout.step(now, wanted, keen, self._ledger.peers)
+        self._test_ledger(now, needed=bool(keen) or self.lookout.misses_any(wanted))
         for eject in silent:
             self._on_silence(eject, rows)
         self._due = min(wake, now + _TICK_S)
@@ -188,6 +194,19 @@ class Pursuit:
             self._end(row, Ending.CARRIER_LOST, "carrier_lost")
         else:
             self._end(row, Ending.INDUCT_RETIRED, "induct_retired")
+
+    def _test_ledger(self, now: float, *, needed: bool) -> None:
+        if now > self._tested_at + _STALL_S:  # also after a pause of this station
+            self._recorder.count("pursuit_waited_for_ledger")
+            self.lookout.begin_proofs_anew()
+            for trail in self._trails.values():
+                trail.void_from = now + self._rules.give_up_s
+        if not needed:
+            self._tested_at = inf
+        elif self._tested_at == inf:
+            self._tested_at = now
+        elif now >= self._tested_at + _TICK_S and self._ledger.recommit_head():
+            self._tested_at = now
 
     def _on_silence(self, eject: NodeId, rows: list[Row]) -> None:
         silent_s = self.lookout.proven_s(eject)

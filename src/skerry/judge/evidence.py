@@ -65,6 +65,15 @@ class Evidence:
         return moves
 
     @cached_property
+    def plans(self) -> list[tuple[float, dict[NodeId, str]]]:
+        """When an operator signed each plan, and its induct stations' hosts. Empty if none was recorded."""
+        return [
+            (note.t, {id_of(name): host for name, host in note.fields["hosts"].items()})
+            for note in self.history.of(Note)
+            if note.what == "plan_signed"
+        ]
+
+    @cached_property
     def replanned(self) -> bool:
         """An operator has changed the site's stations or hosts, so they are not those of the setup."""
         return any(note.what == "replanned" for note in self.history.of(Note))

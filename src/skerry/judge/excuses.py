@@ -5,26 +5,30 @@ last told it that the task was open, so the decision lies between the two, and t
 How long a station has to wait is what the run's `Start` says that it was configured with.
 
     on the belt      its eject station is gone, a station was retired, or no robot runs
-    carried          something held it up for longer than its station had to wait
+    carried          something held it up for longer than its station had to wait, or its battery ran low
     unconfirmed      its eject station is gone, or lost what it knew, or died together with the carrier
+
+A ledger that can't commit is no excuse for anything: its parcels have to wait.
 """
 
 import math
 
 from skerry.history.events import Handover, Outcome, Positions, Retire, Submit
 from skerry.hub.equipment import Equipment
+from skerry.hub.floor import Floor
 from skerry.hub.names import NodeId
 from skerry.hub.travel import TravelTimes
 from skerry.judge.evidence import Evidence
 from skerry.judge.outages import STOPS, Outage
 from skerry.judge.parcels import Parcel
 from skerry.judge.quorums import TO_COMMIT, Quorums
-from skerry.judge.spans import covered_s, union
+from skerry.judge.spans import covered_s, gaps, union
 
 _READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
 _NOTICE_S = 5.0  # for a station to hear that another is back
 _MOMENT_S = 2.0  # for a step at a dock, and for a robot to speak to a station that has just started
 _BLINK_S = 1.0  # a station that is back for no longer may not have been heard
+_RESERVE = 0.03  # of a battery: with more than this beyond the drive to a charger, a robot can wait
 
 
 class Excuses:
@@ -56,7 +60,7 @@ class Excuses:
         )
 
     def held_up(self, handover: Handover) -> bool:
-        """By its carrier, its eject station, an e-stop, or replicas that could not clear the unloading."""
+        """By its carrier, its eject station or an e-stop."""
         start, by = handover.t, self._by
         if self._lacks_a_station(by):
             return True
@@ -65,12 +69,11 @@ class Excuses:
             *self._evidence.freezes,
             *self._outages.away(handover.robot, [eject]),
             *self._outages.away(eject),
-            *self._quorums.unable_to_clear(eject),
         ]
         # Whatever stopped takes a moment to get going again.
         held_s = covered_s(((since, until + _MOMENT_S) for since, until in delays), start, by)
         needed_s = max(self._evidence.start.grace_s, self._patience_s - self._longest_trip_s())
-        return by - start >= self._patience_s and held_s >= needed_s
+        return by - start >= self._patience_s and (held_s >= needed_s or self._battery_ran_low())
 
     def evidence_lost(self) -> bool:
         if self._eject_gone(self._by) or self._beyond_the_bound():
@@ -93,22 +96,38 @@ class Excuses:
         return not ends.isdisjoint(self._retired(by)) or self._eject_gone(by)
 
     def _eject_gone(self, by: float) -> bool:
-        """Away for all of a station's patience, when the outcome may have been decided."""
+        """Away for all of a working ledger's patience, when the outcome may have been decided."""
         induct = self._submit.induct
         # It is gone only for whoever decides: the induct station, or once that is retired, a mirror.
-        sequencers = self._quorums.nodes if induct in self._retired(by) else [induct]
+        inherited = induct in self._retired(by)
+        sequencers = self._quorums.nodes if inherited else [induct]
+        working = gaps([] if inherited else self._quorums.split_spans())
         return any(
-            min(until, by) - since >= self._patience_s and until >= min(self._since, by) - _NOTICE_S
+            covered_s(working, since, min(until, by)) >= self._patience_s
+            and until >= min(self._since, by) - _NOTICE_S
             for since, until in union(self._outages.away(self._submit.eject, sequencers), _BLINK_S)
         )
+
+    def _battery_ran_low(self) -> bool:
+        """The carrier used the reject lane with little more charge than it needed to reach a charger."""
+        evidence, floor, drops = self._evidence, self._evidence.floor, self._parcel.drops
+        stated = evidence.setup and evidence.setup.scenario.get("battery")
+        if not (floor and stated and drops and drops[0].at is None and drops[0].t <= self._by):
+            return False
+        eject, travel = floor.cell_of(self._submit.eject), self._travel(floor)
+        drives_s = (min(travel.to_chargers_s(eject, speed), default=0.0) for speed in evidence.speeds_m_s)
+        return bool(drops[0].charge <= max(drives_s, default=0.0) / stated["run_s"] + _RESERVE)
+
+    def _travel(self, floor: Floor) -> TravelTimes:
+        start = self._evidence.start
+        return TravelTimes(floor, Equipment(accel_m_s2=start.accel_m_s2, turn_s=start.turn_s))
 
     def _longest_trip_s(self) -> float:
         """For the slowest robot, with its loading. Infinite, if the history doesn't say."""
         evidence, floor = self._evidence, self._evidence.floor
         if not floor or not evidence.speeds_m_s:
             return math.inf
-        start, eject = evidence.start, floor.cell_of(self._submit.eject)
-        travel = TravelTimes(floor, Equipment(accel_m_s2=start.accel_m_s2, turn_s=start.turn_s))
+        start, eject, travel = evidence.start, floor.cell_of(self._submit.eject), self._travel(floor)
         # A faster robot needs longer to speed up, so either may be the later one. Either may have to turn
         # back.
         drive_s = max(travel.induct_s(eject, self._submit.induct, speed) for speed in evidence.speeds_m_s)

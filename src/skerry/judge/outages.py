@@ -94,7 +94,10 @@ class Outages:
 
         A partition is no outage of the node's own: to everyone on its side it is as good as ever.
         """
-        return [outage.span for outage in self.of(node) if outage.kind != "drain"] + [
+        return [outage.span for outage in self.of(node) if outage.kind != "drain"] + self.apart(node, viewers)
+
+    def apart(self, node: NodeId, viewers: Sequence[NodeId]) -> list[Span]:
+        return [
             (partition.start, partition.end)
             for partition in self._partitions
             if any(partition.hides(node, viewer) or partition.hides(viewer, node) for viewer in viewers)

@@ -11,9 +11,9 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cache, cached_property
 from itertools import pairwise
 
-from skerry.hub.names import NodeId
+from skerry.hub.names import NodeId, name_of
 from skerry.judge.evidence import Evidence
-from skerry.judge.spans import Span, common, gaps, union
+from skerry.judge.spans import Span, gaps, union
 
 Generation = tuple[float, list[tuple[NodeId, ...]]]
 """From when a ledger was on which stations: two groups of them while it moved."""
@@ -22,7 +22,8 @@ _CATCH_UP_S = 3.0
 _GROWING_S = 10.0
 _RETIRING_S = 5.0  # from an operator's request until the replicas know of it
 _LOSSES_THAT_MAY_STOP_IT = 3
-_ENOUGH_STATIONS = 5
+_ENOUGH_REPLICAS = 5
+_HOSTS_KEPT_APART = 3  # with fewer hosts, replicas share them
 
 # By the number of replicas. These are written down a second time on purpose: the checker trusts no node.
 TO_COMMIT = {1: 1, 2: 2, 3: 2, 4: 3, 5: 4, 6: 4}
@@ -34,7 +35,8 @@ class Quorums:
         self._outages = evidence.outages
         self._own = induct
         mirrors_of = evidence.setup.mirrors_of if evidence.setup else {}
-        self._stations = list(mirrors_of)
+        # From when the site's induct stations were which, each with its host.
+        self._plans = evidence.plans or [(0.0, {station: name_of(station) for station in mirrors_of})]
         self._planned = (induct, *mirrors_of.get(induct, ()))
         self._retired_s = {node: event.t + _RETIRING_S for node, event in evidence.retired.items()}
         self._generations: list[Generation] = [
@@ -56,9 +58,15 @@ class Quorums:
         drains = [outage.span for outage in self._outages.of(own) if outage.kind == "drain"]
         return union([*self._out(own, own), *drains, *self._unable_to_commit(own), *self._damaged()])
 
-    def unable_to_clear(self, eject: NodeId) -> list[Span]:
-        """An unloading needs one replica that the eject station can reach, and a quorum that this one can."""
-        return common(*([*self._out(asked, eject), *self._unable_to_commit(asked)] for asked in self.nodes))
+    def split_spans(self) -> list[Span]:
+        """When partitions and cut wires certainly parted the station from a commit quorum."""
+
+        def parted(node: NodeId) -> list[Span]:
+            outages = (*self._outages.of(node), *self._outages.of(self._own))
+            cuts = [outage.span for outage in outages if outage.kind == "wire_cut" and node != self._own]
+            return [*cuts, *self._outages.apart(node, [self._own])]
+
+        return self._too_few(TO_COMMIT, parted)
 
     def _unable_to_commit(self, viewer: NodeId) -> list[Span]:
         return self._too_few(TO_COMMIT, lambda node: self._out(node, viewer))
@@ -77,14 +85,26 @@ class Quorums:
 
     @cached_property
     def _founding(self) -> Span:
-        """A new ledger waits until all the site's stations, or all but one of five or more, have answered."""
-        absences = {node: self._outages.away(node, [self._own]) for node in self._stations}
-        may_be_silent = 1 if len(self._stations) >= _ENOUGH_STATIONS else 0
+        """A station with a new disk can't tell a new ledger from one that it has forgotten, so it waits
+        until all the others in the plan have answered. One may be silent if any earlier ledger had five
+        replicas: if the stations of the first plan that had this one are on five hosts."""
+        own = self._own
+        absences = {node: self._outages.away(node, [own]) for _, hosts in self._plans for node in hosts}
+        first = next((hosts for _, hosts in self._plans if own in hosts), {})
 
         def hindered(t: float, away: set[NodeId]) -> bool:
-            return self._own in away or len(away - self._retired(t)) > may_be_silent
+            hosts = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
+            as_old = [host for station, host in hosts.items() if station in first]
+            replicas = len(as_old) if len(set(as_old)) < _HOSTS_KEPT_APART else len(set(as_old))
+            silent = (away & hosts.keys()) - self._retired(t)
+            return (
+                own in away
+                or (bool(first) and own not in hosts)
+                or len(silent) > (replicas >= _ENOUGH_REPLICAS)
+            )
 
-        return 0.0, _first_chance(_when(hindered, absences, self._retired_s.values()), 0.0)
+        changes = [*(since for since, _ in self._plans), *self._retired_s.values()]
+        return 0.0, _first_chance(_when(hindered, absences, changes), 0.0)
 
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
         def short(t: float, gone: set[NodeId]) -> bool:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Setting
 from skerry.ledger.failure_detector import FailureDetector
-from skerry.ledger.placement import Placement
+from skerry.ledger.placement import ENOUGH_REPLICAS, Placement
 from skerry.ledger.quorum import can_commit
 from skerry.wire.messages import Wire
 from skerry.wire.replication import Generation
@@ -27,6 +27,15 @@ class Context:
         """Only the first replica that answers moves a ledger, so that two opinions don't take turns."""
         answering = [node for node in generation.members if node not in self.detector.silent | self.retired]
         return answering[:1] == [self.me] and can_commit(generation, answering, self.retired)
+
+    def first_replicas(self, owner: NodeId, willing: set[NodeId]) -> tuple[NodeId, ...]:
+        """Who holds a new ledger. A station that was slow to answer keeps its place if it is needed to make
+        five, since on fewer the ledger could not restart while one of them is dead."""
+        chosen, hosts = self.wanted_replicas(owner, (), willing), self.placement.hosts
+        planned = self.placement.choose(owner, self.retired, lambda station: station not in self.retired)
+        used = {hosts[station] for station in chosen}
+        spare = sorted((node for node in planned if node not in chosen), key=lambda node: hosts[node] in used)
+        return (*chosen, *spare)[: max(len(chosen), min(len(planned), ENOUGH_REPLICAS))]
 
     def wanted_replicas(
         self, owner: NodeId, current: tuple[NodeId, ...], willing: set[NodeId] | None = None

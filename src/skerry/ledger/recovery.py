@@ -226,7 +226,7 @@ class Proposal:
     def _next_generation(self) -> Generation:
         generation, willing = self._generation, set(self._asked)
         if generation is None:
-            return Generation(self.ballot, self._context.wanted_replicas(self._owner, (), willing))
+            return Generation(self.ballot, self._context.first_replicas(self._owner, willing))
         if generation.previous:
             return Generation(
                 self.ballot,

@@ -161,6 +161,14 @@ class Replica:
             self._replication.send_head()
         self._collect()
 
+    def recommit_head(self) -> bool:
+        """Tests whether the ledger can commit, with no write to a disk. False until the last test is over."""
+        if self._replication is None or self._replication.head_pending:
+            return False
+        self._replication.send_head()
+        self._collect()
+        return True
+
     def probe(self, ask: str | None, then: Callable[[], None]) -> None:
         """Calls back once a read quorum has answered a question asked now, with its row. Tries only once."""
         if self._replication and self.recovered and self._storage.clean:

@@ -124,6 +124,10 @@ class Replication:
     def backlog(self) -> int:
         return sum(map(len, self._outboxes.values()))
 
+    @property
+    def head_pending(self) -> bool:
+        return _HEAD in self._pending
+
     def send(self, task: str) -> None:
         """This replica has changed the row, and wants it committed."""
         self._pending[task] = _Pending(inf, {self._context.me})

@@ -27,6 +27,7 @@ from skerry.robot.yielding import Yielding
 _STATIONS_REMEMBERED = 16
 _REORDER_S = 0.5
 _OUTWAITING = 1.5
+_RESERVE = 0.03  # of a battery, for the line at the berth and the line at a charger
 
 
 class RobotRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -48,6 +49,7 @@ class Robot:
         self._membership = setting.membership
         self._travel = setting.travel
         self._handling_s = setting.handling_s
+        self._battery = setting.equipment.battery
         self._swaps = setting.equipment.swap_s > 0
         self._yielding = Yielding(setting.floor)
         self._recorder = setting.recorder
@@ -258,9 +260,15 @@ class Robot:
             self._tell_outlook(now)
 
     def _arrival(self, stay: Stay, label: Label, outlasted: int) -> said.Arrived:
-        return said.Arrived(
-            label, self._pocket.token(label.task), outlasted, stay.visit, self._status(self._dock.now)
-        )
+        token, status = self._pocket.token(label.task), self._status(self._dock.now)
+        return said.Arrived(label, token, outlasted, stay.visit, status, self._battery_is_low())
+
+    def _battery_is_low(self) -> bool:
+        """Whether little more is left than the drive to the nearest charger takes."""
+        if self._battery is None or (state := self._state) is None:
+            return False
+        drive_s = min(self._travel.to_chargers_s(state.cell, state.speed_m_s).tolist(), default=0.0)
+        return state.charge <= self._battery.used(drive_s) + _RESERVE
 
     def _status(self, now: float) -> bytes:
         return b"" if self._state is None else self._reporter.packed(self._state, self.drained, now)

@@ -51,6 +51,8 @@ class Network:
         self._background: _Deliveries = Agenda(timeline)
         self._traffic = events.Traffic(0.0)
         self._traffic_since_s = 0.0
+        self.far_side: frozenset[NodeId] = frozenset()
+        """While the wire is split, these stations reach only each other."""
 
     def broadcast(self, sender: NodeId, frame: bytes, urgent: bool = True) -> None:
         air, timeline, traffic = self.air, self._timeline, self._traffic
@@ -91,7 +93,7 @@ class Network:
         health = self._physics.health
 
         def deliver() -> None:
-            if health.wired(to):
+            if health.wired(to) and (sender in self.far_side) == (to in self.far_side):
                 self.hosts[to].call(lambda node, now: node.on_wire(message, now))
 
         if health.wired(sender):

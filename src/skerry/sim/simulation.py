@@ -79,7 +79,8 @@ class Simulation:
                 self._record_amounts()
             if each_second:
                 each_second(second)
-            idle_s = idle_s + 1 if drained(timeline.now, self.client, self._faults, self.physics) else 0
+            idle = drained(timeline.now, self.client, self._faults, self.physics)
+            idle_s = idle_s + 1 if idle and not self._network.far_side else 0
             done = idle_s > linger_s
         self.client.read_all(timeline.now)
         while not self.client.finished:
@@ -121,6 +122,17 @@ class Simulation:
     def strike(self, fault: FaultSpec, nodes: list[NodeId]) -> None:
         """A fault that is not in the scenario, now, on nodes that are running."""
         self._suffer(self._faults.strike(fault, nodes, self.timeline.now))
+
+    def split_wire(self, side: list[NodeId], for_s: float) -> None:
+        """Parts these stations from the others. Clients and docks are not affected. One split at a time."""
+        others = [node for node in (*self.cast.inducts, *self.cast.ejects) if node not in side]
+
+        def set_split(on: bool) -> None:
+            self._network.far_side = frozenset(side if on else ())
+            self.writer.write(events.Apart(side, on, others))
+
+        set_split(True)
+        self.timeline.after(ms_of(for_s), partial(set_split, False))
 
     def _report(self, robot: NodeId, state: VehicleState) -> None:
         deliver = partial(self.hosts[robot].call, lambda node, now: node.on_vehicle(state, now))

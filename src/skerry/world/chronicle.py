@@ -33,7 +33,8 @@ class FactBook:
             case Handover():
                 self._write(events.Handover(fact.label.task, fact.robot, fact.token))
             case Drop():
-                self._write(events.Drop(fact.label.task, fact.robot, None if fact.rejected else fact.at))
+                at = None if fact.rejected else fact.at
+                self._write(events.Drop(fact.label.task, fact.robot, at, fact.charge))
             case Flat():
                 self._write(events.Flat(fact.robot))
             case Hit():

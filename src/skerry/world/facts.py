@@ -60,6 +60,7 @@ class Drop(_Fact, frozen=True):
     robot: NodeId
     at: NodeId
     rejected: bool
+    charge: float = 1.0  # the robot's, if it uses the reject lane
 
 
 class Hit(_Fact, frozen=True):

@@ -94,7 +94,9 @@ class Physics:
             and label.task == task
             and self._at(station, robot, now)
         ):
-            self._decide(Drop(now, label, robot, station, rejected=True))
+            self._decide(
+                Drop(now, label, robot, station, rejected=True, charge=self.state(robot, now).charge)
+            )
 
     def state(self, robot: NodeId, now: float) -> VehicleState:
         trip, done = self.motion.trips[robot], self.motion.done(robot, now)
