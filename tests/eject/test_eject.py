@@ -36,8 +36,10 @@ def test_a_robot_that_cannot_be_cleared_does_not_block_the_queue() -> None:
     hall.start(EJECT)
     hall.run(3)
     assert hall.delivered == ["free"]
-    hall.run(425)
-    assert (hall.rejected, hall.counts["clearance_never_came"]) == (["blocked"], 1)
+    hall.run(900)
+    hall.cut.clear()
+    hall.run(5)
+    assert (hall.delivered, hall.rejected) == (["free", "blocked"], [])
 
 
 def test_a_parcel_that_no_ledger_knows_goes_to_the_reject_lane() -> None:

@@ -17,8 +17,10 @@ from skerry.induct.bay import Bay
 from skerry.induct.intake import Intake
 from skerry.ledger.commits import Commits
 from skerry.ledger.recovery import Proposal
+from skerry.ledger.replica import Replica
 from skerry.ledger.transfer import Snapshot
 from skerry.radio.clock import FIRST_TIME_S
+from skerry.robot import Robot
 from skerry.sim.exchange import START_UNIX_S
 from skerry.sim.ports import Machinery
 
@@ -84,6 +86,14 @@ def a_silent_drop_on_a_full_queue(patch):
     patch.setattr(Induct, "submit", mute)
 
 
+def patience_that_runs_through_a_split(patch):
+    patch.setattr(Replica, "recommit_head", lambda self: True)
+
+
+def turning_away_a_robot_that_could_wait(patch):
+    patch.setattr(Robot, "_battery_is_low", lambda self: True)
+
+
 BUGS = {  # the checker's clauses that give each away, and where to start looking
     acknowledging_before_the_write_is_durable: ({"lost"}, 10),
     a_second_token_after_a_restart: ({"twice"}, 0),
@@ -91,6 +101,8 @@ BUGS = {  # the checker's clauses that give each away, and where to start lookin
     a_lease_that_never_ends: ({"stale"}, 28),
     answering_from_an_old_disk: ({"lost", "not final"}, 78),
     a_silent_drop_on_a_full_queue: ({"silent"}, 2),
+    patience_that_runs_through_a_split: ({"fetchable", "unconfirmed"}, 0),
+    turning_away_a_robot_that_could_wait: ({"hasty"}, 0),
 }
 
 

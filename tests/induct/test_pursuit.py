@@ -458,10 +458,68 @@ def test_an_eject_station_is_cleared_in_more_lives_than_a_row_keeps() -> None:
     assert hall.outcome("p") == "delivered" and hall.counts["cleared_beyond_the_lives_kept"]
 
 
-def test_a_robot_that_is_heard_only_now_and_then_does_not_wait_for_a_clearance_for_ever() -> None:
-    """Each lost word began a new visit, and the station's patience with it."""
+def test_a_robot_that_is_heard_only_now_and_then_still_waits_for_its_clearance() -> None:
     hall = loaded()
     hall.cut |= {HOME, FIRST, SECOND}
     hall.fate = lambda point: math.inf if point.node == 0 and hall.now % 20 > 17 else 0.0
     hall.run(700)
-    assert hall.rejected == ["p"]
+    hall.cut.clear()
+    hall.run(10)
+    assert (hall.outcome("p"), hall.rejected) == ("delivered", [])
+
+
+class TestSplitWire:
+    """Six induct stations. `HOME` is on the near side with the others that come first."""
+
+    def split(self, hall: Hall, near: int, *, eject_is_near: bool) -> None:
+        far = {*hall.inducts[near:], *(() if eject_is_near else (EJECT,))}
+        stations = {*hall.inducts, EJECT, OTHER_EJECT}
+        hall.parted = {frozenset((one, other)) for one in far for other in stations - far}
+
+    @pytest.mark.parametrize("eject_is_near", [True, False])
+    def test_parcels_wait_while_neither_half_can_commit(self, eject_is_near: bool) -> None:
+        hall = loaded(inducts=6)
+        hall.submit("on the belt")
+        self.split(hall, 3, eject_is_near=eject_is_near)
+        hall.run(900)
+        assert not hall.delivered
+        hall.parted.clear()
+        hall.run(60)
+        assert (hall.outcome("p"), hall.outcome("on the belt")) == ("delivered", "delivered")
+        assert not hall.rejected and not hall.counts["unconfirmed_corrected"]
+
+    def test_a_carriers_absence_counts_only_from_the_healing(self) -> None:
+        hall = loaded(inducts=6)
+        hall.pause(0)
+        self.split(hall, 3, eject_is_near=True)
+        hall.run(480)
+        hall.parted.clear()
+        hall.run(260)
+        assert hall.outcome("p") == "picked_up"
+        hall.run(30)
+        assert hall.outcome("p") == "carrier_lost"
+
+    def test_an_eject_station_that_a_working_ledger_cannot_reach_is_gone(self) -> None:
+        hall = loaded(inducts=6)
+        hall.submit("on the belt")
+        self.split(hall, 4, eject_is_near=False)
+        hall.run(298)
+        assert (hall.outcome("p"), hall.outcome("on the belt")) == ("unconfirmed", "eject_down")
+
+    @pytest.mark.parametrize("blind", ["cut", "paused"])
+    def test_two_silences_are_not_added_across_a_time_when_a_return_could_not_be_seen(
+        self, blind: str
+    ) -> None:
+        """Found by the fuzzer."""
+        hall = Hall(6, robots=0, late=[EJECT])
+        hall.submit("p")
+        hall.run(200)
+        (hall.cut.add if blind == "cut" else hall.pause)(HOME)
+        hall.start(EJECT)
+        hall.run(4)
+        hall.crash(EJECT)
+        (hall.cut.remove if blind == "cut" else hall.resume)(HOME)
+        hall.run(265)
+        assert hall.outcome("p") == "waiting"
+        hall.run(30)
+        assert hall.outcome("p") == "eject_down"

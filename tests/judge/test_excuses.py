@@ -112,6 +112,11 @@ class TestPartition:
         assert on_belt(FOUR_STATIONS, *apart(INDUCT + 3, EJECT), given_up("eject_down")) == FETCHABLE
         assert not on_belt(FOUR_STATIONS, *apart(INDUCT, EJECT), given_up("eject_down"))
 
+    def test_and_only_for_a_ledger_that_can_commit(self) -> None:
+        split = [event for far in (INDUCT + 1, INDUCT + 2) for event in apart(INDUCT, far, end=890)]
+        assert on_belt(FOUR_STATIONS, *split, *apart(INDUCT, EJECT), given_up("eject_down")) == FETCHABLE
+        assert not on_belt(FOUR_STATIONS, *split, *apart(INDUCT, EJECT), given_up("eject_down", 920))
+
     def test_a_parcel_is_held_up_only_by_a_cut_between_those_who_handle_it(self) -> None:
         assert carried(FOUR_STATIONS, *apart(INDUCT, INDUCT + 3), given_up("carrier_lost")) == HASTY
         assert not carried(FOUR_STATIONS, *apart(EJECT, 0), given_up("carrier_lost"))
@@ -187,12 +192,21 @@ class TestCarrierLost:
         [
             paused(0, 10, 800),
             paused(EJECT, 10, 300),
-            (FOUR_STATIONS, *paused(INDUCT, 10, 800), *paused(MIRRORS[0], 10, 800)),
             (Freeze(True, t=10), Freeze(False, t=800)),
         ],
     )
     def test_what_may_hold_it_up(self, delay: tuple[Event, ...]) -> None:
         assert not carried(given_up("carrier_lost"), *delay)
+
+    def test_a_ledger_that_cannot_commit_is_no_excuse(self) -> None:
+        stalled = FOUR_STATIONS, *paused(INDUCT, 10, 800), *paused(MIRRORS[0], 10, 800)
+        assert carried(given_up("carrier_lost"), *stalled, Drop("a", 0, None, t=430)) == HASTY
+
+    @pytest.mark.parametrize(("charge", "broken"), [(0.079, set()), (0.081, HASTY)])
+    def test_a_battery_that_only_just_reaches_a_charger_is_one(self, charge: float, broken: Broken) -> None:
+        scenario = {"fleet": {"speed_m_s": [1, 2]}, "battery": {"run_s": 100, "idle_share": 0.2, "plug_s": 5}}
+        setup = Setup("s", 1, "a", "sim", 3, ["E....C...S"], scenario=scenario, t=0)
+        assert carried(setup, Drop("a", 0, None, charge, t=430), given_up("carrier_lost")) == broken
 
     def test_a_second_counts_once_however_many_faults_share_it(self) -> None:
         lost = FOUR_STATIONS, given_up("carrier_lost")
@@ -277,6 +291,24 @@ class TestFiveReplicas:
         lost = *crashed(self.B, 50, 52, "empty"), *crashed(self.C, 50, 52, "empty")
         assert not self.refused(moves[0], *lost)
         assert self.refused(*moves, *lost) == NEEDLESS
+
+    def signed(self, t: float, hosts: str) -> Note:
+        """A letter for each induct station's host."""
+        named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}
+        return Note(INDUCT, "plan_signed", {"hosts": named}, t=t)
+
+    def test_a_new_ledger_may_wait_for_a_dead_station_only_if_an_old_one_could_have_fewer_than_five(
+        self,
+    ) -> None:
+        dead = crashed(self.A, 0, 900)
+        assert self.refused(*dead, self.signed(0, "abcdee")) == NEEDLESS
+        assert self.refused(*dead, self.signed(0, "aaabbb")) == NEEDLESS
+        assert not self.refused(*dead, self.signed(0, "abcddd"))
+        assert not self.refused(*dead, self.signed(0, "abcd"), self.signed(50, "abcdef"))
+
+    def test_it_does_not_wait_for_stations_that_no_plan_has_yet(self) -> None:
+        unborn = *crashed(self.D, 0, 900), *crashed(self.E, 0, 900), self.moved(1, self.A, self.B, self.C)
+        assert self.refused(*unborn, self.signed(0, "abcd")) == NEEDLESS
 
     def test_staying_on_too_few_stations_buys_no_excuse(self) -> None:
         assert self.refused(self.moved(5, self.A), *crashed(self.A, 50, 900)) == NEEDLESS

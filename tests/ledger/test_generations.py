@@ -144,6 +144,16 @@ class TestHosts:
         hall.run(5)
         assert hall.submit("p") is Verdict.SAVED
 
+    def test_a_ledger_that_is_founded_without_one_of_five_still_restarts_without_another(self) -> None:
+        """Found by the fuzzer: it was founded on the four that answered, and a restart needed all four."""
+        hall = Hall(5, robots=0, late=[D])
+        hall.run(5)
+        assert hall.submit("p") is Verdict.SAVED
+        hall.crash(A)
+        restart_all(hall, A)
+        hall.run(5)
+        assert (hall.submit("q"), hall.outcome("p")) == (Verdict.SAVED, "waiting")
+
     def test_three_stations_leave_a_dead_host_for_their_own_with_empty_disks(self) -> None:
         """The replicas used to be worked out anew from the addresses, and so were looked for elsewhere."""
         hall = Hall(5, hosts="aaabc")

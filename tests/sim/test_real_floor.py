@@ -96,11 +96,27 @@ def test_a_carrier_that_cannot_be_cleared_gives_way_to_one_that_can():
             eject.node._tell_replicas = lambda label, *rest, **more: (
                 label == first or tell(label, *rest, **more)
             )
+        elif second == 200:
+            del eject.node._tell_replicas
 
-    simulation.run(each_second=lose_requests_for_the_first_parcel)
+    judged(simulation, lose_requests_for_the_first_parcel)
     second, first = simulation.writer.history().of(events.Drop)
     assert (second.robot, second.at) == (1, Kind.EJECT) and second.t < 35
-    assert (first.robot, first.at) == (0, None) and first.t < 20 + 2 * HASTY.eject["clearance_patience_s"]
+    assert (first.robot, first.at) == (0, Kind.EJECT) and 200 < first.t < 210
+
+
+def test_a_carrier_waits_for_its_ledger_until_it_must_go_to_a_charger():
+    toml = """
+    duration_s = 10
+    battery = {run_s = 300, idle_share = 1, start = [0.9, 0.9]}
+    burst = [{at_s = 3, tasks = 1}]
+    fault = [{at_s = 6, kind = "wire_cut", target = "induct", for_s = 400}]
+    """
+    rules = replace(HASTY, client=replace(HASTY.client, retire_after_s=900))
+    history, _ = judged(simulation_of(toml, [(0, 0)], AUCTION, rules))
+    [drop] = history.of(events.Drop)
+    assert drop.at is None and drop.t > 240 and not history.of(events.Flat)
+    assert outcomes(history) == {"undeliverable (carrier_lost)": 1}
 
 
 def test_a_carrier_that_loses_one_turn_is_not_turned_away_for_the_time_that_it_then_stands_in_line():
@@ -114,7 +130,7 @@ def test_a_carrier_that_loses_one_turn_is_not_turned_away_for_the_time_that_it_t
     history, _ = judged(simulation, cut_the_wire_for_one_turn)
     last = history.of(events.Drop)[-1]
     assert last.robot == history.of(events.Handover)[0].robot
-    assert last.t > 20 + HASTY.eject["clearance_patience_s"]
+    assert last.t > 65  # far longer than anybody's patience
     assert outcomes(history) == {"delivered": 12}
 
 

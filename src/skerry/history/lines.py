@@ -56,6 +56,8 @@ def shown(event: Event) -> dict[str, Any]:
         fields["mirrors_of"] = {_name(own): list(map(_name, its)) for own, its in event.mirrors_of.items()}
     if isinstance(event, Drop) and event.at is None:
         fields["at"] = "reject"
+    elif isinstance(event, Drop):
+        del fields["charge"]
     if "task" in fields and (barcode := barcode_of(fields["task"])) != fields["task"]:
         fields["barcode"] = barcode
     return head | fields

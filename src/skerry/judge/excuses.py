@@ -116,7 +116,8 @@ class Excuses:
             return False
         eject, travel = floor.cell_of(self._submit.eject), self._travel(floor)
         drives_s = (min(travel.to_chargers_s(eject, speed), default=0.0) for speed in evidence.speeds_m_s)
-        return bool(drops[0].charge <= max(drives_s, default=0.0) / stated["run_s"] + _RESERVE)
+        needed_s = max(drives_s, default=0.0) + stated["idle_share"] * stated["plug_s"]
+        return bool(drops[0].charge <= needed_s / stated["run_s"] + _RESERVE)
 
     def _travel(self, floor: Floor) -> TravelTimes:
         start = self._evidence.start

@@ -35,8 +35,9 @@ class Quorums:
         self._outages = evidence.outages
         self._own = induct
         mirrors_of = evidence.setup.mirrors_of if evidence.setup else {}
+        self._stations = list(mirrors_of)
         # From when the site's induct stations were which, each with its host.
-        self._plans = evidence.plans or [(0.0, {station: name_of(station) for station in mirrors_of})]
+        self._plans = evidence.plans or [(0.0, {station: name_of(station) for station in self._stations})]
         self._planned = (induct, *mirrors_of.get(induct, ()))
         self._retired_s = {node: event.t + _RETIRING_S for node, event in evidence.retired.items()}
         self._generations: list[Generation] = [

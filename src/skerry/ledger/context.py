@@ -29,13 +29,14 @@ class Context:
         return answering[:1] == [self.me] and can_commit(generation, answering, self.retired)
 
     def first_replicas(self, owner: NodeId, willing: set[NodeId]) -> tuple[NodeId, ...]:
-        """Who holds a new ledger. A station that was slow to answer keeps its place if it is needed to make
-        five, since on fewer the ledger could not restart while one of them is dead."""
+        """Who holds a new ledger. Where the plan has five or more for it, one that has not answered makes up
+        the five, since four could not restart while one of them is dead."""
         chosen, hosts = self.wanted_replicas(owner, (), willing), self.placement.hosts
         planned = self.placement.choose(owner, self.retired, lambda station: station not in self.retired)
+        if not len(chosen) < ENOUGH_REPLICAS <= len(planned):
+            return chosen
         used = {hosts[station] for station in chosen}
-        spare = sorted((node for node in planned if node not in chosen), key=lambda node: hosts[node] in used)
-        return (*chosen, *spare)[: max(len(chosen), min(len(planned), ENOUGH_REPLICAS))]
+        return (*chosen, min(set(planned) - set(chosen), key=lambda node: (hosts[node] in used, node)))
 
     def wanted_replicas(
         self, owner: NodeId, current: tuple[NodeId, ...], willing: set[NodeId] | None = None

@@ -264,11 +264,11 @@ class Robot:
         return said.Arrived(label, token, outlasted, stay.visit, status, self._battery_is_low())
 
     def _battery_is_low(self) -> bool:
-        """Whether little more is left than the drive to the nearest charger takes."""
+        """Whether little more is left than it takes to plug in at the nearest charger."""
         if self._battery is None or (state := self._state) is None:
             return False
         drive_s = min(self._travel.to_chargers_s(state.cell, state.speed_m_s).tolist(), default=0.0)
-        return state.charge <= self._battery.used(drive_s) + _RESERVE
+        return state.charge <= self._battery.used(drive_s, self._battery.plug_s) + _RESERVE
 
     def _status(self, now: float) -> bytes:
         return b"" if self._state is None else self._reporter.packed(self._state, self.drained, now)
