@@ -92,6 +92,8 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [72](72-silent-eject-stations.md) Eject stations that are dead, keep restarting, or forget.
 - [73](73-keys.md) A key for each node, and tokens with roles.
 - [74](74-twenty-thousand-seeds.md) Twenty thousand fuzz seeds after the rewrite, and what they found.
+- [76](76-a-split-costs-time.md) A split of the wire costs time, and no parcel.
+- [77](77-needless-refusals.md) The needless 503s: one cause in the system, and one in the checker.
 
 **The audit**
 - [90](90-audit.md) The promises, checked from outside.

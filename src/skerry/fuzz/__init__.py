@@ -2,7 +2,8 @@
 
 A seed gives a `case` (floor, radio, load, faults), `gremlins` (power cuts between any two effects, failing
 disks, bad lines) and an `operator` (cancels, priorities, drains). Half of the seeds also have a
-`site_operator`, who changes the site. `bound` keeps the loss of disks within what the promises cover.
+`site_operator`, who changes the site, and some of the rest a `wire_split`.
+`bound` keeps the loss of disks within what the promises cover.
 A `trial` runs one seed, and a `campaign` many.
 """
 

@@ -203,9 +203,7 @@ class Pursuit:
                 trail.void_from = now + self._rules.give_up_s
         if not needed:
             self._tested_at = inf
-        elif self._tested_at == inf:
-            self._tested_at = now
-        elif now >= self._tested_at + _TICK_S and self._ledger.recommit_head():
+        elif self._tested_at == inf or (now >= self._tested_at + _TICK_S and self._ledger.recommit_head()):
             self._tested_at = now
 
     def _on_silence(self, eject: NodeId, rows: list[Row]) -> None:

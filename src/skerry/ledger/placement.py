@@ -127,7 +127,7 @@ _FEWER_REPLICAS = {
     1: "no mirror: if this disk is lost, so are its tasks",
     2: "one mirror only: while either station is down, nothing is saved or unloaded",
     3: "two mirrors only: after a power cut, a dead station stops those that share its ledgers until it is "
-    "retired, and two lost disks may lose tasks",
+    "retired, a new station waits for it too, and two lost disks may lose tasks",
     4: "three mirrors only: after a power cut, a dead station stops those that share its ledgers until it "
-    "is retired",
+    "is retired, and a new station waits for it too",
 }
