@@ -42,6 +42,16 @@ def test_a_robot_that_cannot_be_cleared_does_not_block_the_queue() -> None:
     assert (hall.delivered, hall.rejected) == (["free", "blocked"], [])
 
 
+def test_a_parcel_from_a_station_that_the_plan_lacks_waits_for_a_newer_plan() -> None:
+    """Found by the fuzzer: the eject station and the carrier had both restarted on an old plan file."""
+    hall = Hall()
+    hall.vehicles[0].handle(Label("new", HOME + 3, EJECT))
+    hall.run(260)
+    assert not hall.rejected
+    hall.run(40)
+    assert hall.rejected == ["new"]
+
+
 def test_a_parcel_that_no_ledger_knows_goes_to_the_reject_lane() -> None:
     hall = Hall()
     hall.vehicles[0].handle(Label("stranger", HOME, EJECT))

@@ -16,6 +16,7 @@ from skerry.history.events import (
     Positions,
     Refuse,
     Retire,
+    Retired,
     Setup,
     Start,
     Submit,
@@ -305,6 +306,11 @@ class TestFiveReplicas:
         assert self.refused(*dead, self.signed(0, "aaabbb")) == NEEDLESS
         assert not self.refused(*dead, self.signed(0, "abcddd"))
         assert not self.refused(*dead, self.signed(0, "abcd"), self.signed(50, "abcdef"))
+
+    def test_it_waits_for_that_station_until_its_retirement_is_granted(self) -> None:
+        asked = *crashed(self.A, 0, 900), self.signed(0, "abcddd"), Retire(self.A, t=20)
+        assert not self.refused(*asked)
+        assert self.refused(*asked, Retired(self.A, t=22)) == NEEDLESS
 
     def test_it_does_not_wait_for_stations_that_no_plan_has_yet(self) -> None:
         unborn = *crashed(self.D, 0, 900), *crashed(self.E, 0, 900), self.moved(1, self.A, self.B, self.C)

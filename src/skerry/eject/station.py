@@ -125,7 +125,10 @@ class Eject:
     def _arrived(self, robot: NodeId, label: Label, token: str, now: float) -> _Visit | None:
         if self._book[label].void:
             self._turn_away(robot, label, "voided_token", now)
-        elif label.eject != self._setting.me or not self._has_ledger(label):
+        elif not (self._has_ledger(label) and self._setting.floor.knows(label.eject)):
+            # This station's plan may be old. Unanswered, the robot waits long enough for a newer one to come.
+            self._recorder.count("label_not_in_plan")
+        elif label.eject != self._setting.me:
             self._turn_away(robot, label, "stray_parcel", now)
         elif self._book[label].taken_from is None:
             visit = self._visits.get(robot)

@@ -115,6 +115,12 @@ class Retire(Event):
     mirrors: Sequence[NodeId] = ()
 
 
+class Retired(Event):
+    """A station has granted that request."""
+
+    node: NodeId
+
+
 class Drain(Event):
     """An operator takes a node out of service, or puts it back."""
 

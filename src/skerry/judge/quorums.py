@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cache, cached_property
 from itertools import pairwise
 
+from skerry.history import events
 from skerry.hub.names import NodeId, name_of
 from skerry.judge.evidence import Evidence
 from skerry.judge.spans import Span, gaps, union
@@ -46,6 +47,7 @@ class Quorums:
         ]
         if not evidence.replanned:
             self._generations = list(self._grown(self._generations))
+        self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
         self._catching_up = cache(self._find_catching_up)
         self.nodes = tuple(
             dict.fromkeys(
@@ -67,7 +69,12 @@ class Quorums:
             cuts = [outage.span for outage in outages if outage.kind == "wire_cut" and node != self._own]
             return [*cuts, *self._outages.apart(node, [self._own])]
 
-        return self._too_few(TO_COMMIT, parted)
+        def short(t: float, away: set[NodeId]) -> bool:
+            groups = [group for group in self._groups_at(t) if self._granted(t).isdisjoint(group)]
+            return any(len(set(group) - away) < TO_COMMIT[len(group)] for group in groups)
+
+        changes = [*(t for t, _ in self._generations), *self._granted_s.values()]
+        return _when(short, {node: parted(node) for node in self.nodes}, changes)
 
     def _unable_to_commit(self, viewer: NodeId) -> list[Span]:
         return self._too_few(TO_COMMIT, lambda node: self._out(node, viewer))
@@ -97,14 +104,14 @@ class Quorums:
             hosts = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
             as_old = [host for station, host in hosts.items() if station in first]
             replicas = len(as_old) if len(set(as_old)) < _HOSTS_KEPT_APART else len(set(as_old))
-            silent = (away & hosts.keys()) - self._retired(t)
+            silent = (away & hosts.keys()) - self._granted(t - _RETIRING_S)
             return (
                 own in away
                 or (bool(first) and own not in hosts)
                 or len(silent) > (replicas >= _ENOUGH_REPLICAS)
             )
 
-        changes = [*(since for since, _ in self._plans), *self._retired_s.values()]
+        changes = [*(since for since, _ in self._plans), *(t + _RETIRING_S for t in self._granted_s.values())]
         return 0.0, _first_chance(_when(hindered, absences, changes), 0.0)
 
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
@@ -132,6 +139,10 @@ class Quorums:
 
     def _retired(self, t: float) -> set[NodeId]:
         return {node for node, since in self._retired_s.items() if since <= t}
+
+    def _granted(self, t: float) -> set[NodeId]:
+        """Those whose retirement had been granted by then, and not merely asked for."""
+        return {node for node, since in self._granted_s.items() if since <= t}
 
     def _damaged(self) -> list[Span]:
         """Once too many disks are lost at one time, a ledger may stay shut until an operator comes."""

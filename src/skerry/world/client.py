@@ -182,6 +182,8 @@ class Client:
         self, request: Request, answer: Answer | None, now: float, retry_after: bool = True
     ) -> None:
         """`retry_after`: whether a 429 came with its header."""
+        if request.verb == "retire" and answer is not None and answer.verdict is Verdict.OK:
+            self._write(events.Retired(request.induct))
         if request.arrival is None:
             if answer is None or answer.verdict is not Verdict.OK:
                 mirrors = self._mirrors[request.induct]
