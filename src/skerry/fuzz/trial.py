@@ -18,6 +18,7 @@ from skerry.fuzz.operator import Operator
 from skerry.fuzz.plan_commands import PlanCommands, uses_commands
 from skerry.fuzz.reuse import Reuse
 from skerry.fuzz.site_operator import SiteOperator, changes_the_site
+from skerry.fuzz.wire_split import plan_wire_split
 from skerry.history import FileWriter, History, MemoryWriter, events, read_history
 from skerry.hub.names import kind_of, name_of
 from skerry.hub.orders import Verdict
@@ -79,6 +80,9 @@ def run_trial(
     site_operator = kind(simulation, case, bound) if site_changes and changes_the_site(case) else None
     if restoring:
         site_operator = BackupOperator(simulation, case, bound)
+
+    if not site_operator:
+        plan_wire_split(simulation, case, gremlins.counts)
 
     def watch(second: int) -> None:
         bound.watch()

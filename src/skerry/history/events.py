@@ -116,6 +116,12 @@ class Retire(Event):
     accept_loss: bool = False
 
 
+class Retired(Event):
+    """A station has granted that request."""
+
+    node: NodeId
+
+
 class Drain(Event):
     """An operator takes a node out of service, or puts it back."""
 
@@ -229,6 +235,7 @@ class Drop(Event):
     task: str
     robot: NodeId
     at: NodeId | None  # an eject station; None for a reject lane
+    charge: float = 1.0  # the robot's, at a reject lane
 
     @property
     def place(self) -> str:

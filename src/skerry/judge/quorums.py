@@ -14,10 +14,10 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cache, cached_property
 from itertools import pairwise
 
-from skerry.history.events import Retire
-from skerry.hub.names import NodeId
+from skerry.history import events
+from skerry.hub.names import NodeId, name_of
 from skerry.judge.evidence import Evidence
-from skerry.judge.spans import Span, common, gaps, union
+from skerry.judge.spans import Span, gaps, union
 
 Generation = tuple[float, list[tuple[NodeId, ...]]]
 """From when a ledger was on which stations: two groups of them while it moved."""
@@ -26,7 +26,8 @@ _CATCH_UP_S = 3.0
 _GROWING_S = 10.0
 _RETIRING_S = 5.0  # from an operator's request until the replicas know of it
 _LOSSES_THAT_MAY_STOP_IT = 3
-_ENOUGH_STATIONS = 5
+_ENOUGH_REPLICAS = 5
+_HOSTS_KEPT_APART = 3  # with fewer hosts, replicas share them
 
 # By the number of replicas. These are written down a second time on purpose: the checker trusts no node.
 TO_COMMIT = {1: 1, 2: 2, 3: 2, 4: 3, 5: 4, 6: 4}
@@ -41,10 +42,14 @@ class Quorums:
         mirrors_of = evidence.setup.mirrors_of if evidence.setup else {}
         self._stations = list(mirrors_of)
         self._all_planned = [{station, *mirrors} for station, mirrors in mirrors_of.items()]
+        # From when the site's induct stations were which, each with its host.
+        self._plans = evidence.plans or [(0.0, {station: name_of(station) for station in self._stations})]
         self._planned = (induct, *mirrors_of.get(induct, ()))
         self._retired_s = {node: event.t + _RETIRING_S for node, event in evidence.retired.items()}
         self._written_off_s = {
-            event.node: event.t + _RETIRING_S for event in evidence.history.of(Retire) if event.accept_loss
+            event.node: event.t + _RETIRING_S
+            for event in evidence.history.of(events.Retire)
+            if event.accept_loss
         }
         self._generations: list[Generation] = [
             (-math.inf, [self._planned]),
@@ -52,6 +57,7 @@ class Quorums:
         ]
         if not evidence.replanned:
             self._generations = list(self._grown(self._generations))
+        self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
         self._catching_up = cache(self._find_catching_up)
         self.nodes = tuple(
             dict.fromkeys(
@@ -65,9 +71,20 @@ class Quorums:
         drains = [outage.span for outage in self._outages.of(own) if outage.kind == "drain"]
         return union([*self._out(own, own), *drains, *self._unable_to_commit(own), *self._damaged()])
 
-    def unable_to_clear(self, eject: NodeId) -> list[Span]:
-        """An unloading needs one replica that the eject station can reach, and a quorum that this one can."""
-        return common(*([*self._out(asked, eject), *self._unable_to_commit(asked)] for asked in self.nodes))
+    def split_spans(self) -> list[Span]:
+        """When partitions and cut wires certainly parted the station from a commit quorum."""
+
+        def parted(node: NodeId) -> list[Span]:
+            outages = (*self._outages.of(node), *self._outages.of(self._own))
+            cuts = [outage.span for outage in outages if outage.kind == "wire_cut" and node != self._own]
+            return [*cuts, *self._outages.apart(node, [self._own])]
+
+        def short(t: float, away: set[NodeId]) -> bool:
+            groups = [group for group in self._groups_at(t) if self._granted(t).isdisjoint(group)]
+            return any(len(set(group) - away) < TO_COMMIT[len(group)] for group in groups)
+
+        changes = [*(t for t, _ in self._generations), *self._granted_s.values()]
+        return _when(short, {node: parted(node) for node in self.nodes}, changes)
 
     def _unable_to_commit(self, viewer: NodeId) -> list[Span]:
         return self._too_few(TO_COMMIT, lambda node: self._out(node, viewer))
@@ -86,14 +103,26 @@ class Quorums:
 
     @cached_property
     def _founding(self) -> Span:
-        """A new ledger waits until all the site's stations, or all but one of five or more, have answered."""
-        absences = {node: self._outages.away(node, [self._own]) for node in self._stations}
-        may_be_silent = 1 if len(self._stations) >= _ENOUGH_STATIONS else 0
+        """A station with a new disk can't tell a new ledger from one that it has forgotten, so it waits
+        until all the others in the plan have answered. One may be silent if any earlier ledger had five
+        replicas: if the stations of the first plan that had this one are on five hosts."""
+        own = self._own
+        absences = {node: self._outages.away(node, [own]) for _, hosts in self._plans for node in hosts}
+        first = next((hosts for _, hosts in self._plans if own in hosts), {})
 
         def hindered(t: float, away: set[NodeId]) -> bool:
-            return self._own in away or len(away - self._retired(t)) > may_be_silent
+            hosts = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
+            as_old = [host for station, host in hosts.items() if station in first]
+            replicas = len(as_old) if len(set(as_old)) < _HOSTS_KEPT_APART else len(set(as_old))
+            silent = (away & hosts.keys()) - self._granted(t - _RETIRING_S)
+            return (
+                own in away
+                or (bool(first) and own not in hosts)
+                or len(silent) > (replicas >= _ENOUGH_REPLICAS)
+            )
 
-        return 0.0, _first_chance(_when(hindered, absences, self._retired_s.values()), 0.0)
+        changes = [*(since for since, _ in self._plans), *(t + _RETIRING_S for t in self._granted_s.values())]
+        return 0.0, _first_chance(_when(hindered, absences, changes), 0.0)
 
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
         def short(t: float, gone: set[NodeId]) -> bool:
@@ -132,6 +161,10 @@ class Quorums:
 
     def _retired(self, t: float) -> set[NodeId]:
         return {node for node, since in self._retired_s.items() if since <= t}
+
+    def _granted(self, t: float) -> set[NodeId]:
+        """Those whose retirement had been granted by then, and not merely asked for."""
+        return {node for node, since in self._granted_s.items() if since <= t}
 
     def _damaged(self) -> list[Span]:
         """Once too many disks are lost at one time, a ledger may stay shut until an operator comes."""

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Setting
 from skerry.ledger.failure_detector import FailureDetector
-from skerry.ledger.placement import Placement
+from skerry.ledger.placement import ENOUGH_REPLICAS, Placement
 from skerry.ledger.quorum import can_commit
 from skerry.wire.messages import Wire
 from skerry.wire.replication import Generation
@@ -43,6 +43,16 @@ class Context:
         """It is stranded, and an operator has accepted the loss of enough members to make up a quorum."""
         gone = self.retired - self.written_off
         return self.is_stranded(generation) and can_commit(generation, set(generation.members) - gone)
+
+    def first_replicas(self, owner: NodeId, willing: set[NodeId]) -> tuple[NodeId, ...]:
+        """Who holds a new ledger. Where the plan has five or more for it, one that has not answered makes up
+        the five, since four could not restart while one of them is dead."""
+        chosen, hosts = self.wanted_replicas(owner, (), willing), self.placement.hosts
+        planned = self.planned_replicas(owner)
+        if not len(chosen) < ENOUGH_REPLICAS <= len(planned):
+            return chosen
+        used = {hosts[station] for station in chosen}
+        return (*chosen, min(set(planned) - set(chosen), key=lambda node: (hosts[node] in used, node)))
 
     def wanted_replicas(
         self, owner: NodeId, current: tuple[NodeId, ...], willing: set[NodeId] | None = None

@@ -245,7 +245,7 @@ class Proposal:
     def _next_generation(self) -> Generation:
         generation, willing, retired = self._generation, set(self._asked), self._context.retired
         if generation is None:
-            return Generation(self.ballot, self._context.wanted_replicas(self._owner, (), willing))
+            return Generation(self.ballot, self._context.first_replicas(self._owner, willing))
         if self._needs_everybody and self._context.may_abandon(generation):
             left = (tuple(node for node in group if node not in retired) for group in generation.groups)
             return Generation(self.ballot, *filter(None, left))

@@ -209,6 +209,8 @@ class Client:
                 return
             answer = Answer(Verdict.UNAVAILABLE)
         request = replace(request, stale_tries=0)
+        if request.verb == "retire" and answer is not None and answer.verdict is Verdict.OK:
+            self._write(events.Retired(request.induct))
         if request.arrival is None:
             if answer is None or answer.verdict is not Verdict.OK:
                 mirrors = self._mirrors[request.induct]
