@@ -40,7 +40,11 @@ command after the start is the cut-off one. So the command looks: all stations' 
 **The fuzzer** runs the commands' own survey, check and vote (`fuzz/plan_commands.py`) in two of five cases whose site changes. With the vote, the
 test for a stale draft, the majority or the list of revocations taken out, it fails (`tests/fuzz/test_site_changes.py`).
 
-FIGURES
+Seeds 9,500,000 to 9,505,999 had 1,211 such cases, and none failed. They had 1,050 cuts, 1,036 old folders and 1,376 pairs of commands. 2,646 commands
+were done, 1,718 refused as stale, 1,419 for want of a majority, and 343 for reaching nobody; 146 completed another's abandoned plan.
+Seeds 9,400,000 to 9,405,999, with plans adopted in place and retirements that need a quorum, had 1,274, of which two failed. 9404102 fails with no
+change of the site too. In 9402396 five stations share three hosts, so a new ledger waits for all of them, where the checker allows one to be silent.
+These operators never say `off` or `site-stopped`, and read no ledger before a removal; tests of real processes cover those.
 
 **Wrong guesses.** The fuzzer's operator first told the checker of a retirement when it asked for one. The checker takes that for the deed, and
 saw needless 503s where the stations had refused. It then took a 503 for a refusal, and so did the real command, but a station whose disk
