@@ -26,6 +26,9 @@ Four details took thought.
 - **Reads make nothing stale, except for a 404 at the task's own station.** Otherwise a client that polls faster than another's round trip would keep it
   from ever cancelling. The first version left out the 404 too. But `skerry cancel` reads first, so it could say "no such task" of a parcel that a late copy then saved.
 
+The first version kept a note for each of the last 4,096 subjects, with a rule for those that it had forgotten. The soak test saw that table grow, as it would have for half a day.
+Hashing subjects into 512 buckets needs no forgetting, and a collision errs on the safe side.
+
 ## What it costs and what it catches
 On `skerry sim scenarios/small.toml` with seeds 7501 to 7503, each station that had tasks answered 412 exactly once, to the client's first write.
 Belt wait p99 was 13.4, 31.4 and 29.2 s before, and 7.7, 29.9 and 28.6 s after, which is the noise of so small a run. No full-size run was made.

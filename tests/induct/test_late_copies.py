@@ -102,12 +102,14 @@ def test_a_retirement_that_was_refused_and_a_loss_that_was_accepted_are_not_done
     assert hall.ask(HOME, "accept_loss", stamp=sent_with).verdict is Verdict.STALE
 
 
-def test_one_stamp_serves_other_barcodes_until_the_memory_is_overrun(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(stamps, "SUBJECTS_MAX", 3)
+@pytest.mark.parametrize(("buckets", "verdicts"), [(stamps.BUCKETS, [201] * 5), (1, [201] + [412] * 4)])
+def test_one_stamp_serves_other_barcodes_unless_they_share_a_bucket(
+    monkeypatch: pytest.MonkeyPatch, buckets: int, verdicts: list[int]
+) -> None:
+    monkeypatch.setattr(stamps, "BUCKETS", buckets)
     hall = Hall(robots=0)
     first = stamp(hall)
-    verdicts = [hall.ask(HOME, "submit", Order(task, EJECT), stamp=first).verdict for task in "abcde"]
-    assert verdicts == [201] * 4 + [412]
+    assert [hall.ask(HOME, "submit", Order(task, EJECT), stamp=first).verdict for task in "abcde"] == verdicts
 
 
 def test_a_stamp_that_the_station_never_gave_out_is_stale() -> None:

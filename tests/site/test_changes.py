@@ -254,7 +254,7 @@ def test_requests_that_a_new_address_cuts_off_lose_their_connections_and_leave_n
         ):
             head = ["POST /v1/tasks HTTP/1.1", "Host: a", f"Authorization: Bearer {site.token}"]
             slow.sendall("\r\n".join([*head, "Content-Length: 9", "", ""]).encode())
-            plan(site, "apply", "--yes")
+            plan(site, "apply", "--yes", "--accept", "stop:induct-0")
             with pytest.raises(httpx.TransportError):
                 stream.read()
             with suppress(ConnectionResetError):

@@ -4,18 +4,21 @@ The network can deliver a request minutes after its client gave it up. So every 
 station's incarnation, and how many requests it has dealt with. A client sends the last stamp that it saw with
 each write. The write is *stale* if, since that stamp, the station has acted on or answered another write
 about the same *subject*, which is a barcode or a node, or has said that it has no such task. It is also stale
-if the station can't tell, because the stamp is from another incarnation or is older than its memory.
+if the station can't tell, because the stamp is from another incarnation. Subjects are hashed into a table of
+fixed size, so now and then a write is taken for stale because of another subject.
 
 A stale write changes nothing, and gets 412. If its client is still there, it repeats the write with the stamp
 of that answer. Nobody repeats a late copy. No clock and no disk is involved.
 """
+
+from zlib import crc32
 
 from skerry.hub.names import NodeId
 from skerry.hub.orders import Answer, Verdict
 from skerry.hub.ports import Recorder
 from skerry.induct.answers import Reply
 
-SUBJECTS_MAX = 4096
+BUCKETS = 512
 
 Subject = str | NodeId
 
@@ -25,8 +28,7 @@ class Stamps:
         self._prefix = f"{incarnation:x}-"
         self._recorder = recorder
         self._count = 0
-        self._noted_at: dict[Subject, int] = {}  # the count at each subject's last note, oldest first
-        self._forgotten_at = 0  # the same, of the last subject that there was no room for
+        self._noted_at = [0] * BUCKETS  # the count at the last note of any subject in each bucket
 
     @property
     def latest(self) -> str:
@@ -35,14 +37,11 @@ class Stamps:
     def note(self, subject: Subject) -> None:
         """Makes every stamp so far stale for this subject."""
         self._count += 1
-        self._noted_at.pop(subject, None)
-        self._noted_at[subject] = self._count
-        if len(self._noted_at) > SUBJECTS_MAX:
-            self._forgotten_at = self._noted_at.pop(next(iter(self._noted_at)))
+        self._noted_at[_bucket(subject)] = self._count
 
     def admit(self, subject: Subject, stamp: str | None) -> bool:
         """Whether a write may act now. If so, it is noted. One with no stamp is taken as new."""
-        if stamp is not None and self._count_in(stamp) < self._noted_at.get(subject, self._forgotten_at):
+        if stamp is not None and self._count_in(stamp) < self._noted_at[_bucket(subject)]:
             self._recorder.count("write_stale")
             return False
         self.note(subject)
@@ -63,3 +62,7 @@ class Stamps:
         digits = stamp.removeprefix(self._prefix)
         is_ours = digits != stamp and digits.isdecimal() and len(digits) <= len(str(self._count))
         return int(digits) if is_ours and int(digits) <= self._count else -1
+
+
+def _bucket(subject: Subject) -> int:
+    return crc32(repr(subject).encode()) % BUCKETS
