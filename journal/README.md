@@ -34,6 +34,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [16](16-generations.md) Generations: one mechanism for restarts, retirements and moves.
 - [17](17-how-many-replicas.md) Six replicas, of which four commit.
 - [18](18-checking-generations.md) Checking generations: a second model, ordeals, and planted bugs.
+- [19](19-quorums-do-not-shrink.md) Quorums do not shrink: old disks on a changed site, and retirement across a cut.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.
@@ -63,6 +64,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [45](45-a-second-copy.md) A second live copy of a node.
 - [46](46-the-fuzzers-operator.md) The fuzzer plays an operator, and a test plays a day.
 - [47](47-vehicle-battery.md) A real vehicle's battery.
+- [49](49-one-check-for-every-change.md) One check and one vote for every change of the plan.
 
 **Real processes**
 - [50](50-emulator.md) The link emulator: a mast, shards, and plain Python.
@@ -92,6 +94,9 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [72](72-silent-eject-stations.md) Eject stations that are dead, keep restarting, or forget.
 - [73](73-keys.md) A key for each node, and tokens with roles.
 - [74](74-twenty-thousand-seeds.md) Twenty thousand fuzz seeds after the rewrite, and what they found.
+- [75](75-late-requests.md) Requests that arrive after their client gave them up.
+- [76](76-a-split-costs-time.md) A split of the wire costs time, and no parcel.
+- [77](77-needless-refusals.md) The needless 503s: one cause in the system, and one in the checker.
 
 **The audit**
 - [90](90-audit.md) The promises, checked from outside.

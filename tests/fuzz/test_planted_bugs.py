@@ -15,10 +15,13 @@ from skerry.hub.ports import Label
 from skerry.induct import Induct
 from skerry.induct.bay import Bay
 from skerry.induct.intake import Intake
+from skerry.induct.stamps import Stamps
 from skerry.ledger.commits import Commits
 from skerry.ledger.recovery import Proposal
+from skerry.ledger.replica import Replica
 from skerry.ledger.transfer import Snapshot
 from skerry.radio.clock import FIRST_TIME_S
+from skerry.robot import Robot
 from skerry.sim.exchange import START_UNIX_S
 from skerry.sim.ports import Machinery
 
@@ -78,10 +81,20 @@ def answering_from_an_old_disk(patch):
 def a_silent_drop_on_a_full_queue(patch):
     submit = Induct.submit
 
-    def mute(self, order, now, reply):
-        submit(self, order, now, lambda answer: None if answer.verdict is Verdict.FULL else reply(answer))
+    def mute(self, order, now, reply, stamp):
+        submit(
+            self, order, now, lambda answer: None if answer.verdict is Verdict.FULL else reply(answer), stamp
+        )
 
     patch.setattr(Induct, "submit", mute)
+
+
+def patience_that_runs_through_a_split(patch):
+    patch.setattr(Replica, "recommit_head", lambda self: True)
+
+
+def turning_away_a_robot_that_could_wait(patch):
+    patch.setattr(Robot, "_battery_is_low", lambda self: True)
 
 
 BUGS = {  # the checker's clauses that give each away, and where to start looking
@@ -91,6 +104,8 @@ BUGS = {  # the checker's clauses that give each away, and where to start lookin
     a_lease_that_never_ends: ({"stale"}, 28),
     answering_from_an_old_disk: ({"lost", "not final"}, 78),
     a_silent_drop_on_a_full_queue: ({"silent"}, 2),
+    patience_that_runs_through_a_split: ({"fetchable", "unconfirmed"}, 19),
+    turning_away_a_robot_that_could_wait: ({"hasty"}, 2),
 }
 
 
@@ -103,5 +118,20 @@ def test_the_fuzzer_catches(plant):
             clauses = {failure.clause for failure in run_trial(seed, STRATEGY).failures}
         if clauses & signs:
             assert not run_trial(seed, STRATEGY).failures, "that seed fails without the bug too"
+            return
+    pytest.fail(f"not caught in {MOST_SEEDS} seeds")
+
+
+LATE_COPIES = {"picked up": 0, "wrong eject": 2, "unasked cancel": 3, "priority undone": 10}
+
+
+@pytest.mark.parametrize("clause", LATE_COPIES)
+def test_the_fuzzer_catches_a_station_that_takes_every_request_for_new(clause):
+    for seed in range(LATE_COPIES[clause], LATE_COPIES[clause] + MOST_SEEDS):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Stamps, "admit", lambda self, subject, stamp: True)
+            failures = run_trial(seed, STRATEGY, late_copies=True).failures
+        if clause in {failure.clause for failure in failures}:
+            assert not run_trial(seed, STRATEGY, late_copies=True).failures, "it fails without the bug too"
             return
     pytest.fail(f"not caught in {MOST_SEEDS} seeds")

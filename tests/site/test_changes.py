@@ -143,7 +143,7 @@ def test_a_node_refuses_the_disk_of_another_node_or_site(tmp_path):
             assert words in (said := refusal(site, "eject-1")) and str(disk) in said
 
 
-def test_edits_keep_the_operators_comments_and_a_stale_folder_builds_on_the_running_plan(tmp_path):
+def test_edits_keep_the_operators_comments_and_an_old_plan_file_takes_no_version_back(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         draft, first = site.folder / "site.toml", (site.folder / "site.plan").read_bytes()
         draft.write_text("# the north hall\n" + draft.read_text())
@@ -157,13 +157,13 @@ def test_edits_keep_the_operators_comments_and_a_stale_folder_builds_on_the_runn
         (site.folder / "site.plan").write_bytes(first)
         plan(site, "reopen", "--aisle", 3, 1, 5, 1)
         said = plan(site, "apply", "--yes")
-        assert "runs version 3, which was not applied from this folder" in said and "open 3 cells" in said
+        assert "Version 4 would:\n  open 3 cells" in said
         assert "eject-0: version 4, Skerry" in plan(site, "status")
         assert draft.read_text().startswith("# the north hall\n")
 
 
 @pytest.mark.full
-def test_no_node_is_removed_while_a_parcel_depends_on_it_unless_by_force(tmp_path):
+def test_no_node_is_removed_while_a_parcel_depends_on_it_unless_that_is_accepted(tmp_path):
     with bench(tmp_path, inducts=3, ejects=2) as site:
         with site.editing("robot-0") as robot:
             robot["vehicle"] |= {"start": [0, 0], "speed_m_s": 0.02}
@@ -182,7 +182,9 @@ def test_no_node_is_removed_while_a_parcel_depends_on_it_unless_by_force(tmp_pat
 
         site.kill("induct-2", "eject-1", "robot-0")
         assert "induct-2 may have parcels on its belt (WAITING of induct-2)" in plan(site, "diff", status=1)
-        plan(site, "apply", "--yes", "--force")
+        accepted = [f"--accept=stranded:{name}" for name in ("robot-0", "eject-1", "induct-2")]
+        plan(site, "apply", "--yes", *accepted[:2], status=1)
+        assert "induct-2 is retired" in plan(site, "apply", "--yes", *accepted)
 
         def outcome():
             return site.ask("GET", "/v1/tasks/WAITING?induct=induct-2").json().get("reason")
@@ -199,11 +201,52 @@ def test_a_site_of_two_induct_stations_grows_to_five_only_in_two_steps(tmp_path)
         assert "add one or two, apply, start them" in plan(site, "apply", "--yes", status=1)
 
 
-def test_requests_that_a_new_plan_cuts_off_lose_their_connections_and_leave_no_traceback(tmp_path):
+def test_a_station_keeps_its_epoch_and_its_connections_through_a_new_plan_and_a_new_key(tmp_path):
+    with bench(tmp_path, inducts=3) as site:
+        site.start(*site.names)
+        site.await_ready()
+        with site.http.stream("GET", site.urls["induct-0"] + "/v1/outcomes") as stream:
+            before = site.insist("GET", "/v1/station").json()
+            site.submit("P")
+            plan(site, "close", "--aisle", 3, 1, 5, 1)
+            with site.editing("site") as config:
+                config["induct"]["queue"] = 3
+            plan(site, "apply", "--yes")
+            assert skerry("keys", "rotate", "--site", site.folder).returncode == 0
+            site.submit("Q")
+            outcomes = (line for line in stream.iter_lines() if line.startswith("data:"))
+            assert all('"delivered"' in next(outcomes) for _ in "PQ")
+        after, floor = (site.insist("GET", path).json() for path in ("/v1/station", "/v1/floor"))
+        assert (after["epoch"], after["queue"], floor["queue"]) == (before["epoch"], 3, 3)
+        assert floor["rows"][1][3:6] == "@@@"
+        assert [site.log(name).count('"started"') for name in site.names] == [1] * len(site.names)
+
+
+def test_a_stream_ends_when_its_token_is_revoked(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        token = skerry("token", "add", "leaked", "--role", "read", "--site", site.folder).stdout.strip()
+        plan(site, "apply", "--yes")
+        site.start("induct-0", "eject-0")
+        site.await_ready()
+        headers = {"Authorization": f"Bearer {token}"}
+        with site.http.stream("GET", site.urls["induct-0"] + "/v1/outcomes", headers=headers) as stream:
+            with site.editing("site") as config:
+                del config["tokens"]["leaked"]
+            plan(site, "apply", "--yes")
+            site.submit("SECRET")
+            site.insist("POST", "/v1/tasks/SECRET/cancel")
+            assert stream.status_code == 200
+            assert not any("SECRET" in line for line in stream.iter_lines())
+        assert "Traceback" not in site.log("induct-0") and '"error"' not in site.log("induct-0")
+
+
+def test_requests_that_a_new_address_cuts_off_lose_their_connections_and_leave_no_traceback(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         site.start("induct-0", "eject-0")
         site.await_ready()
-        plan(site, "close", "--aisle", 3, 1, 5, 1)
+        with site.editing("site") as config:
+            table = config["nodes"]["induct-0"]
+            table["dock"] = table["dock"].replace(site.host, own_address()[0])
         address = httpx.URL(site.urls["induct-0"])
         with (
             socket.create_connection((address.host, address.port), timeout=90) as slow,
@@ -211,7 +254,7 @@ def test_requests_that_a_new_plan_cuts_off_lose_their_connections_and_leave_no_t
         ):
             head = ["POST /v1/tasks HTTP/1.1", "Host: a", f"Authorization: Bearer {site.token}"]
             slow.sendall("\r\n".join([*head, "Content-Length: 9", "", ""]).encode())
-            plan(site, "apply", "--yes")
+            plan(site, "apply", "--yes", "--accept", "stop:induct-0")
             with pytest.raises(httpx.TransportError):
                 stream.read()
             with suppress(ConnectionResetError):

@@ -14,7 +14,7 @@ from msgspec import Struct
 from skerry.client.outcomes import Outcome, hub_outcomes
 from skerry.client.records import FloorPlan, Task
 from skerry.client.survey import HubStatus, Survey
-from skerry.client.transport import Reply, Transport
+from skerry.client.transport import Refused, Reply, Transport
 from skerry.hub.errors import BadInput
 from skerry.hub.names import Kind, id_of, kind_of
 from skerry.hub.task_id import NEWEST
@@ -61,13 +61,16 @@ class Client(Transport):
         return self.patiently(lambda: self.ask_ledger(induct, path, among)).as_type(Task)
 
     def find(self, barcode: str, inducts: Sequence[str] | None = None, among: Among = None) -> Found:
-        """Every task with this barcode, at every station or at those named."""
+        """Every task with this barcode, at every station, removed ones too, or at those named."""
 
         def read(induct: str) -> Reply:
             return self.patiently(lambda: self.ask_ledger(induct, task_path(barcode), among))
 
+        replies = self.each(read, inducts)
+        if inducts is None:  # only now, since those reads have waited for stations that were starting
+            replies |= self.each(read, [name for name in self.held_ledgers(among) if name not in replies])
         found = Found([], [])
-        for induct, reply in self.each(read, inducts).items():
+        for induct, reply in replies.items():
             if reply.unknown:
                 found.unanswered.append(induct)
             elif reply.status != HTTPStatus.NOT_FOUND:
@@ -84,15 +87,16 @@ class Client(Transport):
 
     def cancel(self, barcode: str, induct: str, attempt: int = NEWEST) -> Task:
         """If it returns, no robot will ever get the parcel. `Refused` with 409: it has left the belt."""
-        return self.insist(induct, "POST", task_path(barcode, attempt, "/cancel")).as_type(Task)
+        return self.insist(induct, "POST", self._path_to(barcode, induct, attempt, "/cancel")).as_type(Task)
 
     def redirect(self, barcode: str, induct: str, eject: str, attempt: int = NEWEST) -> Task:
         """Sends a parcel that is still on the belt to another eject station."""
-        path = task_path(barcode, attempt, "/redirect")
+        path = self._path_to(barcode, induct, attempt, "/redirect")
         return self.insist(induct, "POST", path, {"eject": eject}).as_type(Task)
 
     def prioritise(self, barcode: str, induct: str, priority: int, attempt: int = NEWEST) -> Task:
-        return self.insist(induct, "PATCH", task_path(barcode, attempt), {"priority": priority}).as_type(Task)
+        path = self._path_to(barcode, induct, attempt)
+        return self.insist(induct, "PATCH", path, {"priority": priority}).as_type(Task)
 
     def drain(self, node: str, on: bool = True) -> None:
         """Takes a robot or an induct station out of service, or puts it back."""
@@ -101,6 +105,28 @@ class Client(Transport):
             raise BadInput(f"{node}: expected a robot or an induct station")
         stations = self.inducts if kind is Kind.ROBOT else [node]
         self.insist_at_any(stations, "PUT" if on else "DELETE", f"/v1/nodes/{node}/drain").as_type(object)
+
+    def retire(self, induct: str, *, accept_loss: bool = False) -> None:
+        """Gives the tasks of an induct station that will never return their outcomes. There is no undo.
+
+        The stations refuse if too few replicas of a ledger answer without it. `accept_loss` overrules that:
+        it states that the station is off for good, and accepts the loss of what only it holds.
+        """
+        self.ask_to_retire(induct, accept_loss=accept_loss).as_type(object)
+
+    def ask_to_retire(self, induct: str, *, accept_loss: bool = False) -> Reply:
+        """As `retire`, but it returns the stations' reply."""
+        others = [name for name in self.inducts if name != induct]
+        if kind_of(id_of(induct)) is not Kind.INDUCT or not others:
+            raise BadInput(f"{induct}: expected an induct station of a site that has another")
+        # The others know only that it is silent on the wire. One that runs would go on handing out parcels.
+        own = self.ask(induct, "GET", "/v1/station") if induct in self.inducts else None
+        if own and own.ok and own.body["name"] == induct and own.body["phase"] != "retired":
+            raise Refused(
+                HTTPStatus.CONFLICT, f"{induct} is alive, for its API answers: drain it, or switch it off"
+            )
+        query = "?accept_loss=true" if accept_loss else ""
+        return self.insist_at_any(others, "POST", f"/v1/nodes/{induct}/retire{query}")
 
     def floor(self) -> FloorPlan:
         return self.insist_at_any(self.inducts, "GET", "/v1/floor").as_type(FloorPlan)
@@ -120,6 +146,10 @@ class Client(Transport):
         raises `Unknown` if some station's outcomes could not be read.
         """
         return hub_outcomes(self, cursor, follow)
+
+    def _path_to(self, barcode: str, induct: str, attempt: int, action: str = "") -> str:
+        """A write names its attempt, or a repeat of it might find a newer one than its first try did."""
+        return task_path(barcode, attempt or self.task(barcode, induct, among=[induct]).attempt, action)
 
     def _page(self, induct: str, query: str, among: Among) -> _Page:
         return self.patiently(lambda: self.ask_ledger(induct, f"/v1/tasks?{query}", among)).as_type(_Page)

@@ -16,7 +16,7 @@ from skerry.fuzz.bound import Bound
 from skerry.fuzz.case import Case
 from skerry.history import events
 from skerry.hub.errors import BadInput, MustStop
-from skerry.hub.names import Kind, NodeId, kind_of
+from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.plan import Draft, LabelledDisk, Member, RadioSettings, Settings, SignedPlan, Status, successor
 from skerry.plan.record import Layout
 from skerry.sim import Hazards, Simulation
@@ -54,18 +54,15 @@ class SiteOperator:
         self._layout = Layout.of(cast.floor)
         self._addresses = self._faults = 0
         self._own_disks: dict[NodeId, MemoryDisk] = {}  # of nodes that have been given another's
-        self._not_yet_added = [
-            node
-            # A station that is lost for good while it has no mirror takes its tasks with it.
-            for nodes, least in ((cast.robots, 1), (cast.inducts, 1 + case.loses_a_station), (cast.ejects, 1))
-            for node in nodes[max(least, len(nodes) - dice.choice((0, 0, 0, 1, 2))) :]
-        ]
+        self._not_yet_added = self._choose_latecomers()
         self._nodes = {node: self._member(node) for node in cast.nodes if node not in self._not_yet_added}
         self.plans = [self._sign([])]
         """Every version that it has signed for the site."""
         machines = {node: Machine(self.plans[0], "") for node in cast.nodes}
         self._deployment = Deployment(simulation, machines, self._on_refusal)
         self.counts = self._deployment.counts
+        self.complaints: list[tuple[str, str]] = []
+        """A clause and a story for each fault that it has seen and the checker can't."""
         for node in self._nodes:
             self._set_up(node)
         bound.begin_with([node for node in self._nodes if kind_of(node) is Kind.INDUCT])
@@ -83,6 +80,15 @@ class SiteOperator:
         """Whether any plan lacked this eject station, or had it closed."""
         members = (signed.plan.nodes.get(eject) for signed in self.plans)
         return any(member is None or member.status is not Status.OPEN for member in members)
+
+    def _choose_latecomers(self) -> list[NodeId]:
+        cast, case, dice = self._simulation.cast, self._case, self._dice
+        return [
+            node
+            # A station that is lost for good while it has no mirror takes its tasks with it.
+            for nodes, least in ((cast.robots, 1), (cast.inducts, 1 + case.loses_a_station), (cast.ejects, 1))
+            for node in nodes[max(least, len(nodes) - dice.choice((0, 0, 0, 1, 2))) :]
+        ]
 
     def _schedule(self) -> None:
         dice, duration_s = self._dice, self._case.scenario.duration_s
@@ -130,7 +136,7 @@ class SiteOperator:
                 self._later(1, partial(remove, patience - 1))
             elif self._can_spare(node):
                 if kind is Kind.INDUCT:  # removal retires it
-                    simulation.client.retire(node, self._now)
+                    simulation.client.retire(node, self._now, gone_for_good=True)
                 if careful and simulation.physics.health.running(node):
                     simulation.strike(FaultSpec(kind="crash"), [node])
                 del self._nodes[node]
@@ -297,7 +303,10 @@ class SiteOperator:
 
     def _sign(self, earlier: list[SignedPlan], settings: Settings | None = None) -> SignedPlan:
         draft = Draft(self._layout, self._nodes, settings or self._settings)
-        return SignedPlan.sign(successor(draft, [signed.plan for signed in earlier]), self._key)
+        plan = successor(draft, [signed.plan for signed in earlier])
+        hosts = {name_of(station): host for station, host in plan.hosts().items()}
+        self._simulation.writer.write(events.Note(min(plan.hosts()), "plan_signed", {"hosts": hosts}))
+        return SignedPlan.sign(plan, self._key)
 
     def _push(self, signed: SignedPlan, stations: list[NodeId]) -> None:
         for station in filter(self._simulation.physics.health.wired, stations):

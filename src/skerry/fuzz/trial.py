@@ -9,12 +9,16 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from skerry.fuzz.backups import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry.fuzz.bound import Bound
 from skerry.fuzz.case import draw_case
 from skerry.fuzz.gremlins import Gremlins
+from skerry.fuzz.late_copies import LateCopies
 from skerry.fuzz.operator import Operator
+from skerry.fuzz.plan_commands import PlanCommands, uses_commands
 from skerry.fuzz.reuse import Reuse
 from skerry.fuzz.site_operator import SiteOperator, changes_the_site
+from skerry.fuzz.wire_split import plan_wire_split
 from skerry.history import FileWriter, History, MemoryWriter, events, read_history
 from skerry.hub.names import kind_of, name_of
 from skerry.hub.orders import Verdict
@@ -45,21 +49,40 @@ class Trial(Struct, frozen=True):
     cpu_s: float
 
 
-def run_trial(seed: int, strategy: Strategy, out: Path | None = None, site_changes: bool = False) -> Trial:
+def run_trial(
+    seed: int,
+    strategy: Strategy,
+    out: Path | None = None,
+    site_changes: bool = False,
+    late_copies: bool = False,
+) -> Trial:
     """With `out`, the history is kept in that folder, and an exception comes with its traceback.
 
-    With `site_changes`, half of the seeds also get an operator who changes the site. The rest are the same.
+    With `site_changes`, half of the seeds also get an operator who changes the site, and some of the
+    others one who rebuilds it and restores backups. The rest are the same.
+    With `late_copies`, in half of the seeds some requests arrive long after their client gave them up.
     """
     started_s = time.process_time()
     case = draw_case(seed)
+    if restoring := site_changes and restores_backups(case):
+        case = with_time_to_rebuild(case)
     gremlins = Gremlins(case.scenario.dice("gremlins"))
     writer = partial(FileWriter, out, "sim") if out else MemoryWriter
     simulation = Simulation(Cast(case.scenario, case.floor), strategy, writer, case.rules, gremlins)
     bound = Bound(simulation, case)
     gremlins.haunt(simulation, bound)
     operator = Operator(simulation, case)
-    Reuse(simulation, gremlins.counts)
-    site_operator = SiteOperator(simulation, case, bound) if site_changes and changes_the_site(case) else None
+    reuse = Reuse(simulation, gremlins.counts)
+    gremlins.late_copies = late = (
+        LateCopies(simulation, operator, reuse, gremlins.counts) if late_copies else None
+    )
+    kind = PlanCommands if uses_commands(case) else SiteOperator
+    site_operator = kind(simulation, case, bound) if site_changes and changes_the_site(case) else None
+    if restoring:
+        site_operator = BackupOperator(simulation, case, bound)
+
+    if not site_operator:
+        plan_wire_split(simulation, case, gremlins.counts)
 
     def watch(second: int) -> None:
         bound.watch()
@@ -83,10 +106,15 @@ def run_trial(seed: int, strategy: Strategy, out: Path | None = None, site_chang
             violations = list(_through_changes(judgement.violations, history, site_operator))
             reached += site_operator.counts
         failures = [Failure(violation.clause, str(violation)) for violation in violations]
+        failures += [Failure(*complaint) for complaint in site_operator.complaints] if site_operator else []
         failures += [
             Failure("stuck", f"{name_of(robot)} runs, but never got rid of its parcel")
             for robot in simulation.physics.carriers()
             if not drained
+        ]
+        failures += [
+            Failure("priority undone", f"{task}: a late copy replaced a priority that was acknowledged since")
+            for task in (late.undone if late else ())
         ]
         reached += history.counters + Counter(_seen_from_outside(history))
         judged = {
@@ -128,6 +156,8 @@ def _seen_from_outside(history: History) -> Iterator[str]:
                 yield f"redirect: {event.status}"
             case events.Drop(at=None):
                 yield "world: reject lane"
+            case events.Retire(accept_loss=True):
+                yield "operator: retire, accepting the loss"
             case events.Retire() | events.Cancel() | events.Drain(on=True):
                 yield f"operator: {type(event).__name__.lower()}"
             case events.Outcome():

@@ -113,6 +113,13 @@ class Retire(Event):
 
     node: NodeId
     mirrors: Sequence[NodeId] = ()
+    accept_loss: bool = False
+
+
+class Retired(Event):
+    """A station has granted that request."""
+
+    node: NodeId
 
 
 class Drain(Event):
@@ -228,6 +235,7 @@ class Drop(Event):
     task: str
     robot: NodeId
     at: NodeId | None  # an eject station; None for a reject lane
+    charge: float = 1.0  # the robot's, at a reject lane
 
     @property
     def place(self) -> str:

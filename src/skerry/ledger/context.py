@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from skerry.hub.names import NodeId
 from skerry.hub.ports import Setting
 from skerry.ledger.failure_detector import FailureDetector
-from skerry.ledger.placement import Placement
+from skerry.ledger.placement import ENOUGH_REPLICAS, Placement
 from skerry.ledger.quorum import can_commit
 from skerry.wire.messages import Wire
 from skerry.wire.replication import Generation
@@ -18,6 +18,7 @@ class Context:
     placement: Placement
     detector: FailureDetector
     retired: set[NodeId]  # only `Ledgers` adds to it
+    written_off: set[NodeId]  # likewise: those of the retired whose loss an operator has accepted
 
     @property
     def me(self) -> NodeId:
@@ -26,7 +27,32 @@ class Context:
     def leads(self, generation: Generation) -> bool:
         """Only the first replica that answers moves a ledger, so that two opinions don't take turns."""
         answering = [node for node in generation.members if node not in self.detector.silent | self.retired]
-        return answering[:1] == [self.me] and can_commit(generation, answering, self.retired)
+        return answering[:1] == [self.me] and can_commit(generation, answering)
+
+    def in_service(self) -> set[NodeId]:
+        return self.placement.hosts.keys() - self.retired
+
+    def planned_replicas(self, owner: NodeId) -> tuple[NodeId, ...]:
+        return self.placement.choose(owner, self.retired, lambda station: station not in self.retired)
+
+    def is_stranded(self, generation: Generation) -> bool:
+        """So many of its members are retired that it will never commit again."""
+        return bool(self.retired) and not can_commit(generation, set(generation.members) - self.retired)
+
+    def may_abandon(self, generation: Generation) -> bool:
+        """It is stranded, and an operator has accepted the loss of enough members to make up a quorum."""
+        gone = self.retired - self.written_off
+        return self.is_stranded(generation) and can_commit(generation, set(generation.members) - gone)
+
+    def first_replicas(self, owner: NodeId, willing: set[NodeId]) -> tuple[NodeId, ...]:
+        """Who holds a new ledger. Where the plan has five or more for it, one that has not answered makes up
+        the five, since four could not restart while one of them is dead."""
+        chosen, hosts = self.wanted_replicas(owner, (), willing), self.placement.hosts
+        planned = self.planned_replicas(owner)
+        if not len(chosen) < ENOUGH_REPLICAS <= len(planned):
+            return chosen
+        used = {hosts[station] for station in chosen}
+        return (*chosen, min(set(planned) - set(chosen), key=lambda node: (hosts[node] in used, node)))
 
     def wanted_replicas(
         self, owner: NodeId, current: tuple[NodeId, ...], willing: set[NodeId] | None = None

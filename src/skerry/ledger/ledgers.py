@@ -4,11 +4,11 @@ A disk may be old or empty, so at its start a station greets every other. Each a
 that name the newcomer, and says whether it knows the newcomer's own ledger. That ledger is founded only if
 nobody does: the plan says where a ledger ought to be, never that it doesn't exist.
 
-A station that stands alone in its plan has nobody to greet, but its plan file and its disk may be from before
-the site grew. So it first calls the eject stations, any of which would give it a newer plan.
+On a site of only one or two hosts, all the disks and plan files may be from before the site grew, and
+nothing on them shows it. So such a station first calls the eject stations, which may have a newer plan.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from math import inf
 
 from skerry.hub.names import NodeId
@@ -16,6 +16,7 @@ from skerry.hub.ports import Disk, Setting
 from skerry.ledger.context import Context
 from skerry.ledger.failure_detector import FailureDetector
 from skerry.ledger.placement import ENOUGH_REPLICAS, Hosts, Placement
+from skerry.ledger.quorum import LOST_DISKS_BORNE
 from skerry.ledger.replica import Replica
 from skerry.ledger.storage import LedgerStorage, owners_in
 from skerry.wire.messages import Ping, Wire
@@ -24,7 +25,7 @@ from skerry.wire.replication import Hello, LedgerMessage, Replicate, Welcome
 _GREETINGS_AT_ONCE = 32
 _FIRST_RETRY_S = 0.05
 _LAST_RETRY_S = 2.0
-_PLAN_CHECK_S = 5.0  # a lone station waits this long for eject stations that are silent
+_PLAN_CHECK_S = 5.0  # such a station waits this long for eject stations that are silent
 
 
 class Ledgers:
@@ -38,23 +39,40 @@ class Ledgers:
         replace_after_s: float,
     ) -> None:
         self.placement = Placement(hosts)
-        self._context = Context(setting, wire, self.placement, FailureDetector(wire, replace_after_s), set())
+        detector = FailureDetector(wire, replace_after_s)
+        self._context = Context(setting, wire, self.placement, detector, set(), set())
         self._disk = disk
         self._replicas: dict[NodeId, Replica] = {}
         self.replicas: Mapping[NodeId, Replica] = self._replicas
         """By owner. Some hold only a promise, or the generation to which their ledger has moved."""
-        planned = {owner for owner in hosts if setting.me in self.placement.planned(owner)}
-        for owner in sorted(owners_in(stored) | planned | {setting.me}):
+        for owner in sorted(owners_in(stored) | self._planned_here() | {setting.me}):
             self._open(owner, stored)
         self.own = self._replicas[setting.me]
+        self._begin_greeting()
+
+    def on_plan(self, hosts: Hosts, replace_after_s: float) -> None:
+        """It greets every station again, since the last plan may have lacked some that hold its ledgers."""
+        self.placement.on_plan(hosts)
+        self._context.detector.replace_after_s = replace_after_s
+        for owner in sorted(self._planned_here() - self._replicas.keys()):
+            self._open(owner, {})
+        for replica in self._replicas.values():
+            replica.on_plan()
+        self._begin_greeting()
+
+    def _planned_here(self) -> set[NodeId]:
+        return {owner for owner in self.placement.hosts if self._context.me in self.placement.planned(owner)}
+
+    def _begin_greeting(self) -> None:
+        others = self.placement.ring_from(self._context.me)[1:]
         # Those that have not answered the greeting, the nearest in the ring first.
-        self._awaited = dict.fromkeys(self.placement.ring_from(setting.me)[1:])
-        alone = setting.membership is not None and len(hosts) == 1
-        self._plan_witnesses = set(setting.floor.eject_ids[:_GREETINGS_AT_ONCE] if alone else ())
+        self._awaited = dict.fromkeys(node for node in others if node not in self._context.retired)
+        self._plan_witnesses: set[NodeId] = set()
         self._plan_check_ends = inf
         self._greeted_back: set[NodeId] = set()
         self._greet_at = -inf
         self._retry_s = _FIRST_RETRY_S
+        self._consider_checking_plan()
         self._consider_founding()
 
     @property
@@ -83,9 +101,17 @@ class Ledgers:
         context.retired.add(station)
         context.detector.clear(station)
         self._awaited.pop(station, None)
+        self._consider_checking_plan()
         self._consider_founding()
         for replica in self._replicas.values():
             replica.on_retired()
+
+    def write_off(self, stations: Set[NodeId]) -> None:
+        """These are retired already."""
+        if not stations <= self._context.written_off:
+            self._context.written_off.update(stations)
+            for replica in self._replicas.values():
+                replica.on_retired()
 
     def on_heard(self, station: NodeId) -> None:
         """Whoever is heard on the wire holds the same plan."""
@@ -152,6 +178,12 @@ class Ledgers:
             self._context.detector.expect(station, now)
         self._greet_at = now + self._retry_s
         self._retry_s = self._retry_s if many else min(2 * self._retry_s, _LAST_RETRY_S)
+
+    def _consider_checking_plan(self) -> None:
+        setting, starting = self._context.setting, self._greet_at == -inf and not self.own.recovered
+        hosts = {self.placement.hosts[station] for station in self._context.in_service()}
+        if starting and setting.membership and len(hosts) <= LOST_DISKS_BORNE:
+            self._plan_witnesses = set(setting.floor.eject_ids[:_GREETINGS_AT_ONCE])
 
     def _consider_founding(self) -> None:
         if self.own.generation or self._plan_witnesses:

@@ -125,9 +125,16 @@ class Replica:
         """Enough replicas answer for a write to be committed."""
         if (generation := self.generation) is None:
             return False
-        return can_commit(
-            generation, set(generation.members) - self._context.detector.silent, self._context.retired
-        )
+        context = self._context
+        return can_commit(generation, set(generation.members) - context.detector.silent - context.retired)
+
+    @property
+    def indispensable_retired(self) -> set[NodeId]:
+        """Retired members without which the ledger can't go on, unless an operator accepts their loss."""
+        context, generation = self._context, self.generation
+        if generation is None or not context.is_stranded(generation) or context.may_abandon(generation):
+            return set()
+        return (context.retired - context.written_off).intersection(generation.members)
 
     @property
     def disk_failing(self) -> bool:
@@ -161,6 +168,14 @@ class Replica:
             self._replication.send_head()
         self._collect()
 
+    def recommit_head(self) -> bool:
+        """Tests whether the ledger can commit, with no write to a disk. False until the last test is over."""
+        if self._replication is None or self._replication.head_pending:
+            return False
+        self._replication.send_head()
+        self._collect()
+        return True
+
     def probe(self, ask: str | None, then: Callable[[], None]) -> None:
         """Calls back once a read quorum has answered a question asked now, with its row. Tries only once."""
         if self._replication and self.recovered and self._storage.clean:
@@ -170,10 +185,15 @@ class Replica:
         """No station has heard of this ledger, so its owner may form the first generation."""
         self._may_found, self._due = True, -inf
 
+    def on_plan(self) -> None:
+        """Its generation stays until the ledger belongs elsewhere. But whom a founding or a recovery has to
+        ask depends on the plan, so those begin again."""
+        self._may_found, self._placed_at, self._due = False, None, -inf
+        if self._change and not self._replication:
+            self._change.phase = Phase.FAILED
+
     def on_retired(self) -> None:
         self._due = -inf
-        if self._replication:
-            self._replication.on_retired()
 
     def on_greeting(self, station: NodeId) -> None:
         """Either it has started, and may have lost its disk, or it has found this station silent, and the
@@ -286,6 +306,8 @@ class Replica:
         context, generation = self._context, self.generation
         if self._replication is None:
             needed = self.is_member or (generation is None and self._may_found)
+        elif context.may_abandon(self._replication.generation):
+            needed = True
         elif self._placed_at == revision or self._offer or not self._replication.established:
             return inf
         else:

@@ -27,9 +27,10 @@ from skerry.robot.yielding import Yielding
 _STATIONS_REMEMBERED = 16
 _REORDER_S = 0.5
 _OUTWAITING = 1.5
+_RESERVE = 0.03  # of a battery, for the line at the berth and the line at a charger
 
 
-class RobotRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class RobotRules(Struct, kw_only=True, forbid_unknown_fields=True):
     eject_patience_s: float = 270.0
     """How long it waits at an eject station that doesn't answer, before it uses the reject lane."""
 
@@ -44,11 +45,9 @@ class Robot:
         disk: Disk,
         rules: RobotRules | None = None,
     ) -> None:
-        self._floor = setting.floor
+        self._setting = setting
         self._membership = setting.membership
-        self._travel = setting.travel
-        self._handling_s = setting.handling_s
-        self._swaps = setting.equipment.swap_s > 0
+        self._read_setting()
         self._yielding = Yielding(setting.floor)
         self._recorder = setting.recorder
         self._bidder = bidder
@@ -70,10 +69,32 @@ class Robot:
         self._reporter = Reporter(setting, self._dock.life)
         self._report_at = -inf
 
+    def _read_setting(self) -> None:
+        setting = self._setting
+        self._floor = setting.floor
+        self._travel = setting.travel
+        self._handling_s = setting.handling_s
+        self._battery = setting.equipment.battery
+        self._swaps = setting.equipment.swap_s > 0
+
+    def _on_plan(self, now: float) -> None:
+        """Its stay, and so its patience with a station that doesn't answer, goes on while that exists."""
+        if self._floor is not self._setting.floor:
+            self._yielding = Yielding(self._setting.floor)
+        self._read_setting()
+        if self._stay and not self._floor.has(self._stay.station):
+            self._stay = None
+        self._dock.on_plan()
+        self._witness.on_plan(self._floor, self._rules.eject_patience_s)
+        self._bidder.on_plan(now)
+        self._tell_outlook(now)
+        self._due = now
+
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         if self._membership:
-            state = self._state
-            frames = self._membership.step(now, frames, None if not state or state.handling else state.cell)
+            frames = self._membership.step(now, frames)
+            if self._membership.adopt(self._state.cell if self._state else None):
+                self._on_plan(now)
         if now >= self._report_at:
             self._report_at = now + REPORT_EVERY_S
             if status := self._status(now):
@@ -258,9 +279,15 @@ class Robot:
             self._tell_outlook(now)
 
     def _arrival(self, stay: Stay, label: Label, outlasted: int) -> said.Arrived:
-        return said.Arrived(
-            label, self._pocket.token(label.task), outlasted, stay.visit, self._status(self._dock.now)
-        )
+        token, status = self._pocket.token(label.task), self._status(self._dock.now)
+        return said.Arrived(label, token, outlasted, stay.visit, status, self._battery_is_low())
+
+    def _battery_is_low(self) -> bool:
+        """Whether little more is left than it takes to plug in at the nearest charger."""
+        if self._battery is None or (state := self._state) is None:
+            return False
+        drive_s = min(self._travel.to_chargers_s(state.cell, state.speed_m_s).tolist(), default=0.0)
+        return state.charge <= self._battery.used(drive_s, self._battery.plug_s) + _RESERVE
 
     def _status(self, now: float) -> bytes:
         return b"" if self._state is None else self._reporter.packed(self._state, self.drained, now)
