@@ -35,7 +35,7 @@ MODULES = {
     "channel": "skerry.net.authenticated_channel",
     "dock": "skerry.net.dock",
     **_moves("radio", "skerry.net.radio", "clock:logical_clock mac:frame_auth"),
-    **_moves("plan", "skerry.site_plan", "change:succession record:signed_plan store:labelled_disk keys:link_keys"),
+    **_moves("plan", "skerry.site_plan", "change:succession record:signed_plan store:labelled_disk keys:link_keys ballot:plan_vote"),
     **_moves("ledger", "skerry.ledger", "promiser:acceptor recovery:proposer context:environment ledgers:local_replicas transfer:state_transfer commits:committed_values"),
     **_moves("auction.bidding", "skerry.auction.bidding", "proxy:standing_bids"),
     **_moves("auction.rebalancing", "skerry.auction.rebalancing", "value:marginal_value"),
@@ -43,26 +43,26 @@ MODULES = {
     **_moves("auction", "skerry.auction", "trips:trip_times"),
     **_moves("induct", "skerry.induct", """bay:handover counter:request_handler keeper:delivery lookout:eject_monitor
         eject_survey:eject_prober notices:service_registry pursuit:overdue reading:quorum_read standstill:halt_detector
-        waits:pending_requests rules:config fence:pause_fence status:task_status roles:ledger_roles health:readiness station:node"""),
+        waits:pending_requests rules:config fence:pause_fence status:task_status census:ledger_census stamps:request_stamps roles:ledger_roles health:readiness station:node"""),
     **_moves("robot", "skerry.robot", "pocket:store stay:dock_session witness:drop_reporter yielding:berth_yielding robot:node"),
     **_moves("eject", "skerry.eject", "book:receipt_store line:berth_queue station:node"),
     **_moves("site", "skerry.runtime", """clerk:async_station config:config_files loop:event_loop resolved:resolved_config
         eject:eject_process induct:induct_process robot:robot_process"""),
     **_moves("site", "skerry.runtime.drivers", "drivers:interfaces disk:sqlite_disk udp:udp_link"),
-    **_moves("site", "skerry.admin", "draft:plan_draft edits:site_edits folder:site_folder init:new_site preflight rollout"),
+    **_moves("site", "skerry.admin", "draft:plan_draft edits:site_edits folder:site_folder init:new_site preflight rollout:wire_client pull:plan_pull"),
     **_moves("site.api", "skerry.runtime.api", "gate:middleware problems:errors tasks:task_routes station:station_routes fleet:fleet_routes outcomes:outcome_stream"),
     **_moves("site.hardware", "skerry.runtime.drivers", """bell:wakeup carrier:vehicle stand:transfer_stand bench:bench_chassis
         radio:udp_radio termination:deferred_sigterm"""),
     **_moves("client", "skerry.client", "survey:status_poller problems:diagnosis outcomes:outcome_stream"),
     **_moves("console", "skerry.console", "view:page_model task_watch:task_poller"),
-    **_moves("cli", "skerry.cli", "client:api_commands tasks:barcode_lookup listening:listen_options"),
+    **_moves("cli", "skerry.cli", "client:api_commands tasks:barcode_lookup listening:listen_options change:plan_change"),
     **_moves("cli", T + "cli", "demo fleet:run fuzz judge:check replay shipped:shipped_scenarios sim"),
     **_moves("cbba", T + "baselines.cbba", "book:beliefs desk:auctioneer page:belief_message rules:conflict_rules peer:consensus"),
     **_moves("world.central", T + "baselines.central", "link:node_strategy"),
     **_moves("world", T + "world", """air:radio_model cast:fleet_setup chronicle:world_recorder health:active_faults places:berths
         client:load_client faults:fault_schedule replay:csv_arrivals links:radio_links fades:radio_fades shelving:line_of_sight facts:physical_events"""),
     **_moves("sim", T + "sim", "exchange:http hazards:failpoints host:node_process"),
-    **_moves("fuzz", T + "fuzz", "gremlins:nemesis bound:disk_loss_limit reuse:barcode_reuse case:random_scenario operator:task_operator"),
+    **_moves("fuzz", T + "fuzz", "gremlins:nemesis bound:disk_loss_limit reuse:barcode_reuse case:random_scenario operator:task_operator backups:backup_operator plan_commands:command_operator"),
     **_moves("harness", T + "machine", "stage:run_context panel:shared_memory children:child_process machines:addresses trunk:peer_transport"),
     **_moves("harness", T + "link_emulator", """radio_egress:egress radio_ingress:ingress radio_shard:shard radio_tally:traffic_stats
         radio_emulator:processes emulated_radio:node_radio dispatch:central_link survey:connectivity radio_trunk:radio_forwarding"""),
@@ -121,6 +121,8 @@ TEST_FILES = {
     "judge/test_contests": "checker/test_merge_winner",
     "judge/test_excuses": "checker/test_undeliverable",
     "client/test_survey": "client/test_status_poller",
+    "plan/test_ballot": "site_plan/test_plan_vote",
+    "site/test_preflight": "admin/test_preflight",
     "site/test_carrier": "runtime/test_vehicle",
 }
 
@@ -212,6 +214,8 @@ CLASSES = {
     "live.film": "Film:Playback Still:PlaybackFrame",
     "live.referee": "Referee:PromiseMonitor Ruling:PromiseReport",
     "live.server": "Window:RunView",
+    "plan.ballot": "Ballot:PlanBallot Acceptor:PlanAcceptor",
+    "fuzz.plan_commands": "PlanCommands:CommandOperator",
     "plan.record": "Status:MemberStatus",
     "plan.transfer": "Stamp:PlanStamp Fetch:FetchPiece",
     "report.record": "Strike:FaultMark",
@@ -304,7 +308,7 @@ PARTS = [
 ]
 
 # Names that users or disks depend on, and words that only look like the old ones.
-KEPT = {"standstill_max_s", "NEWS_HALF_LIFE_S", "clearance_patience_s"}
+KEPT = {"standstill_max_s", "NEWS_HALF_LIFE_S"}
 
 # For files whose old path matches: words in comments, docstrings and Markdown.
 PROSE = [
