@@ -86,7 +86,7 @@ def read_truth(lines: Iterable[bytes]) -> Truth:
                 cuts[line.number] = [Outage(line.kind, line.t) for _ in line.nodes]
                 for node, outage in zip(line.nodes, cuts[line.number], strict=True):
                     truth.outages[node].append(outage)
-            case "mend":
+            case "fault_end":
                 for outage in cuts.pop(line.number, ()):
                     outage.to_s = line.t
             case "freeze" if line.on:

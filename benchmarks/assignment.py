@@ -15,21 +15,21 @@ import numpy as np
 from scipy.optimize import linear_sum_assignment
 from trials import seeds_of, strategy_of
 
-from skerry.history import events
-from skerry.hub.names import NOBODY
-from skerry.judge import Evidence
-from skerry.sim import simulate
-from skerry.world.cast import Cast
-from skerry.world.scenario import read_scenario
+from skerry.model.node_names import NOBODY
+from skerry_testbed.checker import Evidence
+from skerry_testbed.history import events
+from skerry_testbed.sim import simulate
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.scenario import read_scenario
 
 STILL = Path(__file__).parents[1] / "scenarios" / "other" / "still.toml"
 
 
-def ratio(seed: int, setting: str) -> tuple[float, int]:
+def ratio(seed: int, context: str) -> tuple[float, int]:
     """The sum of pickup times over the least possible, and how many waiting tasks have no claimant."""
     scenario = read_scenario(STILL, seed)
     floor = scenario.read_floor()
-    cast, history = Cast(scenario, floor), simulate(scenario, strategy_of(setting), 0.0)
+    fleet_setup, history = FleetSetup(scenario, floor), simulate(scenario, strategy_of(context), 0.0)
     evidence = Evidence(history)
     bundles, unclaimed = defaultdict(list), 0
     for parcel in evidence.parcels.values():
@@ -41,7 +41,12 @@ def ratio(seed: int, setting: str) -> tuple[float, int]:
             bundles[robot].append(parcel.submit)
 
     def pickups_s(robot: int, tasks: tuple[events.Submit, ...]) -> float:
-        cell, clock_s, total_s, speed = cast.start_cells[robot], 0.0, 0.0, cast.speeds_m_s[robot]
+        cell, clock_s, total_s, speed = (
+            fleet_setup.start_cells[robot],
+            0.0,
+            0.0,
+            fleet_setup.speeds_m_s[robot],
+        )
         for task in tasks:
             clock_s += floor.induct_m(cell, task.induct) / speed
             total_s += clock_s
@@ -51,7 +56,7 @@ def ratio(seed: int, setting: str) -> tuple[float, int]:
 
     got_s = sum(min(pickups_s(robot, order) for order in permutations(own)) for robot, own in bundles.items())
     tasks = [task for own in bundles.values() for task in own]
-    costs = np.array([[pickups_s(robot, (task,)) for task in tasks] for robot in cast.robots])
+    costs = np.array([[pickups_s(robot, (task,)) for task in tasks] for robot in fleet_setup.robots])
     return got_s / costs[linear_sum_assignment(costs)].sum(), unclaimed
 
 
@@ -62,9 +67,9 @@ def main() -> None:
     options = parser.parse_args()
     with ProcessPoolExecutor() as pool:
         runs = {s: [pool.submit(ratio, seed, s) for seed in options.seeds] for s in options.settings}
-        for setting, futures in runs.items():
+        for context, futures in runs.items():
             results = (future.result() for future in futures)
-            print(f"{setting or 'defaults'}:", *(f"{r:.3f} ({n} unclaimed)" for r, n in results), flush=True)
+            print(f"{context or 'defaults'}:", *(f"{r:.3f} ({n} unclaimed)" for r, n in results), flush=True)
 
 
 if __name__ == "__main__":

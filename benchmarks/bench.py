@@ -18,13 +18,13 @@ from pathlib import Path
 
 import click
 
-from skerry.hub.errors import BadInput
-from skerry.hub.orders import Verdict
-from skerry.report import plots
-from skerry.report.compare import RIVAL, Pool
-from skerry.report.record import FILE, Record, load_record
-from skerry.report.tables import number, percent
+from skerry.model.errors import BadInput
+from skerry.model.tasks import StatusCode
 from skerry.strategies import DEFAULT
+from skerry_testbed.report import plots
+from skerry_testbed.report.compare import RIVAL, Pool
+from skerry_testbed.report.run_record import FILE, Record, load_record
+from skerry_testbed.report.tables import number, percent
 
 ROOT = Path(__file__).resolve().parent.parent
 TEXTBOOK = "cbba"
@@ -114,7 +114,7 @@ def _total(count: Callable[[Record], int]) -> Callable[[Runs], float | None]:
 
 def _refused_otherwise(record: Record) -> int:
     flow = record.figures.flow
-    return flow.refusals - flow.refusals_by_status.get(str(int(Verdict.FULL)), 0)
+    return flow.refusals - flow.refusals_by_status.get(str(int(StatusCode.FULL)), 0)
 
 
 def _broken(record: Record) -> int:
@@ -211,11 +211,11 @@ def draw(measured: dict[str, Runs], folder: Path) -> Iterator[Path]:
     figures = {}
     if "peak" in ours:
         pools = [measured["peak"].pool(strategy) for strategy in (DEFAULT, RIVAL, TEXTBOOK)]
-        waits = {pool.name: [fare.belt_wait_s for fare in pool.fares] for pool in pools}
-        waits["dock bound"] = [fare.dock_bound_s for fare in ours["peak"].fares]
+        waits = {pool.name: [metrics.belt_wait_s for metrics in pool.parcel_metrics] for pool in pools}
+        waits["dock bound"] = [metrics.dock_bound_s for metrics in ours["peak"].parcel_metrics]
         figures["belt-wait.svg"] = plots.tails("Belt wait at peak", waits)
     allocations = {
-        name: [fare.allocation_s for fare in ours[name].fares if not fare.small_group]
+        name: [metrics.allocation_s for metrics in ours[name].parcel_metrics if not metrics.small_group]
         for name in ("peak", "burst")
         if name in ours
     }

@@ -14,11 +14,11 @@ from pathlib import Path
 import click
 import numpy as np
 
-from skerry.history import FileWriter, events
-from skerry.history.files import FOLDER, VIEW
-from skerry.history.packed import pack_folder
-from skerry.hub.names import NOBODY, Kind
-from skerry.report import conclude
+from skerry.model.node_names import NOBODY, Kind
+from skerry_testbed.history import FileWriter, events
+from skerry_testbed.history.files import FOLDER, VIEW
+from skerry_testbed.history.packed_views import pack_folder
+from skerry_testbed.report import conclude
 
 
 def make_up(run: Path, robots: int, tasks: int, seconds: float) -> None:
@@ -39,21 +39,21 @@ def make_up(run: Path, robots: int, tasks: int, seconds: float) -> None:
         write(events.Up(robot, t=t + 30))
     arrivals = np.sort(random.uniform(0, seconds - 60, tasks))
     carriers = random.integers(robots // 4, size=tasks)
-    for lot, (t, robot) in enumerate(zip(arrivals.tolist(), carriers.tolist(), strict=True)):
-        task, induct = f"parcel-{lot}", int(inducts[lot % len(inducts)])
+    for task_key, (t, robot) in enumerate(zip(arrivals.tolist(), carriers.tolist(), strict=True)):
+        task, induct = f"parcel-{task_key}", int(inducts[task_key % len(inducts)])
         write(events.Submit(task, induct, Kind.EJECT, t=t))
-        write(events.Lot(induct, lot, task, t=t))
+        write(events.TaskKey(induct, task_key, task, t=t))
         write(events.Ack(task, t=t))
         write(events.Handover(task, robot, task, t=t + 8))
         write(events.Drop(task, robot, Kind.EJECT, t=t + 50))
-        write(events.Outcome(task, "delivered", t=t + 51))
+        write(events.OutcomeRead(task, "delivered", t=t + 51))
     write(events.End(drained=True, t=seconds))
     spread_s = np.where(np.arange(tasks) % 3, 0.3, 0.9)[:, None]
     for node in nodes.tolist():
         rows = np.zeros((tasks, 3), VIEW)
         rows["t"] = arrivals[:, None] + [0, 0.9, 8.01] + spread_s * random.random((tasks, 3))
         rows["claimant"] = np.stack([carriers + 1, carriers, np.full(tasks, NOBODY)], axis=1)
-        rows["lot"], rows["node"], rows["whole"] = np.arange(tasks)[:, None], node, True
+        rows["task_key"], rows["node"], rows["whole"] = np.arange(tasks)[:, None], node, True
         rows.ravel()[np.argsort(rows["t"].ravel())].tofile(run / FOLDER / f"{node}.0.views")
     click.echo(f"{3 * tasks * len(nodes):,} views")
 

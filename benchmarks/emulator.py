@@ -26,22 +26,22 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from skerry.harness.children import fork, fork_helper
-from skerry.harness.emulated_radio import EmulatedRadio
-from skerry.harness.machines import Machines
-from skerry.harness.radio_emulator import emulator_processes
-from skerry.harness.radio_tally import TALLY_S
-from skerry.harness.stage import Stage
-from skerry.history import events, read_history
-from skerry.sim.hazards import Hazards
-from skerry.sim.network import Network
-from skerry.sim.timeline import Timeline
-from skerry.site.loop import run_loop
+from skerry.runtime.event_loop import run_loop
 from skerry.strategies import DEFAULT, STRATEGIES
-from skerry.world.cast import Cast
-from skerry.world.links import TICK_S, Links
-from skerry.world.physics import Physics
-from skerry.world.scenario import read_scenario
+from skerry_testbed.history import events, read_history
+from skerry_testbed.link_emulator.node_radio import EmulatedRadio
+from skerry_testbed.link_emulator.processes import emulator_processes
+from skerry_testbed.link_emulator.traffic_stats import TALLY_S
+from skerry_testbed.machine.addresses import Machines
+from skerry_testbed.machine.child_process import fork, fork_helper
+from skerry_testbed.machine.run_context import RunContext
+from skerry_testbed.sim.failpoints import Failpoints
+from skerry_testbed.sim.network import Network
+from skerry_testbed.sim.timeline import Timeline
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.radio_links import TICK_S, Links
+from skerry_testbed.world.scenario import read_scenario
 
 PEAK = Path(__file__).parents[1] / "scenarios" / "peak.toml"
 START_S, SECONDS = 1.0, 8.0
@@ -119,11 +119,11 @@ def describe(sums: np.ndarray, lost: int) -> str:
     )
 
 
-def simulated(cast: Cast, load: Load) -> str:
-    timeline, (rows, sums) = Timeline(), shared_sums(len(cast.radios))
-    network = Network(Physics(cast, print), timeline, Hazards(), print)
-    network.air.tune(Links(cast).at(0.0))
-    for place, node in enumerate(cast.radios):
+def simulated(fleet_setup: FleetSetup, load: Load) -> str:
+    timeline, (rows, sums) = Timeline(), shared_sums(len(fleet_setup.radios))
+    network = Network(Physics(fleet_setup, print), timeline, Failpoints(), print)
+    network.air.tune(Links(fleet_setup).at(0.0))
+    for place, node in enumerate(fleet_setup.radios):
         radio = SimpleNamespace(send=partial(network.broadcast, node))
         network.hosts[node].boot(
             partial(Chatter, place, len(rows), load, radio, timeline.clock, rows[place]), 0
@@ -133,35 +133,40 @@ def simulated(cast: Cast, load: Load) -> str:
     return describe(sums, network.traffic().lost_to_airtime)
 
 
-def start_emulator(stage: Stage, shards: int, senders: int) -> list[int]:
-    notice = pickle.dumps(Links(stage.cast).at(0.0))
+def start_emulator(run_context: RunContext, shards: int, senders: int) -> list[int]:
+    notice = pickle.dumps(Links(run_context.fleet_setup).at(0.0))
 
     def post_links() -> None:
         while True:
-            stage.panel.links.post(notice)
+            run_context.shared_memory.links.post(notice)
             time.sleep(-time.monotonic() % TICK_S)
 
-    processes = [("links", post_links, ()), *emulator_processes(stage, shards, senders)]
-    return [fork_helper(name, stage.out, body, [s.fileno() for s in keep]) for name, body, keep in processes]
+    processes = [("links", post_links, ()), *emulator_processes(run_context, shards, senders)]
+    return [
+        fork_helper(name, run_context.out, body, [s.fileno() for s in keep]) for name, body, keep in processes
+    ]
 
 
-def real(cast: Cast, load: Load, shards: int, senders: int, folder: Path) -> str:
-    stage = Stage(cast, STRATEGIES[DEFAULT], Machines.alone(), folder, endless=False)
-    rows, sums = shared_sums(len(cast.radios))
-    stage.panel.origin[0] = time.monotonic() + 3.0
+def real(fleet_setup: FleetSetup, load: Load, shards: int, senders: int, folder: Path) -> str:
+    run_context = RunContext(fleet_setup, STRATEGIES[DEFAULT], Machines.alone(), folder, endless=False)
+    rows, sums = shared_sums(len(fleet_setup.radios))
+    run_context.shared_memory.origin[0] = time.monotonic() + 3.0
 
     def live(place: int) -> None:
-        radio, clock = EmulatedRadio(stage, cast.radios[place]), stage.panel.true_clock()
+        radio, clock = (
+            EmulatedRadio(run_context, fleet_setup.radios[place]),
+            run_context.shared_memory.true_clock(),
+        )
         run_loop(Chatter(place, len(rows), load, radio, clock, rows[place]), radio, [], clock)
 
     def cpu_s_at(at_s: float) -> list[float]:
-        time.sleep(max(0.0, stage.panel.origin[0] + at_s - time.monotonic()))
+        time.sleep(max(0.0, run_context.shared_memory.origin[0] + at_s - time.monotonic()))
         spent_ns = [int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) for pid in (*emulator, *nodes)]
         return [sum(spent_ns[: len(emulator)]) / 1e9, sum(spent_ns[len(emulator) :]) / 1e9]
 
-    emulator = start_emulator(stage, shards, senders)
+    emulator = start_emulator(run_context, shards, senders)
     nodes = [fork("node", folder, partial(live, place)) for place in range(len(rows))]
-    stage.panel.serving[0] = True
+    run_context.shared_memory.serving[0] = True
     before_s = cpu_s_at(START_S)
     emulator_s, nodes_s = np.subtract(cpu_s_at(START_S + SECONDS), before_s)
     cpu_s_at(START_S + SECONDS + TALLY_S + 0.5)
@@ -189,13 +194,13 @@ def main() -> None:
     print(f"{'':23}  heard/s    lost  age ms  hop ms  steps/s emulator  nodes  µs/step  lag p99")
     for mac in options.macs:
         scenario = replace(peak, radio=replace(peak.radio, mac=mac), clocks=type(peak.clocks)())
-        cast = Cast(scenario, scenario.read_floor())
+        fleet_setup = FleetSetup(scenario, scenario.read_floor())
         for load in (load for load in LOADS if load.name in options.loads):
-            print(f"{mac:4} {load.name:9} sim      {simulated(cast, load)}", flush=True)
+            print(f"{mac:4} {load.name:9} sim      {simulated(fleet_setup, load)}", flush=True)
             for shards, senders in product(options.shards if mac == "cap" else [1], options.senders):
                 with tempfile.TemporaryDirectory() as folder:
                     print(
-                        f"{'':14} {shards} x {senders}    {real(cast, load, shards, senders, Path(folder))}",
+                        f"{'':14} {shards} x {senders}    {real(fleet_setup, load, shards, senders, Path(folder))}",
                         flush=True,
                     )
 

@@ -34,11 +34,11 @@ from urllib.parse import urlsplit
 
 import numpy as np
 
-import skerry.site.induct  # noqa: F401  # so that the forked stations share the web framework
-from skerry.hub.names import Kind, id_of, kind_of, number_of
-from skerry.site import launch
-from skerry.site.folder import SiteFolder
-from skerry.site.hardware.radio import UdpRadio
+import skerry.runtime.induct_process  # noqa: F401  # so that the forked stations share the web framework
+from skerry.admin.site_folder import SiteFolder
+from skerry.model.node_names import Kind, id_of, kind_of, number_of
+from skerry.runtime import launch
+from skerry.runtime.drivers.udp_radio import UdpRadio
 
 LAUNCH = {Kind.ROBOT: launch.launch_robot, Kind.INDUCT: launch.launch_induct, Kind.EJECT: launch.launch_eject}
 RADIOS_A_CHANNEL = 32

@@ -14,14 +14,14 @@ from pathlib import Path
 
 import click
 
-from skerry.history import History, read_history
-from skerry.history.events import Ack, Apart, Refuse, Submit
-from skerry.hub.names import NodeId, name_of
-from skerry.judge.allocation import Fare
-from skerry.judge.figures import Spread
-from skerry.judge.outages import STOPS, Outages
-from skerry.judge.spans import Span, gaps, union
-from skerry.report.record import load_record
+from skerry.model.node_names import NodeId, name_of
+from skerry_testbed.checker.evidence.outages import STOPS, Outages
+from skerry_testbed.checker.intervals import Span, gaps, union
+from skerry_testbed.checker.metrics.allocation import ParcelMetrics
+from skerry_testbed.checker.metrics.figures import Spread
+from skerry_testbed.history import History, read_history
+from skerry_testbed.history.events import Ack, Apart, Refuse, Submit
+from skerry_testbed.report.run_record import load_record
 
 _SHORTEST_SPLIT_S = 1.0
 
@@ -53,9 +53,9 @@ def refusing(history: History) -> dict[NodeId, list[Span]]:
     return {induct: union(found) for induct, found in spans.items()}
 
 
-def belt_wait(fares: Sequence[Fare]) -> str:
-    everyone = Spread.of(fare.belt_wait_s for fare in fares)
-    fetched = Spread.of(fare.belt_wait_s for fare in fares if fare.belt_wait_s < math.inf)
+def belt_wait(parcel_metrics: Sequence[ParcelMetrics]) -> str:
+    everyone = Spread.of(metrics.belt_wait_s for metrics in parcel_metrics)
+    fetched = Spread.of(metrics.belt_wait_s for metrics in parcel_metrics if metrics.belt_wait_s < math.inf)
     return (
         f"p99 {everyone.p99 or 0:.1f} s of {everyone.count} tasks;"
         f" {fetched.p99 or 0:.1f} s without the {everyone.infinite} that were refused or never picked up"
@@ -86,7 +86,7 @@ def main(run: Path) -> None:
         for start, end in gaps(split, *span)
     ]
     longest_s, began, induct = max(stretches)
-    fares = [fare for fare in record.measured_fares if fare.induct in stayed]
+    parcel_metrics = [metrics for metrics in record.measured_parcels if metrics.induct in stayed]
 
     click.echo(f"{len(submits)} tasks; {len(stayed)} of {len(inducts)} induct stations stayed up")
     click.echo(f"split: {', '.join(f'{start:.0f} to {end:.0f} s' for start, end in split) or 'none'}")
@@ -96,8 +96,8 @@ def main(run: Path) -> None:
         ("outside the split", outside),
     ):
         click.echo(f"refusals, {title}: {len(found)} {dict(Counter(refusal.status for refusal, _ in found))}")
-    click.echo(f"belt wait at those that stayed up: {belt_wait(fares)}")
-    click.echo(f"  submitted before the split: {belt_wait([f for f in fares if is_clear(0, f.t)])}")
+    click.echo(f"belt wait at those that stayed up: {belt_wait(parcel_metrics)}")
+    click.echo(f"  submitted before the split: {belt_wait([f for f in parcel_metrics if is_clear(0, f.t)])}")
     click.echo(f"longest refusing outside the split: {longest_s:.1f} s, {name_of(induct)} from {began:.0f} s")
     click.echo(f"promises broken: {[found.promise for found in record.judgement.findings if found.broken]}")
 

@@ -16,12 +16,12 @@ from pathlib import Path
 import aiohttp
 import psutil
 
-from skerry.hub.ports import RADIO_GAP_S
-from skerry.site import loop
-from skerry.site.clerk import Clerk
-from skerry.site.drivers import Napping
-from skerry.site.udp import UdpInbox, bind_udp
-from tests.site.bench import Bench, bench
+from skerry.model.ports import RADIO_GAP_S
+from skerry.runtime import event_loop
+from skerry.runtime.async_station import AsyncStation
+from skerry.runtime.drivers.interfaces import Napping
+from skerry.runtime.drivers.udp_link import UdpInbox, bind_udp
+from tests.runtime.bench import Bench, bench
 
 SECONDS = 8
 
@@ -39,7 +39,7 @@ class UrgentOnly(UdpInbox, Napping):
 
 
 def poll(radio):
-    loop.run_loop(Idle(), radio, [], time.monotonic)
+    event_loop.run_loop(Idle(), radio, [], time.monotonic)
 
 
 def poll_without_gap(radio):
@@ -47,11 +47,11 @@ def poll_without_gap(radio):
     poll(radio)
 
 
-def clerk(radio):
+def async_station(radio):
     async def main():
-        clerk = Clerk(time.monotonic)
-        clerk.start(Idle(), radio, [])
-        await clerk.failure
+        async_station = AsyncStation(time.monotonic)
+        async_station.start(Idle(), radio, [])
+        await async_station.failure
 
     asyncio.run(main())
 
@@ -96,7 +96,9 @@ async def ack(site: Bench) -> None:
 
 def main() -> None:
     for frames_s in (20, 200, 1000):
-        costs = (f"{run.__name__} {wake(run, frames_s):.2f}%" for run in (poll, poll_without_gap, clerk))
+        costs = (
+            f"{run.__name__} {wake(run, frames_s):.2f}%" for run in (poll, poll_without_gap, async_station)
+        )
         print(f"wake, {frames_s} frames a second:", ", ".join(costs))
     with tempfile.TemporaryDirectory() as folder, bench(Path(folder), inducts=3) as site:
         with site.editing("site") as config:

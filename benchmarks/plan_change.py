@@ -17,34 +17,34 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from skerry.auction import STRATEGY
-from skerry.history import MemoryWriter, events
-from skerry.hub.names import Kind, kind_of
-from skerry.judge.figures import Spread
-from skerry.plan import Draft, Member, PlanExchange, RadioSettings, Settings, SignedPlan, successor
-from skerry.plan.record import Layout
-from skerry.report import record_of
-from skerry.sim import Simulation
-from skerry.sim.deployment import Deployment, Machine
-from skerry.world.cast import Cast
-from skerry.world.scenario import read_scenario
+from skerry.model.node_names import Kind, kind_of
+from skerry.site_plan import Draft, Member, PlanExchange, RadioSettings, Settings, SignedPlan, successor
+from skerry.site_plan.signed_plan import Layout
+from skerry_testbed.checker.metrics.figures import Spread
+from skerry_testbed.history import MemoryWriter, events
+from skerry_testbed.report import record_of
+from skerry_testbed.sim import Simulation
+from skerry_testbed.sim.deployment import Deployment, Machine
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.scenario import read_scenario
 
 WAYS = ("no change", "docks only", "radio too")
 MEASURED_S = 120
 
 
-def two_plans(cast: Cast) -> tuple[SignedPlan, SignedPlan]:
-    dice, nodes = cast.scenario.dice("plan"), {}
-    for node in cast.nodes:
+def two_plans(fleet_setup: FleetSetup) -> tuple[SignedPlan, SignedPlan]:
+    dice, nodes = fleet_setup.scenario.dice("plan"), {}
+    for node in fleet_setup.nodes:
         kind, address = kind_of(node), f"host-{node}:7400"
         nodes[node] = Member(
             dock=address,
             wire="" if kind is Kind.ROBOT else address,
-            cell=None if kind is Kind.ROBOT else cast.floor.cell_of(node),
+            cell=None if kind is Kind.ROBOT else fleet_setup.floor.cell_of(node),
             public_key=dice.randbytes(32),
             radio_key=b"" if kind is Kind.EJECT else dice.randbytes(24),
         )
     settings = Settings(radio=RadioSettings(channel="air:1"), handling_s=3.0, strategy=STRATEGY.name)
-    draft = Draft(Layout.of(cast.floor), nodes, settings)
+    draft = Draft(Layout.of(fleet_setup.floor), nodes, settings)
     key, first = Ed25519PrivateKey.from_private_bytes(dice.randbytes(32)), successor(draft, [])
     return SignedPlan.sign(first, key), SignedPlan.sign(successor(draft, [first]), key)
 
@@ -55,8 +55,10 @@ def run(path: Path, seed: int, way: str) -> str:
         PlanExchange.use_radio = lambda self, radio: None
     scenario = read_scenario(path, seed)
     scenario = replace(scenario, duration_s=scenario.warmup_s + MEASURED_S)
-    simulation = Simulation(cast := Cast(scenario, scenario.read_floor()), STRATEGY, MemoryWriter)
-    first, second = two_plans(cast)
+    simulation = Simulation(
+        fleet_setup := FleetSetup(scenario, scenario.read_floor()), STRATEGY, MemoryWriter
+    )
+    first, second = two_plans(fleet_setup)
     machines = {node: Machine(first, member.dock) for node, member in first.plan.nodes.items()}
     deployment = Deployment(simulation, machines, lambda node, error: None)
     at_s = max(1, round(scenario.warmup_s))
@@ -64,16 +66,16 @@ def run(path: Path, seed: int, way: str) -> str:
 
     def each_second(second_s: int) -> None:
         if second_s == at_s and way != "no change":
-            for station in (*cast.inducts, *cast.ejects):
+            for station in (*fleet_setup.inducts, *fleet_setup.ejects):
                 deployment.push(station, second)
-        for robot in cast.robots:
+        for robot in fleet_setup.robots:
             if (held := deployment.plan_of(robot)) and held.version == second.version:
                 taken_s.setdefault(robot, second_s - at_s)
 
     simulation.run(30, each_second)
     history = simulation.writer.history()
     record = record_of(history)
-    wait = Spread.of(fare.belt_wait_s for fare in record.measured_fares)
+    wait = Spread.of(metrics.belt_wait_s for metrics in record.measured_parcels)
     submitted_s = {submit.task: submit.t for submit in history.of(events.Submit)}
     saving_s = max(ack.t - submitted_s[ack.task] for ack in history.of(events.Ack))
     broken = sorted({violation.promise for violation in record.judgement.violations})
@@ -82,7 +84,7 @@ def run(path: Path, seed: int, way: str) -> str:
     if taken_s:
         half, most = np.percentile(list(taken_s.values()), (50, 95))
         line += (
-            f"; {len(taken_s)} of {len(cast.robots)} robots got {len(second.data):,} bytes,"
+            f"; {len(taken_s)} of {len(fleet_setup.robots)} robots got {len(second.data):,} bytes,"
             f" p50 {half:.0f} s, p95 {most:.0f} s, last {max(taken_s.values()):.0f} s"
         )
     return f"{line}; promises broken: {broken or 'none'}"

@@ -20,13 +20,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from skerry.hub.floor import Floor
-from skerry.judge.batteries import BatteryFigures
-from skerry.judge.figures import Spread
-from skerry.report import record_of
-from skerry.sim import simulate
-from skerry.world.central import any_strategy
-from skerry.world.scenario import RadioSpec, Scenario, read_scenario
+from skerry.model.floor import Floor
+from skerry_testbed.baselines.central import any_strategy
+from skerry_testbed.checker.metrics.batteries import BatteryFigures
+from skerry_testbed.checker.metrics.figures import Spread
+from skerry_testbed.report import record_of
+from skerry_testbed.sim import simulate
+from skerry_testbed.world.scenario import RadioSpec, Scenario, read_scenario
 
 
 class Run(NamedTuple):
@@ -61,10 +61,10 @@ def run(path: Path, seed: int, strategy: str, variant: str, drain_s: float) -> R
     if strategy == "central":  # it sends nothing by radio, and a mesh with no links is quicker to work out
         scenario = replace(scenario, radio=RadioSpec(range_m=0.01, fade_share=0))
     record = record_of(simulate(scenario, any_strategy(strategy), drain_s, floor=floor))
-    fares, flow = record.measured_fares, record.figures.flow
+    parcel_metrics, flow = record.measured_parcels, record.figures.flow
     return Run(
-        [fare.belt_wait_s for fare in fares],
-        [fare.dock_bound_s for fare in fares],
+        [metrics.belt_wait_s for metrics in parcel_metrics],
+        [metrics.dock_bound_s for metrics in parcel_metrics],
         flow.refusals,
         flow.deliveries_an_hour or 0.0,
         record.figures.batteries,

@@ -16,18 +16,18 @@ from itertools import accumulate
 from pathlib import Path
 from statistics import fmean, median
 
-from skerry.history import History, read_history
-from skerry.history.events import Down, Setup, Start, Stock, Up
-from skerry.hub.names import Kind, NodeId, kind_of, name_of
-from skerry.judge.allocation import Fare
-from skerry.judge.figures import Spread
-from skerry.judge.parcels import Parcel, parcels_of
-from skerry.report.record import load_record
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry_testbed.checker.evidence.parcels import Parcel, parcels_of
+from skerry_testbed.checker.metrics.allocation import ParcelMetrics
+from skerry_testbed.checker.metrics.figures import Spread
+from skerry_testbed.history import History, read_history
+from skerry_testbed.history.events import Down, MemorySample, Setup, Start, Up
+from skerry_testbed.report.run_record import load_record
 
 STRETCH_S = 600.0
 PRUNING_S = 20.0  # a ledger looks for rows to prune every 10 s, and then tells its mirrors
 
-KEPT = {Kind.INDUCT: "ledger.LedgerStorage.rows", Kind.EJECT: "eject.Book.entries"}
+KEPT = {Kind.INDUCT: "ledger.LedgerStorage.rows", Kind.EJECT: "eject.ReceiptStore.entries"}
 PRIVATE_MB = {Kind.ROBOT: 12.0, Kind.INDUCT: 32.0, Kind.EJECT: 8.0}
 ROBOT_PSS_MB = 12.0
 DISK_BYTES = 1_200_000
@@ -38,13 +38,17 @@ Stretch = tuple[float, float]
 
 
 class Soak:
-    def __init__(self, history: History, fares: Sequence[Fare], stretch_s: float = STRETCH_S) -> None:
-        self.history, self.fares = history, fares
+    def __init__(
+        self, history: History, parcel_metrics: Sequence[ParcelMetrics], stretch_s: float = STRETCH_S
+    ) -> None:
+        self.history, self.parcel_metrics = history, parcel_metrics
         self.start, self.setup = history.of(Start)[0], history.of(Setup)[0]
         last_s = self.start.duration_s - stretch_s
         begins = [*range(int(self.start.warmup_s), math.ceil(last_s), int(stretch_s)), last_s]
         self.stretches = [(from_s, from_s + stretch_s) for from_s in begins]
-        self.stocks = {kind: [s for s in history.of(Stock) if kind_of(s.node) is kind] for kind in Kind}
+        self.stocks = {
+            kind: [s for s in history.of(MemorySample) if kind_of(s.node) is kind] for kind in Kind
+        }
         self.inducts = len(self.setup.mirrors_of)
         self.nodes = self.setup.robots + self.inducts + "".join(self.setup.rows).count("S")
         self.spreads = {
@@ -62,8 +66,11 @@ class Soak:
 
     def waits(self, stretch: Stretch) -> tuple[float, float, float, float]:
         """The mean and p99 of the belt wait, and of the dock bound."""
-        fares = [fare for fare in self.fares if stretch[0] <= fare.t < stretch[1]]
-        waits, bounds = [fare.belt_wait_s for fare in fares], [fare.dock_bound_s for fare in fares]
+        parcel_metrics = [metrics for metrics in self.parcel_metrics if stretch[0] <= metrics.t < stretch[1]]
+        waits, bounds = (
+            [metrics.belt_wait_s for metrics in parcel_metrics],
+            [metrics.dock_bound_s for metrics in parcel_metrics],
+        )
         return fmean(waits), Spread.of(waits).p99, fmean(bounds), Spread.of(bounds).p99
 
     def most_entries(self, table: str, kept: int) -> int:
@@ -177,22 +184,24 @@ def _ended_at(parcel: Parcel) -> float:
     return next((read.t for read in outcomes if read.state == outcomes[-1].state), math.inf)
 
 
-def _figures(stock: Stock) -> dict[str, float]:
+def _figures(stock: MemorySample) -> dict[str, float]:
     return {figure: getattr(stock, figure) for figure in COSTS} | stock.tables
 
 
-def _had(stock: Stock, size: float) -> str:
+def _had(stock: MemorySample, size: float) -> str:
     return f"{name_of(stock.node)} had {size:,.6g} at {stock.t:.0f} s"
 
 
-def _spreads(stocks: Sequence[Stock], stretch: Stretch) -> dict[str, tuple[float, float]]:
+def _spreads(stocks: Sequence[MemorySample], stretch: Stretch) -> dict[str, tuple[float, float]]:
     """The mean and the most of each figure."""
     samples = [_figures(stock) for stock in stocks if stretch[0] <= stock.t < stretch[1]]
     columns = {figure: [sample.get(figure, 0) for sample in samples] for figure in set().union(*samples)}
     return {figure: (fmean(column), max(column)) for figure, column in columns.items()}
 
 
-def _usual(stocks: Sequence[Stock], stretch: Stretch, pick: Callable = median) -> defaultdict[str, float]:
+def _usual(
+    stocks: Sequence[MemorySample], stretch: Stretch, pick: Callable = median
+) -> defaultdict[str, float]:
     """The mean, over the nodes, of each one's median: a queue that is full for a moment is no growth."""
     samples: defaultdict[NodeId, list[dict[str, float]]] = defaultdict(list)
     for stock in stocks:
@@ -221,7 +230,7 @@ def show(soak: Soak) -> None:
 
 
 def main(run: Path, stretch_s: float = STRETCH_S) -> int:
-    soak = Soak(read_history(run), load_record(run).fares, stretch_s)
+    soak = Soak(read_history(run), load_record(run).parcel_metrics, stretch_s)
     show(soak)
     findings = soak.findings()
     print("", *findings or ["Every node stayed within its bounds, and nothing grew or slowed."], sep="\n")

@@ -26,16 +26,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from skerry.auction.gossip.codec import ITEM_FRAMING_BYTES
-from skerry.auction.gossip.reports import ReportRelay
-from skerry.history import History, MemoryWriter, events, read_history
-from skerry.hub.names import Kind, NodeId, id_of, kind_of
-from skerry.hub.telemetry import SILENT_AFTER_S, Activity, Sighting, latest, unpack_report
+from skerry.auction.gossip.status_relay import ReportRelay
 from skerry.induct.telemetry import Telemetry
-from skerry.robot import robot as robot_module
-from skerry.sim import Simulation
+from skerry.model.node_names import Kind, NodeId, id_of, kind_of
+from skerry.model.telemetry import SILENT_AFTER_S, Activity, Sighting, latest, unpack_report
+from skerry.robot import node as robot_module
 from skerry.strategies import DEFAULT, STRATEGIES
-from skerry.world.cast import Cast
-from skerry.world.scenario import FaultSpec, read_scenario
+from skerry_testbed.history import History, MemoryWriter, events, read_history
+from skerry_testbed.sim import Simulation
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.scenario import FaultSpec, read_scenario
 
 _FROM_S = 60.0
 _BACK_S = 10.0
@@ -78,7 +78,7 @@ def judge(looks: Iterable[Look], history: History, robots: int) -> str:
     for node, spans in outages.items():
         for down, up in spans:
             if kind_of(node) is not Kind.INDUCT and min(up, looks[-1].t) - down > 120 and down >= _FROM_S:
-                # From when on it stays flagged: a late report must not bring it back to life.
+                # From when on it stays flagged: a late report must not bring it back to incarnation.
                 last = max(
                     look.t for look in looks if look.t < up and (look.t <= down or node not in look.silent)
                 )
@@ -125,7 +125,7 @@ def sim(path: Path, seed: int | None, duration: float, every: float) -> None:
     scenario = read_scenario(path, seed)
     deaths = FaultSpec(at_s=70, count=1, every_s=10, until_s=duration - 130)
     scenario = replace(scenario, duration_s=duration, warmup_s=0, fault=(*scenario.fault, deaths))
-    simulation = Simulation(Cast(scenario, scenario.read_floor()), STRATEGIES[DEFAULT], MemoryWriter)
+    simulation = Simulation(FleetSetup(scenario, scenario.read_floor()), STRATEGIES[DEFAULT], MemoryWriter)
     arrivals: list[Arrival] = []
 
     def note(_: Telemetry, packed: bytes, made_by: float) -> None:

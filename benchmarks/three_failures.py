@@ -1,8 +1,8 @@
 """Rounds, cascades and merge storms, as the fleet grows: `python benchmarks/three_failures.py`.
 
-A strategy's real bidders and desks run on virtual time over the world's real links, loss and airtime cap.
-The fleet stands still, on a corner of Hallbrook cut to keep its density. Computing takes no virtual time,
-which flatters a costly strategy, so the CPU time is given too.
+A strategy's real bidders and auctioneers run on virtual time over the world's real links, loss and airtime
+cap. The fleet stands still, on a corner of Hallbrook cut to keep its density. Computing takes no virtual
+time, which flatters a costly strategy, so the CPU time is given too.
 
 The story: one task for every two robots arrives at once. When that has settled, the western third of the
 fleet is cut off until every lease has run out, and then the two sides meet again. Only the largest group is
@@ -20,16 +20,16 @@ from pathlib import Path
 import click
 import numpy as np
 
-from skerry.hub.floor import Floor, parse_floor
-from skerry.hub.names import NOBODY, NodeId
-from skerry.hub.ports import LEASE_S, RADIO_GAP_S, Setting
-from skerry.hub.strategy import Outlook, Party
+from skerry.model.floor import Floor, parse_floor
+from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.ports import LEASE_S, RADIO_GAP_S, NodeContext
+from skerry.model.strategy import Availability, Participant
 from skerry.strategies import strategy_named
-from skerry.world.air import Air
-from skerry.world.cast import Cast
-from skerry.world.links import Links, Mesh
-from skerry.world.load import Load
-from skerry.world.scenario import BurstSpec, ClocksSpec, FleetSpec, Scenario
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.load import Load
+from skerry_testbed.world.radio_links import Links, Mesh
+from skerry_testbed.world.radio_model import RadioModel
+from skerry_testbed.world.scenario import BurstSpec, ClocksSpec, FleetSpec, Scenario
 
 HALLBROOK = Path(__file__).parents[1] / "scenarios" / "hallbrook.map"
 TICK_S = 0.002
@@ -49,19 +49,19 @@ class Ports:
     """One node's radio and recorder."""
 
     def __init__(self, fleet: "StillFleet", place: int) -> None:
-        self.mtu, self.kbit_s = fleet.cast.scenario.radio.mtu, fleet.cast.scenario.radio.kbit_s
+        self.mtu, self.kbit_s = fleet.fleet_setup.scenario.radio.mtu, fleet.fleet_setup.scenario.radio.kbit_s
         self.names: dict[int, NodeId] = {}
         self._fleet, self._place = fleet, place
 
     def send(self, frame: bytes, urgent: bool = True) -> None:
         self._fleet.carry(self._place, frame)
 
-    def view(self, lot: int, claimant: NodeId) -> None:
-        self._fleet.on_view(self._place, lot, self.names.get(lot, NOBODY), claimant)
-        self.names[lot] = claimant
+    def view(self, task_key: int, claimant: NodeId) -> None:
+        self._fleet.on_view(self._place, task_key, self.names.get(task_key, NOBODY), claimant)
+        self.names[task_key] = claimant
 
-    def lot(self, lot: int, task: str) -> None:
-        self._fleet.station_of[lot] = self._place
+    def task_key(self, task_key: int, task: str) -> None:
+        self._fleet.station_of[task_key] = self._place
 
     def event(self, ev: str, **fields: object) -> None:
         pass
@@ -78,11 +78,11 @@ class StillFleet:
             clocks=ClocksSpec(skew_s=300),
             burst=(BurstSpec(tasks=robots // 2, induct_zipf=0.3),),
         )
-        cast = self.cast = Cast(scenario, corner(robots))
-        self.mesh = Links(cast).at(0.0)
+        fleet_setup = self.fleet_setup = FleetSetup(scenario, corner(robots))
+        self.mesh = Links(fleet_setup).at(0.0)
         groups = self.mesh.groups()
         self.members = set(np.flatnonzero(groups == np.bincount(groups).argmax()).tolist())
-        self.air = Air(cast, scenario.dice("air"))
+        self.air = RadioModel(fleet_setup, scenario.dice("air"))
         self.air.tune(self.mesh)
         self.now = 0.0
         self.counts: Counter[str] = Counter()
@@ -91,55 +91,60 @@ class StillFleet:
         self.changed_at: dict[int, float] = {}
         self._tick = 0
         self._in_flight: dict[int, list[tuple[int, bytes]]] = defaultdict(list)
-        self._inboxes: list[list[bytes]] = [[] for _ in cast.radios]
-        self._wake_at = [0.0] * len(cast.radios)
-        self._listen_at = [0.0] * len(cast.radios)
-        self._ports = [Ports(self, place) for place in range(len(cast.radios))]
+        self._inboxes: list[list[bytes]] = [[] for _ in fleet_setup.radios]
+        self._wake_at = [0.0] * len(fleet_setup.radios)
+        self._listen_at = [0.0] * len(fleet_setup.radios)
+        self._ports = [Ports(self, place) for place in range(len(fleet_setup.radios))]
         strategy = strategy_named(strategy_name)
-        bidders = [strategy.bidder(self._setting(r), self._ports[r]) for r in cast.robots]
-        self._desks = {n: strategy.desk(self._setting(n), self._ports[cast.place[n]]) for n in cast.inducts}
-        for bidder, cell, speed in zip(bidders, cast.start_cells, cast.speeds_m_s, strict=True):
-            bidder.on_outlook(Outlook(cell, speed, cell, 0.0, halted=True, available=True), 0.0)
-        for desk in self._desks.values():
-            desk.open(1, 0.0)
-        self._parties: Sequence[Party] = [*bidders, *self._desks.values()]
+        bidders = [strategy.bidder(self._context(r), self._ports[r]) for r in fleet_setup.robots]
+        self._auctioneers = {
+            n: strategy.auctioneer(self._context(n), self._ports[fleet_setup.place[n]])
+            for n in fleet_setup.inducts
+        }
+        for bidder, cell, speed in zip(bidders, fleet_setup.start_cells, fleet_setup.speeds_m_s, strict=True):
+            bidder.on_availability(Availability(cell, speed, cell, 0.0, halted=True, available=True), 0.0)
+        for auctioneer in self._auctioneers.values():
+            auctioneer.open(1, 0.0)
+        self._parties: Sequence[Participant] = [*bidders, *self._auctioneers.values()]
 
-    def _setting(self, node: NodeId) -> Setting:
-        cast = self.cast
-        skew_s, dice = cast.clocks[node].skew_s, cast.scenario.dice(f"node/{node}")
-        ports = self._ports[cast.place[node]]
-        return Setting(node, cast.floor, 3.0, bytes(32), dice, lambda: self.now + skew_s, ports)
+    def _context(self, node: NodeId) -> NodeContext:
+        fleet_setup = self.fleet_setup
+        skew_s, dice = fleet_setup.clocks[node].skew_s, fleet_setup.scenario.dice(f"node/{node}")
+        ports = self._ports[fleet_setup.place[node]]
+        return NodeContext(node, fleet_setup.floor, 3.0, bytes(32), dice, lambda: self.now + skew_s, ports)
 
     def carry(self, sender: int, frame: bytes) -> None:
         self.counts["bytes"] += len(frame)
         for receiver, delay_s in self.air.carry(sender, len(frame), self.now):
             self._in_flight[self._tick + max(1, round(delay_s / TICK_S))].append((receiver, frame))
 
-    def on_view(self, place: int, lot: int, old: NodeId, new: NodeId) -> None:
+    def on_view(self, place: int, task_key: int, old: NodeId, new: NodeId) -> None:
         if place not in self.members or old == new:
             return
-        self.named_by[lot][old] -= 1
-        self.named_by[lot][new] += 1
-        self.changed_at[lot] = self.now
+        self.named_by[task_key][old] -= 1
+        self.named_by[task_key][new] += 1
+        self.changed_at[task_key] = self.now
         self.counts["view changes"] += 1
         self.counts["bids"] += new == place
-        self.counts["changes at the station"] += place == self.station_of[lot] and old != NOBODY
+        self.counts["changes at the station"] += place == self.station_of[task_key] and old != NOBODY
 
-    def claimants(self, lot: int) -> list[int]:
+    def claimants(self, task_key: int) -> list[int]:
         """How many members name each robot that anyone names."""
-        return [nodes for robot, nodes in self.named_by[lot].items() if nodes > 0 and robot != NOBODY]
+        return [nodes for robot, nodes in self.named_by[task_key].items() if nodes > 0 and robot != NOBODY]
 
     def submit(self) -> list[int]:
         """Offers the burst, and gives the lots of the stations in the group."""
-        for arrival in Load(self.cast).arrivals:
-            self._desks[arrival.induct].offer(arrival.task, arrival.eject, self.now, self.now, fresh=True)
-            self._wake_at[self.cast.place[arrival.induct]] = self.now
-        return [lot for lot, place in self.station_of.items() if place in self.members]
+        for arrival in Load(self.fleet_setup).arrivals:
+            self._auctioneers[arrival.induct].offer(
+                arrival.task, arrival.eject, self.now, self.now, fresh=True
+            )
+            self._wake_at[self.fleet_setup.place[arrival.induct]] = self.now
+        return [task_key for task_key, place in self.station_of.items() if place in self.members]
 
     def split_mesh(self) -> Mesh:
-        cast, mesh = self.cast, self.mesh
-        xs = np.array([*cast.start_cells, *cast.floor.inducts]) % cast.floor.width
-        west = xs <= np.quantile(xs[: len(cast.robots)], 1 / 3)
+        fleet_setup, mesh = self.fleet_setup, self.mesh
+        xs = np.array([*fleet_setup.start_cells, *fleet_setup.floor.inducts]) % fleet_setup.floor.width
+        west = xs <= np.quantile(xs[: len(fleet_setup.robots)], 1 / 3)
         kept = west[mesh.a] == west[mesh.b]
         return replace(mesh, a=mesh.a[kept], b=mesh.b[kept], loss=mesh.loss[kept])
 
@@ -150,27 +155,30 @@ class StillFleet:
             now = self.now = self._tick * TICK_S
             for receiver, frame in self._in_flight.pop(self._tick, ()):
                 inboxes[receiver].append(frame)
-            for place, party in enumerate(self._parties):
+            for place, participant in enumerate(self._parties):
                 if now >= wake_at[place] or (inboxes[place] and now >= listen_at[place]):
                     frames, inboxes[place] = inboxes[place], []
-                    wake_at[place] = party.step(now, frames)
+                    wake_at[place] = participant.step(now, frames)
                     if frames:
                         listen_at[place] = now + RADIO_GAP_S
 
-    def settle(self, lots: Sequence[int]) -> "Settling":
+    def settle(self, task_keys: Sequence[int]) -> "Settling":
         began_s, began_cpu_s = self.now, time.process_time()
         self.counts.clear()
         while self.now < began_s + PATIENCE_S:
             self.run(0.1)
-            agreed = [self.claimants(lot) == [len(self.members)] for lot in lots]
-            if all(agreed) and self.now >= max(began_s, *map(self.changed_at.__getitem__, lots)) + QUIET_S:
+            agreed = [self.claimants(task_key) == [len(self.members)] for task_key in task_keys]
+            if (
+                all(agreed)
+                and self.now >= max(began_s, *map(self.changed_at.__getitem__, task_keys)) + QUIET_S
+            ):
                 break
         took_s = self.now - began_s
         times_s = [
-            max(0.0, self.changed_at[lot] - began_s) if done else np.inf
-            for lot, done in zip(lots, agreed, strict=True)
+            max(0.0, self.changed_at[task_key] - began_s) if done else np.inf
+            for task_key, done in zip(task_keys, agreed, strict=True)
         ]
-        robot_s = len(self.cast.robots) * took_s
+        robot_s = len(self.fleet_setup.robots) * took_s
         cores = (time.process_time() - began_cpu_s) / took_s
         return Settling(sorted(times_s), self.counts.copy(), self.counts["bytes"] / robot_s, cores)
 
@@ -186,24 +194,27 @@ class Settling:
 def measure(strategy: str, robots: int, seed: int) -> dict[str, float]:
     fleet = StillFleet(strategy, robots, seed)
     fleet.run(3)
-    lots = fleet.submit()
-    burst = fleet.settle(lots)
+    task_keys = fleet.submit()
+    burst = fleet.settle(task_keys)
     fleet.air.tune(fleet.split_mesh())
     fleet.run(LEASE_S + 8)
-    conflicts = sum(len(fleet.claimants(lot)) > 1 for lot in lots)
+    conflicts = sum(len(fleet.claimants(task_key)) > 1 for task_key in task_keys)
     fleet.air.tune(fleet.mesh)
-    merge = fleet.settle(lots)
+    merge = fleet.settle(task_keys)
     return {
         "nodes in the group": len(fleet.members),
-        "tasks": len(lots),
-        "rounds: half the tasks settled, s": burst.times_s[len(lots) // 2],
+        "tasks": len(task_keys),
+        "rounds: half the tasks settled, s": burst.times_s[len(task_keys) // 2],
         "rounds: all settled, s": burst.times_s[-1],
         "rounds: bytes sent a robot a second": burst.robot_bytes_s,
         "rounds: cores to keep up": burst.cores,
-        "cascades: bids a task": burst.counts["bids"] / len(lots),
-        "cascades: tail releases a task (cbba)": burst.counts["cbba_released"] / len(lots),
-        "cascades: claimants lost a task, at its station": burst.counts["changes at the station"] / len(lots),
-        "cascades: view changes a task a node": burst.counts["view changes"] / len(lots) / len(fleet.members),
+        "cascades: bids a task": burst.counts["bids"] / len(task_keys),
+        "cascades: tail releases a task (cbba)": burst.counts["cbba_released"] / len(task_keys),
+        "cascades: claimants lost a task, at its station": burst.counts["changes at the station"]
+        / len(task_keys),
+        "cascades: view changes a task a node": burst.counts["view changes"]
+        / len(task_keys)
+        / len(fleet.members),
         "merge: tasks with two claimants": conflicts,
         "merge: all settled, s": merge.times_s[-1],
         "merge: new bids": merge.counts["bids"],

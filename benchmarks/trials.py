@@ -15,12 +15,12 @@ from pathlib import Path
 from statistics import fmean
 
 from skerry.auction import AuctionConfig, tuned
-from skerry.hub.strategy import Strategy
-from skerry.judge.figures import Service
-from skerry.report import Record, record_of
-from skerry.sim import simulate
-from skerry.world.central import any_strategy
-from skerry.world.scenario import read_scenario
+from skerry.model.strategy import Strategy
+from skerry_testbed.baselines.central import any_strategy
+from skerry_testbed.checker.metrics.figures import ServiceFigures
+from skerry_testbed.report import Record, record_of
+from skerry_testbed.sim import simulate
+from skerry_testbed.world.scenario import read_scenario
 
 
 def tuning_of(setting: str) -> AuctionConfig:
@@ -58,9 +58,9 @@ def line(records: list[Record]) -> str:
     def shown(value: float | None, digits: int = 1) -> str:
         return "-" if value is None else f"{value:.{digits}f}"
 
-    fares = [fare for record in records for fare in record.measured_fares]
-    service = Service.of(fares)
-    waits_s = [fare.belt_wait_s for fare in fares if fare.belt_wait_s < inf]
+    parcel_metrics = [metrics for record in records for metrics in record.measured_parcels]
+    service = ServiceFigures.of(parcel_metrics)
+    waits_s = [metrics.belt_wait_s for metrics in parcel_metrics if metrics.belt_wait_s < inf]
     wait, allocation = service.belt_wait_s, service.allocation_s
     merges = [merge for record in records for merge in record.figures.merges]
     broken = [violation for record in records for violation in record.judgement.violations]
@@ -72,7 +72,11 @@ def line(records: list[Record]) -> str:
         f" | {fmean(record.figures.flow.deliveries_an_hour or 0 for record in records):.0f}/h"
         f" | {fmean(record.cost.robot_tx_bytes_s or 0 for record in records):.0f} B/s"
         f" ({fmean(record.cost.robot_air_bytes_s or 0 for record in records):.0f} on the air)"
-        + (f" | {len(fares) - len(waits_s)} not fetched" if len(fares) > len(waits_s) else "")
+        + (
+            f" | {len(parcel_metrics) - len(waits_s)} not fetched"
+            if len(parcel_metrics) > len(waits_s)
+            else ""
+        )
         + batteries(records)
         + "".join(f" | merge {merge.merge_s:.2f} s of {merge.conflicting_claims}" for merge in merges[:6])
         + "".join(f"\n    BROKEN: {violation}" for violation in broken[:3])

@@ -7,13 +7,13 @@ import time
 from functools import partial
 from pathlib import Path
 
-from skerry.sim.hazards import Hazards
-from skerry.sim.network import Network
-from skerry.sim.timeline import Timeline
-from skerry.world.cast import Cast
-from skerry.world.links import TICK_S, Links
-from skerry.world.physics import Physics
-from skerry.world.scenario import read_scenario
+from skerry_testbed.sim.failpoints import Failpoints
+from skerry_testbed.sim.network import Network
+from skerry_testbed.sim.timeline import Timeline
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.radio_links import TICK_S, Links
+from skerry_testbed.world.scenario import read_scenario
 
 SCENARIOS = Path(__file__).parents[1] / "scenarios"
 TICKS = 100
@@ -34,13 +34,13 @@ class Beacon:
 
 def measure(name):
     scenario = read_scenario(SCENARIOS / f"{name}.toml")
-    cast = Cast(scenario, scenario.read_floor())
-    links, timeline, dice = Links(cast), Timeline(), scenario.dice("benchmark")
-    physics = Physics(cast, links.apply)
-    network = Network(physics, timeline, Hazards(), print)
-    for robot in cast.robots:
-        physics.drive(robot, dice.choice(cast.floor.inducts), 0.0)
-    for node in cast.radios:
+    fleet_setup = FleetSetup(scenario, scenario.read_floor())
+    links, timeline, dice = Links(fleet_setup), Timeline(), scenario.dice("benchmark")
+    physics = Physics(fleet_setup, links.apply)
+    network = Network(physics, timeline, Failpoints(), print)
+    for robot in fleet_setup.robots:
+        physics.drive(robot, dice.choice(fleet_setup.floor.inducts), 0.0)
+    for node in fleet_setup.radios:
         network.hosts[node].boot(
             partial(Beacon, partial(network.broadcast, node), dice.uniform(0.04, 0.08)), 0.0
         )
@@ -56,9 +56,9 @@ def measure(name):
             network.run(timeline.advance(tick * 100))
         links_s, groups_s = links_s + marks[1] - marks[0], groups_s + marks[2] - marks[1]
         driver_s += time.process_time() - marks[2]
-    virtual_s, steps = TICKS * TICK_S, sum(network.hosts[node].node.steps for node in cast.radios)
+    virtual_s, steps = TICKS * TICK_S, sum(network.hosts[node].node.steps for node in fleet_setup.radios)
     print(
-        f"{name}: {len(cast.radios)} radios, {mesh.a.size} links;"
+        f"{name}: {len(fleet_setup.radios)} radios, {mesh.a.size} links;"
         f" a tick: links {links_s / TICKS * 1e3:.2f} ms, groups {groups_s / TICKS * 1e3:.2f} ms;"
         f" a virtual second: {steps / virtual_s:,.0f} steps and"
         f" {network.traffic().frames_heard / virtual_s:,.0f} deliveries"

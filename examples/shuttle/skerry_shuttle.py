@@ -3,17 +3,17 @@
 from collections.abc import Sequence
 from math import inf
 
-from skerry.hub.names import NOBODY, NodeId
-from skerry.hub.ports import Radio, Setting
-from skerry.hub.strategy import Bidder, Desk, Strategy
+from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.ports import NodeContext, Radio
+from skerry.model.strategy import Auctioneer, Bidder, Strategy
 
 
 class ShuttleBidder(Bidder):
     """The robot's side. Whenever its deck is empty, the robot drives to `goal`."""
 
-    def __init__(self, setting: Setting, radio: Radio) -> None:
-        inducts = setting.floor.induct_ids
-        self._home = inducts[setting.me % len(inducts)]
+    def __init__(self, context: NodeContext, radio: Radio) -> None:
+        inducts = context.floor.induct_ids
+        self._home = inducts[context.me % len(inducts)]
 
     @property
     def goal(self) -> NodeId:
@@ -23,11 +23,11 @@ class ShuttleBidder(Bidder):
         return inf  # it ignores the radio, and needs no timer
 
 
-class ShuttleDesk(Desk):
+class ShuttleAuctioneer(Auctioneer):
     """The station's side. It gives the most urgent parcel to the robot that has waited longest."""
 
-    def __init__(self, setting: Setting, radio: Radio) -> None:
-        self._setting = setting
+    def __init__(self, context: NodeContext, radio: Radio) -> None:
+        self._context = context
         self._rank_s: dict[str, float] = {}
         self._awarded: dict[str, tuple[NodeId, int]] = {}
 
@@ -38,8 +38,8 @@ class ShuttleDesk(Desk):
     def close(self, task: str, now: float) -> None:
         self._rank_s.pop(task, None)
         if task in self._awarded:
-            _, lot = self._awarded.pop(task)
-            self._setting.recorder.view(lot, NOBODY)
+            _, task_key = self._awarded.pop(task)
+            self._context.recorder.view(task_key, NOBODY)
 
     def claimant(self, task: str) -> NodeId | None:
         return self._awarded[task][0] if task in self._awarded else None
@@ -50,14 +50,14 @@ class ShuttleDesk(Desk):
         task = min(self._rank_s, key=self._rank_s.__getitem__)
         del self._rank_s[task]
         # The checker must see that the station named the robot. A lot is a 64-bit name for the task.
-        lot = self._setting.random.getrandbits(63)
-        self._setting.recorder.lot(lot, task)
-        self._setting.recorder.view(lot, ready[0])
-        self._awarded[task] = ready[0], lot
+        task_key = self._context.random.getrandbits(63)
+        self._context.recorder.task_key(task_key, task)
+        self._context.recorder.view(task_key, ready[0])
+        self._awarded[task] = ready[0], task_key
         return task, ready[0]
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         return inf
 
 
-STRATEGY = Strategy("shuttle", ShuttleBidder, ShuttleDesk)
+STRATEGY = Strategy("shuttle", ShuttleBidder, ShuttleAuctioneer)

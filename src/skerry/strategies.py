@@ -7,9 +7,10 @@ imported only when it is asked for, so a broken plugin harms no run that doesn't
 from collections.abc import Mapping
 from dataclasses import replace
 
-from skerry import auction, cbba
-from skerry.hub.errors import BadInput
-from skerry.hub.strategy import Strategy
+from skerry import auction
+from skerry.model.errors import BadInput
+from skerry.model.strategy import Strategy
+from skerry_testbed.baselines import cbba
 
 STRATEGIES: Mapping[str, Strategy] = {
     strategy.name: strategy for strategy in (auction.STRATEGY, cbba.STRATEGY)

@@ -1,14 +1,14 @@
-"""A few real bidders and desks on a radio whose links a test draws by hand, on virtual time."""
+"""A few real bidders and auctioneers on a radio whose links a test draws by hand, on virtual time."""
 
 from collections import Counter
 from collections.abc import Callable, Iterable
 from random import Random
 
 from skerry.auction import AuctionConfig, tuned
-from skerry.hub.floor import Cell, Floor, parse_floor
-from skerry.hub.names import NOBODY, Kind, NodeId
-from skerry.hub.ports import Setting
-from skerry.hub.strategy import Bidder, Desk, Outlook, Party
+from skerry.model.floor import Cell, Floor, parse_floor
+from skerry.model.node_names import NOBODY, Kind, NodeId
+from skerry.model.ports import NodeContext
+from skerry.model.strategy import Auctioneer, Availability, Bidder, Participant
 
 INDUCT, OTHER_INDUCT, EJECT = Kind.INDUCT + 0, Kind.INDUCT + 1, Kind.EJECT + 0
 CORRIDOR = parse_floor("type octile\nheight 1\nwidth 201\nmap\nE" + "." * 99 + "S" + "." * 99 + "E")
@@ -24,13 +24,13 @@ class Member:
 
     def __init__(self, rig: "Rig", me: NodeId) -> None:
         self.rig, self.me = rig, me
-        self.setting = Setting(me, rig.floor, 3.0, b"key", Random(rig.dice.random()), self.wall, self)
+        self.context = NodeContext(me, rig.floor, 3.0, b"key", Random(rig.dice.random()), self.wall, self)
         self.origin = rig.dice.uniform(0, 1e6)
         self.inbox: list[bytes] = []
         self.views: dict[int, NodeId] = {}
         self.running = True
         self.wake = self.asleep_until = 0.0
-        self.party: Party
+        self.participant: Participant
 
     def wall(self) -> float:
         raise AssertionError("the auction read a wall clock")
@@ -50,18 +50,20 @@ class Member:
     def nap(self, seconds: float) -> None:
         self.asleep_until = self.rig.now + seconds
 
-    def view(self, lot: int, claimant: NodeId) -> None:
+    def view(self, task_key: int, claimant: NodeId) -> None:
         self.rig.view_changes += 1
         if claimant == NOBODY:
-            del self.views[lot]
+            del self.views[task_key]
         else:
-            self.views[lot] = claimant
-            assert len({self.rig.tasks[lot] for lot in self.views}) == len(self.views), "a task is held twice"
+            self.views[task_key] = claimant
+            assert len({self.rig.tasks[task_key] for task_key in self.views}) == len(self.views), (
+                "a task is held twice"
+            )
 
-    def lot(self, lot: int, task: str) -> None:
-        self.rig.tasks[lot] = task
+    def task_key(self, task_key: int, task: str) -> None:
+        self.rig.tasks[task_key] = task
 
-    def bid(self, lot: int, cost_s: float | None, *, halted: bool) -> None: ...
+    def bid(self, task_key: int, cost_s: float | None, *, halted: bool) -> None: ...
 
     def event(self, ev: str, **fields: object) -> None: ...
 
@@ -83,25 +85,25 @@ class Rig:
 
     def robot(self, me: NodeId, cell: Cell, *, halted: bool = True) -> Bidder:
         member = self.members[me] = Member(self, me)
-        member.party = bidder = self.strategy.bidder(member.setting, member)
+        member.participant = bidder = self.strategy.bidder(member.context, member)
         self.place(me, cell, halted=halted)
         return bidder
 
     def place(self, robot: NodeId, cell: Cell, *, halted: bool = True, free_in_s: float = 0.0) -> None:
         member = self.members[robot]
-        member.party.on_outlook(Outlook(cell, 1.0, cell, free_in_s, halted, True), member.now)
+        member.participant.on_availability(Availability(cell, 1.0, cell, free_in_s, halted, True), member.now)
         member.wake = 0.0
 
-    def station(self, me: NodeId = INDUCT, epoch: int = 1) -> Desk:
+    def station(self, me: NodeId = INDUCT, epoch: int = 1) -> Auctioneer:
         member = self.members[me] = Member(self, me)
-        member.party = desk = self.strategy.desk(member.setting, member)
-        desk.open(epoch, member.now)
-        return desk
+        member.participant = auctioneer = self.strategy.auctioneer(member.context, member)
+        auctioneer.open(epoch, member.now)
+        return auctioneer
 
     def offer(self, *tasks: str, at: NodeId = INDUCT, eject: NodeId = EJECT) -> None:
         member = self.members[at]
         for order, task in enumerate(tasks):
-            member.party.offer(task, eject, member.now + order / 5, member.now, fresh=True)
+            member.participant.offer(task, eject, member.now + order / 5, member.now, fresh=True)
         member.wake = 0.0
 
     def split(self, island: Iterable[NodeId]) -> None:
@@ -119,10 +121,10 @@ class Rig:
             for member in self.members.values():
                 if member.running and member.now >= member.wake:
                     frames, member.inbox = member.inbox, []
-                    member.wake = member.party.step(member.now, frames)
+                    member.wake = member.participant.step(member.now, frames)
 
     def view(self, node: NodeId) -> dict[str, NodeId]:
-        return {self.tasks[lot]: robot for lot, robot in self.members[node].views.items()}
+        return {self.tasks[task_key]: robot for task_key, robot in self.members[node].views.items()}
 
     def agreed(self) -> dict[str, NodeId]:
         first, *others = (self.view(node) for node, member in self.members.items() if member.running)

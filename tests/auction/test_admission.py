@@ -6,7 +6,7 @@ import pytest
 
 from skerry.auction.config import BiddingConfig
 from skerry.auction.consensus.leases import INTERVAL_S
-from skerry.hub.ports import LEASE_S
+from skerry.model.ports import LEASE_S
 from tests.auction.rig import INDUCT, Rig
 from tests.auction.test_stories import hall
 
@@ -15,7 +15,7 @@ FLOOD = [f"p{number}" for number in range(100)]
 
 
 def listed(rig: Rig) -> list[str]:
-    listing = rig.members[INDUCT].party._table.listings[INDUCT]
+    listing = rig.members[INDUCT].participant._table.listings[INDUCT]
     return [rig.tasks[claim.task_key] for claim in listing.in_order()]
 
 
@@ -41,7 +41,7 @@ def test_a_flood_is_listed_in_waves_at_the_starts_of_heartbeat_intervals() -> No
     rig.offer(*FLOOD)
     for _ in range(1500):
         rig.run(0.01)
-        samples.append((station.party._gossip.clock.at(station.now), len(rig.tasks)))
+        samples.append((station.participant._gossip.clock.at(station.now), len(rig.tasks)))
     listed_s = [time_s for (_, before), (time_s, count) in pairwise(samples) if count > before]
     assert len({time_s // INTERVAL_S for time_s in listed_s}) >= 3
     assert max(time_s % INTERVAL_S for time_s in listed_s) <= 0.31
@@ -52,8 +52,8 @@ def test_a_parcel_that_is_not_listed_yet_can_be_picked_up() -> None:
     station = rig.members[INDUCT]
     rig.offer(*FLOOD)
     for task in FLOOD:
-        assert station.party.award([0], station.now) == (task, 0) and rig.view(INDUCT)[task] == 0
-        station.party.close(task, station.now)
+        assert station.participant.award([0], station.now) == (task, 0) and rig.view(INDUCT)[task] == 0
+        station.participant.close(task, station.now)
         rig.run(0.02)
 
 

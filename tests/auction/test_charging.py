@@ -4,15 +4,15 @@ from dataclasses import replace
 
 import pytest
 
-from skerry.hub.equipment import Battery, Equipment
-from skerry.hub.floor import Cell, parse_floor
-from skerry.hub.ports import Docking
-from skerry.hub.strategy import Bidder, Outlook
+from skerry.model.equipment import BatteryModel, Equipment
+from skerry.model.floor import Cell, parse_floor
+from skerry.model.ports import Docking
+from skerry.model.strategy import Availability, Bidder
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Member, Rig
 
 FLOOR = parse_floor("type octile\nheight 1\nwidth 101\nmap\nE..C" + "." * 36 + "C" + "." * 59 + "S")
 NEAR, FAR = FLOOR.chargers
-BATTERY = Battery(run_s=1000, charge_s=100)
+BATTERY = BatteryModel(run_s=1000, charge_s=100)
 """At 1 m/s the longest errand, to the eject station and back to FAR, takes 16.6%. 15% is kept in hand."""
 
 
@@ -23,11 +23,16 @@ def hall() -> Rig:
 
 
 def robot(
-    rig: Rig, me: int, cell: Cell, charge: float, docking: Docking = Docking.NONE, battery: Battery = BATTERY
+    rig: Rig,
+    me: int,
+    cell: Cell,
+    charge: float,
+    docking: Docking = Docking.NONE,
+    battery: BatteryModel = BATTERY,
 ) -> Bidder:
     member = rig.members[me] = Member(rig, me)
-    member.setting = replace(member.setting, equipment=Equipment(battery=battery))
-    member.party = bidder = rig.strategy.bidder(member.setting, member)
+    member.context = replace(member.context, equipment=Equipment(battery=battery))
+    member.participant = bidder = rig.strategy.bidder(member.context, member)
     report(rig, me, cell, charge, docking)
     return bidder
 
@@ -36,7 +41,9 @@ def report(
     rig: Rig, me: int, cell: Cell, charge: float, docking: Docking = Docking.NONE, *, available: bool = True
 ) -> None:
     member = rig.members[me]
-    member.party.on_outlook(Outlook(cell, 1.0, cell, 0.0, False, available, charge, docking), member.now)
+    member.participant.on_availability(
+        Availability(cell, 1.0, cell, 0.0, False, available, charge, docking), member.now
+    )
     member.wake = 0.0
 
 
@@ -187,7 +194,7 @@ def test_an_idle_robot_charges_for_a_far_dock_that_is_waiting_for_it(heard: bool
 
 def test_a_robot_whose_errand_is_beyond_its_battery_does_not_turn_back_on_the_way() -> None:
     rig = two_docks()
-    small = Battery(run_s=400, charge_s=100)
+    small = BatteryModel(run_s=400, charge_s=100)
     rig.offer("a", at=OTHER_INDUCT)
     driver = robot(rig, 0, 3, 1.0, Docking.ON_CHARGER, small)
     rig.run(3)

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from skerry.auction.consensus.claim import Claim, bid_key_of, unpack
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S, interval_at
-from skerry.hub.names import NOBODY
+from skerry.model.node_names import NOBODY
 from tests.auction.rig import CORRIDOR, EJECT, INDUCT, OTHER_INDUCT
 
 NOW_S = 100.0
@@ -65,7 +65,7 @@ def test_the_recorded_view_is_the_table_and_names_no_lapsed_claim(a: list[bytes]
     table = table_of(a, views=views)
     table.advance(NOW_S + later_s)
     claims = [claim for claim in map(unpack, table.store.by_key.values()) if claim.robot != NOBODY]
-    assert {lot: robot for lot, robot in views.items() if robot != NOBODY} == {
+    assert {task_key: robot for task_key, robot in views.items() if robot != NOBODY} == {
         e.task_key: e.robot for e in claims
     }
     assert all(claim.expiry * INTERVAL_S > NOW_S + later_s for claim in claims)

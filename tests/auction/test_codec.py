@@ -77,7 +77,7 @@ def test_a_reply_that_is_full_of_reports_and_adverts_is_sent(monkeypatch) -> Non
     rig.offer("a")
     rig.run(2)
     member = rig.members[0]
-    gossip = member.party._gossip
+    gossip = member.participant._gossip
 
     def fill(message: Message, room_bytes: int, logical_now_s: float) -> None:
         count, spare_bytes = divmod(room_bytes - 16 * 12, 22)

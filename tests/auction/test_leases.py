@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from skerry.auction.consensus.claim import Claim, bid_key_of
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S, interval_at
-from skerry.hub.ports import LEASE_S
+from skerry.model.ports import LEASE_S
 from tests.auction.rig import CORRIDOR, EJECT, INDUCT, OTHER_INDUCT, Member, Rig
 from tests.auction.test_stories import hall
 
@@ -140,7 +140,7 @@ def test_a_halted_robot_renews_no_claim_that_was_made_for_it_while_it_drove() ->
     rig.run(LEASE_S + 3)
     rig.hears = lambda sender, hearer: sender == 0
     rig.offer("b")
-    station = rig.members[INDUCT].party
+    station = rig.members[INDUCT].participant
     rig.run(0.5)
     now_s, table = station._gossip.clock.at(rig.members[INDUCT].now), station._table
     b = table.listings[INDUCT].in_order()[-1]
@@ -176,7 +176,7 @@ def test_a_new_incarnation_renews_no_claim_that_it_has_not_heard_of(halted: bool
 
 def test_a_driving_robot_bids_once() -> None:
     rig = hall(95, halted=False)
-    table = rig.members[INDUCT].party._table
+    table = rig.members[INDUCT].participant._table
 
     def drive(cells: range) -> None:
         for cell in cells:
@@ -196,9 +196,9 @@ def test_a_lonely_robot_is_not_left_to_a_quiet_neighbour() -> None:
     for robot in range(12):
         rig.robot(robot, 30)
     rig.run(4)
-    quiet = [robot for robot, member in rig.members.items() if member.party._gossip.neighbours.quiet]
+    quiet = [robot for robot, member in rig.members.items() if member.participant._gossip.neighbours.quiet]
     assert 4 <= len(quiet) <= 8
     rig.robot(12, 45)
     rig.hears = lambda a, b: 12 not in (a, b) or quiet[0] in (a, b)
     rig.run(2)
-    assert not rig.members[quiet[0]].party._gossip.neighbours.quiet
+    assert not rig.members[quiet[0]].participant._gossip.neighbours.quiet

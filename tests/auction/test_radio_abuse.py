@@ -5,10 +5,10 @@ from collections.abc import Iterable
 import pytest
 
 from skerry.auction.consensus.claim import LAST_COUNT, Claim
-from skerry.auction.gossip.dock_sync import write_note
-from skerry.hub.ports import LEASE_S
-from skerry.radio.clock import FIRST_TIME_S, LAST_TIME_S
-from skerry.radio.mac import SERIAL_BITS, mac_for
+from skerry.auction.gossip.dock_sync import write_dock_sync
+from skerry.model.ports import LEASE_S
+from skerry.net.radio.frame_auth import SERIAL_BITS, mac_for
+from skerry.net.radio.logical_clock import FIRST_TIME_S, LAST_TIME_S
 from tests.auction.rig import EJECT, INDUCT, Member, Rig
 from tests.auction.test_stories import hall
 
@@ -29,23 +29,23 @@ def tape(rig: Rig, seconds: float) -> set[bytes]:
 
 
 def logical_times(rig: Rig) -> list[float]:
-    return [member.party._gossip.clock.at(member.now) for member in rig.members.values()]
+    return [member.participant._gossip.clock.at(member.now) for member in rig.members.values()]
 
 
 def epoch(rig: Rig) -> int:
-    return rig.members[0].party._table.epochs[INDUCT]
+    return rig.members[0].participant._table.epochs[INDUCT]
 
 
 def set_epoch(rig: Rig, number: int) -> None:
     """As a robot would that had heard it from an earlier incarnation of the station."""
-    gossip = rig.members[0].party._gossip
+    gossip = rig.members[0].participant._gossip
     gossip.publish(Claim(INDUCT, 0, number, 0), gossip.clock.at(rig.members[0].now))
 
 
 def redirect(rig: Rig, task: str) -> None:
     station = rig.members[INDUCT]
-    station.party.close(task, station.now)
-    station.party.offer(task, EJECT, station.now, station.now, fresh=False)
+    station.participant.close(task, station.now)
+    station.participant.offer(task, EJECT, station.now, station.now, fresh=False)
     station.wake = 0.0
 
 
@@ -74,8 +74,8 @@ def test_a_station_that_hears_of_the_last_epoch_serves_its_dock_and_soon_lists_a
     rig.offer("a", "b")
     rig.run(0.5)
     station = rig.members[INDUCT]
-    assert station.party.award([1], station.now) == ("a", 1) and rig.view(INDUCT) == {"a": 1}
-    station.party.close("a", station.now)
+    assert station.participant.award([1], station.now) == ("a", 1) and rig.view(INDUCT) == {"a": 1}
+    station.participant.close("a", station.now)
     rig.run(2 * LEASE_S)
     assert rig.agreed() == {"b": 0}
 
@@ -88,7 +88,7 @@ def test_a_station_never_runs_out_of_epochs() -> None:
     for _ in range(10):
         rig.run(3)
         redirect(rig, "a")
-    rig.members[INDUCT].party.close("a", rig.members[INDUCT].now)
+    rig.members[INDUCT].participant.close("a", rig.members[INDUCT].now)
     rig.offer("b")
     rig.run(3)
     assert rig.agreed() == {"b": 0}
@@ -117,7 +117,7 @@ def test_nor_does_a_dock_note(reader: int, time_s: float) -> None:
     rig.offer("a")
     rig.run(1)
     changes, member = rig.view_changes, rig.members[reader]
-    member.party.on_note(write_note(1, [], None, time_s), member.now)
+    member.participant.on_dock_sync(write_dock_sync(1, [], None, time_s), member.now)
     rig.run(3)
     assert (rig.agreed(), rig.view_changes) == ({"a": 0}, changes)
 
@@ -131,7 +131,7 @@ def test_a_fleet_whose_clock_reaches_its_end_starts_afresh_and_carries_on(
     rig.offer("a")
     rig.run(1)
     station = rig.members[INDUCT]
-    station.party.on_note(write_note(1, [], None, LAST_TIME_S - left_s), station.now)
+    station.participant.on_dock_sync(write_dock_sync(1, [], None, LAST_TIME_S - left_s), station.now)
     rig.run(LEASE_S)
     assert max(logical_times(rig)) < FIRST_TIME_S + 20
     assert rig.agreed() == {"a": 0}
@@ -173,6 +173,6 @@ def test_a_halted_robot_survives_a_clock_that_jumps_ten_minutes(paused: bool) ->
     rig.offer("b")
     rig.run(1)
     robot.running = True
-    robot.party.on_note(station.party.note(station.now), robot.now)
+    robot.participant.on_dock_sync(station.participant.dock_sync(station.now), robot.now)
     rig.run(3)
     assert rig.agreed() == {"a": 0, "b": 0}

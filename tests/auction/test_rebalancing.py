@@ -11,10 +11,10 @@ from skerry.auction.rebalancing.adverts import Adverts, RobotIntent, StationDema
 from skerry.auction.rebalancing.charging import Charging
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.demand import RateEstimator
+from skerry.auction.rebalancing.marginal_value import Supply, table_for
 from skerry.auction.rebalancing.rebalancer import Rebalancer
-from skerry.auction.rebalancing.value import Supply, table_for
-from skerry.auction.trips import Trips
-from skerry.hub.names import NOBODY, NodeId
+from skerry.auction.trip_times import Trips
+from skerry.model.node_names import NOBODY, NodeId
 from tests.auction.rig import CORRIDOR, INDUCT, OTHER_INDUCT, Member, Rig
 
 NOW_S = 100.0
@@ -38,9 +38,9 @@ def send(adverts: Adverts, robot: NodeId, induct: NodeId, arrival_s: float, age_
 
 def choice(adverts: Adverts) -> NodeId:
     """Of a robot that is ten seconds from both stations."""
-    setting = Member(Rig(), 0).setting
-    rebalancer = Rebalancer(setting, adverts, Charging(setting, adverts, None, CONFIG), CONFIG)
-    return rebalancer.choose(NOBODY, Trips(setting, MIDDLE, 0.0, 10.0), lambda _: False, NOW_S, looking=True)
+    context = Member(Rig(), 0).context
+    rebalancer = Rebalancer(context, adverts, Charging(context, adverts, None, CONFIG), CONFIG)
+    return rebalancer.choose(NOBODY, Trips(context, MIDDLE, 0.0, 10.0), lambda _: False, NOW_S, looking=True)
 
 
 @pytest.mark.parametrize(
@@ -110,7 +110,7 @@ def test_a_shortage_that_was_met_in_one_island_is_not_met_again_in_the_next(
     rig.split([courier, latecomer])
     rig.robot(latecomer, 90, halted=False)
     rig.run(8)
-    assert rig.members[latecomer].party.goal == chosen
+    assert rig.members[latecomer].participant.goal == chosen
 
 
 def test_an_intent_is_passed_on_when_it_changes_and_not_when_it_is_renewed() -> None:

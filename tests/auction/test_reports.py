@@ -1,7 +1,7 @@
 """The relay of robots' status reports, step by step. A node's place is its count of hops to a station."""
 
 from skerry.auction.gossip.neighbours import UNREACHABLE_HOPS as SHADOW
-from skerry.auction.gossip.reports import ReportRelay
+from skerry.auction.gossip.status_relay import ReportRelay
 
 ROOM = 600
 

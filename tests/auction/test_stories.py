@@ -1,12 +1,12 @@
-"""The auction's rules, each as a short story with real bidders and desks."""
+"""The auction's rules, each as a short story with real bidders and auctioneers."""
 
 from itertools import pairwise
 
 import pytest
 
 from skerry.auction.consensus.claim import Claim
-from skerry.hub.floor import parse_floor
-from skerry.hub.ports import LEASE_S
+from skerry.model.floor import parse_floor
+from skerry.model.ports import LEASE_S
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, TICK_S, Member, Rig
 
 
@@ -154,7 +154,7 @@ def test_a_merge_is_cheap_however_much_happened_during_the_split() -> None:
         for number in range(parcels_meanwhile):
             rig.offer(f"p{number}")
             rig.run(0.1)
-            rig.members[INDUCT].party.close(f"p{number}", rig.members[INDUCT].now)
+            rig.members[INDUCT].participant.close(f"p{number}", rig.members[INDUCT].now)
         rig.offer("last")
         rig.run(1)
         rig.split([])
@@ -188,9 +188,9 @@ def test_a_parcel_for_a_robot_at_the_dock_is_never_listed() -> None:
     rig = hall(0, 50)
     station = rig.members[INDUCT]
     rig.offer("a")
-    assert station.party.award([0], station.now) == ("a", 0)
+    assert station.participant.award([0], station.now) == ("a", 0)
     assert rig.view(INDUCT) == {"a": 0}
-    station.party.close("a", station.now)
+    station.participant.close("a", station.now)
     rig.run(1)
     assert (rig.agreed(), rig.view_changes) == ({}, 2)
 
@@ -201,7 +201,7 @@ def test_a_station_with_a_dead_radio_still_calls_robots_through_its_dock() -> No
     rig.offer("a", "b")
     rig.run(0.1)
     station, docked = rig.members[INDUCT], rig.members[0]
-    docked.party.on_note(station.party.note(station.now), docked.now)
+    docked.participant.on_dock_sync(station.participant.dock_sync(station.now), docked.now)
     rig.run(1)
     assert rig.view(1) == {"a": 0, "b": 1}
 
@@ -214,7 +214,7 @@ def test_idle_robots_share_themselves_out_by_demand() -> None:
     busy = rig.members[OTHER_INDUCT]
     for number in range(12):
         rig.offer(f"p{number}", at=OTHER_INDUCT)
-        busy.party.close(f"p{number}", busy.now)
+        busy.participant.close(f"p{number}", busy.now)
         rig.run(3)
     goals = [robot.goal for robot in robots]
     assert goals.count(OTHER_INDUCT) > goals.count(INDUCT) >= 1
@@ -222,7 +222,7 @@ def test_idle_robots_share_themselves_out_by_demand() -> None:
 
 def test_one_robot_goes_to_look_at_a_station_that_nobody_hears() -> None:
     rig = hall(0, 1, 20, halted=False, rebalance=False)
-    robots = [rig.members[robot].party for robot in range(3)]
+    robots = [rig.members[robot].participant for robot in range(3)]
     rig.run(200)
     assert [robot.goal for robot in robots] == [None] * 3
     rig.run(70)
@@ -235,7 +235,7 @@ def test_an_award_that_drags_on_is_told_to_all(listed: bool) -> None:
     station = rig.members[INDUCT]
     rig.offer("a")
     rig.run(listed)
-    station.party.award([1], station.now)
+    station.participant.award([1], station.now)
     rig.run(0.2)
     assert rig.agreed() == {"a": 1}
 
@@ -247,8 +247,8 @@ def test_a_parcel_that_is_offered_again_is_never_in_a_view_twice() -> None:
     rig.run(1)
     rig.split([2])
     for task in "ab":
-        station.party.close(task, station.now)
-    station.party.offer("b", EJECT, station.now, station.now, fresh=False)
+        station.participant.close(task, station.now)
+    station.participant.offer("b", EJECT, station.now, station.now, fresh=False)
     rig.run(1)
     rig.split([])
     rig.run(1)
@@ -256,11 +256,11 @@ def test_a_parcel_that_is_offered_again_is_never_in_a_view_twice() -> None:
 
 
 def test_nonsense_from_a_node_that_has_the_key_crashes_nobody(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Member, "view", lambda self, lot, claimant: None)  # it makes lots up
+    monkeypatch.setattr(Member, "view", lambda self, task_key, claimant: None)  # it makes lots up
     rig = hall(10, 50, 70, halted=False)
     rig.offer(*"abc")
     captured = rig.members[2]
-    link = captured.party._gossip._link
+    link = captured.participant._gossip._link
     send = link.send
 
     def garble(payload: bytes, now: float, *, urgent: bool) -> None:
@@ -280,7 +280,7 @@ def test_a_claimant_that_does_not_come_holds_up_no_parcel() -> None:
     rig.offer(*"abc")
     rig.run(1)
     assert rig.agreed() == {"a": 0, "b": 1, "c": 2}
-    assert station.party.award([1, 2], station.now) == ("a", 2)
+    assert station.participant.award([1, 2], station.now) == ("a", 2)
 
 
 @pytest.mark.parametrize(("gap_s", "first"), [(0.2, "b"), (1.2, "a")])
@@ -291,7 +291,7 @@ def test_only_a_parcel_that_is_tied_with_the_first_may_leave_before_it(gap_s: fl
         rig.offer(task)
         rig.run(gap_s)
     assert rig.agreed() == {"a": 0, "b": 1}
-    assert station.party.award([1], station.now) == (first, 1)
+    assert station.participant.award([1], station.now) == (first, 1)
 
 
 @pytest.mark.parametrize(("gap_s", "order"), [(0.2, [0, 1]), (1.2, [1, 0])])
@@ -324,7 +324,7 @@ def test_a_parcel_is_listed_with_the_bid_of_the_robot_that_answered_its_call() -
     station = rig.members[INDUCT]
     rig.members[0].running = False
     rig.offer("a", "b")
-    station.party.step(station.now, ())
+    station.participant.step(station.now, ())
     assert rig.view(INDUCT) == {"a": 0, "b": 1}
     rig.run(LEASE_S)  # the bid is the robot's own, and so is its lease
     assert 0 not in rig.agreed().values()
@@ -334,13 +334,13 @@ def test_a_parcel_is_listed_with_the_bid_of_the_robot_that_answered_its_call() -
 def test_a_robot_whose_word_was_long_on_its_way_is_not_named() -> None:
     rig = hall(0)
     station, robot = rig.members[INDUCT], rig.members[0]
-    stray = robot.party.note(robot.now)
+    stray = robot.participant.dock_sync(robot.now)
     rig.run(LEASE_S)
     rig.offer("a")
-    station.party.on_note(stray, station.now)
-    assert station.party.award([0], station.now) is None
-    station.party.on_note(robot.party.note(robot.now), station.now)
-    assert station.party.award([0], station.now) == ("a", 0)
+    station.participant.on_dock_sync(stray, station.now)
+    assert station.participant.award([0], station.now) is None
+    station.participant.on_dock_sync(robot.participant.dock_sync(robot.now), station.now)
+    assert station.participant.award([0], station.now) == ("a", 0)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -410,12 +410,12 @@ def test_a_station_names_its_winner_while_it_waits_to_begin_a_new_epoch() -> Non
     """An earlier incarnation's epoch comes back between award and loading, and removes the listing."""
     rig = hall(0, 50)
     station = rig.members[INDUCT]
-    desk = station.party
+    auctioneer = station.participant
     rig.offer("a")
     for awarded in (False, True):  # after the second time, it waits before it lists again
         rig.run(1)
-        assert not awarded or desk.award([1], station.now) == ("a", 1)
-        stray = Claim(INDUCT, 0, desk._epoch + 1, 0).pack()
-        desk._gossip.merge([stray], desk._gossip.clock.at(station.now), relay=False)
-        desk.step(station.now, ())
-    assert (desk.claimant("a"), rig.view(INDUCT)) == (1, {"a": 1})
+        assert not awarded or auctioneer.award([1], station.now) == ("a", 1)
+        stray = Claim(INDUCT, 0, auctioneer._epoch + 1, 0).pack()
+        auctioneer._gossip.merge([stray], auctioneer._gossip.clock.at(station.now), relay=False)
+        auctioneer.step(station.now, ())
+    assert (auctioneer.claimant("a"), rig.view(INDUCT)) == (1, {"a": 1})

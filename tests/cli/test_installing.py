@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.site.bench import SKERRY, bench
+from tests.runtime.bench import SKERRY, bench
 
 ROOT = Path(__file__).parents[2]
 EXAMPLE = ROOT / "examples" / "shuttle"

@@ -8,8 +8,8 @@ from itertools import islice
 import pytest
 
 from skerry.client import Client, Full, Refused, Unknown
-from skerry.hub.errors import BadInput
-from tests.site.bench import ROOT, bench, eventually, skerry
+from skerry.model.errors import BadInput
+from tests.runtime.bench import ROOT, bench, eventually, skerry
 
 INDUCTS = ("induct-0", "induct-1", "induct-2")
 

@@ -9,7 +9,7 @@ from click.testing import CliRunner
 from skerry.cli import skerry as command_line
 from skerry.client import Client, Full, Unknown
 from tests.console.test_site_server import start_console
-from tests.site.bench import bench, eventually, skerry
+from tests.runtime.bench import bench, eventually, skerry
 
 
 @pytest.fixture

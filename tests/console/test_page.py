@@ -10,7 +10,7 @@ from playwright.sync_api import expect
 
 from skerry.client import Client
 from tests.console.browser import chromium_page
-from tests.site.bench import SKERRY, bench, eventually
+from tests.runtime.bench import SKERRY, bench, eventually
 
 pytestmark = pytest.mark.full
 

@@ -8,7 +8,7 @@ import sys
 import httpx
 
 from skerry.client import Client
-from tests.site.bench import ENV, SKERRY, bench, eventually, skerry
+from tests.runtime.bench import ENV, SKERRY, bench, eventually, skerry
 
 
 def start_console(site):

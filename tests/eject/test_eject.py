@@ -1,10 +1,10 @@
-"""The eject station's queue and book."""
+"""The eject station's queue and receipt store."""
 
 import math
 
-from skerry.hub.orders import Order
-from skerry.hub.ports import Label
-from tests.induct.fittings import Point
+from skerry.model.ports import Label
+from skerry.model.tasks import TaskRequest
+from tests.induct.fakes import Point
 from tests.induct.hall import EJECT, HANDLING_S, HOME, Hall
 
 
@@ -30,7 +30,7 @@ def test_a_robot_that_cannot_be_cleared_does_not_block_the_queue() -> None:
     hall.bidders[1].goal = HOME + 3
     hall.call(1)
     hall.submit("blocked")
-    hall.ask(HOME + 3, "submit", Order("free", EJECT))
+    hall.ask(HOME + 3, "submit", TaskRequest("free", EJECT))
     hall.run(20)
     hall.cut |= {HOME, HOME + 1, HOME + 2}
     hall.start(EJECT)
@@ -84,14 +84,14 @@ def test_a_receipt_outlasts_a_restart_and_is_pruned_once_it_is_filed() -> None:
     hall.run(2)
     assert hall.outcome("p0") == "delivered"
     hall.run(901)
-    assert (len(hall.nodes[EJECT]._book), list(hall.fittings[EJECT].table)) == (0, ["lives"])
+    assert (len(hall.nodes[EJECT]._receipts), list(hall.hardware[EJECT].table)) == (0, ["lives"])
     assert hall.nodes[EJECT].step(0.0, ()) == hall.nodes[EJECT]._telemetry._send_at  # its only timer
 
 
-def test_the_note_of_an_unused_clearance_outlasts_a_long_emergency_stop() -> None:
+def test_the_note_of_an_unused_unload_permit_outlasts_a_long_emergency_stop() -> None:
     """Found by the fuzzer: it was pruned before the ledger asked, which made a certain loss `unconfirmed`."""
     hall = Hall(give_up_s=1500)
-    hall.fittings[EJECT].busy_until = 30
+    hall.hardware[EJECT].busy_until = 30
     hall.submit("p")
     hall.run(16)
     hall.crash(0)
@@ -100,4 +100,4 @@ def test_the_note_of_an_unused_clearance_outlasts_a_long_emergency_stop() -> Non
     hall.run(1550)
     assert hall.outcome("p") == "carrier_lost"
     hall.run(1000)
-    assert len(hall.nodes[EJECT]._book) == 0
+    assert len(hall.nodes[EJECT]._receipts) == 0

@@ -6,11 +6,11 @@ from multiprocessing import Pool
 
 import pytest
 
-from skerry.fuzz.backups import restores_backups
-from skerry.fuzz.case import draw_case
 from skerry.ledger import quorum
-from skerry.ledger.context import Context
-from skerry.ledger.recovery import Proposal
+from skerry.ledger.environment import ReplicaEnvironment
+from skerry.ledger.proposer import Proposer
+from skerry_testbed.fuzz.backup_operator import restores_backups
+from skerry_testbed.fuzz.random_scenario import draw_case
 from tests.fuzz.test_site_changes import trial_of
 
 ACTIONS = (
@@ -34,14 +34,14 @@ def test_a_fixed_sample_passes_and_reaches_every_action():
 
 def retired_members_stop_counting(patch):
     """Those that are left go on by themselves, with no acceptance of loss and no word from the others."""
-    suffices = Proposal._suffices_with_everybody
+    suffices = Proposer._suffices_with_everybody
 
     def those_left_suffice(self, generation, heard):
         members, retired = set(generation.members), self._context.retired
         return members - retired <= heard if members & retired else suffices(self, generation, heard)
 
-    patch.setattr(Context, "may_abandon", Context.is_stranded)
-    patch.setattr(Proposal, "_suffices_with_everybody", those_left_suffice)
+    patch.setattr(ReplicaEnvironment, "may_abandon", ReplicaEnvironment.is_stranded)
+    patch.setattr(Proposer, "_suffices_with_everybody", those_left_suffice)
 
 
 def trusting_a_generation_that_the_site_has_outgrown(patch):

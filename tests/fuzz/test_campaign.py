@@ -5,11 +5,11 @@ from click.testing import CliRunner
 
 from skerry.auction import STRATEGY
 from skerry.cli import skerry
-from skerry.fuzz import Tally, campaign, run_trial
-from skerry.fuzz.case import draw_case
-from skerry.fuzz.site_operator import changes_the_site
-from skerry.robot import Robot
-from skerry.world.scenario import FaultKind
+from skerry.robot import RobotNode
+from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
+from skerry_testbed.fuzz.random_scenario import draw_case
+from skerry_testbed.fuzz.site_operator import changes_the_site
+from skerry_testbed.world.scenario import FaultKind
 
 RARE_PATHS = (
     "down: induct crash, disk old",
@@ -37,7 +37,7 @@ RARE_PATHS = (
 
 
 def tally_of(seeds, jobs):
-    tally = Tally()
+    tally = CampaignTotals()
     for trial in campaign(seeds, STRATEGY.name, jobs):
         assert not trial.failures, f"skerry fuzz --seed {trial.seed}"
         tally.add(trial)
@@ -63,8 +63,8 @@ def test_cases_cover_every_fault_and_small_sites():
 
 
 def test_a_failure_prints_the_command_that_replays_it(monkeypatch, tmp_path):
-    monkeypatch.setattr(Robot, "on_dock", lambda self, message, now: 1 / 0)
-    monkeypatch.setattr("skerry.cli.fuzz.campaign", lambda seeds, *_: [run_trial(seeds[0], STRATEGY)])
+    monkeypatch.setattr(RobotNode, "on_dock", lambda self, message, now: 1 / 0)
+    monkeypatch.setattr("skerry_testbed.cli.fuzz.campaign", lambda seeds, *_: [run_trial(seeds[0], STRATEGY)])
     found = CliRunner().invoke(skerry, ["fuzz", "--first", "3", "--seeds", "1"])
     story, command = re.search(r"FAILED seed 3: (.*)\n +replay: skerry (.*)", found.output).groups()
     replayed = CliRunner().invoke(skerry, [*command.split(), "--out", str(tmp_path)])

@@ -7,18 +7,18 @@ import pytest
 
 from skerry.auction import STRATEGY
 from skerry.auction.consensus.records import RecordStore
-from skerry.fuzz.case import HASTY
-from skerry.history import MemoryWriter, events
-from skerry.hub.orders import OUTCOMES, Verdict
-from skerry.judge import judge
-from skerry.sim import Simulation
+from skerry.model.tasks import OUTCOMES, StatusCode
+from skerry_testbed.checker import judge
+from skerry_testbed.fuzz.random_scenario import HASTY
+from skerry_testbed.history import MemoryWriter, events
+from skerry_testbed.sim import Simulation
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
 from tests.induct.hall import FIRST, HOME, Hall
-from tests.world.floors import cast_of
+from tests.world.floors import fleet_setup_of
 
 
 def run(rows, toml, robots):
-    simulation = Simulation(cast_of(rows, toml, robots), STRATEGY, MemoryWriter, HASTY)
+    simulation = Simulation(fleet_setup_of(rows, toml, robots), STRATEGY, MemoryWriter, HASTY)
     simulation.run()
     history = simulation.writer.history()
     assert not judge(history).violations
@@ -86,12 +86,12 @@ def test_a_station_that_was_retired_behind_its_back_does_not_answer_alone(picked
     hall.submit("p")
     hall.run(1)
     hall.cut.add(HOME)
-    assert hall.ask(FIRST, "retire", HOME, accept_loss=True).verdict is Verdict.OK
+    assert hall.ask(FIRST, "retire", HOME, accept_loss=True).code is StatusCode.OK
     hall.run(20)
     assert hall.status("p", FIRST).state in OUTCOMES
     hall.crash(FIRST)
     hall.cut.clear()
-    assert hall.ask(HOME, "read", HOME, "p").verdict is Verdict.UNAVAILABLE
+    assert hall.ask(HOME, "read", HOME, "p").code is StatusCode.UNAVAILABLE
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -117,7 +117,7 @@ def test_deaf_neighbours_do_not_draw_all_the_questions_of_a_node_that_has_just_s
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_nor_do_deaf_neighbours_that_keep_changing_its_book(seed):
+def test_nor_do_deaf_neighbours_that_keep_changing_its_receipt_store(seed):
     rig, deaf = Rig(seed=seed), range(1, 10)
     rig.station()
     rig.robot(0, 5)
@@ -163,8 +163,8 @@ def test_withholding_a_parcel_waits_for_the_end_of_a_long_freeze():
     burst = [{at_s = 6, tasks = 9}]
     fault = [{at_s = 5, kind = "freeze", for_s = 200}, {at_s = 7, target = "eject", for_s = 205}]
     """
-    cast = cast_of(["E.E.E...S"], toml, [(0, 0), (2, 0), (4, 0), (6, 0)])
-    simulation = Simulation(cast, STRATEGY, MemoryWriter)
+    fleet_setup = fleet_setup_of(["E.E.E...S"], toml, [(0, 0), (2, 0), (4, 0), (6, 0)])
+    simulation = Simulation(fleet_setup, STRATEGY, MemoryWriter)
     simulation.run()
     assert not judge(simulation.writer.history()).violations
 
@@ -187,7 +187,7 @@ def test_a_station_that_recovers_in_a_long_freeze_lists_its_parcels_anew_only_at
     assert 61 < history.of(events.Handover)[0].t < 63
 
 
-def test_a_new_life_does_not_reuse_the_lots_of_an_epoch_that_the_last_one_began_by_itself():
+def test_a_new_incarnation_does_not_reuse_the_lots_of_an_epoch_that_the_last_one_began_by_itself():
     """Seed 22970. A claim on the parcel that had left passed for a claim on the one now in its place."""
     rig = Rig()
     station = rig.station()
@@ -215,11 +215,11 @@ def test_a_new_priority_is_listed_only_once_the_fleet_stirs():
     rig.robot(0, 5)
     rig.offer("a", "b")
     rig.run(15)
-    changes, lots = rig.view_changes, len(rig.tasks)
+    changes, task_keys = rig.view_changes, len(rig.tasks)
     station.offer("b", EJECT, member.now - 600, member.now, fresh=False)
     rig.run(15)
-    assert (rig.view_changes, len(rig.tasks)) == (changes, lots)
+    assert (rig.view_changes, len(rig.tasks)) == (changes, task_keys)
     rig.place(0, 5, halted=False)
     rig.run(1)
-    assert len(rig.tasks) == lots + 1
+    assert len(rig.tasks) == task_keys + 1
     assert station.award([0], member.now) == ("b", 0)

@@ -9,21 +9,21 @@ import pytest
 from skerry.auction import STRATEGY
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip.broadcast import Gossip
-from skerry.fuzz import run_trial
-from skerry.hub.orders import Answer, Verdict
-from skerry.hub.ports import Label
-from skerry.induct import Induct
-from skerry.induct.bay import Bay
+from skerry.induct import InductNode
+from skerry.induct.handover import HandoverControl
 from skerry.induct.intake import Intake
-from skerry.induct.stamps import Stamps
-from skerry.ledger.commits import Commits
-from skerry.ledger.recovery import Proposal
+from skerry.induct.request_stamps import Stamps
+from skerry.ledger.committed_values import Commits
+from skerry.ledger.proposer import Proposer
 from skerry.ledger.replica import Replica
-from skerry.ledger.transfer import Snapshot
-from skerry.radio.clock import FIRST_TIME_S
-from skerry.robot import Robot
-from skerry.sim.exchange import START_UNIX_S
-from skerry.sim.ports import Machinery
+from skerry.ledger.state_transfer import Snapshot
+from skerry.model.ports import Label
+from skerry.model.tasks import StatusCode, TaskResponse
+from skerry.net.radio.logical_clock import FIRST_TIME_S
+from skerry.robot import RobotNode
+from skerry_testbed.fuzz import run_trial
+from skerry_testbed.sim.http import START_UNIX_S
+from skerry_testbed.sim.ports import SimHardware
 
 MOST_SEEDS = 300
 
@@ -31,25 +31,28 @@ MOST_SEEDS = 300
 def acknowledging_before_the_write_is_durable(patch):
     submit = Intake.submit
 
-    def eager(self, order, *rest):
-        answer, task = submit(self, order, *rest), self._ledger.index.find(order.barcode, order.attempt)
-        return answer or (Answer(Verdict.SAVED) if task in self._saving else None)
+    def eager(self, task_request, *rest):
+        answer, task = (
+            submit(self, task_request, *rest),
+            self._ledger.index.find(task_request.barcode, task_request.attempt),
+        )
+        return answer or (TaskResponse(StatusCode.SAVED) if task in self._saving else None)
 
     patch.setattr(Intake, "submit", eager)
 
 
 def a_second_token_after_a_restart(patch):
     """A station that restarts takes every open task in its ledger to be still on its belt."""
-    open_bay = Bay.open
+    open_handover = HandoverControl.open
 
     def credulous(self, *args):
-        me, rows = self._setting.me, self._ledger.rows.values()
+        me, rows = self._context.me, self._ledger.rows.values()
         labels = [Label(row.task, me, row.eject) for row in rows if row.open]
         with patch.context() as inner:
-            inner.setattr(Machinery, "scan", lambda belt: labels)
-            return open_bay(self, *args)
+            inner.setattr(SimHardware, "scan", lambda belt: labels)
+            return open_handover(self, *args)
 
-    patch.setattr(Bay, "open", credulous)
+    patch.setattr(HandoverControl, "open", credulous)
 
 
 def comparing_wall_clocks(patch):
@@ -61,9 +64,9 @@ def comparing_wall_clocks(patch):
             self.at = lambda now: max(wall() - START_UNIX_S + FIRST_TIME_S, 0.0)
             self.catch_up = lambda heard_s, now: None
 
-    def on_the_wall(self, setting, *rest):
-        start(self, setting, *rest)
-        self.clock = WallClock(setting.wall)
+    def on_the_wall(self, context, *rest):
+        start(self, context, *rest)
+        self.clock = WallClock(context.wall)
 
     patch.setattr(Gossip, "__init__", on_the_wall)
 
@@ -74,27 +77,31 @@ def a_lease_that_never_ends(patch):
 
 def answering_from_an_old_disk(patch):
     """Whoever proposes a view takes its own disk for the initial state."""
-    patch.setattr(Proposal, "_judged", lambda self, state: Snapshot(state.head, self._own_rows().rows))
+    patch.setattr(Proposer, "_judged", lambda self, state: Snapshot(state.header, self._own_rows().rows))
     patch.setattr(Commits, "all_in", lambda self, state: True)
 
 
 def a_silent_drop_on_a_full_queue(patch):
-    submit = Induct.submit
+    submit = InductNode.submit
 
-    def mute(self, order, now, reply, stamp):
+    def mute(self, task_request, now, reply, stamp):
         submit(
-            self, order, now, lambda answer: None if answer.verdict is Verdict.FULL else reply(answer), stamp
+            self,
+            task_request,
+            now,
+            lambda answer: None if answer.code is StatusCode.FULL else reply(answer),
+            stamp,
         )
 
-    patch.setattr(Induct, "submit", mute)
+    patch.setattr(InductNode, "submit", mute)
 
 
 def patience_that_runs_through_a_split(patch):
-    patch.setattr(Replica, "recommit_head", lambda self: True)
+    patch.setattr(Replica, "recommit_header", lambda self: True)
 
 
 def turning_away_a_robot_that_could_wait(patch):
-    patch.setattr(Robot, "_battery_is_low", lambda self: True)
+    patch.setattr(RobotNode, "_battery_is_low", lambda self: True)
 
 
 BUGS = {  # the checker's clauses that give each away, and where to start looking

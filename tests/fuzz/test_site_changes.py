@@ -7,12 +7,12 @@ from multiprocessing import Pool
 import pytest
 
 from skerry.auction import STRATEGY
-from skerry.fuzz import run_trial
-from skerry.fuzz.case import draw_case
-from skerry.fuzz.plan_commands import uses_commands
-from skerry.fuzz.site_operator import changes_the_site
-from skerry.plan import PlanExchange
-from skerry.plan.rollout import Agreement
+from skerry.site_plan import PlanExchange
+from skerry.site_plan.rollout import Agreement
+from skerry_testbed.fuzz import run_trial
+from skerry_testbed.fuzz.command_operator import uses_commands
+from skerry_testbed.fuzz.random_scenario import draw_case
+from skerry_testbed.fuzz.site_operator import changes_the_site
 
 ACTIONS = (
     *(f"site operator: add: {kind}" for kind in ("robot", "induct", "eject")),
@@ -109,10 +109,10 @@ def no_vote(self, own, *_):
 @pytest.mark.parametrize(
     ("target", "bug", "clause"),
     [
-        ("skerry.plan.rollout.Rollout.agree", no_vote, "rival plans"),
-        ("skerry.site.preflight._is_stale", lambda *_: False, "change undone"),
-        ("skerry.site.preflight._majority", lambda _: 0, "minority"),
-        ("skerry.plan.change._credentials", lambda _: {}, "revived"),
+        ("skerry.site_plan.rollout.Rollout.agree", no_vote, "rival plans"),
+        ("skerry.admin.preflight._is_stale", lambda *_: False, "change undone"),
+        ("skerry.admin.preflight._majority", lambda _: 0, "minority"),
+        ("skerry.site_plan.succession._credentials", lambda _: {}, "revived"),
     ],
 )
 def test_the_fuzzer_catches_a_command_that_lacks_a_safeguard(monkeypatch, target, bug, clause):

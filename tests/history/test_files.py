@@ -8,39 +8,39 @@ from random import Random
 import numpy as np
 import pytest
 
-from skerry.history import FileWriter, MemoryWriter, packed, read_history
-from skerry.history.events import Ack, Clock, Groups, Life, Note, Start
-from skerry.history.reader import ViewPiece
-from skerry.hub.errors import BadInput
-from skerry.hub.names import NOBODY
+from skerry.model.errors import BadInput
+from skerry.model.node_names import NOBODY
+from skerry_testbed.history import FileWriter, MemoryWriter, packed_views, read_history
+from skerry_testbed.history.events import Ack, Clock, Groups, Incarnation, Note, Start
+from skerry_testbed.history.reader import ViewPiece
 
 START = {"warmup_s": 0, "duration_s": 60, "lease_s": 10, "handling_s": 3, "queue": 16}
 
 
-def lots_in(run: Path) -> list[int]:
-    return [lot for piece in read_history(run).views() for lot in piece.lot.tolist()]
+def task_keys_in(run: Path) -> list[int]:
+    return [task_key for piece in read_history(run).views() for task_key in piece.task_key.tolist()]
 
 
 @pytest.mark.parametrize("views", [1, 1024, 5000])
 def test_sigkill_loses_nothing(tmp_path: Path, views: int) -> None:
     if not (child := os.fork()):
         recorder = FileWriter(tmp_path, "robot-3", lambda: 0.0).recorder(3)
-        for lot in range(views):
-            recorder.view(lot, 7)
+        for task_key in range(views):
+            recorder.view(task_key, 7)
             recorder.count("bids")
         recorder.event("docked", at=Path("anything"))
         os.kill(os.getpid(), signal.SIGKILL)
     os.waitpid(child, 0)
     history = read_history(tmp_path)
-    assert lots_in(tmp_path) == list(range(views))
+    assert task_keys_in(tmp_path) == list(range(views))
     assert history.counters == {"bids": views}
-    assert history.events == [Life(3, t=0), Note(3, "docked", {"at": "anything"}, t=0)]
+    assert history.events == [Incarnation(3, t=0), Note(3, "docked", {"at": "anything"}, t=0)]
 
 
-def test_each_life_has_its_own_files(tmp_path: Path) -> None:
-    for lot in (1, 2**64 - 1):
-        FileWriter(tmp_path, "robot-3", lambda: 0.0).recorder(3).view(lot, 7)
-    assert lots_in(tmp_path) == [1, 2**64 - 1]
+def test_each_incarnation_has_its_own_files(tmp_path: Path) -> None:
+    for task_key in (1, 2**64 - 1):
+        FileWriter(tmp_path, "robot-3", lambda: 0.0).recorder(3).view(task_key, 7)
+    assert task_keys_in(tmp_path) == [1, 2**64 - 1]
 
 
 def test_a_torn_tail_is_left_out_and_damage_before_it_is_an_error(tmp_path: Path) -> None:
@@ -75,29 +75,29 @@ def test_memory_and_files_hold_the_same(tmp_path: Path) -> None:
     memory = MemoryWriter(lambda: 2.0)
     for writer in (memory, FileWriter(tmp_path, "sim", lambda: 2.0)):
         writer.write(Groups.of([[2, 1], [0]]))
-        writer.recorder(1).lot(9, "a")
+        writer.recorder(1).task_key(9, "a")
         writer.count("rare", 3)
     assert memory.history().events == read_history(tmp_path).events
     assert memory.history().counters == read_history(tmp_path).counters
     assert memory.history().of(Groups)[0].lists() == [[0], [1, 2]]
 
 
-def views_by_node(run: Path, lots: list[int] | None = None) -> dict[int, list[tuple[float, int, int]]]:
-    pieces = read_history(run).views(None if lots is None else np.array(lots, np.uint64))
+def views_by_node(run: Path, task_keys: list[int] | None = None) -> dict[int, list[tuple[float, int, int]]]:
+    pieces = read_history(run).views(None if task_keys is None else np.array(task_keys, np.uint64))
     views, found = ViewPiece.joined(list(pieces)), defaultdict(list)
     for row in np.argsort(views.t, kind="stable"):
-        found[int(views.node[row])].append((views.t[row], int(views.lot[row]), int(views.claimant[row])))
+        found[int(views.node[row])].append((views.t[row], int(views.task_key[row]), int(views.claimant[row])))
     return found
 
 
 def record_at_random(run: Path) -> None:
     """Lots are large and small, and two views in three share their time with the one before."""
-    random, lots = Random(1), [*range(30), 2**64 - 1]
+    random, task_keys = Random(1), [*range(30), 2**64 - 1]
     for node in range(5):
         times = accumulate(random.choice([0, 0, random.random()]) for _ in range(3000))
         recorder = FileWriter(run, f"robot-{node}", times.__next__).recorder(node)
         for _ in range(2999):
-            recorder.view(random.choice(lots), random.choice([1, 2, NOBODY]))
+            recorder.view(random.choice(task_keys), random.choice([1, 2, NOBODY]))
         recorder.count("bids", node)
 
 
@@ -105,17 +105,17 @@ def record_at_random(run: Path) -> None:
 def test_packing_keeps_every_view_and_each_nodes_order(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, bytes_a_file: int
 ) -> None:
-    monkeypatch.setattr(packed, "_RAW_BYTES_A_FILE", bytes_a_file)
+    monkeypatch.setattr(packed_views, "_RAW_BYTES_A_FILE", bytes_a_file)
     record_at_random(tmp_path)
     before = views_by_node(tmp_path)
-    packed.pack_folder(tmp_path / "history")
+    packed_views.pack_folder(tmp_path / "history")
     assert {path.suffix for path in (tmp_path / "history").iterdir()} == {".events", ".packed"}
     assert sum(path.stat().st_size for path in tmp_path.rglob("*.packed")) < 7 * 5 * 3000
     assert read_history(tmp_path).counters == {"bids": 10}
-    for lots in (None, [3, 4, 29, 2**64 - 1, 77]):
-        after = views_by_node(tmp_path, lots)
+    for task_keys in (None, [3, 4, 29, 2**64 - 1, 77]):
+        after = views_by_node(tmp_path, task_keys)
         for node, views in before.items():
-            wanted = [view for view in views if lots is None or view[1] in lots]
+            wanted = [view for view in views if task_keys is None or view[1] in task_keys]
             assert [view[1:] for view in after[node]] == [view[1:] for view in wanted]
             assert [view[0] for view in after[node]] == pytest.approx([view[0] for view in wanted], abs=5e-6)
 
@@ -126,18 +126,18 @@ def test_packing_that_was_interrupted_counts_nothing_twice(
     record_at_random(tmp_path)
     monkeypatch.setattr(Path, "unlink", lambda _: None)
     for _ in range(2):
-        packed.pack_folder(tmp_path / "history")
-        assert len(lots_in(tmp_path)) == 5 * 2999
+        packed_views.pack_folder(tmp_path / "history")
+        assert len(task_keys_in(tmp_path)) == 5 * 2999
         assert read_history(tmp_path).counters == {"bids": 10}
 
 
 @pytest.mark.parametrize("place", [100, -3])
 def test_damage_to_packed_views_is_an_error(tmp_path: Path, place: int) -> None:
     record_at_random(tmp_path)
-    packed.pack_folder(tmp_path / "history")
+    packed_views.pack_folder(tmp_path / "history")
     (path,) = tmp_path.rglob("*.packed")
     data = bytearray(path.read_bytes())
     data[place] ^= 1
     path.write_bytes(data)
     with pytest.raises(BadInput, match="damaged"):
-        lots_in(tmp_path)
+        task_keys_in(tmp_path)

@@ -16,10 +16,10 @@ from collections.abc import Callable, Iterator, Mapping
 from multiprocessing import Pool
 from typing import NamedTuple
 
-from skerry.hub.names import NodeId
-from skerry.hub.orders import OUTCOMES, Answer, Order, Verdict
-from skerry.robot import RobotRules
-from tests.induct.fittings import DiskFate, Point, PowerCut
+from skerry.model.node_names import NodeId
+from skerry.model.tasks import OUTCOMES, StatusCode, TaskRequest, TaskResponse
+from skerry.robot import RobotConfig
+from tests.induct.fakes import DiskFate, Point, PowerCut
 from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, Hall
 
 TASK = "p"
@@ -49,7 +49,7 @@ class Run:
             overdue_s=1.0,
             grace_s=1.0,
             give_up_s=16.0,
-            robot_rules=RobotRules(eject_patience_s=20.0),
+            robot_config=RobotConfig(eject_patience_s=20.0),
         )
         self.hall.back_up()
         self.hall.fate = self._fate
@@ -93,9 +93,9 @@ class Run:
 
     def save(self, eject: NodeId = EJECT) -> None:
         for _ in range(30):
-            if self.hall.submit(TASK, eject) in (Verdict.SAVED, Verdict.OK):
+            if self.hall.submit(TASK, eject) in (StatusCode.SAVED, StatusCode.OK):
                 self.acked = True
-                self.hall.back_up(*(node for node in self.hall.fittings if node != HOME))
+                self.hall.back_up(*(node for node in self.hall.hardware if node != HOME))
                 return
             self.hall.run(0.25)
         raise AssertionError("the task was never saved")
@@ -120,8 +120,8 @@ class Run:
             except PowerCut as cut:
                 hall.crash(station, cut.disk, cut.for_s)
 
-    def hear(self, answer: Answer) -> None:
-        assert not (self.acked and answer.verdict is Verdict.NOT_FOUND), "a saved task was lost"
+    def hear(self, answer: TaskResponse) -> None:
+        assert not (self.acked and answer.code is StatusCode.NOT_FOUND), "a saved task was lost"
         if answer.status is None:
             return
         said = answer.status.reason or answer.status.state.value
@@ -129,7 +129,7 @@ class Run:
             assert (self.told[-1], said) == ("unconfirmed", "delivered"), f"{self.told[-1]}, then {said}"
         if answer.status.state in OUTCOMES:
             self.told.append(said)
-            self.shown_eject = answer.status.order.eject
+            self.shown_eject = answer.status.task_request.eject
         self.check()
 
     def check(self) -> None:
@@ -208,7 +208,9 @@ def redirect_race(run: Run) -> None:
     answer = hall.ask(HOME, "redirect", TASK, EJECT)
     run.watch(lambda: hall.vehicles[0].deck)
     label = hall.vehicles[0].deck
-    assert label.eject == {Verdict.OK: EJECT, Verdict.CONFLICT: OTHER_EJECT}.get(answer.verdict, label.eject)
+    assert label.eject == {StatusCode.OK: EJECT, StatusCode.CONFLICT: OTHER_EJECT}.get(
+        answer.code, label.eject
+    )
     run.finish()
     assert run.shown_eject == label.eject, "the outcome names another chute than the label"
 
@@ -222,7 +224,7 @@ def retirement(run: Run) -> None:
     run.save()
     hall.run(2.0)
     hall.cut.add(HOME)
-    while hall.ask(FIRST, "retire", HOME).verdict is not Verdict.OK:
+    while hall.ask(FIRST, "retire", HOME).code is not StatusCode.OK:
         hall.run(0.25)
     hall.start(0)
     run.finish()
@@ -233,18 +235,18 @@ def refusal(run: Run) -> None:
     hall = run.hall
     hall.crash(0)
     hall.run(2.0)
-    while hall.submit("filler") is Verdict.UNAVAILABLE:
+    while hall.submit("filler") is StatusCode.UNAVAILABLE:
         hall.run(0.25)
     hall.back_up()
-    verdicts = {TASK: Verdict.UNAVAILABLE, "rival": Verdict.UNAVAILABLE}
-    for order in ([TASK, "rival"], *[["rival", TASK]] * 10):
-        for task in order:
-            if verdicts[task] is Verdict.UNAVAILABLE:
-                verdicts[task] = hall.ask(HOME, "submit", Order(task, EJECT)).verdict
+    codes = {TASK: StatusCode.UNAVAILABLE, "rival": StatusCode.UNAVAILABLE}
+    for task_request in ([TASK, "rival"], *[["rival", TASK]] * 10):
+        for task in task_request:
+            if codes[task] is StatusCode.UNAVAILABLE:
+                codes[task] = hall.ask(HOME, "submit", TaskRequest(task, EJECT)).code
     hall.run(5.0)
-    refused = {task for task, verdict in verdicts.items() if verdict is Verdict.FULL}
-    assert len(refused) == 1 and Verdict.UNAVAILABLE not in verdicts.values(), verdicts
-    assert verdicts.keys() & hall.fittings[HOME].belt.keys() == verdicts.keys() - refused
+    refused = {task for task, code in codes.items() if code is StatusCode.FULL}
+    assert len(refused) == 1 and StatusCode.UNAVAILABLE not in codes.values(), codes
+    assert codes.keys() & hall.hardware[HOME].belt.keys() == codes.keys() - refused
 
 
 def change_of_replicas(run: Run) -> None:

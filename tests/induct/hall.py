@@ -15,24 +15,24 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from skerry.eject import Eject, EjectRules
-from skerry.hub.floor import parse_floor
-from skerry.hub.names import Kind, NodeId, kind_of
-from skerry.hub.orders import Answer, Order, TaskStatus, Verdict
-from skerry.hub.ports import Setting
-from skerry.induct import Induct, InductRules
-from skerry.robot import Robot, RobotRules
-from tests.induct.fittings import (
+from skerry.eject import EjectConfig, EjectNode
+from skerry.induct import InductConfig, InductNode
+from skerry.model.floor import parse_floor
+from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.ports import NodeContext
+from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
+from skerry.robot import RobotConfig, RobotNode
+from tests.induct.fakes import (
     HANDLING_S,
     HOME,
-    Bidder,
-    Desk,
     DiskFate,
-    Fittings,
-    Line,
+    FakeAuctioneer,
+    FakeBidder,
+    FakeHardware,
+    FakeLink,
+    FakeVehicle,
     Point,
     PowerCut,
-    Vehicle,
 )
 
 FIRST, SECOND = HOME + 1, HOME + 2
@@ -54,9 +54,9 @@ class Hall:
         late: Sequence[NodeId] = (),
         hosts: str = "",
         trip_m: int = 20,
-        robot_rules: RobotRules | None = None,
+        robot_config: RobotConfig | None = None,
         fate: Callable[[Point], float] = on_time,
-        **rules: Any,
+        **config: Any,
     ) -> None:
         """Robots start on the dock of `HOME`, which is `trip_m` from `EJECT`.
 
@@ -65,8 +65,8 @@ class Hall:
         row = ("E" * inducts).ljust(trip_m, ".") + "SS"
         self.floor = parse_floor(f"type octile\nheight 1\nwidth {len(row)}\nmap\n{row}")
         self.inducts = [Kind.INDUCT + number for number in range(inducts)]
-        self.rules = InductRules(hosts=self._hosts(hosts), **rules)
-        self.robot_rules = robot_rules
+        self.config = InductConfig(hosts=self._hosts(hosts), **config)
+        self.robot_config = robot_config
         self.fate = fate  # returns a message's delay (inf loses it), or raises PowerCut
         self.now = self.wall_error_s = 0.0
         self.counts: Counter[str] = Counter()
@@ -76,16 +76,16 @@ class Hall:
         self.cut: set[NodeId] = set()
         self.parted: set[frozenset[NodeId]] = set()  # pairs that can't reach each other
         self.nodes: dict[NodeId, Any] = {}
-        self.desks: dict[NodeId, Desk] = {}
-        self.bidders: dict[NodeId, Bidder] = {}
-        self.vehicles = {robot: Vehicle(self, robot) for robot in range(robots)}
+        self.auctioneers: dict[NodeId, FakeAuctioneer] = {}
+        self.bidders: dict[NodeId, FakeBidder] = {}
+        self.vehicles = {robot: FakeVehicle(self, robot) for robot in range(robots)}
         everyone = (*self.inducts, EJECT, OTHER_EJECT, *self.vehicles)
-        self.fittings = {node: Fittings(self, node) for node in everyone}
+        self.hardware = {node: FakeHardware(self, node) for node in everyone}
         self._paused: dict[NodeId, list[Callable[[Any, float], object]]] = {}
         self._timers: dict[NodeId, float] = {}
         self._origins: dict[NodeId, float] = {}
         self._agenda: list[tuple[float, int, Callable[[], object]]] = []
-        self._order = itertools.count()
+        self._task_request = itertools.count()
         for node in everyone:
             if node not in late:
                 self.start(node)
@@ -93,7 +93,7 @@ class Hall:
 
     def replan(self, hosts: str) -> None:
         """Each station learns of it at its next start."""
-        self.rules = replace(self.rules, hosts=self._hosts(hosts))
+        self.config = replace(self.config, hosts=self._hosts(hosts))
 
     def _hosts(self, letters: str) -> dict[NodeId, str]:
         return dict(zip(self.inducts, letters or map(str, self.inducts), strict=True))
@@ -101,7 +101,7 @@ class Hall:
     # Time.
 
     def at(self, when: float, act: Callable[[], object]) -> None:
-        heapq.heappush(self._agenda, (when, next(self._order), act))
+        heapq.heappush(self._agenda, (when, next(self._task_request), act))
 
     def run(self, for_s: float, until: Callable[[], object] = bool) -> None:
         end = self.now + for_s
@@ -141,42 +141,44 @@ class Hall:
     def start(self, node: NodeId) -> None:
         if node in self.nodes:
             return
-        fittings, dock, wire = self.fittings[node], Line(self, node, "dock"), Line(self, node, "wire")
-        dice = Random(next(self._order))
-        setting = Setting(
+        hardware, dock, wire = self.hardware[node], FakeLink(self, node, "dock"), FakeLink(self, node, "wire")
+        dice = Random(next(self._task_request))
+        context = NodeContext(
             node,
             self.floor,
             HANDLING_S,
             KEY,
             dice,
             lambda: UNIX_S + self.now + self.wall_error_s,
-            fittings,
+            hardware,
             robots=self.vehicles.keys(),
         )
         self._origins[node] = dice.randrange(1000) - self.now
         if kind_of(node) is Kind.INDUCT:
-            desk = self.desks[node] = Desk()
-            self.nodes[node] = Induct(setting, desk, fittings, dock, wire, fittings, self.rules)
+            auctioneer = self.auctioneers[node] = FakeAuctioneer()
+            self.nodes[node] = InductNode(context, auctioneer, hardware, dock, wire, hardware, self.config)
         elif kind_of(node) is Kind.EJECT:
-            self.nodes[node] = Eject(
-                setting, fittings, dock, wire, fittings, EjectRules(hosts=self.rules.hosts)
+            self.nodes[node] = EjectNode(
+                context, hardware, dock, wire, hardware, EjectConfig(hosts=self.config.hosts)
             )
         else:
-            bidder = self.bidders[node] = Bidder()
-            self.nodes[node] = Robot(setting, bidder, self.vehicles[node], dock, fittings, self.robot_rules)
+            bidder = self.bidders[node] = FakeBidder()
+            self.nodes[node] = RobotNode(
+                context, bidder, self.vehicles[node], dock, hardware, self.robot_config
+            )
             self.vehicles[node].report()
         self.call(node)
 
     def back_up(self, *nodes: NodeId) -> None:
         """An old disk is the disk as it is now."""
-        for node in nodes or self.fittings:
-            self.fittings[node].backup = self.fittings[node].table
+        for node in nodes or self.hardware:
+            self.hardware[node].backup = self.hardware[node].table
 
     def crash(self, node: NodeId, disk: DiskFate = "kept", for_s: float = math.inf) -> None:
         self.nodes.pop(node, None)
         self._paused.pop(node, None)
-        fittings = self.fittings[node]
-        fittings.table = {"kept": fittings.table, "old": fittings.backup, "empty": {}}[disk]
+        hardware = self.hardware[node]
+        hardware.table = {"kept": hardware.table, "old": hardware.backup, "empty": {}}[disk]
         if node in self.vehicles:
             self.vehicles[node].stop()
         self.at(self.now + for_s, partial(self.start, node))
@@ -200,21 +202,21 @@ class Hall:
 
     # The client.
 
-    def send(self, station: NodeId, verb: str, *arguments: object, **more: object) -> list[Answer]:
+    def send(self, station: NodeId, verb: str, *arguments: object, **more: object) -> list[TaskResponse]:
         """The answer appears in the list when it comes."""
-        answers: list[Answer] = []
+        answers: list[TaskResponse] = []
         if station not in self.cut:
             self.call(station, lambda node, now: getattr(node, verb)(*arguments, now, answers.append, **more))
         return answers
 
-    def ask(self, station: NodeId, verb: str, *arguments: object, **more: object) -> Answer:
+    def ask(self, station: NodeId, verb: str, *arguments: object, **more: object) -> TaskResponse:
         answers = self.send(station, verb, *arguments, **more)
         self.run(2.5, until=lambda: answers)
         assert len(answers) <= 1
-        return answers[0] if answers else Answer(Verdict.UNAVAILABLE, detail="no answer")
+        return answers[0] if answers else TaskResponse(StatusCode.UNAVAILABLE, detail="no answer")
 
-    def submit(self, task: str, eject: NodeId = EJECT, **more: Any) -> Verdict:
-        return self.ask(HOME, "submit", Order(task, eject, **more)).verdict
+    def submit(self, task: str, eject: NodeId = EJECT, **more: Any) -> StatusCode:
+        return self.ask(HOME, "submit", TaskRequest(task, eject, **more)).code
 
     def status(self, task: str, at: NodeId = HOME) -> TaskStatus:
         answer = self.ask(at, "read", HOME, task)

@@ -13,13 +13,13 @@ from pathlib import Path
 
 import pytest
 
-from skerry.induct.bay import Bay, _Parcel
-from skerry.induct.pursuit import Pursuit
-from skerry.ledger.commits import Commits
-from skerry.ledger.recovery import Proposal
+from skerry.induct.handover import HandoverControl, _Parcel
+from skerry.induct.overdue import OverdueTracker
+from skerry.ledger.committed_values import Commits
+from skerry.ledger.proposer import Proposer
 from skerry.ledger.replica import Replica
-from skerry.ledger.transfer import Snapshot
-from skerry.wire.entries import Ending, Row
+from skerry.ledger.state_transfer import Snapshot
+from skerry.model.ledger_rows import OutcomeKind, Row
 from tests.induct import explorer
 from tests.induct.explorer import STORIES, Story, explore
 
@@ -58,27 +58,29 @@ def settle_without_a_mirror(patch: pytest.MonkeyPatch) -> None:
 
 
 def trust_the_disk(patch: pytest.MonkeyPatch) -> None:
-    patch.setattr(Proposal, "_judged", lambda self, state: Snapshot(state.head, self._own_rows().rows))
+    patch.setattr(Proposer, "_judged", lambda self, state: Snapshot(state.header, self._own_rows().rows))
     patch.setattr(Commits, "all_in", lambda self, state: True)
 
 
 def trust_the_ledger_and_not_the_belt(patch: pytest.MonkeyPatch) -> None:
-    def admit(self: Bay, row: Row, now: float, real: Callable[..., None] = Bay._admit) -> None:
+    def admit(
+        self: HandoverControl, row: Row, now: float, real: Callable[..., None] = HandoverControl._admit
+    ) -> None:
         real(self, row, now)
         self.parcels.setdefault(row.task, _Parcel(now, row.eject))
 
-    patch.setattr(Bay, "_admit", admit)
+    patch.setattr(HandoverControl, "_admit", admit)
 
 
 def leave_the_void_to_the_eject_stations_disk(patch: pytest.MonkeyPatch) -> None:
     patch.setattr(Row, "deliverable", True)
 
 
-def believe_an_eject_station_about_its_earlier_lives(patch: pytest.MonkeyPatch) -> None:
-    def end(self: Pursuit, row: Row, ending: Ending, counter: str) -> None:
-        self._sequencer.end(row.task, Ending.CARRIER_LOST)
+def believe_an_eject_station_about_its_earlier_incarnations(patch: pytest.MonkeyPatch) -> None:
+    def end(self: OverdueTracker, row: Row, kind: OutcomeKind, counter: str) -> None:
+        self._sequencer.end(row.task, OutcomeKind.CARRIER_LOST)
 
-    patch.setattr(Pursuit, "_end", end)
+    patch.setattr(OverdueTracker, "_end", end)
 
 
 @pytest.mark.parametrize(
@@ -88,7 +90,11 @@ def believe_an_eject_station_about_its_earlier_lives(patch: pytest.MonkeyPatch) 
         (trust_the_disk, explorer.delivery, "never saved|was lost"),
         (trust_the_ledger_and_not_the_belt, explorer.delivery, "handed over twice"),
         (leave_the_void_to_the_eject_stations_disk, explorer.late_carrier, "untrue|then delivered"),
-        (believe_an_eject_station_about_its_earlier_lives, explorer.no_witness, "untrue|then delivered"),
+        (
+            believe_an_eject_station_about_its_earlier_incarnations,
+            explorer.no_witness,
+            "untrue|then delivered",
+        ),
     ],
 )
 def test_a_planted_bug_is_caught(

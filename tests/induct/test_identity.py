@@ -2,11 +2,11 @@
 
 import pytest
 
-from skerry.hub.orders import Order, Verdict
-from skerry.hub.task_id import TaskId, parse_task
 from skerry.induct import Query
-from skerry.wire.entries import Row
-from tests.induct.fittings import DiskFate, Point, PowerCut
+from skerry.model.ledger_rows import Row
+from skerry.model.task_id import TaskId, parse_task
+from skerry.model.tasks import StatusCode, TaskRequest
+from tests.induct.fakes import DiskFate, Point, PowerCut
 from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, UNIX_S, Hall
 
 
@@ -33,7 +33,7 @@ def test_one_barcode_at_two_stations_is_two_tasks(strike: str) -> None:
         return 0.0
 
     hall.fate, hall.bidders[0].goal = fate, FIRST
-    hall.ask(FIRST, "submit", Order("twin", OTHER_EJECT))
+    hall.ask(FIRST, "submit", TaskRequest("twin", OTHER_EJECT))
     hall.run(400)
     states = [hall.ask(at, "read", at, "twin").status.state for at in (HOME, FIRST)]
     assert (hall.delivered, states) == (["twin", "twin"], ["delivered", "delivered"])
@@ -44,8 +44,8 @@ def test_a_barcode_that_comes_again_after_pruning_has_its_own_pickup_and_outcome
     hall = Hall(retention_s=20.0)
     hall.submit("tote")
     hall.run(60)
-    assert hall.ask(HOME, "read", HOME, "tote").verdict is Verdict.NOT_FOUND
-    assert hall.submit("tote", attempt=attempt) is Verdict.SAVED
+    assert hall.ask(HOME, "read", HOME, "tote").code is StatusCode.NOT_FOUND
+    assert hall.submit("tote", attempt=attempt) is StatusCode.SAVED
     hall.run(5)
     assert (len(hall.handovers), hall.outcome("tote")) == (2, "picked_up")
     hall.run(15)
@@ -56,16 +56,16 @@ def test_a_read_gives_the_newest_attempt_and_lists_the_earlier_ones() -> None:
     hall = Hall(robots=0)
     for attempt in (1, 2, 4):
         hall.ask(HOME, "cancel", "p")
-        assert hall.submit("p", attempt=attempt) is Verdict.SAVED
+        assert hall.submit("p", attempt=attempt) is StatusCode.SAVED
     for at in (HOME, FIRST):
         answer = hall.ask(at, "read", HOME, "p")
-        told = [(status.order.attempt, status.state) for status in (answer.status, *answer.earlier)]
+        told = [(status.task_request.attempt, status.state) for status in (answer.status, *answer.earlier)]
         assert told == [(4, "waiting"), (2, "cancelled"), (1, "cancelled")]
         assert hall.ask(at, "read", HOME, "p", attempt=2).status.state == "cancelled"
-        assert hall.ask(at, "read", HOME, "p", attempt=3).verdict is Verdict.NOT_FOUND
+        assert hall.ask(at, "read", HOME, "p", attempt=3).code is StatusCode.NOT_FOUND
     first = hall.get(HOME, "page", Query(limit=2))
     rest = hall.get(HOME, "page", Query(after=first.next))
-    assert [status.order.attempt for status in first.tasks + rest.tasks] == [1, 2, 4]
+    assert [status.task_request.attempt for status in first.tasks + rest.tasks] == [1, 2, 4]
 
 
 def test_a_late_repeat_is_never_a_new_task_and_a_late_cancel_spares_the_new_one() -> None:
@@ -73,10 +73,10 @@ def test_a_late_repeat_is_never_a_new_task_and_a_late_cancel_spares_the_new_one(
     hall.submit("p")
     hall.ask(HOME, "cancel", "p")
     hall.submit("p", OTHER_EJECT, attempt=2)
-    assert (hall.submit("p"), hall.ask(HOME, "cancel", "p", attempt=1).verdict) == (200, 200)
+    assert (hall.submit("p"), hall.ask(HOME, "cancel", "p", attempt=1).code) == (200, 200)
     hall.run(60)
-    assert (hall.submit("p"), hall.ask(HOME, "cancel", "p", attempt=1).verdict) == (409, 404)
-    assert (len(hall.fittings[HOME].parcels), hall.outcome("p")) == (1, "waiting")
+    assert (hall.submit("p"), hall.ask(HOME, "cancel", "p", attempt=1).code) == (409, 404)
+    assert (len(hall.hardware[HOME].parcels), hall.outcome("p")) == (1, "waiting")
 
 
 def test_a_mirror_that_missed_the_new_attempt_does_not_answer_with_the_old_one() -> None:
@@ -85,10 +85,10 @@ def test_a_mirror_that_missed_the_new_attempt_does_not_answer_with_the_old_one()
     hall.ask(HOME, "cancel", "p")
     hall.run(1)
     hall.cut.add(SECOND)
-    assert hall.submit("p", attempt=2) is Verdict.SAVED
+    assert hall.submit("p", attempt=2) is StatusCode.SAVED
     hall.crash(HOME)
     hall.cut.clear()
-    assert hall.status("p", SECOND).order.attempt == 2
+    assert hall.status("p", SECOND).task_request.attempt == 2
 
 
 def test_of_two_rows_for_one_request_only_the_later_one_is_a_task() -> None:
@@ -109,14 +109,14 @@ def test_a_task_that_stays_open_neither_fills_the_ledger_nor_loses_its_outcome_e
     hall = Hall(robots=0, rows_max=40)
     hall.submit("old")
     for number in range(100):
-        assert hall.submit(f"p{number}") is Verdict.SAVED
+        assert hall.submit(f"p{number}") is StatusCode.SAVED
         hall.ask(HOME, "cancel", f"p{number}")
         hall.run(6)
     hall.restart(HOME, "empty")
-    assert hall.ask(HOME, "cancel", "old").verdict is Verdict.OK
+    assert hall.ask(HOME, "cancel", "old").code is StatusCode.OK
     for number in range(100, 130):
         hall.run(20)
-        assert hall.submit(f"p{number}") is Verdict.SAVED
+        assert hall.submit(f"p{number}") is StatusCode.SAVED
         hall.ask(HOME, "cancel", f"p{number}")
     assert [hall.outcome("old", at) for at in hall.inducts] == ["cancelled"] * 3
 
@@ -127,15 +127,15 @@ def test_a_flooded_ledger_refuses_sooner_than_forget_a_fresh_outcome() -> None:
         hall.submit(f"p{number}")
         hall.ask(HOME, "cancel", f"p{number}")
     hall.run(50)
-    assert (hall.submit("more"), hall.outcome("p0")) == (Verdict.UNAVAILABLE, "cancelled")
+    assert (hall.submit("more"), hall.outcome("p0")) == (StatusCode.UNAVAILABLE, "cancelled")
     hall.run(25)
-    assert hall.submit("more") is Verdict.SAVED
+    assert hall.submit("more") is StatusCode.SAVED
 
 
 def test_a_full_ledger_whose_station_keeps_restarting_goes_on_taking_tasks() -> None:
     hall = Hall(robots=0, rows_max=20)
     for number in range(40):
-        assert hall.submit(f"p{number}") is Verdict.SAVED
+        assert hall.submit(f"p{number}") is StatusCode.SAVED
         hall.ask(HOME, "cancel", f"p{number}")
         hall.restart(HOME)
         hall.run(15)
@@ -161,27 +161,27 @@ def test_a_task_tells_when_it_was_saved_picked_up_and_ended(disk: DiskFate) -> N
 def test_a_redirected_parcel_goes_to_its_new_chute() -> None:
     hall = Hall(late=[0, EJECT])
     hall.submit("p")
-    assert hall.ask(HOME, "redirect", "p", OTHER_EJECT + 1).verdict is Verdict.INVALID
-    assert hall.ask(HOME, "redirect", "p", OTHER_EJECT).status.order.eject == OTHER_EJECT
-    assert hall.submit("p") is Verdict.OK  # a late repeat of the first request changes nothing
+    assert hall.ask(HOME, "redirect", "p", OTHER_EJECT + 1).code is StatusCode.INVALID
+    assert hall.ask(HOME, "redirect", "p", OTHER_EJECT).status.task_request.eject == OTHER_EJECT
+    assert hall.submit("p") is StatusCode.OK  # a late repeat of the first request changes nothing
     hall.start(0)
     hall.run(5)
-    assert [hall.ask(HOME, "redirect", "p", eject).verdict for eject in (EJECT, OTHER_EJECT)] == [409, 200]
+    assert [hall.ask(HOME, "redirect", "p", eject).code for eject in (EJECT, OTHER_EJECT)] == [409, 200]
     hall.run(30)
-    assert (hall.outcome("p"), hall.status("p").order.eject) == ("delivered", OTHER_EJECT)
+    assert (hall.outcome("p"), hall.status("p").task_request.eject) == ("delivered", OTHER_EJECT)
 
 
 def test_a_parcel_whose_redirection_has_not_settled_is_not_handed_over() -> None:
     hall = Hall(late=[0])
     hall.submit("p")
     hall.cut |= {FIRST, SECOND}
-    assert hall.ask(HOME, "redirect", "p", OTHER_EJECT).verdict is Verdict.UNAVAILABLE
+    assert hall.ask(HOME, "redirect", "p", OTHER_EJECT).code is StatusCode.UNAVAILABLE
     hall.start(0)
     hall.run(5)
     assert not hall.handovers
     hall.cut.clear()
     hall.run(30)
-    assert (hall.outcome("p"), hall.status("p").order.eject) == ("delivered", OTHER_EJECT)
+    assert (hall.outcome("p"), hall.status("p").task_request.eject) == ("delivered", OTHER_EJECT)
 
 
 def test_a_parcel_stays_in_the_views_until_its_redirection_is_committed() -> None:
@@ -191,9 +191,9 @@ def test_a_parcel_stays_in_the_views_until_its_redirection_is_committed() -> Non
     hall.fate = lambda point: 0.3
     answers = hall.send(HOME, "redirect", "p", OTHER_EJECT)
     hall.run(0.2)
-    assert (answers, list(hall.desks[HOME].ranks)) == ([], ["p"])
+    assert (answers, list(hall.auctioneers[HOME].ranks)) == ([], ["p"])
     hall.run(2)
-    assert (answers[0].verdict, hall.desks[HOME].offers) == (Verdict.OK, ["p", "p"])
+    assert (answers[0].code, hall.auctioneers[HOME].offers) == (StatusCode.OK, ["p", "p"])
 
 
 def test_a_mirror_that_missed_a_redirection_does_not_turn_the_parcel_away() -> None:
@@ -201,7 +201,7 @@ def test_a_mirror_that_missed_a_redirection_does_not_turn_the_parcel_away() -> N
     hall.submit("p")
     hall.run(1)
     hall.parted |= {frozenset((FIRST, other)) for other in hall.inducts}
-    assert hall.ask(HOME, "redirect", "p", OTHER_EJECT).verdict is Verdict.OK
+    assert hall.ask(HOME, "redirect", "p", OTHER_EJECT).code is StatusCode.OK
     hall.start(0)
     hall.run(2)
     hall.parted.add(frozenset((HOME, OTHER_EJECT)))  # so the eject station asks the mirrors
@@ -213,7 +213,7 @@ def test_a_redirect_that_a_cancel_overtakes_is_not_called_refused() -> None:
     hall = Hall(robots=0)
     hall.submit("p")
     redirected = hall.send(HOME, "redirect", "p", OTHER_EJECT)
-    assert hall.ask(HOME, "cancel", "p").verdict is Verdict.OK
+    assert hall.ask(HOME, "cancel", "p").code is StatusCode.OK
     hall.run(1)
-    assert (redirected[0].verdict, hall.status("p").order.eject) == (Verdict.OK, OTHER_EJECT)
-    assert hall.ask(HOME, "redirect", "p", EJECT).verdict is Verdict.CONFLICT
+    assert (redirected[0].code, hall.status("p").task_request.eject) == (StatusCode.OK, OTHER_EJECT)
+    assert hall.ask(HOME, "redirect", "p", EJECT).code is StatusCode.CONFLICT

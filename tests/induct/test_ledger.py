@@ -4,10 +4,10 @@ from collections import Counter
 
 import pytest
 
-from skerry.hub.orders import Answer, Order, Verdict
-from skerry.hub.task_id import barcode_of
 from skerry.induct import Protection, Query
-from tests.induct.fittings import DiskFate, Point
+from skerry.model.task_id import barcode_of
+from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse
+from tests.induct.fakes import DiskFate, Point
 from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, Hall
 
 
@@ -19,7 +19,7 @@ def test_a_site_of_any_size_works_and_is_told_what_it_lacks(inducts: int, protec
     hall = Hall(inducts)
     health = hall.get(HOME, "health")
     assert (health.ready, health.protection, bool(health.detail)) == (True, protection, inducts < 5)
-    assert hall.submit("p") is Verdict.SAVED
+    assert hall.submit("p") is StatusCode.SAVED
     hall.run(14)
     assert hall.outcome("p") == "delivered"
 
@@ -27,7 +27,7 @@ def test_a_site_of_any_size_works_and_is_told_what_it_lacks(inducts: int, protec
 def test_a_new_site_waits_for_a_late_station_and_no_longer() -> None:
     hall = Hall(late=[SECOND])
     hall.run(20)
-    assert "induct-2" in hall.ask(HOME, "submit", Order("p", EJECT)).detail
+    assert "induct-2" in hall.ask(HOME, "submit", TaskRequest("p", EJECT)).detail
     hall.start(SECOND)
     hall.run(0.1)
     assert all(hall.get(station, "health").ready for station in hall.inducts)
@@ -36,10 +36,10 @@ def test_a_new_site_waits_for_a_late_station_and_no_longer() -> None:
 def test_a_task_is_acknowledged_with_one_mirror_but_not_with_none() -> None:
     hall = Hall(robots=0)
     hall.crash(FIRST)
-    assert hall.submit("p") is Verdict.SAVED
+    assert hall.submit("p") is StatusCode.SAVED
     hall.crash(SECOND)
-    assert hall.submit("q") is Verdict.UNAVAILABLE
-    assert list(hall.fittings[HOME].belt) == ["p"]
+    assert hall.submit("q") is StatusCode.UNAVAILABLE
+    assert list(hall.hardware[HOME].belt) == ["p"]
     assert not hall.get(HOME, "health").ready
 
 
@@ -54,13 +54,13 @@ def test_a_station_that_lost_its_disk_waits_for_both_mirrors(disk: DiskFate) -> 
     hall.parted.clear()
     hall.restart(HOME, disk)
     hall.start(0)
-    assert hall.ask(HOME, "read", HOME, "p").verdict is Verdict.UNAVAILABLE
+    assert hall.ask(HOME, "read", HOME, "p").code is StatusCode.UNAVAILABLE
     assert not hall.handovers
     hall.start(FIRST)
     hall.run(15)
-    assert (hall.outcome("p"), hall.submit("p")) == ("delivered", Verdict.OK)
+    assert (hall.outcome("p"), hall.submit("p")) == ("delivered", StatusCode.OK)
     assert hall.counts[f"disk_found_{disk}"]
-    assert hall.desks[HOME].epoch == 2
+    assert hall.auctioneers[HOME].epoch == 2
 
 
 def test_disks_may_be_lost_one_after_another() -> None:
@@ -73,7 +73,7 @@ def test_disks_may_be_lost_one_after_another() -> None:
     assert not hall.counts["ledger_damaged"]
 
 
-def test_two_losses_within_one_long_catch_up_of_the_third_keeper_are_not_two_at_once() -> None:
+def test_two_losses_within_one_long_catch_up_of_the_third_replica_are_not_two_at_once() -> None:
     """It judged the first loser by an answer from before that had caught up, and shut the ledger."""
     hall = Hall(robots=0)
     hall.submit("p")
@@ -96,7 +96,7 @@ def test_two_losses_within_one_long_catch_up_of_the_third_keeper_are_not_two_at_
 def test_an_unreadable_disk_counts_as_an_empty_one() -> None:
     hall = Hall(robots=0)
     hall.submit("p")
-    hall.fittings[HOME].table = dict.fromkeys(hall.fittings[HOME].table, b"\xc1")
+    hall.hardware[HOME].table = dict.fromkeys(hall.hardware[HOME].table, b"\xc1")
     hall.restart(HOME)
     assert hall.outcome("p") == "waiting"
 
@@ -133,12 +133,12 @@ def test_a_cut_off_station_hands_out_what_it_has_and_its_belt_settles_the_rest()
 @pytest.mark.parametrize("failure", ["unwritten", "written"])
 def test_a_failing_disk_means_503(failure: str) -> None:
     hall = Hall(robots=0)
-    hall.fittings[HOME].failing = failure
-    assert (hall.submit("p"), hall.submit("q")) == (Verdict.UNAVAILABLE,) * 2
+    hall.hardware[HOME].failing = failure
+    assert (hall.submit("p"), hall.submit("q")) == (StatusCode.UNAVAILABLE,) * 2
     assert "disk" in hall.get(HOME, "health").detail
-    assert not hall.fittings[HOME].belt
-    hall.fittings[HOME].failing = ""
-    assert (hall.submit("p"), hall.submit("q")) == (Verdict.SAVED,) * 2
+    assert not hall.hardware[HOME].belt
+    hall.hardware[HOME].failing = ""
+    assert (hall.submit("p"), hall.submit("q")) == (StatusCode.SAVED,) * 2
 
 
 def test_mirrors_clear_file_and_answer_while_the_station_is_down() -> None:
@@ -149,7 +149,7 @@ def test_mirrors_clear_file_and_answer_while_the_station_is_down() -> None:
     assert hall.outcome("p", FIRST) == "picked_up"
     hall.run(14)
     assert [hall.outcome("p", mirror) for mirror in (FIRST, SECOND)] == ["delivered"] * 2
-    assert hall.ask(FIRST, "read", HOME, "other").verdict is Verdict.NOT_FOUND
+    assert hall.ask(FIRST, "read", HOME, "other").code is StatusCode.NOT_FOUND
 
 
 def test_a_station_that_wakes_does_not_go_back_on_what_its_mirrors_said() -> None:
@@ -175,7 +175,7 @@ def test_a_mirror_that_lags_and_is_alone_does_not_guess() -> None:
     hall.crash(HOME)
     hall.crash(FIRST)
     hall.cut.clear()
-    assert hall.ask(SECOND, "read", HOME, "p").verdict is Verdict.UNAVAILABLE
+    assert hall.ask(SECOND, "read", HOME, "p").code is StatusCode.UNAVAILABLE
 
 
 def test_beyond_the_bound_a_station_says_so_until_an_operator_accepts_the_loss() -> None:
@@ -191,18 +191,18 @@ def test_beyond_the_bound_a_station_says_so_until_an_operator_accepts_the_loss()
     hall.run(3)
     assert hall.get(HOME, "health").phase == "lost"
     assert hall.outcome("known") == "delivered"
-    for keeper in hall.inducts:
-        assert hall.ask(keeper, "read", HOME, "forgotten").verdict is Verdict.UNAVAILABLE
-    assert hall.submit("new") is Verdict.UNAVAILABLE
-    assert hall.ask(HOME, "accept_loss").verdict is Verdict.OK
-    assert hall.submit("new") is Verdict.SAVED
+    for delivery in hall.inducts:
+        assert hall.ask(delivery, "read", HOME, "forgotten").code is StatusCode.UNAVAILABLE
+    assert hall.submit("new") is StatusCode.UNAVAILABLE
+    assert hall.ask(HOME, "accept_loss").code is StatusCode.OK
+    assert hall.submit("new") is StatusCode.SAVED
 
 
 def test_a_lone_station_with_an_empty_disk_adopts_the_parcels_on_its_belt() -> None:
     hall = Hall(inducts=1, late=[0])
     hall.submit("p", cutoff=2e9)
     hall.restart(HOME, "empty")
-    assert hall.submit("p", cutoff=2e9) is Verdict.OK
+    assert hall.submit("p", cutoff=2e9) is StatusCode.OK
     hall.start(0)
     hall.run(15)
     assert hall.outcome("p") == "delivered"
@@ -210,25 +210,25 @@ def test_a_lone_station_with_an_empty_disk_adopts_the_parcels_on_its_belt() -> N
 
 class TestRetirement:
     def test_a_living_station_is_not_retired(self) -> None:
-        assert Hall().ask(FIRST, "retire", HOME).verdict is Verdict.CONFLICT
+        assert Hall().ask(FIRST, "retire", HOME).code is StatusCode.CONFLICT
 
     def test_a_station_that_is_cut_off_retires_nobody(self) -> None:
         hall = Hall()
         hall.cut.add(FIRST)
-        answers: list[Answer] = []
+        answers: list[TaskResponse] = []
         hall.call(FIRST, lambda station, now: station.retire(HOME, now, answers.append))
         hall.run(3)
-        assert answers[0].verdict is Verdict.UNAVAILABLE and "hears no other station" in answers[0].detail
+        assert answers[0].code is StatusCode.UNAVAILABLE and "hears no other station" in answers[0].detail
         hall.cut.clear()
         hall.run(5)
-        assert hall.submit("p") is Verdict.SAVED
+        assert hall.submit("p") is StatusCode.SAVED
 
     def test_the_last_station_that_lives_can_retire_the_others(self) -> None:
         hall = Hall()
         hall.crash(HOME)
         hall.crash(SECOND)
         for dead in (HOME, SECOND):
-            assert hall.ask(FIRST, "retire", dead, accept_loss=True).verdict is Verdict.OK
+            assert hall.ask(FIRST, "retire", dead, accept_loss=True).code is StatusCode.OK
 
     def test_the_last_station_answers_for_a_retired_one_after_a_restart(self) -> None:
         hall = Hall(inducts=2, robots=0)
@@ -248,7 +248,7 @@ class TestRetirement:
         hall.crash(HOME)
         hall.restart(SECOND)
         assert not hall.get(SECOND, "health").ready
-        assert hall.ask(SECOND, "retire", HOME).verdict is Verdict.OK
+        assert hall.ask(SECOND, "retire", HOME).code is StatusCode.OK
         hall.run(20)
         assert [hall.outcome(task, SECOND) for task in ("carried", "waiting")] == [
             "delivered",
@@ -269,9 +269,9 @@ class TestRetirement:
         hall.run(10)
         hall.cut.clear()
         hall.run(2)
-        assert (hall.handovers, hall.fittings[HOME].belt) == ([], {})
+        assert (hall.handovers, hall.hardware[HOME].belt) == ([], {})
         assert hall.get(HOME, "health").phase == "retired"
-        assert hall.submit("q") is Verdict.UNAVAILABLE
+        assert hall.submit("q") is StatusCode.UNAVAILABLE
 
     def test_it_is_not_forgotten_with_a_disk(self) -> None:
         hall = Hall(inducts=4)
@@ -291,15 +291,15 @@ def test_finished_tasks_are_pruned_everywhere_and_a_stale_mirror_cannot_revive_t
     hall.run(70)
     hall.start(SECOND)
     hall.run(3)
-    for keeper in hall.inducts:
-        assert hall.ask(keeper, "read", HOME, "p").verdict is Verdict.NOT_FOUND
-        assert not [key for key in hall.fittings[keeper].table if barcode_of(key).endswith("/p")]
+    for delivery in hall.inducts:
+        assert hall.ask(delivery, "read", HOME, "p").code is StatusCode.NOT_FOUND
+        assert not [key for key in hall.hardware[delivery].table if barcode_of(key).endswith("/p")]
 
 
 def test_a_ledger_stays_within_its_bound() -> None:
     hall = Hall(robots=0, rows_max=20)
     for number in range(100):
-        assert hall.submit(f"p{number}") is Verdict.SAVED
+        assert hall.submit(f"p{number}") is StatusCode.SAVED
         hall.ask(HOME, "cancel", f"p{number}")
         hall.run(6)
         assert max(hall.nodes[HOME].tables().values()) <= 20
@@ -310,23 +310,23 @@ def test_a_mirror_whose_disk_keeps_failing_stops_taking_copies_and_recovers(
 ) -> None:
     monkeypatch.setattr("skerry.ledger.storage._DELETIONS_MAX", 5)
     hall = Hall(robots=0, retention_s=10.0)
-    hall.fittings[SECOND].failing = "unwritten"
+    hall.hardware[SECOND].failing = "unwritten"
     for number in range(100):
-        assert hall.submit(f"p{number}") is Verdict.SAVED
+        assert hall.submit(f"p{number}") is StatusCode.SAVED
         hall.ask(HOME, "cancel", f"p{number}")
         hall.run(6)
     assert len(hall.nodes[SECOND]._held[HOME].ledger._storage._unwritten) < 20
-    hall.fittings[SECOND].failing = ""
+    hall.hardware[SECOND].failing = ""
     hall.submit("last")
     hall.run(40)
-    assert [barcode_of(key) for key in hall.fittings[SECOND].table if key[-1] != "/"] == [f"{HOME}/last"]
+    assert [barcode_of(key) for key in hall.hardware[SECOND].table if key[-1] != "/"] == [f"{HOME}/last"]
 
 
 def test_idle_stations_send_and_write_nothing() -> None:
     hall = Hall()
     hall.submit("p")
     hall.run(60)
-    commits, heard = sum(fittings.commits for fittings in hall.fittings.values()), []
+    commits, heard = sum(hardware.commits for hardware in hall.hardware.values()), []
 
     def listen(point: Point) -> float:
         heard.append(point)
@@ -338,4 +338,4 @@ def test_idle_stations_send_and_write_nothing() -> None:
     # Each eject station sends its status once in 10 s, and answers each of its three monitors once in 20 s.
     expected = dict.fromkeys(hall.inducts, 2 * 30) | dict.fromkeys((EJECT, OTHER_EJECT), 60 + 3 * 30)
     assert Counter(point.node for point in heard if point.what == "wire") == expected
-    assert sum(fittings.commits for fittings in hall.fittings.values()) == commits
+    assert sum(hardware.commits for hardware in hall.hardware.values()) == commits

@@ -1,7 +1,7 @@
 """What an induct station learns of robots and eject stations, for the console."""
 
-from skerry.hub.names import NodeId
-from skerry.hub.telemetry import SILENT_AFTER_S, Activity, RobotReport, unpack_report
+from skerry.model.node_names import NodeId
+from skerry.model.telemetry import SILENT_AFTER_S, Activity, RobotReport, unpack_report
 from tests.induct.hall import EJECT, HOME, OTHER_EJECT, Hall
 
 
@@ -39,7 +39,7 @@ def test_a_robot_hands_its_strategy_a_report_while_it_drives_and_the_station_tak
     report = unpack_report(packed)
     assert report and (report.activity, report.loaded, report.charge) == (Activity.DRIVING, True, None)
     stranger, off_the_map = report._replace(robot=5), report._replace(cell=10**6, stamp=report.stamp ^ 1)
-    hall.desks[HOME].reports += [b"junk", packed, stranger.pack(), off_the_map.pack()]
+    hall.auctioneers[HOME].reports += [b"junk", packed, stranger.pack(), off_the_map.pack()]
     hall.run(1)
     hall.call(HOME)
     assert [sighting.report for sighting in hall.nodes[HOME].telemetry.robots.values()] == [report]

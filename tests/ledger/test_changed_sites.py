@@ -5,12 +5,12 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from skerry.hub.names import NodeId
-from skerry.hub.orders import Answer, Order, Verdict
 from skerry.induct import Protection
-from skerry.wire.entries import Service
+from skerry.model.ledger_rows import ServiceMode
+from skerry.model.node_names import NodeId
+from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse
 from tests.induct.hall import EJECT, HOME, Hall
-from tests.ledger.test_generations import all_take_tasks, protections, replicas, restart_all, verdict
+from tests.ledger.test_generations import all_take_tasks, code, protections, replicas, restart_all
 
 
 def site_of(stations: int, *, room_for: int) -> Hall:
@@ -22,12 +22,12 @@ def site_of(stations: int, *, room_for: int) -> Hall:
 
 def grow(hall: Hall, by: int) -> None:
     hall.inducts = [HOME + number for number in range(len(hall.inducts) + by)]
-    hall.rules = replace(hall.rules, hosts={station: str(station) for station in hall.inducts})
+    hall.config = replace(hall.config, hosts={station: str(station) for station in hall.inducts})
     restart_all(hall, *(station for station in hall.inducts[:-by] if not hall.running(station)))
     hall.run(6)
 
 
-def retire(hall: Hall, station: NodeId, at: NodeId = HOME, *, accept_loss: bool = False) -> Answer:
+def retire(hall: Hall, station: NodeId, at: NodeId = HOME, *, accept_loss: bool = False) -> TaskResponse:
     return hall.ask(at, "retire", station, accept_loss=accept_loss)
 
 
@@ -37,13 +37,13 @@ def cut(hall: Hall, far: list[NodeId]) -> None:
 
 def old_disks_wait_and_then_catch_up(hall: Hall, old: list[NodeId], ahead: list[NodeId]) -> None:
     """The stations `ahead` run with the old disks for a while, and pass on what notices they have."""
-    assert hall.submit("p") is Verdict.SAVED and hall.ask(HOME, "cancel", "p").verdict is Verdict.OK
+    assert hall.submit("p") is StatusCode.SAVED and hall.ask(HOME, "cancel", "p").code is StatusCode.OK
     hall.run(2)
     running = [station for station in hall.inducts if hall.running(station)]
     for station in running:
         hall.crash(station, "old" if station in old else "kept", 0.1 if station in old + ahead else 30)
     hall.run(20)
-    assert (verdict(hall, HOME, "p"), hall.submit("p")) == (Verdict.UNAVAILABLE,) * 2, "it went on alone"
+    assert (code(hall, HOME, "p"), hall.submit("p")) == (StatusCode.UNAVAILABLE,) * 2, "it went on alone"
     hall.run(20)
     assert hall.outcome("p") == "cancelled" and all_take_tasks(hall, "q")
     assert Protection.DEGRADED not in protections(hall) and not hall.counts["ledger_damaged"]
@@ -57,10 +57,10 @@ class TestOldDisks:
         hall.back_up()
         for station in hall.inducts[old:]:
             hall.crash(station)
-            assert retire(hall, station, accept_loss=True).verdict is Verdict.OK
+            assert retire(hall, station, accept_loss=True).code is StatusCode.OK
             grow(hall, 1)
-        for fittings in map(hall.fittings.get, hall.inducts[:old]):
-            fittings.backup = fittings.backup | {k: v for k, v in fittings.table.items() if "notice" in k}
+        for hardware in map(hall.hardware.get, hall.inducts[:old]):
+            hardware.backup = hardware.backup | {k: v for k, v in hardware.table.items() if "notice" in k}
         old_disks_wait_and_then_catch_up(hall, hall.inducts[:old], [])
 
     @pytest.mark.parametrize(("size", "grown", "old"), [(1, 2, 1), (1, 6, 1), (2, 4, 2), (2, 12, 2)])
@@ -74,7 +74,7 @@ class TestOldDisks:
         hall = site_of(3, room_for=7)
         hall.back_up()
         hall.crash(third := HOME + 2)
-        assert retire(hall, third).verdict is Verdict.OK
+        assert retire(hall, third).code is StatusCode.OK
         grow(hall, 4)
         hall.at(hall.now + 5, partial(hall.start, third))
         hall.at(hall.now + 28, partial(hall.crash, third))
@@ -109,13 +109,15 @@ class TestRetirement:
         hall = Hall(size, robots=0)
         hall.run(3)
         cut(hall, far := hall.inducts[:behind])
-        saved = [at for at in far[:2] if hall.ask(at, "submit", Order("p", EJECT)).verdict is Verdict.SAVED]
+        saved = [
+            at for at in far[:2] if hall.ask(at, "submit", TaskRequest("p", EJECT)).code is StatusCode.SAVED
+        ]
         for station in far:
             answer = retire(hall, station, hall.inducts[-1])
-            assert answer.verdict is Verdict.CONFLICT and "--accept-loss" in answer.detail
+            assert answer.code is StatusCode.CONFLICT and "--accept-loss" in answer.detail
         hall.parted.clear()
         hall.run(8)
-        assert {hall.ask(at, "read", at, "p").verdict for at in saved} <= {Verdict.OK}
+        assert {hall.ask(at, "read", at, "p").code for at in saved} <= {StatusCode.OK}
         assert all_take_tasks(hall, "q")
 
     def test_nor_one_to_which_a_ledger_may_have_moved_behind_the_cut(self) -> None:
@@ -131,7 +133,7 @@ class TestRetirement:
         hall.submit("p")
         for station in hall.inducts[2:]:
             hall.crash(station)
-            assert retire(hall, station).verdict is Verdict.OK
+            assert retire(hall, station).code is StatusCode.OK
             hall.run(3)
         assert replicas(hall, HOME) == {HOME, HOME + 1} and all_take_tasks(hall, "q")
         hall.crash(HOME + 1)
@@ -146,24 +148,24 @@ class TestRetirement:
         hall.submit("p")
         for station in (gone := hall.inducts[1 : 1 + dead]):
             hall.crash(station)
-        assert retire(hall, gone[0]).verdict is Verdict.CONFLICT
+        assert retire(hall, gone[0]).code is StatusCode.CONFLICT
         for station in gone:
             if power_cut:
                 restart_all(hall, *gone)
-            assert retire(hall, station, accept_loss=True).verdict is Verdict.OK
+            assert retire(hall, station, accept_loss=True).code is StatusCode.OK
         hall.run(10)
         for station in set(hall.inducts) - set(gone):
-            assert hall.ask(station, "accept_loss").verdict is Verdict.OK
+            assert hall.ask(station, "accept_loss").code is StatusCode.OK
         assert hall.outcome("p") == "waiting" and all_take_tasks(hall, "r")
 
     def test_a_ledger_that_retirements_have_stranded_says_so_and_waits_for_the_acceptance(self) -> None:
         """As when a plan that removes a station is forced on the site."""
         hall = Hall(2, robots=0)
         hall.crash(HOME + 1)
-        hall.nodes[HOME]._board.post(HOME + 1, Service.RETIRED)
-        assert "--accept-loss" in hall.ask(HOME, "submit", Order("p", EJECT)).detail
-        assert retire(hall, HOME + 1).verdict is Verdict.CONFLICT
-        assert retire(hall, HOME + 1, accept_loss=True).verdict is Verdict.OK
+        hall.nodes[HOME]._registry.post(HOME + 1, ServiceMode.RETIRED)
+        assert "--accept-loss" in hall.ask(HOME, "submit", TaskRequest("p", EJECT)).detail
+        assert retire(hall, HOME + 1).code is StatusCode.CONFLICT
+        assert retire(hall, HOME + 1, accept_loss=True).code is StatusCode.OK
         hall.run(2)
-        assert hall.submit("q") is Verdict.SAVED
-        assert retire(hall, HOME + 1).verdict is Verdict.OK
+        assert hall.submit("q") is StatusCode.SAVED
+        assert retire(hall, HOME + 1).code is StatusCode.OK

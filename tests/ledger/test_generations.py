@@ -5,11 +5,11 @@ from random import Random
 import pytest
 from msgspec import msgpack
 
-from skerry.hub.errors import BadInput
-from skerry.hub.names import NodeId
-from skerry.hub.orders import Order, Verdict
 from skerry.induct import Protection, Query
-from tests.induct.fittings import DiskFate
+from skerry.model.errors import BadInput
+from skerry.model.node_names import NodeId
+from skerry.model.tasks import StatusCode, TaskRequest
+from tests.induct.fakes import DiskFate
 from tests.induct.hall import EJECT, HOME, Hall
 
 A, B, C, D, E, F = (HOME + number for number in range(1, 7))
@@ -34,12 +34,12 @@ def protections(hall: Hall) -> set[Protection]:
 
 def all_take_tasks(hall: Hall, barcode: str) -> bool:
     running = [station for station in hall.inducts if hall.running(station)]
-    answers = [hall.ask(station, "submit", Order(barcode, EJECT)).verdict for station in running]
-    return set(answers) == {Verdict.SAVED}
+    answers = [hall.ask(station, "submit", TaskRequest(barcode, EJECT)).code for station in running]
+    return set(answers) == {StatusCode.SAVED}
 
 
-def verdict(hall: Hall, at: NodeId, barcode: str) -> Verdict:
-    return hall.ask(at, "read", HOME, barcode).verdict
+def code(hall: Hall, at: NodeId, barcode: str) -> StatusCode:
+    return hall.ask(at, "read", HOME, barcode).code
 
 
 class TestOneDeadStation:
@@ -56,7 +56,7 @@ class TestOneDeadStation:
         hall.run(2)
         assert all_take_tasks(hall, "new")
         assert [hall.outcome(task, D) for task in ("done", "moving")] == ["delivered", "picked_up"]
-        assert verdict(hall, D, "never") is Verdict.NOT_FOUND
+        assert code(hall, D, "never") is StatusCode.NOT_FOUND
         hall.run(15)
         assert [hall.outcome("moving", mirror) for mirror in (A, B, C, D)] == ["delivered"] * 4
 
@@ -91,11 +91,11 @@ class TestOneDeadStation:
         hall.run(5)
         assert (replicas(hall, HOME), protections(hall)) == ({HOME, A, B, C, D, E}, {Protection.FULL})
         assert hall.outcome("q", A) == "waiting"
-        assert [key for key in hall.fittings[F].table if key.startswith(f"{HOME}/")] == [f"{HOME}/"]
+        assert [key for key in hall.hardware[F].table if key.startswith(f"{HOME}/")] == [f"{HOME}/"]
 
     def test_a_mirror_whose_disk_is_full_is_replaced_too(self) -> None:
         hall = Hall(7, robots=0)
-        hall.fittings[A].failing = "unwritten"
+        hall.hardware[A].failing = "unwritten"
         hall.submit("p")
         hall.run(25)
         assert replicas(hall, HOME) == {HOME, B, C, D, E, F}
@@ -121,14 +121,16 @@ class TestHosts:
         hall.run(2)
         assert all_take_tasks(hall, "q")
         hall.run(30)
-        assert len({hall.rules.hosts[node] for node in replicas(hall, HOME)}) == 6
+        assert len({hall.config.hosts[node] for node in replicas(hall, HOME)}) == 6
 
     def test_the_wire_parts_one_host_from_the_others(self) -> None:
         hall = Hall(12, robots=0, hosts="aabbccddeeff")
         hall.parted |= {
             frozenset((near, far)) for near in (B, C) for far in hall.inducts if far not in (B, C)
         }
-        saved = {s for s in hall.inducts if hall.ask(s, "submit", Order("p", EJECT)).verdict is Verdict.SAVED}
+        saved = {
+            s for s in hall.inducts if hall.ask(s, "submit", TaskRequest("p", EJECT)).code is StatusCode.SAVED
+        }
         assert saved == set(hall.inducts) - {B, C}
         hall.run(60)
         hall.parted.clear()
@@ -139,20 +141,20 @@ class TestHosts:
         """For all that the owner can tell, it has lost its disk, and the silent one has the other copy."""
         hall = Hall(5, robots=0, hosts="aaabc", late=[D])
         hall.run(5)
-        assert hall.submit("p") is Verdict.UNAVAILABLE
+        assert hall.submit("p") is StatusCode.UNAVAILABLE
         hall.start(D)
         hall.run(5)
-        assert hall.submit("p") is Verdict.SAVED
+        assert hall.submit("p") is StatusCode.SAVED
 
     def test_a_ledger_that_is_founded_without_one_of_five_still_restarts_without_another(self) -> None:
         """Found by the fuzzer: it was founded on the four that answered, and a restart needed all four."""
         hall = Hall(5, robots=0, late=[D])
         hall.run(5)
-        assert hall.submit("p") is Verdict.SAVED
+        assert hall.submit("p") is StatusCode.SAVED
         hall.crash(A)
         restart_all(hall, A)
         hall.run(5)
-        assert (hall.submit("q"), hall.outcome("p")) == (Verdict.SAVED, "waiting")
+        assert (hall.submit("q"), hall.outcome("p")) == (StatusCode.SAVED, "waiting")
 
     def test_three_stations_leave_a_dead_host_for_their_own_with_empty_disks(self) -> None:
         """The replicas used to be worked out anew from the addresses, and so were looked for elsewhere."""
@@ -168,7 +170,7 @@ class TestHosts:
         restart_all(hall)
         hall.run(5)
         assert (hall.outcome("done"), hall.outcome("waiting")) == ("delivered", "waiting")
-        assert hall.submit("done") is Verdict.OK
+        assert hall.submit("done") is StatusCode.OK
         assert protections(hall) == {Protection.FULL}
 
     def test_an_owner_with_an_empty_disk_finds_its_ledger_where_the_new_plan_would_not_put_it(self) -> None:
@@ -180,7 +182,7 @@ class TestHosts:
         for mirror in (A, B, C, D, E):
             hall.crash(mirror)
         hall.run(30)
-        assert verdict(hall, HOME, "p") is Verdict.UNAVAILABLE
+        assert code(hall, HOME, "p") is StatusCode.UNAVAILABLE
         assert "waiting for induct-1, induct-2" in hall.get(HOME, "health").detail
         for mirror in (A, B, C, D, E):
             hall.start(mirror)
@@ -197,11 +199,11 @@ class TestHosts:
         hall.run(2, until=lambda: not replicas(hall, HOME) & old)
         hall.parted |= {frozenset((one, other)) for one in old for other in set(hall.inducts) - old}
         hall.run(4)
-        cancelled = hall.ask(HOME, "cancel", "p").verdict is Verdict.OK
+        cancelled = hall.ask(HOME, "cancel", "p").code is StatusCode.OK
         assert not (cancelled and hall.outcome("p", A) == "waiting"), "both sides went on"
         hall.parted.clear()
         hall.run(5)
-        assert hall.ask(HOME, "cancel", "p").verdict is Verdict.OK and not replicas(hall, HOME) & old
+        assert hall.ask(HOME, "cancel", "p").code is StatusCode.OK and not replicas(hall, HOME) & old
 
     def test_a_mirror_that_was_away_while_the_ledger_left_it_finds_that_out(self) -> None:
         hall = Hall(7, robots=0)
@@ -219,7 +221,7 @@ class TestHosts:
         hall = Hall(11, late=[0], replace_after_s=2.0)
         for mirror in (A, B, C, D, E):
             hall.crash(mirror)
-            hall.ask(HOME, "submit", Order(f"for-{mirror}", EJECT))
+            hall.ask(HOME, "submit", TaskRequest(f"for-{mirror}", EJECT))
             hall.run(5)
         hall.start(0)
         hall.run(2, until=lambda: hall.handovers)
@@ -239,7 +241,7 @@ class TestLostDisks:
         hall.back_up()
         hall.cut |= {C, E}
         hall.submit("p")
-        assert hall.ask(HOME, "cancel", "p").verdict is Verdict.OK
+        assert hall.ask(HOME, "cancel", "p").code is StatusCode.OK
         hall.crash(silent)
         for station in lost:
             hall.crash(station, disk)
@@ -259,7 +261,7 @@ class TestLostDisks:
         for station in (HOME, A):
             hall.crash(station, "old", for_s=1)
         hall.run(10)
-        assert {verdict(hall, at, "p") for at in (HOME, A, B)} == {Verdict.UNAVAILABLE}
+        assert {code(hall, at, "p") for at in (HOME, A, B)} == {StatusCode.UNAVAILABLE}
         hall.cut = {C}
         hall.run(4)
         assert hall.outcome("p") == "cancelled"
@@ -273,7 +275,7 @@ class TestLostDisks:
             hall.crash(station, "empty", for_s=1)
         hall.cut.clear()
         hall.run(10)
-        assert {verdict(hall, at, "p") for at in (HOME, A, B, C)} == {Verdict.UNAVAILABLE}
+        assert {code(hall, at, "p") for at in (HOME, A, B, C)} == {StatusCode.UNAVAILABLE}
         hall.start(D)
         hall.run(4)
         assert (hall.outcome("p"), hall.counts["ledger_damaged"]) == ("waiting", 0)
@@ -291,7 +293,7 @@ class TestLostDisks:
         hall.cut.clear()
         hall.run(4)
         assert hall.get(HOME, "health").phase == "lost"
-        assert (hall.outcome("seen"), verdict(hall, A, "forgotten")) == ("waiting", Verdict.UNAVAILABLE)
+        assert (hall.outcome("seen"), code(hall, A, "forgotten")) == ("waiting", StatusCode.UNAVAILABLE)
 
     def test_a_silent_fifth_says_so_when_it_finds_that_the_other_four_went_back(self) -> None:
         hall = Hall(5, robots=0)
@@ -344,7 +346,7 @@ class TestRetirement:
             hall.crash(station)
         for station in stations:
             assert (
-                hall.ask(hall.inducts[-1], "retire", station, accept_loss=accept_loss).verdict is Verdict.OK
+                hall.ask(hall.inducts[-1], "retire", station, accept_loss=accept_loss).code is StatusCode.OK
             )
 
     def test_every_ledger_is_fully_protected_again_with_nothing_more_to_do(self) -> None:
@@ -363,16 +365,16 @@ class TestRetirement:
         self.retire(hall, HOME, A, accept_loss=inducts == 5)
         restart_all(hall, HOME, A)
         hall.run(25)
-        assert (hall.outcome("p", B), verdict(hall, B, "never")) == ("induct_retired", Verdict.NOT_FOUND)
+        assert (hall.outcome("p", B), code(hall, B, "never")) == ("induct_retired", StatusCode.NOT_FOUND)
         assert all_take_tasks(hall, "q")
 
     def test_the_loss_of_a_retired_stations_tasks_can_be_accepted(self) -> None:
         hall = Hall(3, robots=0)
         self.retire(hall, HOME, A, accept_loss=True)
         hall.run(3)
-        assert verdict(hall, B, "never") is Verdict.UNAVAILABLE
-        assert hall.ask(B, "accept_loss").verdict is Verdict.OK
-        assert verdict(hall, B, "never") is Verdict.NOT_FOUND
+        assert code(hall, B, "never") is StatusCode.UNAVAILABLE
+        assert hall.ask(B, "accept_loss").code is StatusCode.OK
+        assert code(hall, B, "never") is StatusCode.NOT_FOUND
 
     def test_when_the_heir_dies_too_another_decides_the_tasks(self) -> None:
         hall = Hall(8, robots=0)
@@ -400,7 +402,7 @@ def test_a_lone_station_with_a_new_disk_streams_its_outcomes_to_a_client_with_an
         hall.restart(HOME, "empty")
         end("new", "newer")
         news = hall.get(HOME, "outcomes", cursor, 10).outcomes
-        assert [outcome.status.order.barcode for outcome in news] == ["new", "newer"]
+        assert [outcome.status.task_request.barcode for outcome in news] == ["new", "newer"]
         assert not hall.get(HOME, "outcomes", news[-1].cursor, 10).outcomes
 
 
@@ -410,7 +412,7 @@ def test_a_mirror_that_has_just_lost_its_disk_does_not_deny_holding_a_ledger() -
     hall.cut.add(D)
     hall.restart(D, "empty")
     assert HOME in hall.nodes[D].mirrored()
-    assert hall.get(D, "page", Query(induct=HOME)).verdict is Verdict.UNAVAILABLE
+    assert hall.get(D, "page", Query(induct=HOME)).code is StatusCode.UNAVAILABLE
 
 
 def test_a_restart_with_a_good_disk_copies_no_rows_and_one_with_an_empty_disk_is_quick() -> None:
@@ -423,7 +425,7 @@ def test_a_restart_with_a_good_disk_copies_no_rows_and_one_with_an_empty_disk_is
     hall = Hall(5, robots=0, queue=2000)
     with_no_rows = messages_for_a_restart()
     for number in range(1000):
-        hall.send(HOME, "submit", Order(f"p{number}", EJECT))
+        hall.send(HOME, "submit", TaskRequest(f"p{number}", EJECT))
         hall.run(0.003)
     hall.run(3)
     assert messages_for_a_restart() < with_no_rows + 50
@@ -434,10 +436,10 @@ def test_a_restart_with_a_good_disk_copies_no_rows_and_one_with_an_empty_disk_is
 def test_a_disk_in_another_format_is_refused_and_left_alone() -> None:
     hall = Hall(robots=0)
     hall.crash(HOME)
-    hall.fittings[HOME].table = table = {f"{HOME}/": msgpack.encode({"format": 3})}
+    hall.hardware[HOME].table = table = {f"{HOME}/": msgpack.encode({"format": 3})}
     with pytest.raises(BadInput, match="format 3"):
         hall.start(HOME)
-    assert hall.fittings[HOME].table == table
+    assert hall.hardware[HOME].table == table
 
 
 def test_stations_that_take_seconds_to_answer_still_recover() -> None:
@@ -468,7 +470,7 @@ def test_a_move_is_recorded_as_soon_as_it_binds(monkeypatch: pytest.MonkeyPatch)
     """Were the stations to crash before it is established, the history would not say whom they wait for."""
     hall, said = Hall(7, robots=0), []
     hall.run(2)
-    monkeypatch.setattr(hall.fittings[HOME], "event", lambda ev, **fields: said.append(fields))
+    monkeypatch.setattr(hall.hardware[HOME], "event", lambda ev, **fields: said.append(fields))
     hall.replan("aabcdef")
     hall.crash(HOME)
     hall.start(HOME)

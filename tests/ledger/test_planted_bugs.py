@@ -3,10 +3,10 @@
 import pytest
 
 from skerry.ledger import quorum
-from skerry.ledger.context import Context
-from skerry.ledger.recovery import Proposal
+from skerry.ledger.environment import ReplicaEnvironment
+from skerry.ledger.proposer import Proposer
 from skerry.ledger.storage import LedgerStorage
-from skerry.wire.replication import Generation
+from skerry.net.wire.replication import Generation
 from tests.ledger import test_changed_sites as changes
 from tests.ledger import test_generations as stories
 
@@ -19,9 +19,9 @@ def test_quorums_of_a_bare_majority(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def test_moving_without_a_joint_generation(monkeypatch: pytest.MonkeyPatch) -> None:
-    next_generation = Proposal._next_generation
+    next_generation = Proposer._next_generation
     monkeypatch.setattr(
-        Proposal, "_next_generation", lambda self: Generation(self.ballot, next_generation(self).replicas)
+        Proposer, "_next_generation", lambda self: Generation(self.ballot, next_generation(self).replicas)
     )
     with pytest.raises(AssertionError, match="both sides went on"):
         stories.TestHosts().test_the_wire_splits_between_the_old_mirrors_and_the_new_in_the_middle_of_a_move()
@@ -39,7 +39,7 @@ def test_keeping_rows_that_the_new_generation_left_out(monkeypatch: pytest.Monke
 
 
 def test_an_acceptance_of_loss_that_needs_no_word_from_the_others(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Context, "in_service", lambda self: {self.me})
+    monkeypatch.setattr(ReplicaEnvironment, "in_service", lambda self: {self.me})
     with pytest.raises(AssertionError, match="it went on alone"):
         changes.TestOldDisks().test_from_before_the_other_stations_were_replaced(2, 1)
 

@@ -7,13 +7,13 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from skerry.hub.names import Kind
-from skerry.judge.quorums import DISKS_BORNE, TO_COMMIT, TO_RECOVER
 from skerry.ledger.placement import Placement, shortfall
 from skerry.ledger.quorum import commit_size, disks_borne, read_size, recovery_size
-from skerry.ledger.transfer import Snapshot, Transfer
-from skerry.wire.entries import Head, Row, Terms
-from skerry.wire.replication import Ballot
+from skerry.ledger.state_transfer import Snapshot, Transfer
+from skerry.model.ledger_rows import LedgerHeader, Row, Terms
+from skerry.model.node_names import Kind
+from skerry.net.wire.replication import Ballot
+from skerry_testbed.checker.evidence.quorums import DISKS_BORNE, TO_COMMIT, TO_RECOVER
 
 
 def hosts_of(letters: str) -> dict[int, str]:
@@ -67,7 +67,9 @@ def test_a_transfer_is_exact_whatever_is_lost_repeated_or_reordered(seed: int) -
 
     def snapshot() -> Snapshot:
         share = dice.choice((0, 0.5, 0.99, 1))
-        return Snapshot(Head(dice.randrange(9)), {row.task: row for row in rows if dice.random() < share})
+        return Snapshot(
+            LedgerHeader(dice.randrange(9)), {row.task: row for row in rows if dice.random() < share}
+        )
 
     source, transfer = snapshot(), Transfer(1, Ballot(1, 1), 2, snapshot(), initial=True)
     on_the_way = []
@@ -76,4 +78,4 @@ def test_a_transfer_is_exact_whatever_is_lost_repeated_or_reordered(seed: int) -
         dice.shuffle(on_the_way)
         for _ in range(dice.randint(0, len(on_the_way))):
             transfer.on_page(on_the_way.pop())
-    assert (transfer.result.head, transfer.result.rows) == (source.head, source.rows)
+    assert (transfer.result.header, transfer.result.rows) == (source.header, source.rows)

@@ -6,9 +6,20 @@ import pytest
 from click.testing import CliRunner
 
 from skerry.cli import skerry
-from skerry.history.events import Drain, Fault, Handover, Lag, Mend, Refuse, Setup, Submit, Traffic, Usage
-from skerry.report import conclude
-from tests.judge.story import EJECT, INDUCT, Story
+from skerry_testbed.history.events import (
+    Drain,
+    Fault,
+    FaultEnd,
+    Handover,
+    Lag,
+    Refuse,
+    Setup,
+    Submit,
+    Traffic,
+    Usage,
+)
+from skerry_testbed.report import conclude
+from tests.checker.story import EJECT, INDUCT, Story
 
 
 def run_of(strategy: str = "auction", seed: int = 1, wait_s: float = 4) -> Story:
@@ -21,7 +32,7 @@ def test_a_run_s_three_reports(tmp_path: Path, capsys: pytest.CaptureFixture[str
     story.add(Drain(INDUCT, True, t=8))
     story.add(Usage(200, "robot", 3, 100, 12, t=200), Lag([1, 50], [9, 1], t=9))
     story.add(Traffic(200, 6000, robot_air_bytes=15_000, t=200))
-    story.add(Fault(1, "split", [0], 2, t=60), Mend(1, t=70))
+    story.add(Fault(1, "split", [0], 2, t=60), FaultEnd(1, t=70))
     assert conclude(story.save(tmp_path)) == 0
 
     report = json.loads((tmp_path / "report.json").read_text())

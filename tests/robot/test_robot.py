@@ -6,10 +6,10 @@ from unittest.mock import patch
 
 import pytest
 
-from skerry.hub.orders import Verdict
-from skerry.hub.ports import Label
-from skerry.robot import Robot
-from tests.induct.fittings import Fittings, PowerCut
+from skerry.model.ports import Label
+from skerry.model.tasks import StatusCode
+from skerry.robot import RobotNode
+from tests.induct.fakes import FakeHardware, PowerCut
 from tests.induct.hall import EJECT, FIRST, HOME, Hall
 
 
@@ -22,24 +22,24 @@ def test_it_finishes_the_job_after_a_restart_with_an_empty_disk() -> None:
     assert hall.outcome("p") == "delivered"
 
 
-def test_its_outlook_says_where_and_when_it_will_be_free() -> None:
+def test_its_availability_says_where_and_when_it_will_be_free() -> None:
     hall = Hall()
-    assert (hall.bidders[0].outlook.free_in_s, hall.bidders[0].outlook.available) == (0, True)
+    assert (hall.bidders[0].availability.free_in_s, hall.bidders[0].availability.available) == (0, True)
     with patch.object(hall.vehicles[0], "drive"):
         hall.submit("p")
         hall.run(0.01)
-    outlook = hall.bidders[0].outlook
-    assert (outlook.free_cell, round(outlook.free_in_s)) == (hall.floor.cell_of(EJECT), 3 + 10 + 3)
+    availability = hall.bidders[0].availability
+    assert (availability.free_cell, round(availability.free_in_s)) == (hall.floor.cell_of(EJECT), 3 + 10 + 3)
 
 
 def test_it_is_unavailable_while_it_waits_at_an_eject_station_that_is_down() -> None:
     hall = Hall(late=[EJECT])
     hall.submit("p")
     hall.run(20)
-    assert not hall.bidders[0].outlook.available
+    assert not hall.bidders[0].availability.available
     hall.start(EJECT)
     hall.run(5)
-    assert (hall.delivered, hall.bidders[0].outlook.available) == (["p"], True)
+    assert (hall.delivered, hall.bidders[0].availability.available) == (["p"], True)
 
 
 def test_its_own_pause_is_not_held_against_the_eject_station() -> None:
@@ -56,7 +56,7 @@ def test_its_own_pause_is_not_held_against_the_eject_station() -> None:
 def test_it_waits_longer_for_a_station_that_may_have_been_cleared_to_unload_it() -> None:
     """Found by the fuzzer: it left just before the station was back, and the parcel ended `unconfirmed`."""
     hall = Hall(give_up_s=290)
-    with patch.object(Fittings, "take", side_effect=PowerCut("kept", for_s=280)):
+    with patch.object(FakeHardware, "take", side_effect=PowerCut("kept", for_s=280)):
         hall.submit("p")
         hall.run(20)
     hall.run(600)
@@ -67,7 +67,7 @@ def test_it_waits_longer_for_a_station_that_may_have_been_cleared_to_unload_it()
 def test_it_vouches_for_the_reject_lane_if_the_station_is_back_just_too_late(restarts: bool) -> None:
     """Found by the fuzzer: the ledger's own wait had been put off, so the parcel ended `unconfirmed`."""
     hall = Hall(trip_m=60)
-    with patch.object(Fittings, "take", side_effect=PowerCut("kept", for_s=math.inf)):
+    with patch.object(FakeHardware, "take", side_effect=PowerCut("kept", for_s=math.inf)):
         hall.submit("p")
         hall.run(200)
     hall.restart(HOME)
@@ -83,11 +83,11 @@ def test_it_vouches_for_the_reject_lane_if_the_station_is_back_just_too_late(res
 def test_its_word_counts_even_if_it_is_given_at_a_retired_station() -> None:
     """Found by the fuzzer: keepers ignored all that came from there, so the parcel ended `unconfirmed`."""
     hall = Hall(trip_m=60)
-    with patch.object(Fittings, "take", side_effect=PowerCut("kept", for_s=math.inf)):
+    with patch.object(FakeHardware, "take", side_effect=PowerCut("kept", for_s=math.inf)):
         hall.submit("p")
         hall.run(200)
     hall.crash(FIRST)
-    assert hall.ask(HOME, "retire", FIRST).verdict is Verdict.OK
+    assert hall.ask(HOME, "retire", FIRST).code is StatusCode.OK
     hall.start(FIRST)
     hall.bidders[0].goal = FIRST
     hall.restart(HOME)
@@ -101,26 +101,26 @@ def test_its_word_counts_even_if_it_is_given_at_a_retired_station() -> None:
 def test_so_does_its_word_for_a_drop_and_it_hears_there_that_this_is_filed() -> None:
     hall = Hall()
     hall.crash(FIRST)
-    assert hall.ask(HOME, "retire", FIRST).verdict is Verdict.OK
+    assert hall.ask(HOME, "retire", FIRST).code is StatusCode.OK
     hall.start(FIRST)
     hall.run(5)
-    assert hall.submit("p") is Verdict.SAVED
+    assert hall.submit("p") is StatusCode.SAVED
     hall.run(5)
     hall.bidders[0].goal = FIRST
-    take = Fittings.take
+    take = FakeHardware.take
 
-    def take_and_die(fittings: Fittings, *arguments: Any) -> None:
-        take(fittings, *arguments)
+    def take_and_die(hardware: FakeHardware, *arguments: Any) -> None:
+        take(hardware, *arguments)
         raise PowerCut("empty", for_s=math.inf)
 
-    with patch.object(Fittings, "take", take_and_die):
+    with patch.object(FakeHardware, "take", take_and_die):
         hall.run(400)
-    assert (hall.outcome("p"), len(hall.nodes[0]._pocket.drops)) == ("delivered", 0)
+    assert (hall.outcome("p"), len(hall.nodes[0]._store.drops)) == ("delivered", 0)
 
 
 def test_it_does_not_vouch_for_a_reject_that_the_chute_forestalled() -> None:
     hall = Hall(give_up_s=600)
-    with patch.object(Fittings, "take", side_effect=PowerCut("kept", for_s=450)):
+    with patch.object(FakeHardware, "take", side_effect=PowerCut("kept", for_s=450)):
         hall.submit("p")
         hall.run(20)
     with patch.object(hall.vehicles[0], "reject", side_effect=lambda task: hall.vehicles[0].handle(None)):
@@ -150,7 +150,7 @@ def test_it_speaks_once_a_second_at_a_dock_and_radio_frames_cost_it_nothing() ->
     hall = Hall()
     hall.run(5)
     sent = hall.counts["sent on the dock"]
-    with patch.object(Robot, "_act", autospec=True, side_effect=Robot._act) as act:
+    with patch.object(RobotNode, "_act", autospec=True, side_effect=RobotNode._act) as act:
         for _ in range(600):
             hall.run(1 / 60)
             hall.call(0)
@@ -170,9 +170,9 @@ def test_being_drained_survives_a_restart_and_a_parcel_is_still_delivered() -> N
 def test_a_witness_speaks_as_soon_as_it_comes_to_a_dock() -> None:
     """Found by the fuzzer: each of its stays fell between two reminders, so no station heard of the drop."""
     hall, sent = Hall(), []
-    witness, label = hall.nodes[0]._witness, Label("p", HOME, EJECT)
-    hall.nodes[0]._pocket.keep_drop(label)
+    drop_reporter, label = hall.nodes[0]._drop_reporter, Label("p", HOME, EJECT)
+    hall.nodes[0]._store.keep_drop(label)
     with patch.object(hall.nodes[0]._dock, "send", lambda to, message: sent.append((to, message.label))):
         for now, station in ((0.0, None), (0.3, FIRST), (0.5, FIRST), (0.6, None), (0.9, HOME)):
-            witness.speak(station, now)
+            drop_reporter.speak(station, now)
     assert sent == [(FIRST, label), (HOME, label)]

@@ -5,16 +5,16 @@ import math
 import numpy as np
 import pytest
 
-from skerry.hub.names import Kind
-from skerry.sim.disk import MemoryDisk
-from skerry.sim.hazards import Hazards
-from skerry.sim.host import NodeFailed
-from skerry.sim.network import Network
-from skerry.sim.timeline import Timeline
-from skerry.world.facts import Hit
-from skerry.world.links import Links, Mesh, Unlinked
-from skerry.world.physics import Physics
-from tests.world.floors import cast_of
+from skerry.model.node_names import Kind
+from skerry_testbed.sim.disk import MemoryDisk
+from skerry_testbed.sim.failpoints import Failpoints
+from skerry_testbed.sim.network import Network
+from skerry_testbed.sim.node_process import NodeFailed
+from skerry_testbed.sim.timeline import Timeline
+from skerry_testbed.world.physical_events import FaultChange
+from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.radio_links import Links, Mesh, Unlinked
+from tests.world.floors import fleet_setup_of
 
 INDUCT, EJECT = Kind.INDUCT + 0, Kind.EJECT + 0
 
@@ -22,7 +22,7 @@ INDUCT, EJECT = Kind.INDUCT + 0, Kind.EJECT + 0
 @pytest.fixture(autouse=True)
 def gap_of_10_ms(monkeypatch: pytest.MonkeyPatch) -> None:
     """The times in these tests are worked out for this gap between a node's wake-ups."""
-    monkeypatch.setattr("skerry.sim.host._GAP_MS", 10)
+    monkeypatch.setattr("skerry_testbed.sim.node_process._GAP_MS", 10)
 
 
 class Probe:
@@ -47,8 +47,8 @@ class Bench:
 
     def __init__(self, toml="", period_s=math.inf):
         self.timeline = Timeline()
-        self.physics = Physics(cast_of(["E.S"], toml, [(0, 0), (1, 0)]), lambda fact: None)
-        self.network = Network(self.physics, self.timeline, Hazards(), pytest.fail)
+        self.physics = Physics(fleet_setup_of(["E.S"], toml, [(0, 0), (1, 0)]), lambda fact: None)
+        self.network = Network(self.physics, self.timeline, Failpoints(), pytest.fail)
         self.hosts = self.network.hosts
         for host in self.hosts.values():
             host.boot(lambda: Probe(self.timeline, period_s), 1000.0)
@@ -72,7 +72,7 @@ def test_a_frame_wakes_a_quiet_node_and_further_frames_gather_for_the_gap():
 
 def test_a_background_frame_wakes_nobody_and_starts_no_rest():
     bench = Bench("radio = {loss = 0.0, edge_loss = 0.0, fade_share = 0.0, jitter_ms = 0.0}", period_s=0.1005)
-    bench.network.air.tune(Links(bench.physics.cast).at(0.0))
+    bench.network.air.tune(Links(bench.physics.fleet_setup).at(0.0))
     for at_ms, urgent in ((10, False), (102, True), (150, False), (160, True)):
         bench.until(at_ms)
         bench.network.broadcast(1, bytes([at_ms]), urgent)
@@ -84,7 +84,7 @@ def test_a_background_frame_wakes_nobody_and_starts_no_rest():
 def test_timers_run_on_the_nodes_own_drifting_clock():
     bench = Bench("clocks.drift_ppm = 100000", period_s=10.0)
     bench.until(12_000)
-    woken_ms = math.ceil(10_000 / bench.physics.cast.clocks[0].rate)
+    woken_ms = math.ceil(10_000 / bench.physics.fleet_setup.clocks[0].rate)
     assert [ms for ms, _ in bench.hosts[0].node.steps] == [0, woken_ms] != [0, 10_000]
 
 
@@ -103,7 +103,7 @@ def test_what_comes_for_a_paused_node_waits_and_what_comes_for_a_crashed_one_is_
 
 def test_the_dock_link_ends_at_the_cell_and_a_cut_wire_carries_nothing_either_way():
     bench = Bench()
-    bench.physics.apply(Hit(0.0, 0, "wire_cut", (INDUCT,)))
+    bench.physics.apply(FaultChange(0.0, 0, "wire_cut", (INDUCT,)))
     bench.network.dock(1, INDUCT, b"beside")
     bench.network.dock(0, EJECT, b"elsewhere")
     bench.network.wire(EJECT, INDUCT, b"in")
@@ -123,7 +123,7 @@ def test_an_exception_in_a_node_ends_the_run_and_says_where():
 )
 def test_an_old_disk_is_as_it_was_60_s_before_the_crash(fate, left):
     timeline = Timeline()
-    disk = MemoryDisk(0, timeline, Hazards())
+    disk = MemoryDisk(0, timeline, Failpoints())
     for at_ms, changes in (
         (39_000, {"a": b"1", "b": b"1"}),
         (41_000, {"a": b"2", "b": None}),
@@ -138,7 +138,7 @@ def test_an_old_disk_is_as_it_was_60_s_before_the_crash(fate, left):
 
 def test_on_shared_air_a_frame_is_late_by_its_backoff_its_airtime_and_the_scenarios_delay():
     bench = Bench('radio = {mac = "csma", loss = 0.0, edge_loss = 0.0, fade_share = 0.0}')
-    bench.network.air.tune(Links(bench.physics.cast).at(0.0))
+    bench.network.air.tune(Links(bench.physics.fleet_setup).at(0.0))
     for number in range(2000):
         bench.network.broadcast(1, bytes(1200))
         bench.until(20 * number + 20)

@@ -7,12 +7,12 @@ from random import Random
 import pytest
 
 from skerry.auction import STRATEGY
-from skerry.history import MemoryWriter, events
-from skerry.judge import judge
-from skerry.sim import Simulation
-from skerry.sim.network import Network
-from skerry.world.cast import Cast
-from skerry.world.scenario import read_scenario
+from skerry_testbed.checker import judge
+from skerry_testbed.history import MemoryWriter, events
+from skerry_testbed.sim import Simulation
+from skerry_testbed.sim.network import Network
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.scenario import read_scenario
 
 SMALL = Path(__file__).parents[2] / "scenarios" / "small.toml"
 ATTACK_S = 100
@@ -58,8 +58,8 @@ def test_mutants_and_replays_are_counted_and_change_nothing(
     for link, method in (("radio", "broadcast"), ("dock", "dock"), ("wire", "wire")):
         tap(link, method)
     scenario = read_scenario(SMALL, None)
-    cast = Cast(scenario, scenario.read_floor())
-    simulation, dice = Simulation(cast, STRATEGY, MemoryWriter), Random(1)
+    fleet_setup = FleetSetup(scenario, scenario.read_floor())
+    simulation, dice = Simulation(fleet_setup, STRATEGY, MemoryWriter), Random(1)
     sent = 0
 
     def attack(second: int) -> None:
@@ -67,7 +67,7 @@ def test_mutants_and_replays_are_counted_and_change_nothing(
         while sent < mutants * min(second, ATTACK_S) // ATTACK_S:
             link = dice.choice([link for link, tape in taped.items() if tape])
             to, message = dice.choice(taped[link])
-            host = simulation.hosts[dice.choice(cast.radios) if to is None else to]
+            host = simulation.hosts[dice.choice(fleet_setup.radios) if to is None else to]
             if host.node and not host.paused:
                 host.call(partial(deliver, link, mutated(message, dice.choice(taped[link])[1], dice)))
                 sent += 1

@@ -6,23 +6,23 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.auction import STRATEGY as AUCTION
-from skerry.fuzz.case import HASTY
-from skerry.history import MemoryWriter, events
-from skerry.history.lines import shown
-from skerry.hub.names import Kind
-from skerry.hub.ports import Docking
-from skerry.report import record_of
-from skerry.sim import Simulation
-from skerry.world.central import STRATEGY as CENTRAL
-from skerry.world.scenario import FaultSpec
-from tests.world.floors import cast_of
+from skerry.model.node_names import Kind
+from skerry.model.ports import Docking
+from skerry_testbed.baselines.central import STRATEGY as CENTRAL
+from skerry_testbed.fuzz.random_scenario import HASTY
+from skerry_testbed.history import MemoryWriter, events
+from skerry_testbed.history.json_lines import shown
+from skerry_testbed.report import record_of
+from skerry_testbed.sim import Simulation
+from skerry_testbed.world.scenario import FaultSpec
+from tests.world.floors import fleet_setup_of
 
 INDUCT = Kind.INDUCT + 0
 ROWS = ["E.......S", "....C...."]
 
 
-def simulation_of(toml, robots, strategy=CENTRAL, rules=HASTY, rows=ROWS):
-    return Simulation(cast_of(rows, toml, robots), strategy, MemoryWriter, rules)
+def simulation_of(toml, robots, strategy=CENTRAL, config=HASTY, rows=ROWS):
+    return Simulation(fleet_setup_of(rows, toml, robots), strategy, MemoryWriter, config)
 
 
 def judged(simulation, each_second=None):
@@ -34,15 +34,19 @@ def judged(simulation, each_second=None):
 
 
 def outcomes(history):
-    return Counter({event.task: event.words for event in history.of(events.Outcome)}.values())
+    return Counter({event.task: event.words for event in history.of(events.OutcomeRead)}.values())
 
 
 @pytest.mark.parametrize("strategy", [AUCTION, CENTRAL], ids=lambda strategy: strategy.name)
 def test_a_station_with_robots_in_line_loads_in_all_its_berths_at_the_dock_bound(strategy):
     toml = "duration_s = 10\nstations = {berths = 2, swap_s = 1.4}\nburst = [{at_s = 8, tasks = 6}]"
     _, record = judged(simulation_of(toml, [(0, 0)] * 8, strategy))
-    assert sorted(fare.dock_bound_s for fare in record.fares) == pytest.approx([0, 0, 4.4, 4.4, 8.8, 8.8])
-    assert sorted(f.belt_wait_s for f in record.fares) == pytest.approx([0, 0, 4.4, 4.4, 8.8, 8.8], abs=0.3)
+    assert sorted(metrics.dock_bound_s for metrics in record.parcel_metrics) == pytest.approx(
+        [0, 0, 4.4, 4.4, 8.8, 8.8]
+    )
+    assert sorted(f.belt_wait_s for f in record.parcel_metrics) == pytest.approx(
+        [0, 0, 4.4, 4.4, 8.8, 8.8], abs=0.3
+    )
 
 
 @pytest.mark.parametrize("swap_s", [0, 1.4])
@@ -74,8 +78,8 @@ def test_robots_in_line_at_a_dead_eject_station_share_the_wait_instead_of_each_s
     burst = [{at_s = 5, tasks = 6}]
     fault = [{at_s = 6, target = "eject"}]
     """
-    patience_s, rules = 200, replace(HASTY, robot={"eject_patience_s": 200})
-    history, _ = judged(simulation_of(toml, [(0, 0)] * 6, rules=rules))
+    patience_s, config = 200, replace(HASTY, robot={"eject_patience_s": 200})
+    history, _ = judged(simulation_of(toml, [(0, 0)] * 6, config=config))
     drops = history.of(events.Drop)
     assert [drop.at for drop in drops] == [None] * 6
     assert patience_s < drops[0].t and drops[-1].t < 1.5 * patience_s
@@ -112,8 +116,8 @@ def test_a_carrier_waits_for_its_ledger_until_it_must_go_to_a_charger():
     burst = [{at_s = 3, tasks = 1}]
     fault = [{at_s = 6, kind = "wire_cut", target = "induct", for_s = 400}]
     """
-    rules = replace(HASTY, client=replace(HASTY.client, retire_after_s=900))
-    history, _ = judged(simulation_of(toml, [(0, 0)], AUCTION, rules))
+    config = replace(HASTY, client=replace(HASTY.client, retire_after_s=900))
+    history, _ = judged(simulation_of(toml, [(0, 0)], AUCTION, config))
     [drop] = history.of(events.Drop)
     assert drop.at is None and drop.t > 240 and not history.of(events.Flat)
     assert outcomes(history) == {"undeliverable (carrier_lost)": 1}
@@ -173,7 +177,7 @@ def test_a_drained_robot_leaves_its_berth_to_others_and_still_hears_that_it_is_w
 
     history, record = judged(simulation, operate)
     assert [handover.robot for handover in history.of(events.Handover)] == [1, 0]
-    assert max(fare.belt_wait_s for fare in record.fares) < 1
+    assert max(metrics.belt_wait_s for metrics in record.parcel_metrics) < 1
 
 
 def test_a_flat_robots_parcel_is_overdue_and_then_undeliverable_and_the_report_counts_the_robot():

@@ -5,11 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from skerry.history import events
-from skerry.judge import judge
-from skerry.sim import simulate
-from skerry.world.central import any_strategy
-from skerry.world.scenario import read_scenario
+from skerry_testbed.baselines.central import any_strategy
+from skerry_testbed.checker import judge
+from skerry_testbed.history import events
+from skerry_testbed.sim import simulate
+from skerry_testbed.world.scenario import read_scenario
 
 SOURCE = Path(__file__).parents[2] / "src"
 MAP = "type octile\nheight 4\nwidth 14\nmap\nE.....E......E\n...@@@@@@@....\n..............\n.S..........S.\n"

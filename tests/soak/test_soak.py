@@ -8,19 +8,19 @@ from typing import Any
 import pytest
 
 from benchmarks.soak import Soak
-from skerry.eject.book import Book
-from skerry.harness.stocktaking import tables
-from skerry.history import History, MemoryWriter, events
-from skerry.hub.ports import Setting
-from skerry.judge import Evidence, judge
-from skerry.judge.allocation import Fare, fares
+from skerry.eject.receipt_store import ReceiptStore
 from skerry.ledger.sequencer import Sequencer
-from skerry.robot import Robot
-from skerry.sim.simulation import Simulation
+from skerry.model.ports import NodeContext
+from skerry.robot import RobotNode
 from skerry.strategies import DEFAULT, STRATEGIES
-from skerry.world.cast import Cast
-from skerry.world.scenario import read_scenario
-from tests.harness.corner import scenario_in
+from skerry_testbed.checker import Evidence, judge
+from skerry_testbed.checker.metrics.allocation import ParcelMetrics, parcel_metrics
+from skerry_testbed.history import History, MemoryWriter, events
+from skerry_testbed.process.memory_sampler import tables
+from skerry_testbed.sim.simulation import Simulation
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.scenario import read_scenario
+from tests.process.tiny_floor import scenario_in
 
 TABLES = """
 [stations]
@@ -41,47 +41,53 @@ def parts_of(node: object) -> list[Any]:
     while unseen:
         part = unseen.pop()
         module = type(part).__module__
-        ours = module.startswith("skerry.") and not module.startswith("skerry.sim")
-        if id(part) not in parts and not isinstance(part, Setting) and (ours or type(part) in (dict, list)):
+        ours = module.startswith("skerry.") and not module.startswith("skerry_testbed.sim")
+        if (
+            id(part) not in parts
+            and not isinstance(part, NodeContext)
+            and (ours or type(part) in (dict, list))
+        ):
             parts[id(part)] = part
             unseen += gc.get_referents(part)
     return list(parts.values())
 
 
-def soaked(folder: Path) -> tuple[History, list[Fare]]:
+def soaked(folder: Path) -> tuple[History, list[ParcelMetrics]]:
     scenario = read_scenario(scenario_in(folder, "duration_s = 300", TABLES))
-    sim = Simulation(Cast(scenario, scenario.read_floor()), STRATEGIES[DEFAULT], MemoryWriter)
+    sim = Simulation(FleetSetup(scenario, scenario.read_floor()), STRATEGIES[DEFAULT], MemoryWriter)
 
-    def take_stock(second: int) -> None:
-        for node in sim.cast.nodes:
+    def sample_memory(second: int) -> None:
+        for node in sim.fleet_setup.nodes:
             if second % 6 == 0 and (running := sim.hosts[node].node):
-                sim.writer.write(events.Stock(node, tables(parts_of(running)), 5000, 6.0, 7.0, 20_000))
+                sim.writer.write(events.MemorySample(node, tables(parts_of(running)), 5000, 6.0, 7.0, 20_000))
 
-    sim.run(each_second=take_stock)
+    sim.run(each_second=sample_memory)
     history = sim.writer.history()
     evidence = Evidence(history)
     assert judge(evidence).kept
-    return history, fares(evidence)
+    return history, parcel_metrics(evidence)
 
 
-def found(history: History, fares: list[Fare]) -> list[str]:
-    return [": ".join(finding.split(": ")[:2]) for finding in Soak(history, fares, STRETCH_S).findings()]
+def found(history: History, parcel_metrics: list[ParcelMetrics]) -> list[str]:
+    return [
+        ": ".join(finding.split(": ")[:2]) for finding in Soak(history, parcel_metrics, STRETCH_S).findings()
+    ]
 
 
 @pytest.fixture(scope="module")
-def sound(tmp_path_factory: pytest.TempPathFactory) -> tuple[History, list[Fare]]:
+def sound(tmp_path_factory: pytest.TempPathFactory) -> tuple[History, list[ParcelMetrics]]:
     return soaked(tmp_path_factory.mktemp("sound"))
 
 
-def test_a_sound_fleet_passes(sound: tuple[History, list[Fare]]) -> None:
+def test_a_sound_fleet_passes(sound: tuple[History, list[ParcelMetrics]]) -> None:
     assert found(*sound) == []
 
 
 def test_a_table_that_nobody_declared_and_stations_that_never_prune_are_caught(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    class Hoarder(Robot):
-        __module__ = Robot.__module__
+    class Hoarder(RobotNode):
+        __module__ = RobotNode.__module__
 
         def __init__(self, *arguments: Any) -> None:
             super().__init__(*arguments)
@@ -91,10 +97,12 @@ def test_a_table_that_nobody_declared_and_stations_that_never_prune_are_caught(
             super().on_vehicle(state, now)
             self._carried.add(str(state.deck))
 
-    tidy = Book.tidy
-    monkeypatch.setattr("skerry.sim.fleet.Robot", Hoarder)
+    tidy = ReceiptStore.tidy
+    monkeypatch.setattr("skerry_testbed.sim.fleet.RobotNode", Hoarder)
     monkeypatch.setattr(Sequencer, "_prune", lambda *_: None)
-    monkeypatch.setattr(Book, "tidy", lambda book, now: max(tidy(book, now - 1000), now + 0.1))
+    monkeypatch.setattr(
+        ReceiptStore, "tidy", lambda receipts, now: max(tidy(receipts, now - 1000), now + 0.1)
+    )
     assert set(found(*soaked(tmp_path))) >= {
         "robot: robot.Hoarder.carried still grows",
         "induct: finished tasks outstay the retention",
@@ -116,20 +124,20 @@ def test_a_table_that_nobody_declared_and_stations_that_never_prune_are_caught(
     ],
 )
 def test_memory_and_disk_are_held_to_their_bounds_and_their_level(
-    sound: tuple[History, list[Fare]],
+    sound: tuple[History, list[ParcelMetrics]],
     monkeypatch: pytest.MonkeyPatch,
     figure: str,
     size_at: Callable[[float], object],
     finding: str,
 ) -> None:
-    for stock in sound[0].of(events.Stock):
+    for stock in sound[0].of(events.MemorySample):
         monkeypatch.setattr(stock, figure, size_at(stock.t))
     assert finding in found(*sound)
 
 
 def test_a_belt_that_slows_is_caught(
-    sound: tuple[History, list[Fare]], monkeypatch: pytest.MonkeyPatch
+    sound: tuple[History, list[ParcelMetrics]], monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    for fare in sound[1]:
-        monkeypatch.setattr(fare, "belt_wait_s", fare.belt_wait_s + fare.t / 30)
+    for metrics in sound[1]:
+        monkeypatch.setattr(metrics, "belt_wait_s", metrics.belt_wait_s + metrics.t / 30)
     assert [finding[:18] for finding in found(*sound)] == ["belt wait: its mea", "belt wait: its p99"]

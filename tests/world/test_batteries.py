@@ -2,10 +2,10 @@
 
 import pytest
 
-from skerry.hub.errors import BadInput
-from skerry.hub.ports import Docking
-from skerry.world.facts import Flat
-from tests.world.floors import cast_of
+from skerry.model.errors import BadInput
+from skerry.model.ports import Docking
+from skerry_testbed.world.physical_events import RanFlat
+from tests.world.floors import fleet_setup_of
 from tests.world.test_berths import AWAY, BELT, CHARGER, CHUTE, World
 
 
@@ -30,10 +30,10 @@ def test_work_takes_the_full_rate_and_standing_its_share():
 
 def test_a_paused_robot_stands_and_a_crashed_one_uses_nothing():
     world = World(battery(0.5), (3, 0), (4, 0))
-    world.hit("pause", 0)
-    world.hit("crash", 1)
+    world.change("pause", 0)
+    world.change("crash", 1)
     assert (percent(world.at(50), 0), percent(world, 1)) == (40, 50)
-    world.hit("crash", 1, on=False)
+    world.change("crash", 1, on=False)
     assert percent(world.at(60), 1) == 48
 
 
@@ -42,7 +42,7 @@ def test_charging_begins_once_plugged_in_and_goes_on_through_faults_until_full()
     world.drive(0, CHARGER)
     assert percent(world.at(5)) == 50 - 1 - 0.8
     for kind in ("crash", "pause", "freeze"):
-        world.hit(kind, *([] if kind == "freeze" else [0]))
+        world.change(kind, *([] if kind == "freeze" else [0]))
     assert percent(world.at(15)) == 48.2 + 20
     assert percent(world.at(100)) == 100
 
@@ -63,7 +63,7 @@ def test_a_flat_vehicle_stops_for_good_with_its_parcel_and_still_reports():
     world.load(0)
     world.drive(0, CHUTE)
     world.at(20).drive(0, CHARGER)
-    assert [fact.t for fact in world.facts if isinstance(fact, Flat)] == [pytest.approx(5, abs=1e-5)]
+    assert [fact.t for fact in world.facts if isinstance(fact, RanFlat)] == [pytest.approx(5, abs=1e-5)]
     world.reports.clear()
     state = world.at(40).reports[0]
     assert (state.cell, state.goal, state.charge, state.deck.task) == (2, None, 0, "A")
@@ -73,15 +73,15 @@ def test_a_flat_vehicle_stops_for_good_with_its_parcel_and_still_reports():
 @pytest.mark.parametrize("swap_s", [0, 1.4])
 def test_a_flat_vehicle_is_pushed_clear_of_its_berth(swap_s):
     world = World(battery(0.5) + f"stations.swap_s = {swap_s}", (0, 0), (1, 0))
-    world.hit("crash", 1)
-    world.at(250.01).hit("crash", 1, on=False)
+    world.change("crash", 1)
+    world.at(250.01).change("crash", 1, on=False)
     world.drive(1, BELT)
     assert not world.at(259.9).load(0) and not world.load(1)
     assert world.at(260.01 + swap_s).load(1)
 
 
 def test_first_charges_are_spread_over_their_range():
-    charges = cast_of(["ECS"], "[battery]\nstart = [0.3, 0.6]").first_charges
+    charges = fleet_setup_of(["ECS"], "[battery]\nstart = [0.3, 0.6]").first_charges
     assert (min(charges), max(charges)) == pytest.approx((0.3, 0.6), abs=0.01)
 
 
@@ -92,6 +92,6 @@ def test_without_the_table_nothing_runs_down_and_a_charger_is_plain_floor():
 
 def test_batteries_on_a_map_without_chargers_are_an_error(tmp_path):
     (tmp_path / "bare.map").write_text("type octile\nheight 1\nwidth 2\nmap\nES")
-    scenario = cast_of(["ECS"], f"floor.map = '{tmp_path}/bare.map'\n[battery]").scenario
+    scenario = fleet_setup_of(["ECS"], f"floor.map = '{tmp_path}/bare.map'\n[battery]").scenario
     with pytest.raises(BadInput, match=r"bare\.map: has no chargers"):
         scenario.read_floor()

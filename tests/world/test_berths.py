@@ -1,10 +1,10 @@
 """Berths and their swap time, against scenarios/FORMAT.md."""
 
-from skerry.hub.names import Kind
-from skerry.hub.ports import Docking, Label
-from skerry.world.facts import Drop, Hit
-from skerry.world.physics import Physics
-from tests.world.floors import cast_of
+from skerry.model.node_names import Kind
+from skerry.model.ports import Docking, Label
+from skerry_testbed.world.physical_events import FaultChange, UnloadingBegan
+from skerry_testbed.world.physics import Physics
+from tests.world.floors import fleet_setup_of
 
 INDUCT, EJECT = Kind.INDUCT + 0, Kind.EJECT + 0
 ROWS = ["E.....S", "C......"]
@@ -16,7 +16,9 @@ class World:
 
     def __init__(self, toml, *robots):
         self.facts = []
-        self.physics = Physics(cast_of(ROWS, f"fleet.speed_m_s = [1, 1]\n{toml}", robots), self.facts.append)
+        self.physics = Physics(
+            fleet_setup_of(ROWS, f"fleet.speed_m_s = [1, 1]\n{toml}", robots), self.facts.append
+        )
         self.now = 0.0
         self.reports = {}
         for task in "ABCD":
@@ -36,11 +38,15 @@ class World:
     def load(self, robot):
         return self.physics.hand_over(INDUCT, self.physics.scan(INDUCT)[0].task, robot, "token", self.now)
 
-    def hit(self, kind, *robots, on=True):
-        self.physics.apply(Hit(self.now, hash((len(kind), robots)), kind, robots, on))
+    def change(self, kind, *robots, on=True):
+        self.physics.apply(FaultChange(self.now, hash((len(kind), robots)), kind, robots, on))
 
     def linked(self, station=INDUCT):
-        return [robot for robot in self.physics.cast.robots if self.physics.docked(robot, station, self.now)]
+        return [
+            robot
+            for robot in self.physics.fleet_setup.robots
+            if self.physics.docked(robot, station, self.now)
+        ]
 
 
 def line_of_four(toml="stations.swap_s = 1.4"):
@@ -76,8 +82,8 @@ def test_one_that_comes_during_the_swap_waits_for_the_rest_of_it():
 
 def test_one_that_leaves_the_line_costs_no_swap_and_one_that_pauses_goes_to_the_back():
     world = line_of_four()
-    world.hit("pause", 3)
-    world.at(6).hit("pause", 3, on=False)
+    world.change("pause", 3)
+    world.at(6).change("pause", 3, on=False)
     world.drive(2, AWAY)
     world.at(7).drive(0, AWAY)
     assert world.at(8.41).linked() == [1]
@@ -88,7 +94,7 @@ def test_one_that_leaves_the_line_costs_no_swap_and_one_that_pauses_goes_to_the_
 def test_a_crash_blocks_its_own_berth_only_until_the_robot_is_pushed_clear():
     world = line_of_four("stations = {berths = 2, swap_s = 1.4}")
     world.load(0)
-    world.hit("crash", 0)
+    world.change("crash", 0)
     world.drive(3, AWAY)
     assert [world.at(at_s).linked() for at_s in (6.41, 14.99, 16.39, 16.41)] == [[0, 2], [0, 2], [2], [1, 2]]
     assert world.physics.state(0, 17).deck.task == "A"
@@ -97,9 +103,9 @@ def test_a_crash_blocks_its_own_berth_only_until_the_robot_is_pushed_clear():
 def test_nobody_moves_into_a_berth_in_a_freeze():
     world = line_of_four()
     world.drive(0, AWAY)
-    world.at(6).hit("freeze")
+    world.at(6).change("freeze")
     assert world.at(20).linked() == []
-    world.hit("freeze", on=False)
+    world.change("freeze", on=False)
     assert world.at(20).linked() == [3]
 
 
@@ -111,12 +117,12 @@ def test_an_eject_station_has_one_berth_and_its_reject_lane_needs_none():
     assert world.at(10).linked(EJECT) == [0]
     assert not world.physics.take(EJECT, "B", 1, 10.0)
     world.physics.reject(1, "B", 10.0)
-    assert isinstance(world.facts[-1], Drop) and world.facts[-1].rejected
+    assert isinstance(world.facts[-1], UnloadingBegan) and world.facts[-1].rejected
 
 
 def test_with_no_swap_time_all_have_the_link_and_as_many_are_loaded_as_there_are_berths():
     world = line_of_four("stations.berths = 2")
     assert world.linked() == [0, 1, 2, 3]
     assert [world.load(robot) for robot in (1, 2, 3)] == [True, True, False]
-    world.hit("crash", 1)
+    world.change("crash", 1)
     assert [world.at(8).load(robot) for robot in (3, 0)] == [True, False]

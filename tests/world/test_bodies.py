@@ -8,11 +8,11 @@ from random import Random
 import numpy as np
 import pytest
 
-from skerry.hub.travel import TravelTimes
-from skerry.world.facts import Hit
-from skerry.world.physics import Physics
-from skerry.world.routes import route, route_with_fewest_turns, strides
-from tests.world.floors import cast_of, open_rows
+from skerry.model.travel_times import TravelTimes
+from skerry_testbed.world.physical_events import FaultChange
+from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.routes import route, route_with_fewest_turns, strides
+from tests.world.floors import fleet_setup_of, open_rows
 
 BODY = "fleet.accel_m_s2 = 0.5\nfleet.turn_s = 0.7\n"  # full speed takes 3 s, and stopping 2.25 m
 WIDTH = 30
@@ -20,7 +20,7 @@ WIDTH = 30
 
 def world(toml=BODY, at=(5, 20)):
     """Every robot starts facing north."""
-    return Physics(cast_of(open_rows(WIDTH, 30), toml, [at]), lambda fact: None)
+    return Physics(fleet_setup_of(open_rows(WIDTH, 30), toml, [at]), lambda fact: None)
 
 
 def cell(x, y):
@@ -33,7 +33,7 @@ def leg_s(metres, speed=1.5, accel=0.5):
 
 def maze(dice, toml=""):
     rows = ["E" + "." * 20 + "CS", *("".join(dice.choice(".....@@") for _ in range(23)) for _ in range(22))]
-    return cast_of(rows, f"seed = {dice.randrange(1000)}\nfleet.robots = 12\n{toml}")
+    return fleet_setup_of(rows, f"seed = {dice.randrange(1000)}\nfleet.robots = 12\n{toml}")
 
 
 def best_way(floor, origin, goal):
@@ -99,8 +99,8 @@ def test_one_that_is_sent_elsewhere_goes_straight_on_or_brakes_to_the_first_cell
 def test_it_keeps_its_heading_through_a_stand_and_a_crash_which_stops_it_at_once():
     physics = world()
     physics.drive(0, cell(25, 20), 0.0)
-    physics.apply(Hit(5.7, 0, "crash", (0,)))
-    physics.apply(Hit(10.0, 0, "crash", (0,), on=False))
+    physics.apply(FaultChange(5.7, 0, "crash", (0,)))
+    physics.apply(FaultChange(10.0, 0, "crash", (0,), on=False))
     assert physics.state(0, 10.0).cell == cell(10, 20)
     physics.drive(0, cell(25, 20), 10.0)
     assert physics.motion.ends_s[0] == pytest.approx(10 + leg_s(15))
@@ -109,20 +109,20 @@ def test_it_keeps_its_heading_through_a_stand_and_a_crash_which_stops_it_at_once
 def test_a_freeze_stops_it_at_once_and_it_sets_off_again_from_a_stand():
     physics = world()
     physics.drive(0, cell(5, 5), 0.0)
-    physics.apply(Hit(5.0, 0, "freeze", ()))
+    physics.apply(FaultChange(5.0, 0, "freeze", ()))
     assert physics.motion.positions(9.0)[0][:, 0] == pytest.approx([5, 14.75])
-    physics.apply(Hit(10.0, 0, "freeze", (), on=False))
+    physics.apply(FaultChange(10.0, 0, "freeze", (), on=False))
     assert physics.motion.ends_s[0] == pytest.approx(10 + leg_s(9.75))
 
 
 @pytest.mark.parametrize("seed", range(6))
 def test_no_sequence_of_orders_makes_it_jump_or_exceed_its_acceleration(seed):
     dice, tick_s = Random(seed), 0.05
-    cast = maze(dice, BODY)
-    physics, places = Physics(cast, lambda fact: None), []
+    fleet_setup = maze(dice, BODY)
+    physics, places = Physics(fleet_setup, lambda fact: None), []
     for tick in range(2000):
         if dice.random() < 0.03:
-            physics.drive(0, dice.choice(cast.start_cells), tick * tick_s)
+            physics.drive(0, dice.choice(fleet_setup.start_cells), tick * tick_s)
         places.append(physics.motion.positions(tick * tick_s)[0][:, 0])
     speeds = np.diff(places, axis=0) / tick_s
     assert 1 < np.abs(speeds).max() <= 1.5 + 1e-6
@@ -132,15 +132,15 @@ def test_no_sequence_of_orders_makes_it_jump_or_exceed_its_acceleration(seed):
 @pytest.mark.parametrize("seed", range(20))
 def test_ways_are_shortest_and_have_the_fewest_turns_as_the_tables_say(seed):
     dice = Random(seed)
-    cast = maze(dice, BODY)
-    floor, travel = cast.floor, TravelTimes(cast.floor, cast.equipment)
-    for origin in cast.start_cells:
+    fleet_setup = maze(dice, BODY)
+    floor, travel = fleet_setup.floor, TravelTimes(fleet_setup.floor, fleet_setup.equipment)
+    for origin in fleet_setup.start_cells:
         tabled = {
             floor.inducts[0]: travel.to_inducts_s(origin, 1.5)[0],
             floor.chargers[0]: travel.to_chargers_s(origin, 1.5)[0],
         }
         assert travel.induct_s(origin, floor.induct_ids[0], 1.5) == pytest.approx(tabled[floor.inducts[0]])
-        for goal in (*tabled, dice.choice(cast.start_cells)):
+        for goal in (*tabled, dice.choice(fleet_setup.start_cells)):
             steps, legs = best_way(floor, origin, goal)
             moves = route_with_fewest_turns(floor, origin, goal, dice.randrange(4))
             way = origin + np.cumsum([0, *(strides(floor)[move] for move in moves)])

@@ -7,11 +7,11 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from skerry.world.air import FrameTooLong
-from skerry.world.csma import SharedAir, airtime_us
-from skerry.world.facts import Hit
-from skerry.world.links import Links
-from tests.world.floors import cast_of, open_rows
+from skerry_testbed.world.csma import SharedAir, airtime_us
+from skerry_testbed.world.physical_events import FaultChange
+from skerry_testbed.world.radio_links import Links
+from skerry_testbed.world.radio_model import FrameTooLong
+from tests.world.floors import fleet_setup_of, open_rows
 
 CLEAN = "fade_share = 0\nloss = 0\nedge_loss = 0\n"
 FULL_US = 1712  # a frame of 1,200 bytes at 6,000 kbit/s
@@ -29,15 +29,18 @@ class Backoffs(Random):
         return self.draws.pop(0) if self.draws else 0.0
 
 
-def air_in_a_row(*xs, radio=CLEAN, dice=None, hits=(), shelf_at=None):
+def air_in_a_row(*xs, radio=CLEAN, dice=None, changes=(), shelf_at=None):
     """Robots out of the induct station's range. Without `dice`, no sender backs off."""
     rows = open_rows(80, 30)
     if shelf_at:
         rows[28] = rows[28][:shelf_at] + "@" + rows[28][shelf_at + 1 :]
-    cast = cast_of(rows, f'[radio]\nmac = "csma"\n{radio}', [(x, 28) for x in xs])
-    links, air = Links(cast), SharedAir(cast.scenario.radio, len(cast.radios), dice or Backoffs())
-    for hit in hits:
-        links.apply(hit)
+    fleet_setup = fleet_setup_of(rows, f'[radio]\nmac = "csma"\n{radio}', [(x, 28) for x in xs])
+    links, air = (
+        Links(fleet_setup),
+        SharedAir(fleet_setup.scenario.radio, len(fleet_setup.radios), dice or Backoffs()),
+    )
+    for change in changes:
+        links.apply(change)
     air.tune(links.at(0.0))
     return air
 
@@ -79,7 +82,7 @@ def test_a_frame_is_noticed_after_4_us_and_nobody_hears_while_sending(later_us, 
 
 
 def test_a_deaf_node_does_not_give_way():
-    air = air_in_a_row(0, 5, hits=[Hit(0.0, 0, "deaf", (1,))])
+    air = air_in_a_row(0, 5, changes=[FaultChange(0.0, 0, "deaf", (1,))])
     assert play(air, (0, 0, 1200), (1, 100, 100)) == [(34, []), (134, [])]
 
 
@@ -119,15 +122,17 @@ def test_no_sender_counts_as_nearer_than_1_m():
 
 
 def test_a_faded_link_still_interferes():
-    cast = cast_of(open_rows(9, 1), '[radio]\nmac = "csma"\nfade_share = 0.5', [(x, 0) for x in range(1, 8)])
-    starts, _, _, loss = Links(cast).at(0.0).reach_by_sender
+    fleet_setup = fleet_setup_of(
+        open_rows(9, 1), '[radio]\nmac = "csma"\nfade_share = 0.5', [(x, 0) for x in range(1, 8)]
+    )
+    starts, _, _, loss = Links(fleet_setup).at(0.0).reach_by_sender
     assert np.diff(starts).tolist() == [7] * 8
     assert 0 < (loss < 0).sum() < loss.size
 
 
 @pytest.mark.parametrize("kind", ["mute", "split"])
 def test_nothing_comes_from_a_mute_node_or_across_a_split(kind):
-    air = air_in_a_row(10, 20, 21, hits=[Hit(0.0, 0, kind, (2,))])
+    air = air_in_a_row(10, 20, 21, changes=[FaultChange(0.0, 0, kind, (2,))])
     assert play(air, (2, 0, 1200), (0, 500, 100))[1] == (534, [1])
 
 

@@ -13,10 +13,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from skerry.world.cast import Cast
-from skerry.world.csma import SharedAir
-from skerry.world.links import Links
-from skerry.world.scenario import RadioSpec, read_scenario
+from skerry_testbed.world.csma import SharedAir
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.radio_links import Links
+from skerry_testbed.world.scenario import RadioSpec, read_scenario
 
 pytestmark = pytest.mark.full
 
@@ -35,7 +35,7 @@ def replay(tmp_path_factory):
 
 
 def mesh_of(scenario, radio):
-    return Links(Cast(replace(scenario, radio=radio), scenario.read_floor())).at(0.0)
+    return Links(FleetSetup(replace(scenario, radio=radio), scenario.read_floor())).at(0.0)
 
 
 def by_ns3(replay, wide_mesh, frames):

@@ -7,13 +7,13 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from skerry.world import csma_native
-from skerry.world.cast import Cast
-from skerry.world.csma import SharedAir
-from skerry.world.csma_native import NativeSharedAir, compiled, shared_air
-from skerry.world.facts import Hit
-from skerry.world.links import Links
-from skerry.world.scenario import RadioSpec, read_scenario
+from skerry_testbed.world import csma_native
+from skerry_testbed.world.csma import SharedAir
+from skerry_testbed.world.csma_native import NativeSharedAir, compiled, shared_air
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.physical_events import FaultChange
+from skerry_testbed.world.radio_links import Links
+from skerry_testbed.world.scenario import RadioSpec, read_scenario
 
 SMALL = Path(__file__).parents[2] / "scenarios" / "small.toml"
 
@@ -22,14 +22,14 @@ SMALL = Path(__file__).parents[2] / "scenarios" / "small.toml"
 @pytest.mark.parametrize(("frames_a_ms", "kbit_s"), [(1, 6000), (12, 6000), (8, 300), (40, 54_000)])
 def test_both_implementations_give_the_same_to_the_last_bit(frames_a_ms, kbit_s):
     spec, scenario = RadioSpec(mac="csma", kbit_s=kbit_s, fade_s=0.2, range_m=25), read_scenario(SMALL)
-    cast, dice = Cast(replace(scenario, radio=spec), scenario.read_floor()), Random(frames_a_ms)
-    links, radios = Links(cast), len(cast.radios)
+    fleet_setup, dice = FleetSetup(replace(scenario, radio=spec), scenario.read_floor()), Random(frames_a_ms)
+    links, radios = Links(fleet_setup), len(fleet_setup.radios)
     both = SharedAir(spec, radios, Random(1)), NativeSharedAir(compiled(), spec, radios, Random(1))
     heard = lost = dropped = 0
     for ms in range(2000):
         if ms % 100 == 60:
             kind = ("deaf", "mute", "crash")[ms % 3]
-            links.apply(Hit(ms / 1000, ms, kind, (cast.robots[ms // 100],)))
+            links.apply(FaultChange(ms / 1000, ms, kind, (fleet_setup.robots[ms // 100],)))
         if ms % 50 == 10:
             for air in both:
                 air.tune(links.at(ms / 1000))

@@ -8,12 +8,12 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from skerry.world.air import Air, FrameTooLong
-from skerry.world.facts import Hit
-from skerry.world.fades import TICK_S, Fades
-from skerry.world.links import Links
-from skerry.world.physics import Physics
-from tests.world.floors import cast_of, open_rows
+from skerry_testbed.world.physical_events import FaultChange
+from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.radio_fades import TICK_S, Fades
+from skerry_testbed.world.radio_links import Links
+from skerry_testbed.world.radio_model import FrameTooLong, RadioModel
+from tests.world.floors import fleet_setup_of, open_rows
 
 STEADY = "radio.fade_share = 0\n"
 CLEAN = STEADY + "radio.loss = 0\nradio.edge_loss = 0\n"
@@ -26,12 +26,12 @@ def pairs(mesh):
 
 def in_a_row(*xs, toml=STEADY):
     """Robots out of the induct station's range."""
-    return cast_of(open_rows(80, 30), toml, [(x, 29) for x in xs])
+    return fleet_setup_of(open_rows(80, 30), toml, [(x, 29) for x in xs])
 
 
-def air_of(cast, **options):
-    air = Air(cast, Random(1), **options)
-    air.tune(Links(cast).at(0))
+def air_of(fleet_setup, **options):
+    air = RadioModel(fleet_setup, Random(1), **options)
+    air.tune(Links(fleet_setup).at(0))
     return air
 
 
@@ -39,15 +39,17 @@ def air_of(cast, **options):
 def test_range_shelving_and_loss_agree_with_a_slow_walk_along_each_line(cell_m):
     dice = Random(3)
     rows = ["".join("@" if dice.random() < 0.1 else "." for _ in range(30)) for _ in range(18)]
-    cast = cast_of(["E" + "." * 28 + "S", *rows], STEADY + f"fleet.robots = 50\nfloor.cell_m = {cell_m}")
-    mesh = Links(cast).at(0)
+    fleet_setup = fleet_setup_of(
+        ["E" + "." * 28 + "S", *rows], STEADY + f"fleet.robots = 50\nfloor.cell_m = {cell_m}"
+    )
+    mesh = Links(fleet_setup).at(0)
     loss = dict(zip(zip(mesh.a.tolist(), mesh.b.tolist(), strict=True), mesh.loss, strict=True))
-    spots = [cast.floor.xy(cell) for cell in (*cast.start_cells, *cast.floor.inducts)]
+    spots = [fleet_setup.floor.xy(cell) for cell in (*fleet_setup.start_cells, *fleet_setup.floor.inducts)]
     along, blocked = (np.arange(5000) + 0.5) / 5000, 0
     for (a, (ax, ay)), (b, (bx, by)) in combinations(enumerate(spots), 2):
         ys, xs = np.rint(ay + along * (by - ay)).astype(int), np.rint(ax + along * (bx - ax)).astype(int)
         line_m = math.dist((ax, ay), (bx, by)) * cell_m
-        used_m = line_m * (1 + 5 * (~cast.floor.free[ys, xs]).mean())
+        used_m = line_m * (1 + 5 * (~fleet_setup.floor.free[ys, xs]).mean())
         if used_m < 14.9:
             assert loss[a, b] == pytest.approx(0.05 + 0.25 * (used_m / 15) ** 2, abs=0.003)
         elif used_m > 15.1:
@@ -61,16 +63,16 @@ def test_the_edge_of_the_range_is_in_it():
 
 
 def test_links_follow_a_robot_between_cells():
-    cast = in_a_row(0, 14)
-    links = Links(cast)
-    Physics(cast, links.apply).drive(1, 29 * 80 + 40, 0.0)
+    fleet_setup = in_a_row(0, 14)
+    links = Links(fleet_setup)
+    Physics(fleet_setup, links.apply).drive(1, 29 * 80 + 40, 0.0)
     assert links.at(0.4).loss == pytest.approx([0.05 + 0.25 * (14.6 / 15) ** 2])
     assert not pairs(links.at(0.7))
 
 
 def fade_tape(ticks=3000):
-    cast = cast_of(open_rows(9, 9), "fleet.robots = 200")
-    fades, a = Fades(cast), np.arange(200)
+    fleet_setup = fleet_setup_of(open_rows(9, 9), "fleet.robots = 200")
+    fades, a = Fades(fleet_setup), np.arange(200)
     return np.array([fades.clear(a, (a * 7 + 1) % 200, tick * TICK_S) for tick in range(ticks)])
 
 
@@ -89,18 +91,18 @@ def test_links_fade_independently():
 
 
 def test_shards_agree_whatever_they_were_asked_before():
-    cast = cast_of(open_rows(30, 30), "fleet.robots = 40")
-    busy, late = Links(cast), Links(cast)
+    fleet_setup = fleet_setup_of(open_rows(30, 30), "fleet.robots = 40")
+    busy, late = Links(fleet_setup), Links(fleet_setup)
     seen = [pairs(busy.at(tick * TICK_S)) for tick in range(100)]
     assert pairs(late.at(99 * TICK_S)) == seen[-1] != seen[0]
 
 
 def test_a_freeze_holds_the_fades_and_they_go_on_from_there():
-    cast = cast_of(open_rows(30, 30), "fleet.robots = 40")
-    frozen, free = Links(cast), Links(cast)
-    frozen.apply(Hit(5.0, 0, "freeze", ()))
+    fleet_setup = fleet_setup_of(open_rows(30, 30), "fleet.robots = 40")
+    frozen, free = Links(fleet_setup), Links(fleet_setup)
+    frozen.apply(FaultChange(5.0, 0, "freeze", ()))
     assert pairs(frozen.at(50.0)) == pairs(free.at(5.0))
-    frozen.apply(Hit(60.0, 0, "freeze", (), on=False))
+    frozen.apply(FaultChange(60.0, 0, "freeze", (), on=False))
     assert pairs(frozen.at(63.0)) == pairs(free.at(8.0)) != pairs(free.at(5.0))
 
 
@@ -117,18 +119,18 @@ def test_a_freeze_holds_the_fades_and_they_go_on_from_there():
 )
 def test_faults_cut_links_and_groups_need_both_ways(kind, nodes, left, groups):
     links = Links(in_a_row(0, 10, 20))
-    links.apply(Hit(1.0, 0, kind, nodes))
-    links.apply(Hit(1.0, 1, kind, nodes))
-    links.apply(Hit(2.0, 0, kind, nodes, on=False))
+    links.apply(FaultChange(1.0, 0, kind, nodes))
+    links.apply(FaultChange(1.0, 1, kind, nodes))
+    links.apply(FaultChange(2.0, 0, kind, nodes, on=False))
     assert pairs(links.at(2.0)) == left
     assert links.at(2.0).groups()[:3].tolist() == groups
-    links.apply(Hit(3.0, 1, kind, nodes, on=False))
+    links.apply(FaultChange(3.0, 1, kind, nodes, on=False))
     assert links.at(3.0).groups()[:3].tolist() == [0, 0, 0]
 
 
 @pytest.mark.parametrize("robots", [30, 300])
 def test_groups_are_the_connected_sets(robots):
-    mesh = Links(cast_of(open_rows(robots // 2 + 60, 100), f"fleet.robots = {robots}")).at(0)
+    mesh = Links(fleet_setup_of(open_rows(robots // 2 + 60, 100), f"fleet.robots = {robots}")).at(0)
     expected = list(range(robots + 1))
     for _ in range(robots):
         for a, b in pairs(mesh):
@@ -139,7 +141,7 @@ def test_groups_are_the_connected_sets(robots):
 
 def test_a_machine_works_out_exactly_the_links_that_touch_its_own_radios():
     rows = ["E" + "." * 58 + "S", *(["." * 60] * 3 + ["..@@@@@@.." * 6]) * 10]
-    links = Links(cast_of(rows, "fleet.robots = 300"))
+    links = Links(fleet_setup_of(rows, "fleet.robots = 300"))
     mine = np.random.default_rng(1).random(301) < 0.1
 
     def losses(mesh):

@@ -4,16 +4,16 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from skerry.hub.errors import BadInput
-from skerry.hub.names import Kind
-from skerry.world.load import Load
-from tests.world.floors import cast_of
+from skerry.model.errors import BadInput
+from skerry.model.node_names import Kind
+from skerry_testbed.world.load import Load
+from tests.world.floors import fleet_setup_of
 
 ROWS = ["E..E..E..E..E", ".............", "S.....S.....S"]
 
 
 def load_of(toml):
-    return Load(cast_of(ROWS, "fleet.robots = 1\n" + toml))
+    return Load(fleet_setup_of(ROWS, "fleet.robots = 1\n" + toml))
 
 
 def test_arrivals_are_poisson_within_their_window():
@@ -44,8 +44,11 @@ def test_a_reshuffle_moves_the_busiest_station():
 
 
 def test_reach_limits_the_driving_distance():
-    cast = cast_of(ROWS, "[[burst]]\ntasks = 500\nreach_m = 5")
-    ways = {cast.floor.induct_m(cast.floor.cell_of(a.eject), a.induct) for a in Load(cast).arrivals}
+    fleet_setup = fleet_setup_of(ROWS, "[[burst]]\ntasks = 500\nreach_m = 5")
+    ways = {
+        fleet_setup.floor.induct_m(fleet_setup.floor.cell_of(a.eject), a.induct)
+        for a in Load(fleet_setup).arrivals
+    }
     assert ways == {2, 5}
     with pytest.raises(BadInput, match=r"reach_m: expected at least 5, the way from induct-1"):
         load_of("[[burst]]\nreach_m = 4")
@@ -59,11 +62,11 @@ def test_only_the_seed_and_the_load_decide_the_arrivals():
 
 def test_the_cast_keeps_to_its_ranges_and_to_cells_that_can_be_reached():
     toml = "fleet = {robots = 200, speed_m_s = [1, 2]}\nclocks = {skew_s = 30, drift_ppm = 500}"
-    cast = cast_of(["E.S@."], toml)
-    assert set(cast.start_cells) == {0, 1, 2}
+    fleet_setup = fleet_setup_of(["E.S@."], toml)
+    assert set(fleet_setup.start_cells) == {0, 1, 2}
     for drawn, low, high in (
-        (cast.speeds_m_s, 1, 2),
-        ([clock.skew_s for clock in cast.clocks.values()], -30, 30),
-        ([clock.rate for clock in cast.clocks.values()], 0.9995, 1.0005),
+        (fleet_setup.speeds_m_s, 1, 2),
+        ([clock.skew_s for clock in fleet_setup.clocks.values()], -30, 30),
+        ([clock.rate for clock in fleet_setup.clocks.values()], 0.9995, 1.0005),
     ):
         assert stats.kstest(drawn, "uniform", args=(low, high - low)).pvalue > 0.01

@@ -5,11 +5,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from skerry.hub.names import Kind
-from skerry.hub.ports import Label
-from skerry.world.facts import Drop, Fact, Handover, Hit
-from skerry.world.physics import Physics
-from tests.world.floors import cast_of, open_rows
+from skerry.model.node_names import Kind
+from skerry.model.ports import Label
+from skerry_testbed.world.physical_events import Fact, FaultChange, LoadingBegan, UnloadingBegan
+from skerry_testbed.world.physics import Physics
+from tests.world.floors import fleet_setup_of, open_rows
 
 INDUCT, EJECT = Kind.INDUCT + 0, Kind.EJECT + 0
 A, B = Label("A", INDUCT, EJECT), Label("B", INDUCT, EJECT)
@@ -19,7 +19,7 @@ CHUTE = 6
 
 def world(*robots, rows=ROWS):
     facts = []
-    physics = Physics(cast_of(rows, "", robots), facts.append)
+    physics = Physics(fleet_setup_of(rows, "", robots), facts.append)
     physics.admit(A, 0.0)
     physics.admit(B, 0.0)
     return physics, facts
@@ -45,18 +45,18 @@ def test_a_vehicle_reports_at_the_start_once_a_second_and_on_arrival():
 def test_ways_are_shortest_and_keep_off_the_shelving(seed):
     dice = Random(seed)
     rows = ["E.......S", *("".join(dice.choice("...@") for _ in range(9)) for _ in range(8))]
-    cast = cast_of(rows, f"seed = {seed}\nfleet.robots = 2")
-    physics, (origin, goal) = Physics(cast, lambda fact: None), cast.start_cells
+    fleet_setup = fleet_setup_of(rows, f"seed = {seed}\nfleet.robots = 2")
+    physics, (origin, goal) = Physics(fleet_setup, lambda fact: None), fleet_setup.start_cells
     physics.drive(0, goal, 0.0)
     way = physics.motion.ways[0]
-    assert (way[0], way[-1], len(way) - 1) == (origin, goal, cast.floor.field(goal)[origin])
-    assert cast.floor.free.flat[way].all()
+    assert (way[0], way[-1], len(way) - 1) == (origin, goal, fleet_setup.floor.field(goal)[origin])
+    assert fleet_setup.floor.free.flat[way].all()
 
 
 def test_on_an_open_floor_the_way_is_the_straight_line():
     physics, _ = world((0, 0), rows=open_rows(41, 21))
     physics.drive(0, 41 * 21 - 1, 0.0)
-    assert all(abs(x / 2 - y) <= 1 for x, y in map(physics.cast.floor.xy, physics.motion.ways[0]))
+    assert all(abs(x / 2 - y) <= 1 for x, y in map(physics.fleet_setup.floor.xy, physics.motion.ways[0]))
 
 
 def test_a_new_goal_between_two_cells_neither_jumps_nor_wastes_a_step():
@@ -86,7 +86,7 @@ def test_a_robot_drives_on_when_loading_ends_and_the_parcel_drops_when_unloading
     assert (told[0], told[1], told[-1]) == ((0, 0, True), (3, 0, False), (7, CHUTE, False))
     assert not physics.take(EJECT, "B", 0, 7.0)
     assert physics.take(EJECT, "A", 0, 7.0)
-    assert facts[-1] == Drop(7.0, A, 0, EJECT, rejected=False)
+    assert facts[-1] == UnloadingBegan(7.0, A, 0, EJECT, rejected=False)
     assert (physics.state(0, 7.0).deck, physics.state(0, 7.0).handling) == (None, True)
     assert (physics.empty_m, physics.loaded_m) == (0, 6)
 
@@ -97,7 +97,7 @@ def test_physics_hides_no_second_handover_but_admits_no_parcel_twice():
     physics.admit(A, 1.0)
     assert physics.scan(INDUCT) == [B]
     assert physics.hand_over(INDUCT, "A", 1, "u", 3.0)
-    assert [fact.robot for fact in facts if isinstance(fact, Handover)] == [0, 1]
+    assert [fact.robot for fact in facts if isinstance(fact, LoadingBegan)] == [0, 1]
 
 
 def test_a_parcel_that_is_relabelled_and_back_again_in_one_instant_has_its_last_label():
@@ -109,19 +109,19 @@ def test_a_parcel_that_is_relabelled_and_back_again_in_one_instant_has_its_last_
 
 def test_the_reject_lane_needs_no_consent_but_is_only_at_eject_stations():
     physics, facts = world((0, 0))
-    physics.apply(Hit(0.0, 0, "crash", (EJECT,)))
+    physics.apply(FaultChange(0.0, 0, "crash", (EJECT,)))
     physics.hand_over(INDUCT, "A", 0, "t", 0.0)
     physics.reject(0, "A", 4.0)
     assert physics.carriers() == [0]
     physics.drive(0, CHUTE, 4.0)
     physics.reject(0, "A", 9.0)
-    assert facts[-1] == Drop(9.0, A, 0, EJECT, rejected=True)
+    assert facts[-1] == UnloadingBegan(9.0, A, 0, EJECT, rejected=True)
 
 
 def test_a_robot_that_goes_down_in_the_dock_blocks_it_until_pushed_clear_with_its_parcel():
     physics, _ = world((0, 0), (0, 0))
     physics.hand_over(INDUCT, "A", 1, "t", 0.0)
-    physics.apply(Hit(1.0, 0, "crash", (1,)))
+    physics.apply(FaultChange(1.0, 0, "crash", (1,)))
     assert not physics.hand_over(INDUCT, "B", 0, "u", 10.9)
     reports_until(physics, 11.0, now=1.0)
     assert physics.hand_over(INDUCT, "B", 0, "u", 11.0)
@@ -134,36 +134,36 @@ def test_only_the_first_in_line_blocks_an_idle_dock(victim, blocked):
     physics, _ = world((0, 0), (1, 0), (2, 0))
     physics.drive(1, 0, 0.0)
     physics.drive(2, 0, 0.0)
-    physics.apply(Hit(5.0, 0, "pause", (victim,)))
+    physics.apply(FaultChange(5.0, 0, "pause", (victim,)))
     assert physics.hand_over(INDUCT, "A", 2, "t", 6.0) != blocked
-    physics.apply(Hit(9.0, 0, "pause", (victim,), on=False))
+    physics.apply(FaultChange(9.0, 0, "pause", (victim,), on=False))
     assert physics.hand_over(INDUCT, "B", victim, "u", 9.0)
 
 
 def test_a_pause_stops_a_robot_and_clears_its_goal():
     physics, _ = world((0, 0))
     physics.drive(0, CHUTE, 0.0)
-    physics.apply(Hit(2.0, 0, "pause", (0,)))
+    physics.apply(FaultChange(2.0, 0, "pause", (0,)))
     assert not reports_until(physics, 29, now=2.0)
-    physics.apply(Hit(30.0, 0, "pause", (0,), on=False))
+    physics.apply(FaultChange(30.0, 0, "pause", (0,), on=False))
     assert [(state.cell, state.goal) for _, state in reports_until(physics, 60, now=30.0)] == [(3, None)]
 
 
 def test_a_freeze_halts_every_vehicle_and_keeps_its_goal():
     physics, _ = world((0, 0), (0, 2))
     physics.drive(0, CHUTE, 0.0)
-    physics.apply(Hit(1.0, 0, "freeze", ()))
+    physics.apply(FaultChange(1.0, 0, "freeze", ()))
     physics.drive(1, 0, 1.0)
     assert [state.halted for _, state in reports_until(physics, 20, now=1.0)] == [True, True]
     assert physics.motion.positions(20.0)[0].T.tolist() == [[1.5, 0], [0, 2]]
-    physics.apply(Hit(21.0, 0, "freeze", (), on=False))
+    physics.apply(FaultChange(21.0, 0, "freeze", (), on=False))
     assert physics.motion.ends_s == pytest.approx([24.0, 21 + 2 / 1.5])
 
 
 def test_machines_agree_when_facts_come_late_twice_and_out_of_order_between_authors():
-    cast = cast_of(ROWS, "", [(0, 0)])
-    told = {node: [] for node in cast.nodes}
-    machines = {node: Physics(cast, told[node].append, {node}) for node in cast.nodes}
+    fleet_setup = fleet_setup_of(ROWS, "", [(0, 0)])
+    told = {node: [] for node in fleet_setup.nodes}
+    machines = {node: Physics(fleet_setup, told[node].append, {node}) for node in fleet_setup.nodes}
 
     def pass_on(author, to):
         for fact in told[author] * 2:
@@ -180,9 +180,9 @@ def test_machines_agree_when_facts_come_late_twice_and_out_of_order_between_auth
     assert machines[EJECT].take(EJECT, "A", 0, 9.0)
 
     for author in (EJECT, 0, INDUCT):
-        machines["onlooker"] = machines.get("onlooker") or Physics(cast, pytest.fail, ())
+        machines["onlooker"] = machines.get("onlooker") or Physics(fleet_setup, pytest.fail, ())
         pass_on(author, "onlooker")
-    rejoined = Physics(cast, pytest.fail, ())
+    rejoined = Physics(fleet_setup, pytest.fail, ())
     for fact in machines["onlooker"].snapshot():
         rejoined.apply(fact)
     for physics in (machines["onlooker"], rejoined):

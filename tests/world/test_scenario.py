@@ -4,8 +4,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from skerry.hub.errors import BadInput
-from skerry.world.scenario import (
+from skerry.model.errors import BadInput
+from skerry_testbed.world.scenario import (
     BatterySpec,
     BurstSpec,
     FaultSpec,

@@ -7,19 +7,19 @@ with no parcel to fetch it drives to where the next one is likely to need it. do
 
 from functools import partial
 
-from skerry.auction.auctioneer import Auctioneer
-from skerry.auction.bidder import AuctionBidder
+from skerry.auction.auctioneer import DefaultAuctioneer
+from skerry.auction.bidder import DefaultBidder
 from skerry.auction.config import AuctionConfig
-from skerry.auction.rebalancing.value import table_for
-from skerry.hub.strategy import Strategy
+from skerry.auction.rebalancing.marginal_value import table_for
+from skerry.model.strategy import Strategy
 
 
 def tuned(config: AuctionConfig) -> Strategy:
     table_for(config.rebalancing)  # made now, so that robots forked from this process share one table
     return Strategy(
         "auction",
-        partial(AuctionBidder, config=config),
-        partial(Auctioneer, config=config),
+        partial(DefaultBidder, config=config),
+        partial(DefaultAuctioneer, config=config),
         relays_reports=True,
     )
 

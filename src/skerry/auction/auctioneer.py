@@ -17,25 +17,25 @@ from itertools import chain, takewhile
 from math import inf
 
 from skerry.auction.bidding.admission import Admission
-from skerry.auction.bidding.proxy import ProxyBidder, has_stopped
+from skerry.auction.bidding.standing_bids import StandingBids, has_stopped
 from skerry.auction.config import AuctionConfig
 from skerry.auction.consensus.claim import LAST_COUNT, SLOTS, TENTHS, UNBEATABLE, Claim
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import interval_at
 from skerry.auction.gossip.broadcast import Gossip
-from skerry.auction.gossip.dock_sync import read_note, write_note
+from skerry.auction.gossip.dock_sync import read_dock_sync, write_dock_sync
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.rebalancing.demand import DemandAdvertiser
-from skerry.auction.trips import basis_of_bids
-from skerry.hub.names import NOBODY, NodeId
-from skerry.hub.ports import Radio, Setting
-from skerry.radio.clock import LAST_TIME_S
+from skerry.auction.trip_times import basis_of_bids
+from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.ports import NodeContext, Radio
+from skerry.net.radio.logical_clock import LAST_TIME_S
 
 _UNLISTED = 1 << 56
 """Marks the task key of a parcel that is awarded before it is listed: only the station ever names it."""
 _UNLISTED_AWARD_S = 0.05
 _REORDER_EVERY_S = 0.2
-_LATE_NOTE_S = 4.0
+_LATE_DOCK_SYNC_S = 4.0
 _MOST_LATE = 64
 _INCARNATIONS_APART = 8
 """An incarnation keeps to epochs that leave the same remainder as its ledger's. Otherwise the next one, which
@@ -65,16 +65,16 @@ class _Parcel:
     reranked: bool = False  # since it was listed
 
 
-class Auctioneer:
-    def __init__(self, setting: Setting, radio: Radio, config: AuctionConfig) -> None:
-        self._setting = setting
+class DefaultAuctioneer:
+    def __init__(self, context: NodeContext, radio: Radio, config: AuctionConfig) -> None:
+        self._context = context
         self._radio = radio
         self._config = config
-        self._me = setting.me
-        self._recorder = setting.recorder
+        self._me = context.me
+        self._recorder = context.recorder
         self._opened = False
         self._started = inf
-        turn = (0.5 + setting.me * _GOLDEN_RATIO % 1) * len(setting.floor.induct_ids)
+        turn = (0.5 + context.me * _GOLDEN_RATIO % 1) * len(context.floor.induct_ids)
         self._listen_s = max(_LISTEN_S, turn / _OPENINGS_A_SECOND)
         self._opening = False
         """The ledger is ready, and its epoch is to begin once the fleet stirs."""
@@ -97,23 +97,23 @@ class Auctioneer:
         self._late: deque[NodeId] = deque(maxlen=_MOST_LATE)
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
         self._any_closed = False
-        self._awards = setting.random.getrandbits(32)
+        self._awards = context.random.getrandbits(32)
         self._start()
 
     def _start(self) -> None:
         """Makes everything that holds a logical time, or is derived from the plan."""
-        setting = self._setting
-        self._basis = basis_of_bids(setting, self._radio)
-        self._table = ClaimTable(setting.floor, setting.recorder.view)
-        self._admission = Admission(self._me, self._table, self._config.bidding, setting.equipment.berths)
-        self._adverts = Adverts(setting.floor, setting.random)
-        self._gossip = Gossip(setting, self._radio, self._config.gossip, self._table, self._adverts)
-        self._demand = DemandAdvertiser(setting, self._adverts, self._gossip, self._config.rebalancing)
-        self._proxy = ProxyBidder(setting, self._table, self._config.bidding)
+        context = self._context
+        self._basis = basis_of_bids(context, self._radio)
+        self._table = ClaimTable(context.floor, context.recorder.view)
+        self._admission = Admission(self._me, self._table, self._config.bidding, context.equipment.berths)
+        self._adverts = Adverts(context.floor, context.random)
+        self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
+        self._demand = DemandAdvertiser(context, self._adverts, self._gossip, self._config.rebalancing)
+        self._standing_bids = StandingBids(context, self._table, self._config.bidding)
 
     def on_plan(self, now: float) -> None:
         """On another floor the robots bid afresh, so it lists its parcels again, in its next epoch."""
-        if self._basis != basis_of_bids(self._setting, self._radio):
+        if self._basis != basis_of_bids(self._context, self._radio):
             self._start_again(now)
             if self._opened:
                 self._table.epochs[self._me] = self._epoch
@@ -127,7 +127,7 @@ class Auctioneer:
     def open(self, epoch: int, now: float) -> None:
         self._ledger_epoch, self._opening = epoch, True
         late = not self._opened and now >= self._started + _JUST_STARTED_S
-        if late and self._fleet_stands(self._gossip.clock.at(now)):
+        if late and self._fleet_halted(self._gossip.clock.at(now)):
             self._recorder.count("auction_opening_put_off")
             self._deferring = True
         else:
@@ -143,7 +143,7 @@ class Auctioneer:
                 # An island may still have it in its old slot, and no view may hold a parcel twice.
                 self._begin_epoch(logical_now_s)
             self._parcels[task] = _Parcel(eject, rank_s)
-        elif parcel.awarded is None and parcel.rank_s != rank_s and self._fleet_stands(logical_now_s):
+        elif parcel.awarded is None and parcel.rank_s != rank_s and self._fleet_halted(logical_now_s):
             parcel.rank_s, parcel.reranked, self._deferring = rank_s, True, True
         elif parcel.awarded is not None or parcel.rank_s != rank_s:
             self._end_unlisted_award(parcel)
@@ -202,15 +202,15 @@ class Auctioneer:
             self._unlisted_until = now + _UNLISTED_AWARD_S
         return task, robot
 
-    def note(self, now: float) -> bytes:
+    def dock_sync(self, now: float) -> bytes:
         held = self._table.store.by_key
         records = [held[claim.key] for claim in self._slots if claim.key in held]
-        return write_note(self._me, records, self._adverts.own(self._me), self._gossip.clock.at(now))
+        return write_dock_sync(self._me, records, self._adverts.own(self._me), self._gossip.clock.at(now))
 
-    def on_note(self, note: bytes, now: float) -> None:
-        if written := read_note(self._gossip, note, now):
+    def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
+        if written := read_dock_sync(self._gossip, dock_sync, now):
             robot, written_s = written
-            if written_s < self._gossip.clock.at(now) - _LATE_NOTE_S:
+            if written_s < self._gossip.clock.at(now) - _LATE_DOCK_SYNC_S:
                 self._late.append(robot)
             elif robot in self._late:
                 self._late = deque([other for other in self._late if other != robot], _MOST_LATE)
@@ -220,7 +220,7 @@ class Auctioneer:
         if logical_now_s >= LAST_TIME_S:
             self._start_again(now)
             return now
-        if self._deferring and not self._fleet_stands(logical_now_s):
+        if self._deferring and not self._fleet_halted(logical_now_s):
             self._resume(now)
         changes = self._table.take_changes()
         self._started = min(self._started, now)
@@ -248,7 +248,9 @@ class Auctioneer:
             # In a storm the first names may not have reached everyone yet.
             if self._parcels and now >= self._reorder_at and not self._admission.is_storm(logical_now_s):
                 self._reorder_at = now + _REORDER_EVERY_S
-                for claim in list(self._proxy.reordered(self._demand.inbound(logical_now_s), logical_now_s)):
+                for claim in list(
+                    self._standing_bids.reordered(self._demand.inbound(logical_now_s), logical_now_s)
+                ):
                     self._gossip.publish(claim, logical_now_s)
         # What is not urgent waits for the step that the next beacon brings.
         return min(self._list_at, self._gossip.send(now, logical_now_s))
@@ -284,7 +286,7 @@ class Auctioneer:
             self._begin_epoch(self._gossip.clock.at(now))
             self._opening = False
 
-    def _fleet_stands(self, logical_now_s: float) -> bool:
+    def _fleet_halted(self, logical_now_s: float) -> bool:
         """Whether there is word of robots, and all of it says that they are halted."""
         claims = (claim for listing in self._table.listings.values() for claim in listing.parcels.values())
         halted = [claim.halted for claim in claims if claim.robot != NOBODY]
@@ -355,13 +357,13 @@ class Auctioneer:
         rank = max(0, int((logical_now_s + parcel.rank_s - now) * TENTHS))
         parcel.reranked = False
         parcel.listed = slot._replace(slot_version=slot.slot_version + 1, eject=parcel.eject, rank=rank)
-        self._recorder.lot(parcel.listed.task_key, task)
+        self._recorder.task_key(parcel.listed.task_key, task)
         self._write(parcel.listed, logical_now_s)
         if parcel.awarded is not None:
             self._name_winner(parcel.listed, parcel.awarded, logical_now_s)
         elif self._config.bidding.list_with_bid:
             inbound = self._demand.inbound(logical_now_s)
-            if (bid := self._proxy.first_bid(parcel.listed, inbound, logical_now_s)) is not None:
+            if (bid := self._standing_bids.first_bid(parcel.listed, inbound, logical_now_s)) is not None:
                 self._gossip.publish(bid, logical_now_s)
 
     def _name_winner(self, listed: Claim, robot: NodeId, logical_now_s: float) -> None:
@@ -373,7 +375,7 @@ class Auctioneer:
         self._end_unlisted_award(parcel)
         self._awards += 1
         parcel.unlisted_key = _UNLISTED | self._me << 40 | self._awards
-        self._recorder.lot(parcel.unlisted_key, task)
+        self._recorder.task_key(parcel.unlisted_key, task)
         self._recorder.view(parcel.unlisted_key, robot)
 
     def _end_unlisted_award(self, parcel: _Parcel) -> None:

@@ -7,15 +7,15 @@ from skerry.auction.bidding.bundle import Bundle
 from skerry.auction.config import AuctionConfig
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip.broadcast import Gossip
-from skerry.auction.gossip.dock_sync import read_note, write_note
+from skerry.auction.gossip.dock_sync import read_dock_sync, write_dock_sync
 from skerry.auction.planner import Planner
 from skerry.auction.rebalancing.adverts import Adverts
-from skerry.auction.trips import basis_of_bids
-from skerry.hub.floor import Cell
-from skerry.hub.names import NodeId
-from skerry.hub.ports import Radio, Setting
-from skerry.hub.strategy import Outlook
-from skerry.radio.clock import LAST_TIME_S
+from skerry.auction.trip_times import basis_of_bids
+from skerry.model.floor import Cell
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext, Radio
+from skerry.model.strategy import Availability
+from skerry.net.radio.logical_clock import LAST_TIME_S
 
 _LISTEN_S = 0.5
 """After a start, so that the first bids are made on what the neighbours know."""
@@ -23,27 +23,27 @@ _REVIEW_S = 1.0
 """The mean time between reviews that nothing calls for. They wait for a step, and cause none."""
 
 
-class AuctionBidder:
-    def __init__(self, setting: Setting, radio: Radio, config: AuctionConfig) -> None:
+class DefaultBidder:
+    def __init__(self, context: NodeContext, radio: Radio, config: AuctionConfig) -> None:
         self.goal: NodeId | None = None
         self.charger: Cell | None = None
-        self._setting = setting
+        self._context = context
         self._radio = radio
         self._config = config
-        self._outlook: Outlook | None = None
-        self._outlook_at = 0.0
+        self._availability: Availability | None = None
+        self._availability_at = 0.0
         self._started = inf
         self._start()
 
     def _start(self) -> None:
         """Makes everything that holds a logical time, or is derived from the plan."""
-        setting, config = self._setting, self._config
-        self._basis = basis_of_bids(setting, self._radio)
-        self._table = table = ClaimTable(setting.floor, setting.recorder.view)
-        self._adverts = adverts = Adverts(setting.floor, setting.random)
-        self._gossip = gossip = Gossip(setting, self._radio, config.gossip, table, adverts)
-        self._bundle = Bundle(setting, table, adverts, gossip, config.bidding)
-        self._planner = Planner(setting, self._bundle, adverts, gossip, config)
+        context, config = self._context, self._config
+        self._basis = basis_of_bids(context, self._radio)
+        self._table = table = ClaimTable(context.floor, context.recorder.view)
+        self._adverts = adverts = Adverts(context.floor, context.random)
+        self._gossip = gossip = Gossip(context, self._radio, config.gossip, table, adverts)
+        self._bundle = Bundle(context, table, adverts, gossip, config.bidding)
+        self._planner = Planner(context, self._bundle, adverts, gossip, config)
         self._review_s = self._renew_s = 0.0
         self._bid_s = inf
 
@@ -65,27 +65,28 @@ class AuctionBidder:
 
     def on_plan(self, now: float) -> None:
         """On another floor it bids afresh, as after a start, but drives on while it listens."""
-        if self._basis != basis_of_bids(self._setting, self._radio):
-            floor = self._setting.floor
+        if self._basis != basis_of_bids(self._context, self._radio):
+            floor = self._context.floor
             self._table.clear()
             self._start()
-            self._outlook = None
+            self._availability = None
             self.goal = self.goal if self.goal in floor.induct_ids else None
             self.charger = self.charger if self.charger in floor.chargers else None
 
-    def on_outlook(self, outlook: Outlook, now: float) -> None:
-        before = self._outlook
+    def on_availability(self, availability: Availability, now: float) -> None:
+        before = self._availability
         if before is None:
             self._started, self._review_s = now, 0.0
         elif (
-            outlook.halted != before.halted or outlook.free_in_s > before.free_in_s + self._setting.handling_s
+            availability.halted != before.halted
+            or availability.free_in_s > before.free_in_s + self._context.handling_s
         ):
             self._review_s = 0.0
-        elif outlook.halted:
+        elif availability.halted:
             return  # it can fetch nothing anyway, and only a pickup may stir a fleet that stands still
-        elif (outlook.available, outlook.docking) != (before.available, before.docking):
+        elif (availability.available, availability.docking) != (before.available, before.docking):
             self._review_s = 0.0
-        self._outlook, self._outlook_at = outlook, now
+        self._availability, self._availability_at = availability, now
 
     def report(self, packed: bytes, now: float) -> None:
         self._gossip.reports.add(packed, self._gossip.clock.at(now))
@@ -93,23 +94,23 @@ class AuctionBidder:
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         self._planner.on_silent_dock(induct, now, self._gossip.clock.at(now))
 
-    def note(self, now: float) -> bytes:
-        me = self._setting.me
+    def dock_sync(self, now: float) -> bytes:
+        me = self._context.me
         records = self._table.heartbeats.blocks_of(me) + [claim.pack() for claim in self._bundle.claims()]
-        return write_note(me, records, self._adverts.own(me), self._gossip.clock.at(now))
+        return write_dock_sync(me, records, self._adverts.own(me), self._gossip.clock.at(now))
 
-    def on_note(self, note: bytes, now: float) -> None:
-        read_note(self._gossip, note, now)
+    def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
+        read_dock_sync(self._gossip, dock_sync, now)
 
     def _review(self, now: float, logical_now_s: float) -> None:
-        if self._outlook is None or now < self._started + _LISTEN_S:
-            if self._outlook is not None:
-                self._planner.listen(self._outlook, logical_now_s)
+        if self._availability is None or now < self._started + _LISTEN_S:
+            if self._availability is not None:
+                self._planner.listen(self._availability, logical_now_s)
                 self.charger = self._planner.charger
             self._bid_s = self._review_s = logical_now_s + _LISTEN_S / 4
             return
-        self._bid_s = self._planner.review(self._outlook, now - self._outlook_at, logical_now_s)
-        self._review_s = logical_now_s + _REVIEW_S * (0.5 + self._setting.random.random())
+        self._bid_s = self._planner.review(self._availability, now - self._availability_at, logical_now_s)
+        self._review_s = logical_now_s + _REVIEW_S * (0.5 + self._context.random.random())
         self.goal, self.charger = self._planner.goal, self._planner.charger
         self._renew(now, logical_now_s)
 

@@ -21,11 +21,11 @@ from skerry.auction.rebalancing.charging import Charging
 from skerry.auction.rebalancing.intent import IntentAdvertiser
 from skerry.auction.rebalancing.reachability import StationReachability
 from skerry.auction.rebalancing.rebalancer import Rebalancer
-from skerry.auction.trips import Trips, nearest
-from skerry.hub.floor import Cell
-from skerry.hub.names import NOBODY, NodeId
-from skerry.hub.ports import Setting
-from skerry.hub.strategy import Outlook
+from skerry.auction.trip_times import Trips, nearest
+from skerry.model.floor import Cell
+from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.ports import NodeContext
+from skerry.model.strategy import Availability
 
 _LEAST_DRIVE_S = 0.1
 """A time of 0 would say that the robot has arrived."""
@@ -35,18 +35,23 @@ _NEGLECTED_S = 20.0
 
 class Planner:
     def __init__(
-        self, setting: Setting, bundle: Bundle, adverts: Adverts, publisher: Publisher, config: AuctionConfig
+        self,
+        context: NodeContext,
+        bundle: Bundle,
+        adverts: Adverts,
+        publisher: Publisher,
+        config: AuctionConfig,
     ) -> None:
-        self._setting = setting
+        self._context = context
         self._bundle = bundle
         self._adverts = adverts
         self._config = config.rebalancing
         self._approach_s = config.bidding.approach_s
-        self._charger_cells = chargers_of(setting.floor).cells
-        self._reachability = StationReachability(setting, adverts, publisher)
-        self._charging = Charging(setting, adverts, publisher, config.rebalancing)
-        self._rebalancer = Rebalancer(setting, adverts, self._charging, config.rebalancing)
-        self._advertiser = IntentAdvertiser(setting, adverts, publisher)
+        self._charger_cells = chargers_of(context.floor).cells
+        self._reachability = StationReachability(context, adverts, publisher)
+        self._charging = Charging(context, adverts, publisher, config.rebalancing)
+        self._rebalancer = Rebalancer(context, adverts, self._charging, config.rebalancing)
+        self._advertiser = IntentAdvertiser(context, adverts, publisher)
         self._target: Target = NOBODY
         self._sought: NodeId | None = None
         self._silent: frozenset[NodeId] = frozenset()
@@ -64,42 +69,47 @@ class Planner:
     def on_silent_dock(self, induct: NodeId, now: float, logical_now_s: float) -> None:
         self._reachability.on_silent_dock(induct, now, logical_now_s)
 
-    def listen(self, outlook: Outlook, logical_now_s: float) -> None:
+    def listen(self, availability: Availability, logical_now_s: float) -> None:
         """Takes the place of `review` just after a start, when the robot knows only its own battery. It stays
         on its charger, and leaves a dock if it could not finish what it might be given there."""
         self._adverts.listening_since_s = logical_now_s
-        trips = self._follow(outlook)
-        self._charging.observe(outlook, trips, self.goal, logical_now_s)
+        trips = self._follow(availability)
+        self._charging.observe(availability, trips, self.goal, logical_now_s)
         if (held := self._charging.held) is not None:
             self._target = held
         elif self._charging.recharging:
             self._target = self._charging.soonest_charger(self._target, logical_now_s)
 
-    def review(self, outlook: Outlook, age_s: float, logical_now_s: float) -> float:
-        """Decides anew, on an outlook of this age. Returns the time of a bid that is not due yet."""
-        trips, charging = self._follow(outlook), self._charging
-        if outlook.drive and self.goal is not None and not outlook.free_in_s and not outlook.halted:
-            cell, drive_s = outlook.drive
-            if cell == self._setting.floor.cell_of(self.goal):
+    def review(self, availability: Availability, age_s: float, logical_now_s: float) -> float:
+        """Decides anew, on an availability of this age. Returns the time of a bid that is not due yet."""
+        trips, charging = self._follow(availability), self._charging
+        if (
+            availability.drive
+            and self.goal is not None
+            and not availability.free_in_s
+            and not availability.halted
+        ):
+            cell, drive_s = availability.drive
+            if cell == self._context.floor.cell_of(self.goal):
                 trips = trips.delayed(0.0)
                 trips.correct(self.goal, max(_LEAST_DRIVE_S, drive_s - age_s))
-        charging.observe(outlook, trips, self.goal, logical_now_s)
-        looking = logical_now_s >= self._look_s and not outlook.halted
+        charging.observe(availability, trips, self.goal, logical_now_s)
+        looking = logical_now_s >= self._look_s and not availability.halted
         if looking:
-            self._look_round(outlook, trips, logical_now_s)
-        if not outlook.halted:  # a fleet that stands still must not change its claims
+            self._look_round(availability, trips, logical_now_s)
+        if not availability.halted:  # a fleet that stands still must not change its claims
             self._silent = frozenset(self._adverts.unusable)
 
         bid_s = inf
         if charging.recharging:
             if looking or self.charger is None or charging.is_unusable(self._target):
                 self._target = charging.soonest_charger(self._target, logical_now_s)
-        elif not outlook.available:
+        elif not availability.available:
             self._target = NOBODY
         elif self._sought is not None and not self._is_barred(self._sought):
             self._target = self._sought
         elif self.charger is None:
-            bid_s = self._bundle.revise(trips, self._is_barred, logical_now_s, halted=outlook.halted)
+            bid_s = self._bundle.revise(trips, self._is_barred, logical_now_s, halted=availability.halted)
             if claims := self._bundle.claims():
                 self._target = fetching = claims[0].induct
                 if looking and self._adverts.is_out_of_touch(
@@ -111,43 +121,45 @@ class Planner:
                         self._bundle.withdraw_all(logical_now_s)
             else:
                 self._rebalance(trips, logical_now_s, looking=looking)
-        elif not outlook.halted:
+        elif not availability.halted:
             self._rebalance(trips, logical_now_s, looking=looking)
             bid_s = logical_now_s if self.charger is None else inf
         if self.goal is None or self._target == self._sought:
             self._bundle.withdraw_all(logical_now_s)
-        self._advertise(trips, logical_now_s, halted=outlook.halted)
+        self._advertise(trips, logical_now_s, halted=availability.halted)
         return bid_s
 
-    def _follow(self, outlook: Outlook) -> Trips:
+    def _follow(self, availability: Availability) -> Trips:
         """Takes the robot's new place, and notices when it has taken a parcel or delivered one."""
         before = self._trips
-        if before and (before.cell, before.speed_m_s) == (outlook.free_cell, outlook.speed_m_s):
-            self._trips = before.delayed(outlook.free_in_s)
+        if before and (before.cell, before.speed_m_s) == (availability.free_cell, availability.speed_m_s):
+            self._trips = before.delayed(availability.free_in_s)
         else:
-            self._trips = Trips(self._setting, outlook.free_cell, outlook.free_in_s, outlook.speed_m_s)
+            self._trips = Trips(
+                self._context, availability.free_cell, availability.free_in_s, availability.speed_m_s
+            )
         if (
             before
-            and outlook.free_in_s > before.free_in_s + self._setting.handling_s
+            and availability.free_in_s > before.free_in_s + self._context.handling_s
             and not before.free_in_s
         ):
             self._target, self._sought = NOBODY, None
-        elif before and before.free_in_s and not outlook.free_in_s:
+        elif before and before.free_in_s and not availability.free_in_s:
             self._look_s = 0.0  # the last moment at which a change of target costs no driving
         return self._trips
 
-    def _look_round(self, outlook: Outlook, trips: Trips, logical_now_s: float) -> None:
-        config, setting = self._config, self._setting
+    def _look_round(self, availability: Availability, trips: Trips, logical_now_s: float) -> None:
+        config, context = self._config, self._context
         # Robots that looked in step would all see the same shortage.
         gap_s = config.loaded_review_s if trips.free_in_s else config.review_s
-        self._look_s = logical_now_s + gap_s * (0.5 + setting.random.random())
-        self._adverts.move_near(nearest(setting.floor, outlook.cell, config.reach), logical_now_s)
+        self._look_s = logical_now_s + gap_s * (0.5 + context.random.random())
+        self._adverts.move_near(nearest(context.floor, availability.cell, config.reach), logical_now_s)
         first = next(iter(self._bundle.claims()), None)
         if first is None or trips.cost_s(first.induct) > self._approach_s:
             waited_s = logical_now_s - first.rank / TENTHS if first else 0.0
             self._sought = self._reachability.search(self._sought, trips, waited_s, logical_now_s)
-        is_idle = outlook.available and not trips.free_in_s and first is None
-        if is_idle and setting.equipment.battery and (induct := self._waiting_dock()) is not None:
+        is_idle = availability.available and not trips.free_in_s and first is None
+        if is_idle and context.equipment.battery and (induct := self._waiting_dock()) is not None:
             self._charging.prepare_for(induct)
 
     def _waiting_dock(self) -> NodeId | None:

@@ -6,7 +6,7 @@ import sys
 
 import click
 
-from skerry.hub.errors import BadInput, RunFailed
+from skerry.model.errors import BadInput, RunFailed
 
 _COMMANDS = {
     "demo": "demo",

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from skerry.cli.listening import listen_and_announce
+from skerry.cli.listen_options import listen_and_announce
 from skerry.console import run, site_application
 
 

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from skerry.client import Client, HubStatus, Refused, Reply, Station
-from skerry.hub.errors import BadInput
+from skerry.model.errors import BadInput
 
 _LISTED = 10  # problems of one kind
 

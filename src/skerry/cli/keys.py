@@ -5,13 +5,13 @@ Exit status: 0 done, 1 refused, 2 bad input, 3 not known to be done everywhere: 
 
 import click
 
-from skerry.cli.change import SiteChange, change_options, site_option, yes_option
-from skerry.hub.access import Role
-from skerry.hub.errors import BadInput
-from skerry.hub.names import Kind, NodeId, id_of, kind_of, name_of
-from skerry.plan.change import with_new_radio_key
-from skerry.site.edits import add_token, forget_robots, give_new_key
-from skerry.site.folder import SiteFolder
+from skerry.admin.site_edits import add_token, forget_robots, give_new_key
+from skerry.admin.site_folder import SiteFolder
+from skerry.cli.plan_change import SiteChange, change_options, site_option, yes_option
+from skerry.model.api_tokens import Role
+from skerry.model.errors import BadInput
+from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
+from skerry.site_plan.succession import with_new_radio_key
 
 
 @click.group()

@@ -9,14 +9,14 @@ from pathlib import Path
 import click
 from msgspec import Struct
 
-from skerry.hub.errors import BadInput, RunFailed
-from skerry.hub.names import Kind, id_of, kind_of
+from skerry.admin.new_site import write_site
+from skerry.admin.site_folder import SiteFolder
 from skerry.ledger.placement import shortfall
-from skerry.site.config import blaming, read_file
-from skerry.site.folder import SiteFolder
-from skerry.site.hardware import termination
-from skerry.site.init import write_site
-from skerry.site.launch import launch_eject, launch_induct, launch_robot
+from skerry.model.errors import BadInput, RunFailed
+from skerry.model.node_names import Kind, id_of, kind_of
+from skerry.runtime.config_files import blaming, read_file
+from skerry.runtime.drivers import deferred_sigterm
+from skerry.runtime.launch import launch_eject, launch_induct, launch_robot
 
 _config = click.argument("config", type=click.Path(path_type=Path))
 
@@ -28,7 +28,7 @@ class _Named(Struct):
 def _run(launch: Callable[[Path], None], config: Path) -> None:
     # Whatever a node has promised is on its disk already, so being killed is the one way to stop.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    termination.install()
+    deferred_sigterm.install()
     try:
         launch(config)
     except (BadInput, RunFailed):

@@ -7,19 +7,19 @@ import sys
 
 import click
 
-from skerry.cli.change import REFUSED, SiteChange, change_options, site_option, yes_option
-from skerry.hub.errors import BadInput
-from skerry.hub.names import Kind, name_of
-from skerry.plan import Draft
-from skerry.plan.rollout import Rollout
-from skerry.site.config import blaming
-from skerry.site.draft import read_draft
-from skerry.site.edits import Aisle, remove_node, set_aisle_closed, set_chute_closed
-from skerry.site.folder import SiteFolder
-from skerry.site.init import add_node
-from skerry.site.pull import write_draft
-from skerry.site.resolved import resolve
-from skerry.site.rollout import over_the_wire
+from skerry.admin.new_site import add_node
+from skerry.admin.plan_draft import read_draft
+from skerry.admin.plan_pull import write_draft
+from skerry.admin.site_edits import Aisle, remove_node, set_aisle_closed, set_chute_closed
+from skerry.admin.site_folder import SiteFolder
+from skerry.admin.wire_client import over_the_wire
+from skerry.cli.plan_change import REFUSED, SiteChange, change_options, site_option, yes_option
+from skerry.model.errors import BadInput
+from skerry.model.node_names import Kind, name_of
+from skerry.runtime.config_files import blaming
+from skerry.runtime.resolved_config import resolve
+from skerry.site_plan import Draft
+from skerry.site_plan.rollout import Rollout
 
 _aisle = click.option("--aisle", type=(int,) * 4, metavar="X1 Y1 X2 Y2", help="Two opposite corners.")
 

@@ -11,13 +11,13 @@ from urllib.parse import quote, urlencode
 
 from msgspec import Struct
 
-from skerry.client.outcomes import Outcome, hub_outcomes
+from skerry.client.outcome_stream import Outcome, hub_outcomes
 from skerry.client.records import FloorPlan, Task
-from skerry.client.survey import HubStatus, Survey
+from skerry.client.status_poller import HubStatus, StatusPoller
 from skerry.client.transport import Refused, Reply, Transport
-from skerry.hub.errors import BadInput
-from skerry.hub.names import Kind, id_of, kind_of
-from skerry.hub.task_id import NEWEST
+from skerry.model.errors import BadInput
+from skerry.model.node_names import Kind, id_of, kind_of
+from skerry.model.task_id import NEWEST
 
 _PAGE = 500
 
@@ -133,7 +133,7 @@ class Client(Transport):
 
     def status(self) -> HubStatus:
         """The stations, the robots as last seen, the eject stations, and what is wrong with any of them."""
-        survey = Survey(self)
+        survey = StatusPoller(self)
         survey.ask_all()
         if survey.floor is None and survey.refusal is not None:
             raise survey.refusal

@@ -4,8 +4,8 @@ from datetime import datetime
 
 from msgspec import Struct
 
-from skerry.hub.orders import OUTCOMES, State
-from skerry.hub.telemetry import LOW_CHARGE, Activity
+from skerry.model.tasks import OUTCOMES, State
+from skerry.model.telemetry import LOW_CHARGE, Activity
 
 
 class Place(Struct, frozen=True):

@@ -1,7 +1,7 @@
 """Requests to the induct stations. It keeps a client's side of the contract: it repeats what is unknown.
 
-Every request names its station, and has the last stamp that this station gave (see `induct.stamps`). So it
-acts nowhere else, and a copy of it that arrives late changes nothing.
+Every request names its station, and has the last stamp that this station gave (see `induct.request_stamps`).
+So it acts nowhere else, and a copy of it that arrives late changes nothing.
 """
 
 import re
@@ -18,8 +18,8 @@ import httpx
 import msgspec
 
 from skerry.client.records import Station
-from skerry.hub.errors import BadInput
-from skerry.hub.orders import NO_STAMP, STAMP_HEADER, STATION_HEADER
+from skerry.model.errors import BadInput
+from skerry.model.tasks import NO_STAMP, STAMP_HEADER, STATION_HEADER
 
 T = TypeVar("T")
 
@@ -214,7 +214,7 @@ class Transport:
             self._replica_that_answered[induct] = station
 
     def events(self, station: str, path: str, after: int) -> Iterator[tuple[int, bytes] | None]:
-        """The id and the data of each server-sent event, and None for each sign of life between them.
+        """The id and the data of each server-sent event, and None for each sign of incarnation between them.
 
         It raises `Refused` or `Unknown` if the stream can't be opened, or breaks off.
         """

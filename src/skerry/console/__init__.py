@@ -1,9 +1,9 @@
 """The page that shows a hub's floor, and `skerry console`, which feeds it from a real site.
 
-`view` is what the page is told, and `server` serves that from any `Source`. A site's source is `site_view`,
-which asks the stations' API like any other client, and keeps the tasks in a `task_table`. `site_server` lets
-visitors in, and passes their commands on with their own tokens. An emulated run has another source, `live`.
-No node knows of any of this, so no decision depends on it.
+`page_model` is what the page is told, and `server` serves that from any `Source`. A site's source is
+`site_view`, which asks the stations' API like any other client, and keeps the tasks in a `task_table`.
+`site_server` lets visitors in, and passes their commands on with their own tokens. An emulated run has
+another source, `live`. No node knows of any of this, so no decision depends on it.
 """
 
 from skerry.console.server import run

@@ -1,4 +1,4 @@
-"""The page's HTTP side: its files, and what a `Source` has to show."""
+"""The page's HTTP side: its files, and what a `PageSource` has to show."""
 
 import asyncio
 import math
@@ -10,7 +10,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from skerry.console.view import NotYet, Source
+from skerry.console.page_model import NotYet, PageSource
 
 _STATIC = Path(__file__).with_name("static")
 _POLL_S = 0.1
@@ -23,7 +23,7 @@ def run(app: web.Application, listener: socket.socket) -> None:
     web.run_app(app, sock=listener, print=None, access_log=None, shutdown_timeout=0.1)
 
 
-def page_application(source: Source) -> web.Application:
+def page_application(source: PageSource) -> web.Application:
     async def floor(_: web.Request) -> web.Response:
         return as_json(source.layout())
 

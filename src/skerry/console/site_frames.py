@@ -7,13 +7,13 @@ from math import inf
 import numpy as np
 
 from skerry.client import FloorPlan, HubStatus, Place, Station
-from skerry.client.problems import Trouble
-from skerry.console.task_table import Entry
+from skerry.client.diagnosis import Trouble
+from skerry.console.page_model import UNKNOWN, Alert, FloorView, Frame, StationState, Step
+from skerry.console.task_table import TaskEntry
 from skerry.console.trends import trends
-from skerry.console.view import UNKNOWN, Alert, Frame, Layout, StationState, Step
-from skerry.hub.floor import Cell
-from skerry.hub.orders import State
-from skerry.hub.telemetry import Activity
+from skerry.model.floor import Cell
+from skerry.model.tasks import State
+from skerry.model.telemetry import Activity
 
 WINDOW_S = 300.0
 TREND_S = 3600.0
@@ -22,8 +22,8 @@ _ALERTS = 200
 _MILD = (Trouble.PARCELS_OVERDUE, Trouble.ROBOT_ESTOPPED, Trouble.ROBOT_LOW, Trouble.REPLICA_BEHIND)
 
 
-def layout_of(name: str, floor: FloorPlan) -> Layout:
-    return Layout(
+def layout_of(name: str, floor: FloorPlan) -> FloorView:
+    return FloorView(
         mode="site",
         name=name,
         strategy=floor.strategy,
@@ -39,7 +39,9 @@ def layout_of(name: str, floor: FloorPlan) -> Layout:
     )
 
 
-def frame_of(t: float, floor: FloorPlan, status: HubStatus, entries: Sequence[Entry], age_s: float) -> Frame:
+def frame_of(
+    t: float, floor: FloorPlan, status: HubStatus, entries: Sequence[TaskEntry], age_s: float
+) -> Frame:
     answered = {station.name: station for station in status.stations}
     unlisted = "endpoints.json has no address for it"
     stations = [
@@ -80,7 +82,7 @@ def frame_of(t: float, floor: FloorPlan, status: HubStatus, entries: Sequence[En
     )
 
 
-def steps_of(entry: Entry) -> Iterator[Step]:
+def steps_of(entry: TaskEntry) -> Iterator[Step]:
     task, saved, picked_up, ended = entry
     if saved < inf:
         yield Step(saved, f"saved at {task.induct}, for {task.eject}")
@@ -93,7 +95,7 @@ def steps_of(entry: Entry) -> Iterator[Step]:
         yield Step(ended, f"{task.state}: {task.reason.replace('_', ' ')}" if task.reason else task.state)
 
 
-def _times(entry: Entry) -> tuple[float, float, float]:
+def _times(entry: TaskEntry) -> tuple[float, float, float]:
     """A parcel whose arrival has no time has no belt wait either."""
     delivered = entry.ended if entry.task.state is State.DELIVERED else inf
     return entry.saved, entry.picked_up if entry.saved < inf else inf, delivered

@@ -23,7 +23,7 @@ from msgspec import Meta, Struct
 from skerry.client import Client, Refused, Unknown
 from skerry.console.server import as_json, page_application, problem
 from skerry.console.site_view import SiteView
-from skerry.hub.errors import BadInput
+from skerry.model.errors import BadInput
 
 _PATIENCE_S = 4.0
 _TRUST_S = 60.0  # a token that a station accepted is asked about again after this

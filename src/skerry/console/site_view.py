@@ -20,15 +20,15 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.client import Client, HubStatus, Place, Task
-from skerry.client.problems import duration_in_words
-from skerry.client.survey import Survey
+from skerry.client.diagnosis import duration_in_words
+from skerry.client.status_poller import StatusPoller
+from skerry.console.page_model import FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
 from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of
-from skerry.console.task_table import Entry
-from skerry.console.task_watch import TaskWatch
+from skerry.console.task_poller import TaskPoller
+from skerry.console.task_table import TaskEntry
 from skerry.console.trends import NEAR_CUTOFF_S
-from skerry.console.view import Frame, Layout, NotYet, Standing, Status, Story
-from skerry.hub.orders import State
-from skerry.hub.task_id import is_barcode
+from skerry.model.task_id import is_barcode
+from skerry.model.tasks import State
 
 log = logging.getLogger(__name__)
 
@@ -44,11 +44,11 @@ class SiteView:
         self._client = client
         # Unix time that never jumps, so that frames stay in order.
         self._origin = time.time() - time.monotonic()
-        self.survey = Survey(client, self._now)
-        self.tasks = TaskWatch(client, self._now)
+        self.survey = StatusPoller(client, self._now)
+        self.tasks = TaskPoller(client, self._now)
         self._status = HubStatus([], [], [], [])
         self._carried_to: dict[str | None, Place | None] = {}  # where each loaded robot was last seen
-        self._layout: Layout | None = None
+        self._layout: FloorView | None = None
         self._frames: list[tuple[float, bytes]] = []  # replaced whole, so that readers need no lock
         self._looked_up = ("", -inf)
 
@@ -92,7 +92,7 @@ class SiteView:
 
     # What the page asks. Parcels are always shown as they are now.
 
-    def layout(self) -> Layout:
+    def layout(self) -> FloorView:
         if self._layout is None or not self._frames:
             details = [station.detail for station in self._status.stations]
             raise NotYet(f"no station has answered yet ({details[0]})" if details else "asking the stations")
@@ -110,7 +110,7 @@ class SiteView:
             msgpack.decode(zlib.decompress(packed), type=Frame), first=frames[0][0], last=frames[-1][0]
         )
 
-    async def status(self, t: float) -> Status:
+    async def status(self, t: float) -> PageStatus:
         entries = self.tasks.table.entries()
         failed = [entry for entry in entries if entry.task.state is State.UNDELIVERABLE]
         unended = [entry for entry in entries if not entry.task.ended]
@@ -123,9 +123,9 @@ class SiteView:
             *heapq.nlargest(_LISTED, failed, key=lambda entry: entry.ended),
         ]
         silent = [induct for induct in self._client.inducts if self._unread_s(induct) > _STALE_S]
-        return Status(troubles=[self._standing(entry) for entry in troubles], silent=silent)
+        return PageStatus(troubles=[self._standing(entry) for entry in troubles], silent=silent)
 
-    async def search(self, text: str, t: float, limit: int) -> list[Standing]:
+    async def search(self, text: str, t: float, limit: int) -> list[ParcelState]:
         """By a part of a barcode, or by a node's name. An exact barcode comes first, and then the newest."""
         await self._look_up(text)
         wanted = text.lower()
@@ -133,7 +133,7 @@ class SiteView:
         def is_named(task: Task) -> bool:
             return text in (task.robot, task.induct, task.eject)
 
-        def rank(entry: Entry) -> tuple[bool, bool, float]:
+        def rank(entry: TaskEntry) -> tuple[bool, bool, float]:
             """Of a node's parcels, those that can still be redirected come first."""
             on_belt = entry.task.state in (State.WAITING, State.CLAIMED)
             return entry.task.id == text, on_belt and is_named(entry.task), entry.saved
@@ -143,9 +143,9 @@ class SiteView:
         found = heapq.nlargest(limit, matches, key=rank)
         return [self._standing(entry) for entry in found]
 
-    async def story(self, task: str, t: float) -> Story | None:
+    async def story(self, task: str, t: float) -> ParcelTrace | None:
         entry = self.tasks.table.get(task)
-        return None if entry is None else Story(self._standing(entry), list(steps_of(entry)))
+        return None if entry is None else ParcelTrace(self._standing(entry), list(steps_of(entry)))
 
     async def _look_up(self, barcode: str) -> None:
         """A station that is down streams no outcomes, so the table may lack its tasks that have ended."""
@@ -156,9 +156,9 @@ class SiteView:
             self._looked_up = barcode, self._now()
             await asyncio.to_thread(self.tasks.look_up, barcode, down, answering)
 
-    def _standing(self, entry: Entry) -> Standing:
+    def _standing(self, entry: TaskEntry) -> ParcelState:
         task, cutoff_in_s = entry.task, _cutoff_in_s(entry)
-        return Standing(
+        return ParcelState(
             id=task.uid,
             barcode=task.id,
             attempt=task.attempt,
@@ -173,7 +173,7 @@ class SiteView:
             note=self._provenance(entry),
         )
 
-    def _provenance(self, entry: Entry) -> str:
+    def _provenance(self, entry: TaskEntry) -> str:
         induct = entry.task.induct
         if not entry.task.ended and _STALE_S < (unread_s := self._unread_s(induct)) < inf:
             return f"No station answers for {induct}. This is {duration_in_words(unread_s)} old."
@@ -186,7 +186,7 @@ class SiteView:
         return self._origin + time.monotonic()
 
 
-def _cutoff_in_s(entry: Entry) -> float:
+def _cutoff_in_s(entry: TaskEntry) -> float:
     task = entry.task
     return inf if task.ended or task.cutoff is None else task.cutoff.timestamp() - time.time()
 

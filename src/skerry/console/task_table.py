@@ -9,7 +9,7 @@ from typing import NamedTuple
 from skerry.client import Task
 
 
-class Entry(NamedTuple):
+class TaskEntry(NamedTuple):
     """A task, with its times moved to the console's clock. Infinity means not yet, or unknown."""
 
     task: Task
@@ -21,13 +21,13 @@ class Entry(NamedTuple):
 class TaskTable:
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._entries: dict[str, Entry] = {}  # by uid
+        self._entries: dict[str, TaskEntry] = {}  # by uid
         self._open: dict[str, set[str]] = {}  # by station
 
-    def get(self, uid: str) -> Entry | None:
+    def get(self, uid: str) -> TaskEntry | None:
         return self._entries.get(uid)
 
-    def entries(self) -> list[Entry]:
+    def entries(self) -> list[TaskEntry]:
         with self._lock:
             return list(self._entries.values())
 
@@ -41,7 +41,7 @@ class TaskTable:
 
         for task in tasks:
             ended = ours(task.ended_at, now) if task.ended else inf
-            entry = Entry(task, ours(task.saved_at), ours(task.picked_up_at), ended)
+            entry = TaskEntry(task, ours(task.saved_at), ours(task.picked_up_at), ended)
             with self._lock:
                 known = self._entries.get(task.uid)
                 if known is not None and known.task.ended and not task.ended:

@@ -1,5 +1,5 @@
 """An eject station: it consents to unloading, keeps receipts and voids tokens."""
 
-from skerry.eject.station import Eject, EjectRules
+from skerry.eject.node import EjectConfig, EjectNode
 
-__all__ = ["Eject", "EjectRules"]
+__all__ = ["EjectConfig", "EjectNode"]

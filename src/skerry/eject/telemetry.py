@@ -1,26 +1,26 @@
 """Tells the induct stations that this eject station is alive, and which robots it has seen at its dock."""
 
-from skerry.hub.names import NodeId
-from skerry.hub.ports import Setting
-from skerry.hub.telemetry import unpack_report
-from skerry.wire.messages import SIGHTINGS_A_MESSAGE, EjectStatus, Wire
-from skerry.wire.telemetry import EJECT_STATUS_EVERY_S, collectors_of
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
+from skerry.model.telemetry import unpack_report
+from skerry.net.wire.messages import SIGHTINGS_A_MESSAGE, EjectStatus, Wire
+from skerry.net.wire.telemetry import EJECT_STATUS_EVERY_S, collectors_of
 
 _PHASES = 97
 
 
 class StatusSender:
-    def __init__(self, setting: Setting, wire: Wire) -> None:
+    def __init__(self, context: NodeContext, wire: Wire) -> None:
         self._wire = wire
-        self._collectors = collectors_of(setting.me, setting.floor)
+        self._collectors = collectors_of(context.me, context.floor)
         self._sent = 0
         self._seen: dict[NodeId, tuple[bytes, float]] = {}
         # Stations that start together do not all report at the same instant.
-        self._first_wait_s = EJECT_STATUS_EVERY_S * (1 + setting.me % _PHASES) / _PHASES
+        self._first_wait_s = EJECT_STATUS_EVERY_S * (1 + context.me % _PHASES) / _PHASES
         self._send_at: float | None = None
 
-    def on_plan(self, setting: Setting) -> None:
-        self._collectors = collectors_of(setting.me, setting.floor)
+    def on_plan(self, context: NodeContext) -> None:
+        self._collectors = collectors_of(context.me, context.floor)
 
     def on_report(self, robot: NodeId, packed: bytes, now: float) -> None:
         report = unpack_report(packed)

@@ -1,7 +1,16 @@
 """An induct station: it saves tasks, hands parcels over, and finds out what became of them."""
 
-from skerry.induct.answers import Health, Outcome, Outcomes, Page, Protection, Query
-from skerry.induct.rules import InductRules
-from skerry.induct.station import Induct
+from skerry.induct.config import InductConfig
+from skerry.induct.node import InductNode
+from skerry.model.requests import Health, NumberedOutcome, OutcomeListing, Protection, Query, TaskListing
 
-__all__ = ["Health", "Induct", "InductRules", "Outcome", "Outcomes", "Page", "Protection", "Query"]
+__all__ = [
+    "Health",
+    "InductConfig",
+    "InductNode",
+    "NumberedOutcome",
+    "OutcomeListing",
+    "Protection",
+    "Query",
+    "TaskListing",
+]

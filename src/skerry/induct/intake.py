@@ -1,4 +1,5 @@
-"""Saving, cancelling, reordering and redirecting tasks. Each is retried (see `waits`): None means "not yet".
+"""Saving, cancelling, reordering and redirecting tasks. Each is retried (see `pending_requests`): None means
+"not yet".
 
 A 429 must be true twice over: the belt is full of tasks whose clients have been told so, and this task will
 never be picked up. So a task that has a row, even one that is not committed, is never refused, and while the
@@ -11,41 +12,43 @@ from math import isfinite
 
 from msgspec.structs import replace
 
-from skerry.hub.floor import Floor
-from skerry.hub.names import Kind, NodeId, kind_of, name_of
-from skerry.hub.orders import Answer, Order, TaskStatus, Verdict
-from skerry.hub.ports import Setting
-from skerry.hub.task_id import ATTEMPT_MAX, is_barcode
-from skerry.induct.bay import Bay
-from skerry.induct.rules import InductRules
+from skerry.induct.config import InductConfig
+from skerry.induct.handover import HandoverControl
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
-from skerry.wire.entries import Ending, Priority, Route, Terms
+from skerry.model.floor import Floor
+from skerry.model.ledger_rows import OutcomeKind, Priority, Route, Terms
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.ports import NodeContext
+from skerry.model.task_id import ATTEMPT_MAX, is_barcode
+from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
 
 PRIORITIES = range(10)
 _UNTOLD_S = 35.0  # a client that hasn't come back for its answer by now isn't going to
 _RETURN_S = 5.0  # one that is still asking is back by now, so its task can count towards a full belt
 
-STALE = Answer(Verdict.STALE, detail="this may be a late copy: repeat it with the stamp of this answer")
+STALE = TaskResponse(
+    StatusCode.STALE, detail="this may be a late copy: repeat it with the stamp of this answer"
+)
 
 Admit = Callable[[], bool]
-"""Is asked just before a request changes anything. False: the request is stale (see `stamps`)."""
+"""Is asked just before a request changes anything. False: the request is stale (see `request_stamps`)."""
 
 
-def fault_in(order: Order, floor: Floor) -> str | None:
+def fault_in(task_request: TaskRequest, floor: Floor) -> str | None:
     """What is wrong with an order, if no station could ever have saved it.
 
     An eject station that this plan lacks is no such fault: until it has caught up, its plan may be old.
     """
-    if not is_barcode(order.barcode):
+    if not is_barcode(task_request.barcode):
         return "id: expected 1 to 64 printable ASCII characters"
-    if not 1 <= order.attempt <= ATTEMPT_MAX:
+    if not 1 <= task_request.attempt <= ATTEMPT_MAX:
         return f"attempt: expected 1 to {ATTEMPT_MAX}"
-    if kind_of(order.eject) is not Kind.EJECT:
-        return _fault_in_eject(order.eject, floor)
-    if order.cutoff is not None and not isfinite(order.cutoff):
+    if kind_of(task_request.eject) is not Kind.EJECT:
+        return _fault_in_eject(task_request.eject, floor)
+    if task_request.cutoff is not None and not isfinite(task_request.cutoff):
         return "cutoff: expected a time"
-    return None if order.priority in PRIORITIES else "priority: expected 0 to 9"
+    return None if task_request.priority in PRIORITIES else "priority: expected 0 to 9"
 
 
 def _fault_in_eject(eject: NodeId, floor: Floor) -> str | None:
@@ -58,19 +61,19 @@ def _fault_in_eject(eject: NodeId, floor: Floor) -> str | None:
 class Intake:
     def __init__(
         self,
-        setting: Setting,
+        context: NodeContext,
         ledger: Replica,
         sequencer: Sequencer,
-        bay: Bay,
-        rules: InductRules,
+        handover: HandoverControl,
+        config: InductConfig,
         status: Callable[[str], TaskStatus],
     ) -> None:
-        self._setting = setting
-        self._recorder = setting.recorder
+        self._context = context
+        self._recorder = context.recorder
         self._ledger = ledger
         self._sequencer = sequencer
-        self._bay = bay
-        self._rules = rules
+        self._handover = handover
+        self._config = config
         self._status = status
         # Rows that may need a place on the belt; those whose clients haven't been told, with since when.
         self._saving = {task for task, row in ledger.rows.items() if row.open and not row.picked}
@@ -80,88 +83,92 @@ class Intake:
     def size(self) -> int:
         return len(self._saving) + len(self._untold)
 
-    def submit(self, order: Order, now: float, obstacle: str | None, admit: Admit) -> Answer | None:
+    def submit(
+        self, task_request: TaskRequest, now: float, obstacle: str | None, admit: Admit
+    ) -> TaskResponse | None:
         """`obstacle` is why no new task can be saved now, if there is such a reason."""
         ledger = self._ledger
         _expire(self._untold, now - _UNTOLD_S)
-        if task := ledger.index.find(order.barcode, order.attempt):
+        if task := ledger.index.find(task_request.barcode, task_request.attempt):
             if task not in ledger.committed and self._untold.pop(task, None) is not None:
                 self._untold[task] = now  # its client is still asking, and there is nothing to tell yet
-            return self._repeat(task, order)
-        if (newest := ledger.index.find(order.barcode)) and order.attempt < max(
-            ledger.index.attempts(order.barcode)
+            return self._repeat(task, task_request)
+        if (newest := ledger.index.find(task_request.barcode)) and task_request.attempt < max(
+            ledger.index.attempts(task_request.barcode)
         ):
             return self._too_late(newest)
-        if ledger.head.has_gap:  # it may be a repeat of a task that has been forgotten
-            return Answer(Verdict.UNAVAILABLE, detail=obstacle or "")
-        if fault := _fault_in_eject(order.eject, self._setting.floor):
-            return Answer(Verdict.INVALID, detail=fault)
-        rows, belt = ledger.rows, self._bay.parcels
+        if ledger.header.has_gap:  # it may be a repeat of a task that has been forgotten
+            return TaskResponse(StatusCode.UNAVAILABLE, detail=obstacle or "")
+        if fault := _fault_in_eject(task_request.eject, self._context.floor):
+            return TaskResponse(StatusCode.INVALID, detail=fault)
+        rows, belt = ledger.rows, self._handover.parcels
         self._saving = {t for t in self._saving if t in rows and rows[t].open and not rows[t].picked}
-        if self._places_taken(now) >= self._rules.queue:
-            return Answer(Verdict.FULL, detail=f"{self._rules.queue} tasks are waiting on the belt")
+        if self._places_taken(now) >= self._config.queue:
+            return TaskResponse(StatusCode.FULL, detail=f"{self._config.queue} tasks are waiting on the belt")
         if obstacle:
-            return Answer(Verdict.UNAVAILABLE, detail=obstacle)
-        if len(self._saving | belt.keys()) < self._rules.queue:
+            return TaskResponse(StatusCode.UNAVAILABLE, detail=obstacle)
+        if len(self._saving | belt.keys()) < self._config.queue:
             if not admit():
                 return STALE
-            task = self._sequencer.save(order)
+            task = self._sequencer.save(task_request)
             self._saving.add(task)
             self._untold[task] = now
         return None
 
-    def cancel(self, task: str, admit: Admit) -> Answer | None:
+    def cancel(self, task: str, admit: Admit) -> TaskResponse | None:
         """The parcel is off offer as soon as the row is written, so no docked robot can slip in between."""
         row, committed = self._ledger.rows[task], self._ledger.committed[task]
-        if committed.end.ending is Ending.CANCELLED:
-            return Answer(Verdict.OK, self._status(task))
+        if committed.end.kind is OutcomeKind.CANCELLED:
+            return TaskResponse(StatusCode.OK, self._status(task))
         if row.picked or not committed.open:
             self._recorder.count("cancel_too_late")
-            return Answer(Verdict.CONFLICT, self._status(task), "the parcel has left the belt")
-        if row.open and task in self._bay.parcels:
+            return TaskResponse(StatusCode.CONFLICT, self._status(task), "the parcel has left the belt")
+        if row.open and task in self._handover.parcels:
             if not admit():
                 return STALE
-            self._sequencer.end(task, Ending.CANCELLED)
+            self._sequencer.end(task, OutcomeKind.CANCELLED)
         return None
 
-    def prioritise(self, task: str, level: int) -> Answer | None:
+    def prioritise(self, task: str, level: int) -> TaskResponse | None:
         row, committed = self._ledger.rows[task], self._ledger.committed[task]
-        if committed.level == row.level == level and task in self._bay.parcels:
-            return Answer(Verdict.OK, self._status(task))
+        if committed.level == row.level == level and task in self._handover.parcels:
+            return TaskResponse(StatusCode.OK, self._status(task))
         if row.picked or not committed.open:
-            return Answer(Verdict.CONFLICT, self._status(task), "the parcel has left the belt")
+            return TaskResponse(StatusCode.CONFLICT, self._status(task), "the parcel has left the belt")
         return None
 
-    def set_priority(self, task: str, level: int, admit: Admit) -> Answer | None:
-        if (row := self._ledger.rows[task]).level != level and task in self._bay.parcels:
+    def set_priority(self, task: str, level: int, admit: Admit) -> TaskResponse | None:
+        if (row := self._ledger.rows[task]).level != level and task in self._handover.parcels:
             if not admit():
                 return STALE
             self._ledger.write(replace(row, priority=Priority(row.priority.version + 1, level)))
         return None
 
-    def set_route(self, task: str, eject: NodeId, admit: Admit) -> Answer | None:
+    def set_route(self, task: str, eject: NodeId, admit: Admit) -> TaskResponse | None:
         """The parcel is off offer from when the row is written until it is committed and relabelled."""
         row = self._ledger.rows[task]
-        if row.eject != eject and row.open and task in self._bay.parcels:
-            if fault := _fault_in_eject(eject, self._setting.floor):
-                return Answer(Verdict.INVALID, detail=fault)
+        if row.eject != eject and row.open and task in self._handover.parcels:
+            if fault := _fault_in_eject(eject, self._context.floor):
+                return TaskResponse(StatusCode.INVALID, detail=fault)
             if not admit():
                 return STALE
             self._recorder.count("parcel_redirected")
             self._ledger.write(replace(row, route=Route(row.route.version + 1, eject)))
         return None
 
-    def redirect(self, task: str, eject: NodeId) -> Answer | None:
+    def redirect(self, task: str, eject: NodeId) -> TaskResponse | None:
         """A repeat gets 200 even after the pickup, since the parcel does go where the client wants it."""
         row, committed = self._ledger.rows[task], self._ledger.committed[task]
         if committed.route != row.route:
             return None
         # A cancel may overtake a redirect that has been written, and a 409 would say that nothing changed.
-        overtaken = committed.end.ending is Ending.CANCELLED and row.route.version > 0
-        if row.eject == eject and (overtaken or committed.end.ending in (Ending.OPEN, Ending.DELIVERED)):
-            return Answer(Verdict.OK, self._status(task))
+        overtaken = committed.end.kind is OutcomeKind.CANCELLED and row.route.version > 0
+        if row.eject == eject and (
+            overtaken or committed.end.kind in (OutcomeKind.OPEN, OutcomeKind.DELIVERED)
+        ):
+            return TaskResponse(StatusCode.OK, self._status(task))
         if row.picked or not committed.open:
-            return Answer(Verdict.CONFLICT, self._status(task), "the parcel has left the belt")
+            return TaskResponse(StatusCode.CONFLICT, self._status(task), "the parcel has left the belt")
         return None
 
     def _places_taken(self, now: float) -> int:
@@ -169,28 +176,33 @@ class Intake:
         rows, committed, untold = self._ledger.rows, self._ledger.committed, self._untold
         told_by = now - _RETURN_S
         return sum(
-            t in committed and rows[t].open and untold.get(t, told_by) <= told_by for t in self._bay.parcels
+            t in committed and rows[t].open and untold.get(t, told_by) <= told_by
+            for t in self._handover.parcels
         )
 
-    def _repeat(self, task: str, order: Order) -> Answer | None:
+    def _repeat(self, task: str, task_request: TaskRequest) -> TaskResponse | None:
         if (row := self._ledger.committed.get(task)) is None:
             return None
-        same = row.terms == Terms(order.eject, order.cutoff, order.priority)
-        if not same and not (row.adopted and row.terms.eject == order.eject):
-            if not self._setting.floor.knows(order.eject):
-                return Answer(Verdict.INVALID, detail=_fault_in_eject(order.eject, self._setting.floor) or "")
+        same = row.terms == Terms(task_request.eject, task_request.cutoff, task_request.priority)
+        if not same and not (row.adopted and row.terms.eject == task_request.eject):
+            if not self._context.floor.knows(task_request.eject):
+                return TaskResponse(
+                    StatusCode.INVALID, detail=_fault_in_eject(task_request.eject, self._context.floor) or ""
+                )
             detail = "this id was saved with other contents; a parcel that comes again needs a higher attempt"
-            return Answer(Verdict.CONFLICT, self._status(task), detail)
+            return TaskResponse(StatusCode.CONFLICT, self._status(task), detail)
         first = self._untold.pop(task, None) is not None
-        return Answer(Verdict.SAVED if first else Verdict.OK, self._status(task))
+        return TaskResponse(StatusCode.SAVED if first else StatusCode.OK, self._status(task))
 
-    def _too_late(self, newest: str) -> Answer | None:
+    def _too_late(self, newest: str) -> TaskResponse | None:
         """An attempt below the newest one is a late repeat, whether or not it was ever saved."""
         if newest not in self._ledger.committed:
             return None
         self._recorder.count("submit_overtaken")
         status = self._status(newest)
-        return Answer(Verdict.CONFLICT, status, f"this id has been saved as attempt {status.order.attempt}")
+        return TaskResponse(
+            StatusCode.CONFLICT, status, f"this id has been saved as attempt {status.task_request.attempt}"
+        )
 
 
 def _expire(times: dict[str, float], before: float) -> None:

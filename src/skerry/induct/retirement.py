@@ -13,16 +13,16 @@ from collections.abc import Mapping
 from itertools import cycle, islice
 from math import inf
 
-from skerry.hub.names import NodeId, name_of
-from skerry.hub.orders import Answer, Verdict
-from skerry.hub.ports import Setting
-from skerry.induct.census import LedgerCensus
-from skerry.induct.fence import RETIRE_S
-from skerry.induct.health import in_words
-from skerry.induct.notices import NoticeBoard
+from skerry.induct.ledger_census import LedgerCensus
+from skerry.induct.pause_fence import RETIRE_S
+from skerry.induct.readiness import in_words
+from skerry.induct.service_registry import ServiceRegistry
 from skerry.ledger.quorum import can_commit, commit_size
-from skerry.wire.entries import Service
-from skerry.wire.messages import Ping, Wire
+from skerry.model.ledger_rows import ServiceMode
+from skerry.model.node_names import NodeId, name_of
+from skerry.model.ports import NodeContext
+from skerry.model.tasks import StatusCode, TaskResponse
+from skerry.net.wire.messages import Ping, Wire
 
 _PING_S = 0.1
 _EJECTS_A_PING = 2
@@ -32,36 +32,36 @@ DECIDED_WITHIN_S = RETIRE_S + 4 * _PING_S
 class Retirement:
     def __init__(
         self,
-        setting: Setting,
+        context: NodeContext,
         wire: Wire,
-        board: NoticeBoard,
+        registry: ServiceRegistry,
         census: LedgerCensus,
         heard_at: Mapping[NodeId, float],
         induct: NodeId,
         now: float,
         accept_loss: bool,
     ) -> None:
-        self._setting = setting
+        self._context = context
         self._wire = wire
-        self._board = board
+        self._registry = registry
         self._census = census
         self._heard_at = heard_at
         self._induct = induct
-        self._service = Service.WRITTEN_OFF if accept_loss else Service.RETIRED
+        self._service = ServiceMode.WRITTEN_OFF if accept_loss else ServiceMode.RETIRED
         self._granted = False
         self._asked_at = self._ping_at = now
         self._pings = 0
-        inducts = [n for n in setting.floor.induct_ids if n not in (setting.me, induct, *board.retired)]
+        inducts = [n for n in context.floor.induct_ids if n not in (context.me, induct, *registry.retired)]
         self._needs_witness = bool(inducts)
-        self._ejects = cycle(setting.floor.eject_ids)
+        self._ejects = cycle(context.floor.eject_ids)
 
-    def attempt(self, now: float) -> Answer | None:
-        induct, board = self._induct, self._board
-        if self._granted or induct in board.written_off:
-            return Answer(Verdict.OK) if board.written else None
-        repeat = induct in board.retired
-        if not repeat and (induct == self._setting.me or self._heard_at.get(induct, -inf) > self._asked_at):
-            return Answer(Verdict.CONFLICT, detail=f"{name_of(induct)} is alive: drain it instead")
+    def attempt(self, now: float) -> TaskResponse | None:
+        induct, registry = self._induct, self._registry
+        if self._granted or induct in registry.written_off:
+            return TaskResponse(StatusCode.OK) if registry.written else None
+        repeat = induct in registry.retired
+        if not repeat and (induct == self._context.me or self._heard_at.get(induct, -inf) > self._asked_at):
+            return TaskResponse(StatusCode.CONFLICT, detail=f"{name_of(induct)} is alive: drain it instead")
         if repeat or max(self._heard_at.values(), default=-inf) > self._asked_at:
             self._needs_witness = False
         waited = now >= self._asked_at + RETIRE_S and self._pings >= RETIRE_S / _PING_S / 2
@@ -76,17 +76,17 @@ class Retirement:
                 self._wire.send(eject, Ping())
         return None
 
-    def _decide(self, *, repeat: bool) -> Answer | None:
+    def _decide(self, *, repeat: bool) -> TaskResponse | None:
         if self._needs_witness:
-            detail = f"{name_of(self._setting.me)} hears no other station on the wire: ask another"
-            return Answer(Verdict.UNAVAILABLE, detail=detail)
-        if self._service is Service.RETIRED and (objection := self._objection(repeat=repeat)):
-            self._setting.recorder.count("retirement_refused")
-            return Answer(Verdict.CONFLICT, detail=objection)
-        if self._board.about(self._induct).service < self._service:
-            written_off = self._service is Service.WRITTEN_OFF
-            self._setting.recorder.count("station_written_off" if written_off else "station_retired")
-            self._board.post(self._induct, self._service)
+            detail = f"{name_of(self._context.me)} hears no other station on the wire: ask another"
+            return TaskResponse(StatusCode.UNAVAILABLE, detail=detail)
+        if self._service is ServiceMode.RETIRED and (objection := self._objection(repeat=repeat)):
+            self._context.recorder.count("retirement_refused")
+            return TaskResponse(StatusCode.CONFLICT, detail=objection)
+        if self._registry.about(self._induct).service < self._service:
+            written_off = self._service is ServiceMode.WRITTEN_OFF
+            self._context.recorder.count("station_written_off" if written_off else "station_retired")
+            self._registry.post(self._induct, self._service)
         self._granted = True
         return None
 
@@ -94,7 +94,7 @@ class Retirement:
         """Why the station can't be spared. Once it is retired, it only matters whether enough are left."""
         induct, name = self._induct, name_of(self._induct)
         for owner, generation, heard in self._census.reports(self._asked_at):
-            left = set(generation.members) - self._board.retired
+            left = set(generation.members) - self._registry.retired
             silent, voters = left - heard, left if repeat else heard - {induct}
             # Silent replicas that can commit may also have moved the ledger, to this station among others.
             concerned = induct in generation.members or (not repeat and can_commit(generation, silent))

@@ -1,4 +1,4 @@
-"""What this station has heard of robots and eject stations (`hub.telemetry`). Only the API reads it.
+"""What this station has heard of robots and eject stations (`model.telemetry`). Only the API reads it.
 
 There is one entry for each node at most, and nothing is stored: after a restart the table fills again.
 """
@@ -7,27 +7,27 @@ from collections.abc import Mapping
 from math import inf
 from typing import NamedTuple
 
-from skerry.hub.names import NodeId
-from skerry.hub.ports import Setting
-from skerry.hub.strategy import Desk
-from skerry.hub.telemetry import SILENT_AFTER_S, Sighting, latest, unpack_report
-from skerry.wire.messages import EjectStatus
-from skerry.wire.telemetry import collectors_of
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
+from skerry.model.strategy import Auctioneer
+from skerry.model.telemetry import SILENT_AFTER_S, Sighting, latest, unpack_report
+from skerry.net.wire.messages import EjectStatus
+from skerry.net.wire.telemetry import collectors_of
 
 _COLLECT_EVERY_S = 0.5
 
 
-class EjectSighting(NamedTuple):
+class HeardEject(NamedTuple):
     heard_at: float
     queue: int
 
 
 class Telemetry:
-    def __init__(self, setting: Setting, desk: Desk) -> None:
-        self._setting = setting
-        self._desk = desk
+    def __init__(self, context: NodeContext, auctioneer: Auctioneer) -> None:
+        self._context = context
+        self._auctioneer = auctioneer
         self._robots: dict[NodeId, Sighting] = {}
-        self._ejects: dict[NodeId, EjectSighting | None] = dict.fromkeys(self._collected())
+        self._ejects: dict[NodeId, HeardEject | None] = dict.fromkeys(self._collected())
         self._hand_over_at = inf
         self._started_at = inf
         self._collect_at = -inf
@@ -37,7 +37,7 @@ class Telemetry:
         return self._robots
 
     @property
-    def ejects(self) -> Mapping[NodeId, EjectSighting | None]:
+    def ejects(self) -> Mapping[NodeId, HeardEject | None]:
         """The eject stations that report to this one. None: nothing has come since this one started."""
         return self._ejects
 
@@ -47,9 +47,9 @@ class Telemetry:
     def on_plan(self, now: float) -> None:
         """The plan may give an eject station other collectors. The earlier ones go on saying when they last
         heard it until the new ones can tell, or a live station would pass for silent meanwhile."""
-        setting = self._setting
-        self._robots = {robot: seen for robot, seen in self._robots.items() if robot in setting.robots}
-        known = {eject: seen for eject, seen in self._ejects.items() if setting.floor.has(eject)}
+        context = self._context
+        self._robots = {robot: seen for robot, seen in self._robots.items() if robot in context.robots}
+        known = {eject: seen for eject, seen in self._ejects.items() if context.floor.has(eject)}
         self._ejects = dict.fromkeys(self._collected()) | known
         self._hand_over_at = now + SILENT_AFTER_S
 
@@ -61,7 +61,7 @@ class Telemetry:
             if now >= self._hand_over_at:
                 self._ejects = {eject: self._ejects[eject] for eject in self._collected()}
                 self._hand_over_at = inf
-            for packed in self._desk.take_reports():
+            for packed in self._auctioneer.take_reports():
                 self._learn(packed, now)
 
     def on_dock_report(self, robot: NodeId, packed: bytes, now: float) -> None:
@@ -70,17 +70,17 @@ class Telemetry:
 
     def on_eject_status(self, eject: NodeId, status: EjectStatus, now: float) -> None:
         if eject in self._ejects:
-            self._ejects[eject] = EjectSighting(now, status.queue)
+            self._ejects[eject] = HeardEject(now, status.queue)
             for packed, age_s in status.sightings:
                 if 0 <= age_s < inf:
                     self._learn(packed, now - age_s)
 
     def _collected(self) -> list[NodeId]:
-        floor = self._setting.floor
-        return [eject for eject in floor.eject_ids if self._setting.me in collectors_of(eject, floor)]
+        floor = self._context.floor
+        return [eject for eject in floor.eject_ids if self._context.me in collectors_of(eject, floor)]
 
     def _learn(self, packed: bytes, made_by: float) -> None:
         report = unpack_report(packed)
-        if report and report.robot in self._setting.robots and report.cell < self._setting.floor.free.size:
+        if report and report.robot in self._context.robots and report.cell < self._context.floor.free.size:
             sighting, known = Sighting(report, made_by), self._robots.get(report.robot)
             self._robots[report.robot] = sighting if known is None else latest(known, sighting)

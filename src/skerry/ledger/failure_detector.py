@@ -6,9 +6,9 @@ until it answers. No right answer depends on this. It decides whom to ask, and w
 
 from math import inf
 
-from skerry.hub.names import NodeId
-from skerry.wire.messages import Wire
-from skerry.wire.replication import Hello
+from skerry.model.node_names import NodeId
+from skerry.net.wire.messages import Wire
+from skerry.net.wire.replication import Hello
 
 SILENT_S = 1.0
 _GREET_EVERY_S = 0.5
@@ -46,12 +46,12 @@ class FailureDetector:
             self._due = inf
         elif now >= self._due:
             self._due = now + _GREET_EVERY_S
-            waits = {station: now - at for station, at in self._asked_at.items()}
-            silent = {station for station, wait_s in waits.items() if wait_s >= SILENT_S}
-            absent = {station for station in silent if waits[station] >= self.replace_after_s}
+            pending = {station: now - at for station, at in self._asked_at.items()}
+            silent = {station for station, wait_s in pending.items() if wait_s >= SILENT_S}
+            absent = {station for station in silent if pending[station] >= self.replace_after_s}
             if (silent, absent) != (self.silent, self.absent):
                 self.silent, self.absent, self.revision = silent, absent, self.revision + 1
-            for station in [station for station in waits if station in silent][:_GREETINGS_AT_ONCE]:
+            for station in [station for station in pending if station in silent][:_GREETINGS_AT_ONCE]:
                 self._asked_at[station] = self._asked_at.pop(station)
                 self._wire.send(station, Hello())
         return self._due

@@ -7,8 +7,8 @@ the next stations round the ring, skipping those that are unavailable and hosts 
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Set
 
-from skerry.hub.names import NodeId
 from skerry.ledger.quorum import commit_size
+from skerry.model.node_names import NodeId
 
 Hosts = Mapping[NodeId, str]
 """The host of each induct station in the site's plan."""

@@ -22,8 +22,8 @@ in service has to take part, since any of them may hold a later generation.
 
 from collections.abc import Collection, Mapping, Sequence, Set
 
-from skerry.hub.names import NodeId
-from skerry.wire.replication import NO_BALLOT, Generation, ReplicaStatus
+from skerry.model.node_names import NodeId
+from skerry.net.wire.replication import NO_BALLOT, Generation, ReplicaStatus
 
 LOST_DISKS_BORNE = 2
 

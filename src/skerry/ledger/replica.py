@@ -14,29 +14,29 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from math import inf
 
-from skerry.hub.names import NodeId, name_of
-from skerry.ledger.commits import Commits
-from skerry.ledger.context import Context
-from skerry.ledger.promiser import Promiser
+from skerry.ledger.acceptor import Acceptor
+from skerry.ledger.committed_values import Commits
+from skerry.ledger.environment import ReplicaEnvironment
+from skerry.ledger.proposer import NewGeneration, ProposalPhase, Proposer, marked_damaged
 from skerry.ledger.quorum import can_commit
-from skerry.ledger.recovery import NewGeneration, Phase, Proposal, marked_damaged
 from skerry.ledger.replication import Replication
+from skerry.ledger.state_transfer import Snapshot
 from skerry.ledger.storage import LedgerStorage
 from skerry.ledger.task_index import TaskIndex
-from skerry.ledger.transfer import Snapshot
-from skerry.wire.entries import Head, Row
-from skerry.wire.replication import (
+from skerry.model.ledger_rows import LedgerHeader, Row
+from skerry.model.node_names import NodeId, name_of
+from skerry.net.wire.replication import (
     NO_BALLOT,
-    Fetch,
+    FetchRows,
     Generation,
     Install,
-    Page,
     Poll,
     Polled,
     Prepare,
     Promise,
     ReplicaMessage,
     Replicate,
+    RowPage,
 )
 
 _DISK_RETRY_S = 0.25
@@ -55,18 +55,18 @@ class _Offer:
 
 
 class Replica:
-    def __init__(self, context: Context, owner: NodeId, storage: LedgerStorage) -> None:
+    def __init__(self, env: ReplicaEnvironment, owner: NodeId, storage: LedgerStorage) -> None:
         self.owner = owner
         self.recovered = (
             False  # it has been in an established generation since it started, and is still a member
         )
         self.sequencer: NodeId | None = None  # of the last generation that it installed since it started
-        self._context = context
+        self._env = env
         self._storage = storage
         self._commits = Commits()
-        self._promiser = Promiser(context, owner, storage, self._send)
+        self._acceptor = Acceptor(env, owner, storage, self._send)
         self._replication: Replication | None = None
-        self._change: Proposal | None = None
+        self._change: Proposer | None = None
         self._offer: _Offer | None = None
         self._established = NO_BALLOT
         self._may_found = False
@@ -82,8 +82,8 @@ class Replica:
         return self._storage.rows
 
     @property
-    def head(self) -> Head:
-        return self._storage.head
+    def header(self) -> LedgerHeader:
+        return self._storage.header
 
     @property
     def index(self) -> TaskIndex:
@@ -94,8 +94,8 @@ class Replica:
         return self._commits.rows
 
     @property
-    def committed_head(self) -> Head:
-        return self._commits.head
+    def committed_header(self) -> LedgerHeader:
+        return self._commits.header
 
     @property
     def generation(self) -> Generation | None:
@@ -103,38 +103,38 @@ class Replica:
 
     @property
     def is_member(self) -> bool:
-        return self.generation is not None and self._context.me in self.generation.members
+        return self.generation is not None and self._env.me in self.generation.members
 
     @property
     def peers(self) -> list[NodeId]:
         """The other members that are not retired."""
-        context, members = self._context, self.generation.members if self.generation else ()
-        return [node for node in members if node != context.me and node not in context.retired]
+        env, members = self._env, self.generation.members if self.generation else ()
+        return [node for node in members if node != env.me and node not in env.retired]
 
     @property
     def peers_in_step(self) -> list[NodeId]:
         joined = self._replication.joined if self._replication else ()
-        return [node for node in self.peers if node in joined and node not in self._context.detector.silent]
+        return [node for node in self.peers if node in joined and node not in self._env.detector.silent]
 
     @property
     def silent_peers(self) -> list[NodeId]:
-        return [node for node in self.peers if node in self._context.detector.silent]
+        return [node for node in self.peers if node in self._env.detector.silent]
 
     @property
     def in_touch(self) -> bool:
         """Enough replicas answer for a write to be committed."""
         if (generation := self.generation) is None:
             return False
-        context = self._context
-        return can_commit(generation, set(generation.members) - context.detector.silent - context.retired)
+        env = self._env
+        return can_commit(generation, set(generation.members) - env.detector.silent - env.retired)
 
     @property
     def indispensable_retired(self) -> set[NodeId]:
         """Retired members without which the ledger can't go on, unless an operator accepts their loss."""
-        context, generation = self._context, self.generation
-        if generation is None or not context.is_stranded(generation) or context.may_abandon(generation):
+        env, generation = self._env, self.generation
+        if generation is None or not env.is_stranded(generation) or env.may_abandon(generation):
             return set()
-        return (context.retired - context.written_off).intersection(generation.members)
+        return (env.retired - env.written_off).intersection(generation.members)
 
     @property
     def disk_failing(self) -> bool:
@@ -162,17 +162,17 @@ class Replica:
             (self._replication.send if changed else self._replication.hasten)(row.task)
         self._collect()
 
-    def write_head(self, head: Head) -> None:
-        self._storage.join_head(head)
-        if self._replication and self.head != self.committed_head:
-            self._replication.send_head()
+    def write_header(self, header: LedgerHeader) -> None:
+        self._storage.join_header(header)
+        if self._replication and self.header != self.committed_header:
+            self._replication.send_header()
         self._collect()
 
-    def recommit_head(self) -> bool:
+    def recommit_header(self) -> bool:
         """Tests whether the ledger can commit, with no write to a disk. False until the last test is over."""
-        if self._replication is None or self._replication.head_pending:
+        if self._replication is None or self._replication.header_pending:
             return False
-        self._replication.send_head()
+        self._replication.send_header()
         self._collect()
         return True
 
@@ -190,7 +190,7 @@ class Replica:
         ask depends on the plan, so those begin again."""
         self._may_found, self._placed_at, self._due = False, None, -inf
         if self._change and not self._replication:
-            self._change.phase = Phase.FAILED
+            self._change.phase = ProposalPhase.FAILED
 
     def on_retired(self) -> None:
         self._due = -inf
@@ -199,7 +199,7 @@ class Replica:
         """Either it has started, and may have lost its disk, or it has found this station silent, and the
         ledger may have moved on meanwhile. So each learns of the other's generation."""
         if self.generation and (station == self.owner or station in self.generation.members):
-            self._promiser.tell(station)
+            self._acceptor.tell(station)
             self._send(station, Poll(self.owner))
         if self._change:
             self._change.on_greeting(station)
@@ -218,46 +218,46 @@ class Replica:
             case Replicate():
                 self._on_replicate(sender, message, now)
             case Poll(_, nonce) if self._flush(now):
-                self._promiser.on_poll(sender, nonce, now)
+                self._acceptor.on_poll(sender, nonce, now)
             case Polled(_, generation):
                 if generation:
                     self._learn(generation)
                 if self._change:
                     self._change.on_polled(sender, incarnation, message)
-            case Prepare() if self._promiser.accept(sender, message, now):
+            case Prepare() if self._acceptor.accept(sender, message, now):
                 self._leave_generations_before_promise()
                 if self._flush(now):
-                    self._promiser.promise(sender, message, recovered=self.sequencer is not None)
+                    self._acceptor.promise(sender, message, recovered=self.sequencer is not None)
             case Promise() if self._change:
                 self._change.on_promise(sender, message)
             case Install(_, generation):
-                self._promiser.on_install(sender, generation, now)
-            case Fetch(initial=False):
-                self._promiser.on_fetch(sender, message, now)
-            case Fetch() if self._offer and self._offer.formed.generation.ballot == message.ballot:
-                self._offer.until = now + self._promiser.patience_s
+                self._acceptor.on_install(sender, generation, now)
+            case FetchRows(initial=False):
+                self._acceptor.on_fetch(sender, message, now)
+            case FetchRows() if self._offer and self._offer.formed.generation.ballot == message.ballot:
+                self._offer.until = now + self._acceptor.patience_s
                 for page in self._offer.formed.initial.answer(message):
                     self._send(sender, page)
-            case Page(initial=True):
-                self._promiser.on_page(message, now)
-            case Page() if self._change:
+            case RowPage(initial=True):
+                self._acceptor.on_page(message, now)
+            case RowPage() if self._change:
                 self._change.on_page(sender, message, now)
 
     def step(self, now: float) -> float:
-        revision = self._context.detector.revision, len(self._context.retired)
+        revision = self._env.detector.revision, len(self._env.retired)
         if now < self._due and (self._placed_at == revision or not self._replication or self._change):
             return self._due
         wake = self._advance(now, revision)
         while self._to_self or wake <= now:
             while self._to_self:
-                self.on_message(self._context.me, self._context.wire.life, self._to_self.popleft(), now)
+                self.on_message(self._env.me, self._env.wire.incarnation, self._to_self.popleft(), now)
             wake = self._advance(now, revision)
         self._due = wake
         return wake
 
     def _advance(self, now: float, revision: tuple[int, int]) -> float:
-        wake = self._promiser.step(now)
-        if fetched := self._promiser.take_fetched():
+        wake = self._acceptor.step(now)
+        if fetched := self._acceptor.take_fetched():
             self._install(*fetched)
         if not self._flush(now):
             return self._flush_at
@@ -279,7 +279,7 @@ class Replica:
                     replication.acknowledge(sender, message, now)
                     self._collect()
         elif message.ballot < known:
-            self._promiser.tell(sender)
+            self._acceptor.tell(sender)
         elif message.ballot > known:
             self._send(sender, Poll(self.owner))
 
@@ -303,30 +303,30 @@ class Replica:
             self._change = None
 
     def _consider_change(self, now: float, revision: tuple[int, int]) -> float:
-        context, generation = self._context, self.generation
+        env, generation = self._env, self.generation
         if self._replication is None:
             needed = self.is_member or (generation is None and self._may_found)
-        elif context.may_abandon(self._replication.generation):
+        elif env.may_abandon(self._replication.generation):
             needed = True
         elif self._placed_at == revision or self._offer or not self._replication.established:
             return inf
         else:
             assert generation is not None
-            wanted = set(context.wanted_replicas(self.owner, generation.replicas))
-            needed = context.leads(generation) and (
+            wanted = set(env.wanted_replicas(self.owner, generation.replicas))
+            needed = env.leads(generation) and (
                 bool(generation.previous) or wanted != set(generation.replicas)
             )
             self._placed_at = None if needed else revision
         if not needed:
             return inf
-        if now < (start_at := max(self._propose_at, self._promiser.busy_until)):
+        if now < (start_at := max(self._propose_at, self._acceptor.busy_until)):
             return start_at
-        self._change = Proposal(
-            context,
+        self._change = Proposer(
+            env,
             self.owner,
             generation,
             self._established,
-            self._promiser.snapshot,
+            self._acceptor.snapshot,
             self._send,
             now,
             only_to_move=self._replication is not None,
@@ -336,24 +336,24 @@ class Replica:
     def _step_change(self, now: float) -> float:
         change = self._change
         assert change is not None
-        wake = change.step(now, self._promiser.patience_s)
+        wake = change.step(now, self._acceptor.patience_s)
         if formed := change.result:
             self._change = None
-            self._context.setting.recorder.count("generation_formed")
+            self._env.context.recorder.count("generation_formed")
             if self.generation and self.generation.previous and not formed.generation.previous:
-                self._context.setting.recorder.count("ledger_moved")
-            self._propose_at = now if self._context.me == formed.generation.replicas[0] else now + _REST_S
+                self._env.context.recorder.count("ledger_moved")
+            self._propose_at = now if self._env.me == formed.generation.replicas[0] else now + _REST_S
             if formed.generation.previous:  # recovery needs both groups from now on, established or not
                 self._record_replicas(formed.generation)
             self._install(formed.generation, formed.initial)
-            self._offer = _Offer(formed, now + self._promiser.patience_s, now)
+            self._offer = _Offer(formed, now + self._acceptor.patience_s, now)
             return now
-        if change.phase is Phase.FAILED:
+        if change.phase is ProposalPhase.FAILED:
             self._change = None
             if change.ballot == self._storage.metadata.promised:
-                self._promiser.finish()
+                self._acceptor.finish()
             rest_s = _REST_S if self._replication else _RETRY_S
-            self._propose_at = now + rest_s * self._context.setting.random.uniform(0.25, 1)
+            self._propose_at = now + rest_s * self._env.context.random.uniform(0.25, 1)
             return self._propose_at
         return wake
 
@@ -373,36 +373,36 @@ class Replica:
     def _install(self, generation: Generation, initial: Snapshot) -> None:
         """Rows that are not in the initial state are dropped: a later sequencer may have contradicted them,
         say by refusing that task. Only the sequencer keeps its own, if there has been no other since."""
-        context, storage, mine = self._context, self._storage, self._storage.snapshot()
-        self._promiser.finish()
+        env, storage, mine = self._env, self._storage, self._storage.snapshot()
+        self._acceptor.finish()
         self._placed_at = None
-        if context.me not in generation.members:  # a previous replica has formed the generation that drops it
+        if env.me not in generation.members:  # a previous replica has formed the generation that drops it
             self._learn(generation)
             return
-        unbroken = generation.replicas[0] == context.me and mine.head.term == initial.head.term
+        unbroken = generation.replicas[0] == env.me and mine.header.term == initial.header.term
         contradicted = not self._commits.all_in(initial)
         storage.install(generation, mine.join(initial) if unbroken or contradicted else initial)
         self.sequencer = generation.replicas[0]
-        self._replication = Replication(context, self.owner, generation, initial, storage, self._commits)
+        self._replication = Replication(env, self.owner, generation, initial, storage, self._commits)
         for task, row in self.rows.items():
             if initial.rows.get(task) != row:
                 self._replication.send(task)
         if contradicted:
-            context.setting.recorder.count("ledger_damaged")
-            context.setting.recorder.event("ledger_damaged", induct=name_of(self.owner), lost=[])
-            self.write_head(marked_damaged(self.head, gap=context.me != self.owner))
+            env.context.recorder.count("ledger_damaged")
+            env.context.recorder.event("ledger_damaged", induct=name_of(self.owner), lost=[])
+            self.write_header(marked_damaged(self.header, gap=env.me != self.owner))
         self._collect()
 
     def _on_established(self, generation: Generation) -> None:
-        context = self._context
+        env = self._env
         self._established, self.recovered = generation.ballot, True
-        self._promiser.on_established()
-        if context.me == generation.replicas[0] or self._offer:
+        self._acceptor.on_established()
+        if env.me == generation.replicas[0] or self._offer:
             self._record_replicas(generation)
 
     def _record_replicas(self, generation: Generation) -> None:
         groups = [list(map(name_of, group)) for group in generation.groups]
-        self._context.setting.recorder.event("replicas", induct=name_of(self.owner), groups=groups)
+        self._env.context.recorder.event("replicas", induct=name_of(self.owner), groups=groups)
 
     def _collect(self) -> None:
         self._due = -inf
@@ -424,7 +424,7 @@ class Replica:
         return True
 
     def _send(self, to: NodeId, message: ReplicaMessage) -> None:
-        if to == self._context.me:
+        if to == self._env.me:
             self._to_self.append(message)
         else:
-            self._context.wire.send(to, message)
+            self._env.wire.send(to, message)

@@ -17,16 +17,16 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.hub.names import NodeId
-from skerry.ledger.commits import Commits
-from skerry.ledger.context import Context
+from skerry.ledger.committed_values import Commits
+from skerry.ledger.environment import ReplicaEnvironment
 from skerry.ledger.quorum import can_commit, can_read
+from skerry.ledger.state_transfer import Snapshot, in_batches
 from skerry.ledger.storage import LedgerStorage
-from skerry.ledger.transfer import Snapshot, in_batches
-from skerry.wire.entries import Row
-from skerry.wire.replication import Generation, Purpose, Replicate
+from skerry.model.ledger_rows import Row
+from skerry.model.node_names import NodeId
+from skerry.net.wire.replication import Generation, Purpose, Replicate
 
-_HEAD = ""  # stands for the head among the tasks
+_HEADER = ""  # stands for the head among the tasks
 _FIRST_RETRY_S = 0.05
 _LAST_RETRY_S = 1.0
 _IN_FLIGHT = 32
@@ -91,19 +91,19 @@ class _Probe:
 class Replication:
     def __init__(
         self,
-        context: Context,
+        env: ReplicaEnvironment,
         owner: NodeId,
         generation: Generation,
         initial: Snapshot,
         storage: LedgerStorage,
         commits: Commits,
     ) -> None:
-        self._context = context
+        self._env = env
         self._owner = owner
         self._storage = storage
         self._commits = commits
         self._initial: Snapshot | None = initial
-        self._outboxes = {node: _Outbox() for node in generation.members if node != context.me}
+        self._outboxes = {node: _Outbox() for node in generation.members if node != env.me}
         self._pending: dict[str, _Pending] = {}
         self._unannounced: dict[str, None] = {}
         self._announce_at = self._take_up_at = inf
@@ -112,8 +112,8 @@ class Replication:
         self._probed = 0
         self._recount = True
         self.generation = generation
-        self.joined = {context.me}  # those known to have installed the generation
-        self.send(_HEAD)
+        self.joined = {env.me}  # those known to have installed the generation
+        self.send(_HEADER)
 
     @property
     def established(self) -> bool:
@@ -125,18 +125,18 @@ class Replication:
         return sum(map(len, self._outboxes.values()))
 
     @property
-    def head_pending(self) -> bool:
-        return _HEAD in self._pending
+    def header_pending(self) -> bool:
+        return _HEADER in self._pending
 
     def send(self, task: str) -> None:
         """This replica has changed the row, and wants it committed."""
-        self._pending[task] = _Pending(inf, {self._context.me})
+        self._pending[task] = _Pending(inf, {self._env.me})
         self._recount |= not self._outboxes
         for outbox in self._outboxes.values():
             outbox.add(task)
 
-    def send_head(self) -> None:
-        self.send(_HEAD)
+    def send_header(self) -> None:
+        self.send(_HEADER)
 
     def hasten(self, task: str) -> None:
         """Somebody waits for a row that another replica wrote to be committed."""
@@ -150,17 +150,17 @@ class Replication:
 
     def probe(self, ask: str | None, then: Callable[[], None]) -> None:
         """Asks just enough peers for a read quorum, preferring those with no request outstanding."""
-        context, asked = self._context, {self._context.me}
+        env, asked = self._env, {self._env.me}
         if can_read(self.generation, asked):
             then()
             return
         self._probed += 1
-        self._probes[self._probed] = _Probe({context.me}, then)
+        self._probes[self._probed] = _Probe({env.me}, then)
         self._probes.pop(self._probed - _PROBES_MAX, None)
         request = self._message(Purpose.REQUEST, (), self._probed, () if ask is None else (ask,))
         peers = [peer for peer in self._peers() if peer in self.joined]
-        for peer in sorted(peers, key=context.detector.asked_at, reverse=True):
-            self._request(peer, request, context.wire.now)
+        for peer in sorted(peers, key=env.detector.asked_at, reverse=True):
+            self._request(peer, request, env.wire.now)
             asked.add(peer)
             if can_read(self.generation, asked):
                 break
@@ -172,7 +172,7 @@ class Replication:
             and message.probe > 0
             and message.ballot == self.generation.ballot
             and sender in self.joined
-            and message.head == self._storage.head
+            and message.header == self._storage.header
         )
 
     def take(self, sender: NodeId, message: Replicate, now: float) -> None:
@@ -181,15 +181,15 @@ class Replication:
         storage.saw(sender, message.version)
         for replica, version in message.seen.items():
             storage.saw(replica, version)
-        if storage.join_head(message.head) and _HEAD in self._pending:
-            self.send(_HEAD)
+        if storage.join_header(message.header) and _HEADER in self._pending:
+            self.send(_HEADER)
         for row in message.rows:
             if not storage.join(row):
                 continue
             if (pending := self._pending.get(row.task)) and pending.take_up_at == inf:
                 self.send(row.task)
             else:
-                self._pending[row.task] = _Pending(now + _TAKE_UP_S, {self._context.me})
+                self._pending[row.task] = _Pending(now + _TAKE_UP_S, {self._env.me})
                 self._take_up_at = min(self._take_up_at, now + _TAKE_UP_S)
 
     def acknowledge(self, sender: NodeId, message: Replicate, now: float) -> None:
@@ -199,8 +199,8 @@ class Replication:
         if sender not in self.joined:
             self.joined.add(sender)
             self._establish()
-        if message.head == storage.head:
-            self._held_by(sender, _HEAD, now)
+        if message.header == storage.header:
+            self._held_by(sender, _HEADER, now)
         for row in message.rows:
             if message.purpose is Purpose.COMMITTED and row.task in storage.rows:
                 self._commits.add(row)
@@ -221,7 +221,7 @@ class Replication:
         asked = filter(None, map(self._storage.index.resolve, request.asks))
         held = self._held([*(row.task for row in request.rows), *asked])
         for rows in list(in_batches(held)) or [()]:  # a probe asks for one row, so its reply is one message
-            self._context.wire.send(sender, self._message(Purpose.REPLY, rows, request.probe))
+            self._env.wire.send(sender, self._message(Purpose.REPLY, rows, request.probe))
 
     def step(self, now: float) -> float:
         """Only to be called while everything is on the disk."""
@@ -240,10 +240,10 @@ class Replication:
         if self.generation.previous:  # a replica that has been dropped since may not have been told
             if now >= self._check_at:
                 self._check_at = now + _TAKE_UP_S
-                self.send(_HEAD)
+                self.send(_HEADER)
             wake = min(wake, self._check_at)
         for peer, outbox in self._outboxes.items():
-            if outbox and peer not in self._context.retired:
+            if outbox and peer not in self._env.retired:
                 if tasks := outbox.take_due(now):
                     for rows in list(in_batches(self._held(tasks))) or [()]:
                         self._request(peer, self._message(Purpose.REQUEST, rows), now)
@@ -253,7 +253,7 @@ class Replication:
     def _establish(self) -> None:
         """Every value held in this generation contains the initial one, so that is part of the chain too."""
         if self._initial and can_commit(self.generation, self.joined):
-            self._commits.add_head(self._initial.head)
+            self._commits.add_header(self._initial.header)
             for task, row in self._initial.rows.items():
                 if task in self._storage.rows:
                     self._commits.add(row)
@@ -270,8 +270,8 @@ class Replication:
         if not can_commit(self.generation, pending.holders):
             return
         del self._pending[task]
-        if task == _HEAD:
-            self._commits.add_head(self._storage.head)
+        if task == _HEADER:
+            self._commits.add_header(self._storage.header)
         elif row := self._storage.rows.get(task):
             self._commits.add(row)
             if len(pending.holders) > 2:  # with a quorum of two, each knows by itself
@@ -279,20 +279,20 @@ class Replication:
                 self._announce_at = min(self._announce_at, now + _ANNOUNCE_S)
 
     def _announce(self) -> None:
-        committed, silent = self._commits.rows, self._context.detector.silent
+        committed, silent = self._commits.rows, self._env.detector.silent
         for rows in in_batches(committed[task] for task in self._unannounced if task in committed):
             message = replace(self._message(Purpose.COMMITTED, rows), seen=self._storage.seen)
             for peer in self._peers():
                 if peer not in silent:
-                    self._context.wire.send(peer, message)
+                    self._env.wire.send(peer, message)
         self._unannounced, self._announce_at = {}, inf
 
     def _request(self, peer: NodeId, message: Replicate, now: float) -> None:
-        self._context.detector.expect(peer, now)
-        self._context.wire.send(peer, message)
+        self._env.detector.expect(peer, now)
+        self._env.wire.send(peer, message)
 
     def _peers(self) -> list[NodeId]:
-        return [peer for peer in self._outboxes if peer not in self._context.retired]
+        return [peer for peer in self._outboxes if peer not in self._env.retired]
 
     def _held(self, tasks: Iterable[str]) -> list[Row]:
         rows = self._storage.rows
@@ -303,5 +303,5 @@ class Replication:
     ) -> Replicate:
         metadata = self._storage.metadata
         return Replicate(
-            self._owner, self.generation.ballot, purpose, metadata.version, metadata.head, rows, probe, asks
+            self._owner, self.generation.ballot, purpose, metadata.version, metadata.header, rows, probe, asks
         )

@@ -18,11 +18,11 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from skerry.hub.orders import Order
-from skerry.hub.ports import Label, Setting
-from skerry.hub.task_id import NONCE_BYTES, TaskId
 from skerry.ledger.replica import Replica
-from skerry.wire.entries import EPOCH_SHIFT, End, Ending, Head, Row, Terms
+from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, OutcomeKind, Row, RowOutcome, Terms
+from skerry.model.ports import Label, NodeContext
+from skerry.model.task_id import NONCE_BYTES, TaskId
+from skerry.model.tasks import TaskRequest
 
 _SALT_BYTES = 16
 _PRUNE_EVERY_S = 10.0
@@ -33,25 +33,25 @@ _KEPT_AT_LEAST_S = 60.0  # a full ledger refuses new tasks sooner than forget an
 
 class Sequencer:
     def __init__(
-        self, setting: Setting, ledger: Replica, incarnation: int, retention_s: float, rows_max: int
+        self, context: NodeContext, ledger: Replica, incarnation: int, retention_s: float, rows_max: int
     ) -> None:
-        self._me = setting.me
-        self._random = setting.random
-        self._wall = setting.wall
-        self._recorder = setting.recorder
+        self._me = context.me
+        self._random = context.random
+        self._wall = context.wall
+        self._recorder = context.recorder
         self._ledger = ledger
         self.retention_s = retention_s
         self.rows_max = rows_max
-        self.epoch = max(ledger.head.epoch, ledger.head.doubt_epoch) + 1
+        self.epoch = max(ledger.header.epoch, ledger.header.doubt_epoch) + 1
         self._term = self.epoch, incarnation
-        self._numbered = self.epoch << EPOCH_SHIFT | setting.random.getrandbits(EPOCH_SHIFT - 1)
+        self._numbered = self.epoch << EPOCH_SHIFT | context.random.getrandbits(EPOCH_SHIFT - 1)
         self._queue = deque(
             sorted((row.end.cursor, task) for task, row in ledger.rows.items() if row.end.cursor)
         )
         self._published: list[tuple[int, str]] = []
         self._finished_at: dict[str, float] = {}
         self._prune_at = -inf
-        ledger.write_head(Head(epoch=self.epoch, incarnation=incarnation))
+        ledger.write_header(LedgerHeader(epoch=self.epoch, incarnation=incarnation))
 
     @property
     def size(self) -> int:
@@ -59,18 +59,18 @@ class Sequencer:
 
     @property
     def in_office(self) -> bool:
-        return self._ledger.committed_head.term == self._term
+        return self._ledger.committed_header.term == self._term
 
     @property
     def deposed(self) -> bool:
         """A change of generation has chosen another sequencer, or has dropped this one's epoch."""
-        return self._ledger.sequencer != self._me or self._ledger.head.term != self._term
+        return self._ledger.sequencer != self._me or self._ledger.header.term != self._term
 
-    def save(self, order: Order) -> str:
+    def save(self, task_request: TaskRequest) -> str:
         """Writes the row of a new task, and returns its id."""
         nonce = self._random.randbytes(NONCE_BYTES).hex()
-        task = str(TaskId(order.barcode, order.attempt, self._ledger.owner, nonce))
-        terms = Terms(order.eject, order.cutoff, order.priority)
+        task = str(TaskId(task_request.barcode, task_request.attempt, self._ledger.owner, nonce))
+        terms = Terms(task_request.eject, task_request.cutoff, task_request.priority)
         self._ledger.write(Row(task, terms, self._number(), self._salt(), saved_at=self._wall()))
         return task
 
@@ -78,18 +78,18 @@ class Sequencer:
         """Writes a row for a parcel that is on the belt and has none."""
         self._ledger.write(Row(label.task, Terms(label.eject), self._number(), self._salt(), adopted=True))
 
-    def end(self, task: str, ending: Ending) -> None:
+    def end(self, task: str, kind: OutcomeKind) -> None:
         if (row := self._ledger.rows[task]).open:
-            self._stamp(row, End(ending, at=self._wall()))
+            self._stamp(row, RowOutcome(kind, at=self._wall()))
 
-    def on_news(self, task: str) -> None:
+    def on_change(self, task: str) -> None:
         if (row := self._ledger.rows.get(task)) is None:
             self._finished_at.pop(task, None)
         elif not row.open and not row.end.cursor:
             self._stamp(row, row.end)
         elif row.open and not row.picked and self._ledger.index.superseded(task):
             self._recorder.count("row_superseded")
-            self.end(task, Ending.SUPERSEDED)
+            self.end(task, OutcomeKind.SUPERSEDED)
 
     def step(self, now: float) -> None:
         ledger = self._ledger
@@ -119,7 +119,7 @@ class Sequencer:
                 break
             cursor, task = self._published[place]
             row = self._ledger.committed.get(task)
-            if row and row.end.cursor == cursor and row.end.ending is not Ending.SUPERSEDED:
+            if row and row.end.cursor == cursor and row.end.kind is not OutcomeKind.SUPERSEDED:
                 rows.append(row)
         return rows
 
@@ -152,10 +152,10 @@ class Sequencer:
                 self._prune_at = now + _PRUNE_AGAIN_S
         if horizon:
             self._recorder.count("ledger_pruned")
-            ledger.write_head(Head(horizon=horizon))
+            ledger.write_header(LedgerHeader(horizon=horizon))
             self._published = [entry for entry in self._published if entry[1] in ledger.rows]
 
-    def _stamp(self, row: Row, end: End) -> None:
+    def _stamp(self, row: Row, end: RowOutcome) -> None:
         cursor = self._number()
         self._ledger.write(replace(row, end=end._replace(cursor=cursor), renewed=cursor))
         self._queue.append((cursor, row.task))

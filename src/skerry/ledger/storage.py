@@ -10,13 +10,13 @@ from collections.abc import Iterable, Mapping
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
-from skerry.hub.errors import BadInput
-from skerry.hub.names import NodeId, name_of
-from skerry.hub.ports import Disk, DiskError, Recorder
+from skerry.ledger.state_transfer import Snapshot
 from skerry.ledger.task_index import TaskIndex
-from skerry.ledger.transfer import Snapshot
-from skerry.wire.entries import Head, Row
-from skerry.wire.replication import NO_BALLOT, Ballot, DiskVersion, Generation
+from skerry.model.errors import BadInput
+from skerry.model.ledger_rows import LedgerHeader, Row
+from skerry.model.node_names import NodeId, name_of
+from skerry.model.ports import Disk, DiskError, Recorder
+from skerry.net.wire.replication import NO_BALLOT, Ballot, DiskVersion, Generation
 
 FORMAT = 2
 """Raise it with any change to what `Metadata` or `Row` hold."""
@@ -26,7 +26,7 @@ _DELETIONS_MAX = 4096
 
 class Metadata(Struct, frozen=True, kw_only=True):
     format: int = FORMAT
-    head: Head = Head()
+    header: LedgerHeader = LedgerHeader()
     generation: Generation | None = None  # the latest that is known
     installed: Ballot = NO_BALLOT  # the generation that the head and the rows belong to
     promised: Ballot = NO_BALLOT  # it takes no part in any generation before this one
@@ -59,8 +59,8 @@ class LedgerStorage:
         self._read(stored, owner)
 
     @property
-    def head(self) -> Head:
-        return self.metadata.head
+    def header(self) -> LedgerHeader:
+        return self.metadata.header
 
     @property
     def seen(self) -> dict[NodeId, DiskVersion]:
@@ -76,7 +76,7 @@ class LedgerStorage:
         return self.failing and len(self._unwritten) > len(self.rows) + _DELETIONS_MAX
 
     def snapshot(self) -> Snapshot:
-        return Snapshot(self.head, self.rows)
+        return Snapshot(self.header, self.rows)
 
     def take_changes(self) -> dict[str, None]:
         """The tasks whose rows have changed or gone since the last call."""
@@ -89,16 +89,16 @@ class LedgerStorage:
         if held == row:
             return False
         joined = held.join(row) if held else row
-        if joined == held or joined.position < self.head.horizon:
+        if joined == held or joined.position < self.header.horizon:
             return False
         self._put(joined)
         return True
 
-    def join_head(self, head: Head) -> bool:
-        held = self.head
-        if head == held or (joined := held.join(head)) == held:
+    def join_header(self, header: LedgerHeader) -> bool:
+        held = self.header
+        if header == held or (joined := held.join(header)) == held:
             return False
-        self._update(head=joined)
+        self._update(header=joined)
         if joined.horizon > held.horizon:
             for task in [task for task, row in self.rows.items() if row.position < joined.horizon]:
                 self._drop(task)
@@ -118,13 +118,13 @@ class LedgerStorage:
         self._replace_rows(state.rows)
         self._seen = {node: version for node, version in self._seen.items() if node in generation.members}
         version = DiskVersion(generation.ballot.number, self.metadata.version.commits + 1)
-        self._update(head=state.head, generation=generation, installed=generation.ballot, version=version)
+        self._update(header=state.header, generation=generation, installed=generation.ballot, version=version)
 
     def discard(self) -> None:
         """The ledger has moved. Only the generation stays, for replicas that come looking for it."""
         self._replace_rows({})
         self._seen = {}
-        self._update(head=Head(), installed=NO_BALLOT)
+        self._update(header=LedgerHeader(), installed=NO_BALLOT)
 
     def saw(self, replica: NodeId, version: DiskVersion) -> None:
         """Written with the next change. It only serves to notice losses, so it may lag."""

@@ -4,8 +4,8 @@ from bisect import insort
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from skerry.hub.task_id import ATTEMPT_MAX, NEWEST, barcode_of, parse_task
-from skerry.wire.entries import Row
+from skerry.model.ledger_rows import Row
+from skerry.model.task_id import ATTEMPT_MAX, NEWEST, barcode_of, parse_task
 
 
 class _Use(NamedTuple):

@@ -1,5 +1,5 @@
 """A robot: it goes where its bidder says, loads, and takes the parcel to its eject station."""
 
-from skerry.robot.robot import Robot, RobotRules
+from skerry.robot.node import RobotConfig, RobotNode
 
-__all__ = ["Robot", "RobotRules"]
+__all__ = ["RobotConfig", "RobotNode"]

@@ -1,21 +1,21 @@
-"""Makes the robot's status reports (`hub.telemetry`)."""
+"""Makes the robot's status reports (`model.telemetry`)."""
 
-from skerry.hub.ports import Docking, Setting, VehicleState
-from skerry.hub.telemetry import TICK_S, TICKS, Activity, RobotReport
+from skerry.model.ports import Docking, NodeContext, VehicleState
+from skerry.model.telemetry import TICK_S, TICKS, Activity, RobotReport
 
 
 class Reporter:
-    def __init__(self, setting: Setting, incarnation: int) -> None:
-        self._setting = setting
+    def __init__(self, context: NodeContext, incarnation: int) -> None:
+        self._context = context
         # The incarnation is random. Starting the clock from it keeps two incarnations' stamps far apart.
         self._first_tick, self._incarnation = divmod(incarnation, 256)
 
     def packed(self, state: VehicleState, drained: bool, now: float) -> bytes:
         return RobotReport(
-            robot=self._setting.me,
+            robot=self._context.me,
             stamp=(self._first_tick + int(now / TICK_S)) % TICKS,
             incarnation=self._incarnation,
-            charge=state.charge if self._setting.equipment.battery else None,
+            charge=state.charge if self._context.equipment.battery else None,
             cell=state.cell,
             loaded=state.deck is not None,
             activity=_activity(state, drained),

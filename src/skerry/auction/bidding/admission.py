@@ -16,7 +16,7 @@ from skerry.auction.bidding.damping import Damping
 from skerry.auction.config import BiddingConfig
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S
-from skerry.hub.names import NOBODY, NodeId
+from skerry.model.node_names import NOBODY, NodeId
 
 _BURST_S = 1.5
 _DEEPEST_BURST = 32

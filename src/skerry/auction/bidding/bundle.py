@@ -17,9 +17,9 @@ from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S, first_lease
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import Adverts
-from skerry.auction.trips import Trips
-from skerry.hub.names import NOBODY, NodeId
-from skerry.hub.ports import LEASE_S, Setting
+from skerry.auction.trip_times import Trips
+from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.ports import LEASE_S, NodeContext
 
 _GAIN_S = 6.0
 _SLIP_S = 3.0
@@ -31,7 +31,7 @@ _FORMER_INCARNATION_S = LEASE_S + 2
 class Bundle:
     def __init__(
         self,
-        setting: Setting,
+        context: NodeContext,
         table: ClaimTable,
         adverts: Adverts,
         publisher: Publisher,
@@ -39,14 +39,14 @@ class Bundle:
     ) -> None:
         self.due_s = inf
         """When the bundle should next be revised for a parcel's sake."""
-        self._me = setting.me
-        self._recorder = setting.recorder
+        self._me = context.me
+        self._recorder = context.recorder
         self._table = table
         self._adverts = adverts
         self._publisher = publisher
         self._config = config
         self._damping = Damping(config)
-        self._selection = Selection(setting, table, adverts, publisher, self._damping, config)
+        self._selection = Selection(context, table, adverts, publisher, self._damping, config)
         self._claims: dict[bytes, Claim] = {}
         """In order, by slot, as the robot last made or found them."""
         self._stated_s: dict[bytes, float] = {}

@@ -17,9 +17,9 @@ from skerry.auction.consensus.claim import TENTHS, Claim
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import Adverts
-from skerry.auction.trips import Trips
-from skerry.hub.names import NOBODY, NodeId
-from skerry.hub.ports import Setting
+from skerry.auction.trip_times import Trips
+from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.ports import NodeContext
 
 _LONGEST_BACKOFF_S = 2.0
 _RESTART_GRACE_S = 2.0
@@ -35,7 +35,7 @@ class Choice(NamedTuple):
 class Selection:
     def __init__(
         self,
-        setting: Setting,
+        context: NodeContext,
         table: ClaimTable,
         adverts: Adverts,
         publisher: Publisher,
@@ -47,9 +47,9 @@ class Selection:
         self._halted_s = 0.0
         self._trading = False
         self._lost_s = 0.0
-        self._longest_backoff_s = _LONGEST_BACKOFF_S * (0.5 + setting.random.random())
-        self._me = setting.me
-        self._random = setting.random
+        self._longest_backoff_s = _LONGEST_BACKOFF_S * (0.5 + context.random.random())
+        self._me = context.me
+        self._random = context.random
         self._table = table
         self._adverts = adverts
         self._publisher = publisher

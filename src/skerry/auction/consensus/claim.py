@@ -16,7 +16,7 @@ then on only its lease is renewed (see `leases`).
 import struct
 from typing import NamedTuple
 
-from skerry.hub.names import NOBODY, NodeId
+from skerry.model.node_names import NOBODY, NodeId
 
 LAYOUT = struct.Struct(">HBHHHIHIHI")
 SLOTS = 256

@@ -13,8 +13,8 @@ from operator import attrgetter
 from skerry.auction.consensus.claim import LAYOUT, Claim, bid_key_of, task_key_of
 from skerry.auction.consensus.leases import INTERVAL_S, HeartbeatBitmap, first_lease, interval_at
 from skerry.auction.consensus.records import KEY_BYTES, RecordStore
-from skerry.hub.floor import Floor
-from skerry.hub.names import NOBODY, Kind, NodeId
+from skerry.model.floor import Floor
+from skerry.model.node_names import NOBODY, Kind, NodeId
 
 _FIRST_CLAIM_KEY = int(Kind.INDUCT).to_bytes(2)
 _CLOCK_ERROR_S = 1.0

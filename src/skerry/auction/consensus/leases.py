@@ -14,8 +14,8 @@ A heartbeat is good until a fixed logical time, so neither an echo nor a pause c
 import struct
 
 from skerry.auction.consensus.records import KEY_BYTES, RECORD_BYTES, RecordStore
-from skerry.hub.names import Kind, NodeId
-from skerry.hub.ports import LEASE_S
+from skerry.model.node_names import Kind, NodeId
+from skerry.model.ports import LEASE_S
 
 INTERVAL_S = 3.0
 INTERVALS_KEPT = 3

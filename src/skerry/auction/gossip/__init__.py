@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import Protocol
 
 from skerry.auction.consensus.claim import Claim
-from skerry.hub.names import NodeId
+from skerry.model.node_names import NodeId
 
 
 class Publisher(Protocol):

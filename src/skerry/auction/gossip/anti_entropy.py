@@ -19,7 +19,7 @@ from skerry.auction.config import GossipConfig
 from skerry.auction.consensus.records import SALTS, RecordStore
 from skerry.auction.gossip.codec import BUSY, REPLY, Message
 from skerry.auction.gossip.neighbours import FEW, Neighbours
-from skerry.hub.names import NodeId
+from skerry.model.node_names import NodeId
 
 _DIGESTS_REMEMBERED = 128
 _LEAST_ROUND_TRIP_S = 0.04

@@ -22,11 +22,11 @@ from skerry.auction.gossip.advert_queue import AdvertQueue
 from skerry.auction.gossip.anti_entropy import AntiEntropy
 from skerry.auction.gossip.codec import BUSY, QUIET, REPLY, Message
 from skerry.auction.gossip.neighbours import FEW, Neighbours
-from skerry.auction.gossip.reports import ReportRelay
 from skerry.auction.gossip.send_queue import SendQueue
-from skerry.hub.names import NodeId
-from skerry.hub.ports import Radio, Setting
-from skerry.radio import Transceiver
+from skerry.auction.gossip.status_relay import ReportRelay
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext, Radio
+from skerry.net.radio import Transceiver
 
 _HELLO_EVERY_S = 0.4
 _EXPIRE_EVERY_S = 2.0
@@ -45,24 +45,29 @@ _EARLY_SHARE = 0.25
 
 class Gossip:
     def __init__(
-        self, setting: Setting, radio: Radio, config: GossipConfig, table: ClaimTable, adverts: AdvertStore
+        self,
+        context: NodeContext,
+        radio: Radio,
+        config: GossipConfig,
+        table: ClaimTable,
+        adverts: AdvertStore,
     ) -> None:
-        self._link = Transceiver(setting, radio)
+        self._link = Transceiver(context, radio)
         self.clock = self._link.clock
-        self.neighbours = Neighbours(setting.me, config, radio.kbit_s, setting.random)
+        self.neighbours = Neighbours(context.me, config, radio.kbit_s, context.random)
         self.reports = ReportRelay()
-        self._me = setting.me
+        self._me = context.me
         self._nap = radio.nap
         self._config = config
-        self._random = setting.random
-        self._count = setting.recorder.count
-        self._decode: Callable[[bytes], Message | None] = setting.memo(codec.decode)
+        self._random = context.random
+        self._count = context.recorder.count
+        self._decode: Callable[[bytes], Message | None] = context.memo(codec.decode)
         self._table = table
         self._store = table.store
         self._adverts = adverts
         self._advert_queue = AdvertQueue()
         self._queue = SendQueue(table.store, config.repeats)
-        self._anti_entropy = AntiEntropy(table.store, self.neighbours, config, setting.random)
+        self._anti_entropy = AntiEntropy(table.store, self.neighbours, config, context.random)
         self._room_bytes = self._link.payload_bytes - codec.FRAMING_BYTES
         self._shown: dict[NodeId, int] = {}
         """The digests heard since this node last sent records."""

@@ -11,7 +11,7 @@ from typing import Annotated
 import msgspec
 
 from skerry.auction.consensus.records import RECORD_BYTES
-from skerry.hub.names import NodeId
+from skerry.model.node_names import NodeId
 
 BUSY = 1
 """A flag: the sender has more records to send, so a digest that differs means nothing yet."""

@@ -6,25 +6,27 @@ from collections.abc import Sequence
 from skerry.auction.consensus.records import RECORD_BYTES
 from skerry.auction.gossip import codec
 from skerry.auction.gossip.broadcast import Gossip
-from skerry.hub.names import NodeId
-from skerry.hub.strategy import NOTE_BYTES
+from skerry.model.node_names import NodeId
+from skerry.model.strategy import DOCK_SYNC_BYTES
 
 _HEAD = struct.Struct(">HQ")  # the writer, and its logical time in milliseconds
 _ADVERT_BYTES = 128
-_ROOM_BYTES = NOTE_BYTES - _HEAD.size - codec.FRAMING_BYTES - _ADVERT_BYTES
+_ROOM_BYTES = DOCK_SYNC_BYTES - _HEAD.size - codec.FRAMING_BYTES - _ADVERT_BYTES
 _MOST_RECORDS = _ROOM_BYTES // (RECORD_BYTES + codec.ITEM_FRAMING_BYTES)
 
 
-def write_note(writer: NodeId, records: Sequence[bytes], advert: bytes | None, logical_now_s: float) -> bytes:
+def write_dock_sync(
+    writer: NodeId, records: Sequence[bytes], advert: bytes | None, logical_now_s: float
+) -> bytes:
     message = codec.Message(0, records=records[:_MOST_RECORDS], adverts=[advert] if advert else ())
     return _HEAD.pack(writer, int(logical_now_s * 1000)) + codec.encode(message)
 
 
-def read_note(gossip: Gossip, note: bytes, now: float) -> tuple[NodeId, float] | None:
+def read_dock_sync(gossip: Gossip, dock_sync: bytes, now: float) -> tuple[NodeId, float] | None:
     """Merges what the note says, and returns its writer and the logical time at which it was written."""
-    if (message := codec.decode(note[_HEAD.size :])) is None:
+    if (message := codec.decode(dock_sync[_HEAD.size :])) is None:
         return None
-    writer, written_ms = _HEAD.unpack_from(note)
+    writer, written_ms = _HEAD.unpack_from(dock_sync)
     gossip.clock.catch_up(written_ms / 1000, now)
     logical_now_s = gossip.advance(now)
     gossip.merge(message.records, logical_now_s, relay=True)

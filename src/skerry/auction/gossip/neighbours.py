@@ -16,7 +16,7 @@ from random import Random
 from typing import NamedTuple
 
 from skerry.auction.config import GossipConfig
-from skerry.hub.names import Kind, NodeId
+from skerry.model.node_names import Kind, NodeId
 
 UNREACHABLE_HOPS = 24
 FEW = 4

@@ -12,7 +12,7 @@ from itertools import islice
 from math import inf
 
 from skerry.auction.consensus.records import KEY_BYTES, RecordStore
-from skerry.hub.names import NodeId
+from skerry.model.node_names import NodeId
 
 _MOST_REPEATED = 40
 

@@ -20,8 +20,8 @@ from random import Random
 from typing import NamedTuple
 
 from skerry.auction.rebalancing.chargers import FIRST_CHARGER, chargers_of
-from skerry.hub.floor import Floor
-from skerry.hub.names import NOBODY, Kind, NodeId
+from skerry.model.floor import Floor
+from skerry.model.node_names import NOBODY, Kind, NodeId
 
 Target = int
 """An induct station's id, a charger's id, or NOBODY."""

@@ -2,8 +2,8 @@
 
 from functools import lru_cache
 
-from skerry.hub.floor import Cell, Floor
-from skerry.hub.names import CAPACITY, NOBODY, Kind, NodeId
+from skerry.model.floor import Cell, Floor
+from skerry.model.node_names import CAPACITY, NOBODY, Kind, NodeId
 
 FIRST_CHARGER = Kind.EJECT + CAPACITY[Kind.EJECT]
 """Chargers are not nodes. They take the ids that no node has, in the order of the floor's list."""

@@ -22,11 +22,11 @@ from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import Adverts, Target, Unusable
 from skerry.auction.rebalancing.chargers import FIRST_CHARGER, chargers_of
 from skerry.auction.rebalancing.config import RebalancingConfig
-from skerry.auction.trips import Trips
-from skerry.hub.floor import Floor
-from skerry.hub.names import NOBODY, Kind, NodeId
-from skerry.hub.ports import Docking, Setting
-from skerry.hub.strategy import Outlook
+from skerry.auction.trip_times import Trips
+from skerry.model.floor import Floor
+from skerry.model.node_names import NOBODY, Kind, NodeId
+from skerry.model.ports import Docking, NodeContext
+from skerry.model.strategy import Availability
 
 _ALLOWANCE_S = 300.0
 _MOST_ALLOWANCE = 0.15
@@ -49,17 +49,17 @@ class Charging:
     """Its methods answer for the moment of the last `observe`."""
 
     def __init__(
-        self, setting: Setting, adverts: Adverts, publisher: Publisher, config: RebalancingConfig
+        self, context: NodeContext, adverts: Adverts, publisher: Publisher, config: RebalancingConfig
     ) -> None:
         self.recharging = False
         self.held: Target | None = None
         """The charger that the robot is on."""
-        self._setting = setting
-        self._battery = setting.equipment.battery
+        self._context = context
+        self._battery = context.equipment.battery
         self._adverts = adverts
         self._publisher = publisher
         self._config = config
-        self._ids = {cell: charger for charger, cell in chargers_of(setting.floor).cells.items()}
+        self._ids = {cell: charger for charger, cell in chargers_of(context.floor).cells.items()}
         self._trips: Trips
         self._charge = 1.0
         """When the robot is next free."""
@@ -71,17 +71,22 @@ class Charging:
         self._started = self._flat = False
         self._drives: tuple[tuple[int, float], list[float]] = (-1, 0.0), []
 
-    def observe(self, outlook: Outlook, trips: Trips, goal: NodeId | None, logical_now_s: float) -> None:
+    def observe(
+        self, availability: Availability, trips: Trips, goal: NodeId | None, logical_now_s: float
+    ) -> None:
         if (battery := self._battery) is None:
             return
-        self._trips, self._charge = trips, outlook.charge - battery.used(trips.free_in_s)
-        here = self._ids.get(outlook.cell)
-        held = here if outlook.docking is Docking.ON_CHARGER else None
+        self._trips, self._charge = trips, availability.charge - battery.used(trips.free_in_s)
+        here = self._ids.get(availability.cell)
+        held = here if availability.docking is Docking.ON_CHARGER else None
         if held is not None and held != self.held:
             self._charging_from_s = logical_now_s + battery.plug_s
-        self.held, self._waiting_at = held, here if outlook.docking is Docking.WAITING_FOR_CHARGER else None
+        self.held, self._waiting_at = (
+            held,
+            here if availability.docking is Docking.WAITING_FOR_CHARGER else None,
+        )
         self._tell_of_charger(logical_now_s)
-        self._started, self._flat = True, outlook.charge <= 0
+        self._started, self._flat = True, availability.charge <= 0
         if held is not None:
             self._from_charger = trips
 
@@ -89,12 +94,12 @@ class Charging:
             enough = min(_FULL, self._needed_at(self._recharging_for) + self._config.recharge)
             self.recharging = self._charge < enough and not self._flat
         elif goal is None or not self.can_work_at(goal):  # a dock on the way may need more than the goal
-            self.prepare_for(Kind.INDUCT + int(self._setting.floor.to_inducts[trips.cell].argmin()))
+            self.prepare_for(Kind.INDUCT + int(self._context.floor.to_inducts[trips.cell].argmin()))
 
     def prepare_for(self, induct: NodeId) -> None:
         """Begins to recharge if the robot could not work at this dock."""
         if not (self.recharging or self._flat or self.can_work_at(induct)):
-            self._setting.recorder.count("auction_recharging")
+            self._context.recorder.count("auction_recharging")
             self.recharging, self._recharging_for = True, induct
 
     def can_work_at(self, induct: NodeId) -> bool:
@@ -109,7 +114,7 @@ class Charging:
     def drive_s(self, charger: Target) -> float:
         origin = self._trips.cell, self._trips.speed_m_s
         if origin != self._drives[0]:
-            self._drives = origin, self._setting.travel.to_chargers_s(*origin).tolist()
+            self._drives = origin, self._context.travel.to_chargers_s(*origin).tolist()
         return self._drives[1][charger - FIRST_CHARGER]
 
     def plug_s(self, charger: Target, logical_now_s: float) -> float:
@@ -134,7 +139,7 @@ class Charging:
                 within_s = _MAKE_WAY_S if other.recharging else -math.inf
             else:
                 within_s = cost_s + (0.0 if chosen and not other.recharging else _TOO_SHORT_A_STAY_S)
-            if other.remaining_s(logical_now_s) < within_s and other.robot != self._setting.me:
+            if other.remaining_s(logical_now_s) < within_s and other.robot != self._context.me:
                 return False
         return True
 
@@ -151,10 +156,10 @@ class Charging:
         assert self._battery is not None
         drive_s = self.drive_s(charger)
         cost_s = self._trips.free_in_s + drive_s
-        mine = self._adverts.intents.get(self._setting.me)
+        mine = self._adverts.intents.get(self._context.me)
         turn_s = mine.remaining_s(logical_now_s) if chosen and mine and mine.target == charger else cost_s
         ahead = sum(
-            other.recharging and other.robot != self._setting.me and other.remaining_s(logical_now_s) < turn_s
+            other.recharging and other.robot != self._context.me and other.remaining_s(logical_now_s) < turn_s
             for other in self._adverts.inbound(charger).values()
         )
         stay_s = self._battery.plug_s + self._config.recharge * self._battery.charge_s
@@ -166,11 +171,11 @@ class Charging:
 
     def _needed_at(self, induct: NodeId) -> float:
         """The charge with which the robot may set out for a dock."""
-        battery, trips, setting = self._battery, self._trips, self._setting
+        battery, trips, context = self._battery, self._trips, self._context
         assert battery is not None
-        steps, legs = _longest_errand(setting.floor, induct, setting.equipment.has_body)
-        errand_s = steps * setting.floor.cell_m / trips.speed_m_s + 2 * setting.handling_s
-        errand_s += legs * setting.equipment.leg_overhead_s(trips.speed_m_s)
+        steps, legs = _longest_errand(context.floor, induct, context.equipment.has_body)
+        errand_s = steps * context.floor.cell_m / trips.speed_m_s + 2 * context.handling_s
+        errand_s += legs * context.equipment.leg_overhead_s(trips.speed_m_s)
         allowance = min(_MOST_ALLOWANCE, battery.used(_ALLOWANCE_S))
         at_dock = battery.used(errand_s) + allowance
         if self._from_charger is not None:
@@ -180,13 +185,13 @@ class Charging:
     def _tell_of_charger(self, logical_now_s: float) -> None:
         adverts = self._adverts
         if self.held is not None and (self.held in adverts.unusable or not self._started):
-            # It was taken for dead, or has just come back to life.
+            # It was taken for dead, or has just come back to incarnation.
             advert = Unusable(self.held, adverts.next_stamp_s(self.held, logical_now_s), withdrawn=True)
             self._publisher.advertise(advert.pack(), logical_now_s)
         elif (charger := self._waiting_at) is not None and charger not in adverts.unusable:
-            others = (other for other in adverts.inbound(charger).values() if other.robot != self._setting.me)
+            others = (other for other in adverts.inbound(charger).values() if other.robot != self._context.me)
             if not any(other.remaining_s(logical_now_s) < _MAKE_WAY_S for other in others):
-                self._setting.recorder.count("auction_charger_unusable")
+                self._context.recorder.count("auction_charger_unusable")
                 advert = Unusable(charger, adverts.next_stamp_s(charger, logical_now_s))
                 self._publisher.advertise(advert.pack(), logical_now_s)
 

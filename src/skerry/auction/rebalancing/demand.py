@@ -15,11 +15,11 @@ import numpy as np
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import RENEW_S, Adverts, RobotIntent, StationDemand
 from skerry.auction.rebalancing.config import RebalancingConfig
+from skerry.auction.rebalancing.marginal_value import table_for
 from skerry.auction.rebalancing.supply import USUAL_RATE, SupplyView
-from skerry.auction.rebalancing.value import table_for
-from skerry.auction.trips import nearest
-from skerry.hub.names import NodeId
-from skerry.hub.ports import Setting
+from skerry.auction.trip_times import nearest
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
 
 _RATES = np.geomspace(0.0025, 0.5, 24)
 _LOG_RATES = np.log(_RATES)
@@ -55,15 +55,15 @@ class RateEstimator:
 
 class DemandAdvertiser:
     def __init__(
-        self, setting: Setting, adverts: Adverts, publisher: Publisher, config: RebalancingConfig
+        self, context: NodeContext, adverts: Adverts, publisher: Publisher, config: RebalancingConfig
     ) -> None:
-        self._me = setting.me
+        self._me = context.me
         self._adverts = adverts
         self._publisher = publisher
-        self._near = nearest(setting.floor, setting.floor.cell_of(setting.me), config.reach)
+        self._near = nearest(context.floor, context.floor.cell_of(context.me), config.reach)
         self._estimator = RateEstimator(config.steady_s)
         self._config = config
-        self._view = SupplyView(setting, adverts, config)
+        self._view = SupplyView(context, adverts, config)
         self._table = table_for(config)
         self._arrivals = 0
         self._last: StationDemand | None = None

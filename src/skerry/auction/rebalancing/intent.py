@@ -3,8 +3,8 @@
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import CHARGER_RENEW_S, RENEW_S, SLIP_S, Adverts, RobotIntent, Target
 from skerry.auction.rebalancing.chargers import FIRST_CHARGER
-from skerry.hub.names import NOBODY
-from skerry.hub.ports import Setting
+from skerry.model.node_names import NOBODY
+from skerry.model.ports import NodeContext
 
 _SLIP_SHARE = 0.1
 NEAR_DOCK_S = 10.0
@@ -17,11 +17,11 @@ _HALTED_RENEW_S = 2.0
 
 
 class IntentAdvertiser:
-    def __init__(self, setting: Setting, adverts: Adverts, publisher: Publisher) -> None:
-        self._me = setting.me
+    def __init__(self, context: NodeContext, adverts: Adverts, publisher: Publisher) -> None:
+        self._me = context.me
         self._adverts = adverts
         self._publisher = publisher
-        self._last = RobotIntent(setting.me, 0.0, NOBODY, 0.0)
+        self._last = RobotIntent(context.me, 0.0, NOBODY, 0.0)
 
     def update(
         self, target: Target, cost_s: float, logical_now_s: float, *, halted: bool, recharging: bool

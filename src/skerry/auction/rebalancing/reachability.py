@@ -7,9 +7,9 @@ in touch.
 
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import SLIP_S, UNHEARD_PERIODS, Adverts, StationDemand, Unusable
-from skerry.auction.trips import Trips
-from skerry.hub.names import NodeId
-from skerry.hub.ports import Setting
+from skerry.auction.trip_times import Trips
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
 
 _GIVE_UP_ON_DOCK_S = 30.0
 """Longer than a station takes to restart: its robots should still be there when it does."""
@@ -18,8 +18,8 @@ _BUSY_PATIENCE_S = 240.0
 
 
 class StationReachability:
-    def __init__(self, setting: Setting, adverts: Adverts, publisher: Publisher) -> None:
-        self._setting = setting
+    def __init__(self, context: NodeContext, adverts: Adverts, publisher: Publisher) -> None:
+        self._context = context
         self._adverts = adverts
         self._publisher = publisher
         self._unheard_s = UNHEARD_PERIODS * adverts.site_wide_s
@@ -40,7 +40,7 @@ class StationReachability:
             self._silent_dock, self._silent_since = induct, now
         self._silent_last, self._last_demand = now, demand
         if now >= self._silent_since + _GIVE_UP_ON_DOCK_S and induct not in self._adverts.unusable:
-            self._setting.recorder.count("auction_dock_given_up")
+            self._context.recorder.count("auction_dock_given_up")
             self._given_up_s[induct] = logical_now_s
             advert = Unusable(induct, self._adverts.next_stamp_s(induct, logical_now_s))
             self._publisher.advertise(advert.pack(), logical_now_s)
@@ -58,7 +58,7 @@ class StationReachability:
             return (
                 None if self._is_overtaken(sought, trips.cost_s(sought) - SLIP_S, logical_now_s) else sought
             )
-        if trips.free_in_s > self._setting.handling_s:
+        if trips.free_in_s > self._context.handling_s:
             self._loaded_s = logical_now_s
             return None
         idle_s = logical_now_s - max(self._loaded_s, self._adverts.listening_since_s)
@@ -78,4 +78,4 @@ class StationReachability:
 
     def _is_overtaken(self, induct: NodeId, cost_s: float, logical_now_s: float) -> bool:
         line = self._adverts.line(induct, logical_now_s)
-        return any(remaining_s <= cost_s and robot != self._setting.me for remaining_s, robot in line)
+        return any(remaining_s <= cost_s and robot != self._context.me for remaining_s, robot in line)

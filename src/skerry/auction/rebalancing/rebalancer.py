@@ -20,11 +20,11 @@ from skerry.auction.rebalancing.adverts import Adverts, Target
 from skerry.auction.rebalancing.chargers import chargers_of
 from skerry.auction.rebalancing.charging import Charging
 from skerry.auction.rebalancing.config import RebalancingConfig
+from skerry.auction.rebalancing.marginal_value import table_for
 from skerry.auction.rebalancing.supply import SupplyView
-from skerry.auction.rebalancing.value import table_for
-from skerry.auction.trips import Trips, nearest
-from skerry.hub.names import NOBODY, NodeId
-from skerry.hub.ports import Setting
+from skerry.auction.trip_times import Trips, nearest
+from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.ports import NodeContext
 
 _CROWD = 10.0
 """So many robots bound for each of the nearest stations make a crowd."""
@@ -39,15 +39,15 @@ class _Option(NamedTuple):
 
 class Rebalancer:
     def __init__(
-        self, setting: Setting, adverts: Adverts, charging: Charging, config: RebalancingConfig
+        self, context: NodeContext, adverts: Adverts, charging: Charging, config: RebalancingConfig
     ) -> None:
-        self._setting = setting
+        self._context = context
         self._charging = charging
         self._config = config
         self._table = table_for(config)
-        self._chargers = chargers_of(setting.floor)
-        self._beside = self._chargers.beside if setting.equipment.battery else {}
-        self._view = SupplyView(setting, adverts, config)
+        self._chargers = chargers_of(context.floor)
+        self._beside = self._chargers.beside if context.equipment.battery else {}
+        self._view = SupplyView(context, adverts, config)
 
     def choose(
         self,
@@ -59,7 +59,7 @@ class Rebalancer:
         looking: bool,
     ) -> Target:
         """Between looks, only a robot that is bound for a charger decides anew, about its own station."""
-        config, random = self._config, self._setting.random
+        config, random = self._config, self._context.random
         station = self._chargers.station_of.get(target)
         options: list[_Option] = []
         if station is not None and not is_barred(station):
@@ -71,7 +71,7 @@ class Rebalancer:
         held = max(options, default=None)
 
         count = config.far_choices if random.random() < config.far_chance else config.choices
-        inducts = nearest(self._setting.floor, trips.cell, config.far_choices)
+        inducts = nearest(self._context.floor, trips.cell, config.far_choices)
         inducts = [induct for induct in inducts if not is_barred(induct)][:count]
         others = [self._options(i, target, trips, logical_now_s) for i in inducts if i != station]
         best = max((option for options, _ in others for option in options), default=None)

@@ -10,9 +10,9 @@ import math
 from skerry.auction.rebalancing.adverts import Adverts, StationDemand, Target
 from skerry.auction.rebalancing.chargers import chargers_of
 from skerry.auction.rebalancing.config import RebalancingConfig
-from skerry.auction.rebalancing.value import Supply
-from skerry.hub.names import NodeId
-from skerry.hub.ports import Setting
+from skerry.auction.rebalancing.marginal_value import Supply
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
 
 USUAL_RATE = 0.05
 """Parcels a second, for a station of which nothing is known."""
@@ -21,11 +21,11 @@ _OLDEST_S = 100.0
 
 
 class SupplyView:
-    def __init__(self, setting: Setting, adverts: Adverts, config: RebalancingConfig) -> None:
-        self._setting = setting
+    def __init__(self, context: NodeContext, adverts: Adverts, config: RebalancingConfig) -> None:
+        self._context = context
         self._adverts = adverts
         self._config = config
-        self._chargers = chargers_of(setting.floor)
+        self._chargers = chargers_of(context.floor)
         self._returns_s: dict[tuple[Target, float], float] = {}
 
     def demand(self, induct: NodeId) -> StationDemand:
@@ -35,7 +35,7 @@ class SupplyView:
 
     def supply(self, demand: StationDemand, speed_m_s: float, logical_now_s: float) -> tuple[Supply, float]:
         """The station without this node, and how long ago its surplus is taken to have held."""
-        adverts, me, config = self._adverts, self._setting.me, self._config
+        adverts, me, config = self._adverts, self._context.me, self._config
         lag_s = min(_OLDEST_S, max(0.0, logical_now_s - demand.stamp_s))
         surplus, counted_s, origin_s = demand.surplus, demand.stamp_s, logical_now_s - lag_s
         arrivals_s = []
@@ -61,7 +61,7 @@ class SupplyView:
             if len(self._returns_s) > len(self._chargers.cells):  # the speed has changed
                 self._returns_s.clear()
             cell, induct = self._chargers.cells[charger], self._chargers.station_of[charger]
-            return_s = self._returns_s[charger, speed_m_s] = self._setting.travel.induct_s(
+            return_s = self._returns_s[charger, speed_m_s] = self._context.travel.induct_s(
                 cell, induct, speed_m_s
             )
         return return_s

@@ -1,0 +1,149 @@
+"""Writes a new site's folder from a map, and adds nodes to an existing one's `site.toml`.
+
+As written, a site runs on one machine with bench vehicles. A real site then edits the addresses in
+`site.toml` and each robot's `[vehicle]`, runs `skerry plan apply`, and gives each machine only the files
+that its node's own file names.
+"""
+
+import itertools
+import json
+import secrets
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+from msgspec import to_builtins
+
+from skerry.admin.plan_draft import LETTERS, LINKS, cell_at
+from skerry.admin.site_folder import SiteFolder, write_file, write_toml
+from skerry.model.api_tokens import ApiToken, Role
+from skerry.model.errors import BadInput
+from skerry.model.floor import Floor, read_floor
+from skerry.model.node_names import CAPACITY, Kind, NodeId, id_of, kind_of, name_of
+from skerry.runtime.config_files import EjectFile, InductFile, SiteFile, address_of, blaming, read_file
+from skerry.runtime.drivers.udp_link import bind_udp
+from skerry.runtime.resolved_config import resolve
+
+_GROUP = "239.255.83.75"  # administratively scoped (RFC 2365)
+_MAP_HEADER_LINES = 4
+
+
+def write_site(
+    map_path: Path, out: Path, robots: int, inducts: int, ejects: int, host: str, ports: Iterator[int]
+) -> list[str]:
+    """Returns the nodes' names. Each node's file is `NAME.toml`."""
+    floor = read_floor(map_path, inducts=inducts, ejects=ejects)
+    if not 0 < robots <= CAPACITY[Kind.ROBOT]:
+        raise BadInput(f"--robots {robots}: expected 1 to {CAPACITY[Kind.ROBOT]}")
+    if out.exists() and (not out.is_dir() or any(out.iterdir())):
+        raise BadInput(f"{out}: expected a new or empty folder, so that no site's keys are overwritten")
+    channel = f"{_GROUP}:{next(ports)}"
+    next(ports)  # the radio uses two
+    places = {station: floor.xy(floor.cell_of(station)) for station in (*floor.induct_ids, *floor.eject_ids)}
+    free = np.flatnonzero(floor.reachable)
+    places |= {n: floor.xy(int(free[(2 * n + 1) * free.size // (2 * robots)])) for n in range(robots)}
+    tables = {node: _node_table(node, at, host, ports) for node, at in places.items()}
+    try:
+        out.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise BadInput(f"{out}: can't write the site: {error}") from None
+
+    folder, token = SiteFolder(out), secrets.token_urlsafe(32)
+    for path, secret in (
+        (folder.key_file, secrets.token_hex(32)),
+        (out / "api.token", token),
+        (folder.endpoints_file, json.dumps({"inducts": {}, "token": token})),
+    ):
+        write_file(path, f"{secret}\n".encode(), secret=True)
+    write_file(out / "floor.map", drawn(floor).encode())
+    head = {
+        "handling_s": 3.0,
+        "floor": {"map": "floor.map", "cell_m": 1.0, "closed": []},
+        "radio": {"channel": channel, "mtu": 1200, "kbit_s": 6000},
+        "induct": {"queue": 16},
+        "tokens": {"operator": to_builtins(ApiToken.of(token, Role.OPERATE))},
+    }
+    write_toml(folder.draft_file, head)
+    _append(folder.draft_file, "".join(table + _key_line(folder, node) for node, table in tables.items()))
+    signed = folder.sign(folder.next_plan([]), None)
+    folder.save(signed)
+    for node, at in places.items():
+        folder.write_node_file(node, signed.site, host, at)
+    return list(map(name_of, places))
+
+
+def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | None) -> Path:
+    """Gives a new node the next name, and writes its own file. Nothing runs it until the plan is applied."""
+    signed, site = folder.plan(), read_file(folder.draft_file, SiteFile)
+    floor = read_floor(site.floor.map)
+    with blaming(folder.draft_file, "nodes"):
+        used = {*signed.plan.nodes, *map(id_of, site.nodes)}
+        written = [
+            table[link] for table in site.nodes.values() for link in LINKS[Kind.INDUCT] if link in table
+        ]
+        addresses = [address_of(str(text)) for text in written]
+    node = 1 + max((other for other in used if kind_of(other) is kind), default=kind - 1)
+    if node - kind >= CAPACITY[kind]:
+        raise BadInput(f"the site has used all {CAPACITY[kind]} names for {kind.name.lower()}s")
+    with blaming(site.floor.map, "--at"):
+        cell, (x, y) = cell_at(floor, *at), at
+        vacant = cell not in floor.chargers and all(
+            table.get("at") != [x, y] for table in site.nodes.values()
+        )
+        if not floor.reachable[cell] or (kind in LETTERS and not vacant):
+            raise BadInput(f"[{x}, {y}]: expected a vacant floor cell from which the stations can be reached")
+    host = host or next((address[0] for address in addresses), "127.0.0.1")
+    ports = itertools.count(1 + max((address[1] for address in addresses), default=7401))
+    _append(folder.draft_file, _node_table(node, at, host, ports) + _key_line(folder, node))
+    if kind in LETTERS:
+        draw_on_map(site.floor.map, x, y, LETTERS[kind])
+    return folder.write_node_file(node, signed.site, host, at)
+
+
+def has_never_started(folder: SiteFolder) -> bool:
+    """True only where that can be seen from here: every station's address is free on this very machine, and
+    none has a disk yet. Of a station on another machine, silence says nothing."""
+    try:
+        for node, member in folder.plan().plan.existing(Kind.INDUCT, Kind.EJECT).items():
+            kind = InductFile if kind_of(node) is Kind.INDUCT else EjectFile
+            if read_file(folder.path / f"{name_of(node)}.toml", kind).disk.exists():
+                return False
+            bind_udp(resolve(member.wire)).close()
+    except BadInput:
+        return False
+    return True
+
+
+def draw_on_map(path: Path, x: int, y: int, letter: str) -> None:
+    lines = path.read_text(encoding="ascii").splitlines()
+    row = lines[_MAP_HEADER_LINES + y]
+    lines[_MAP_HEADER_LINES + y] = row[:x] + letter + row[x + 1 :]
+    write_file(path, "\n".join([*lines, ""]).encode())
+
+
+def _node_table(node: NodeId, at: tuple[int, int], host: str, ports: Iterator[int]) -> str:
+    """As text, so that adding it to `site.toml` keeps the operator's comments."""
+    lines = ["", f"[nodes.{name_of(node)}]"]
+    if kind_of(node) in LETTERS:
+        lines.append(f"at = {list(at)}")
+    for link in LINKS[kind_of(node)]:
+        address_of(address := f"{host}:{next(ports)}")
+        lines.append(f'{link} = "{address}"')
+    return "\n".join([*lines, ""])
+
+
+def _key_line(folder: SiteFolder, node: NodeId) -> str:
+    return f'public_key = "{folder.new_node_key(node)}"\n'
+
+
+def _append(path: Path, text: str) -> None:
+    write_file(path, path.read_bytes() + text.encode())
+
+
+def drawn(floor: Floor) -> str:
+    """The map with only the stations that were kept."""
+    grid = np.where(floor.free, ".", "@")
+    for letter, cells in (("E", floor.inducts), ("S", floor.ejects), ("C", floor.chargers)):
+        grid.flat[list(cells)] = letter
+    header = f"type octile\nheight {floor.height}\nwidth {floor.width}\nmap\n"
+    return header + "".join("".join(row) + "\n" for row in grid)

@@ -1,0 +1,137 @@
+"""Reads the operator's `site.toml` and map into the draft of a plan. Nodes never act on these two files."""
+
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from skerry.model.api_tokens import ApiToken
+from skerry.model.errors import BadInput
+from skerry.model.floor import Cell, Floor, read_floor
+from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
+from skerry.runtime.config_files import NodeTable, Positive, SiteFile, address_of, blaming, convert, read_file
+from skerry.runtime.resolved_config import config_of
+from skerry.site_plan import Draft, Member, MemberStatus, Settings
+from skerry.site_plan.link_keys import is_public_key
+from skerry.site_plan.signed_plan import Layout
+from skerry.strategies import DEFAULT, strategy_named
+
+LINKS = {Kind.ROBOT: ("dock",), Kind.EJECT: ("dock", "wire"), Kind.INDUCT: ("dock", "wire", "http")}
+LETTERS = {Kind.INDUCT: "E", Kind.EJECT: "S"}
+
+
+def read_draft(path: Path) -> Draft:
+    site = read_file(path, SiteFile)
+    floor = read_floor(site.floor.map, site.floor.cell_m)
+    if site.equipment.battery and not floor.chargers:
+        raise BadInput(f"{path}: equipment.battery: {site.floor.map} has no chargers")
+    nodes = {}
+    for name, table in site.nodes.items():
+        typed = convert(table, NodeTable, path, f"nodes.{name}")
+        with blaming(path, f"nodes.{name}"):
+            node = id_of(name)
+            nodes[node] = replace(_member(kind_of(node), typed, floor), public_key=_public_key(name, typed))
+    with blaming(path, "nodes"):
+        _check_nothing_is_shared(nodes)
+        _check_every_letter_is_named(nodes, floor, site.floor.map)
+    with blaming(path, "floor.closed"):
+        layout = _layout(floor, site.floor.closed)
+    return Draft(layout, nodes, _settings(site, path), _tokens(site, path), edited_from=site.edited_from)
+
+
+def _public_key(name: str, table: NodeTable) -> bytes:
+    with suppress(ValueError):
+        if is_public_key(key := bytes.fromhex(table.public_key or "")):
+            return key
+    raise BadInput(f"public_key: expected the 64 hexadecimal digits that `skerry keys new {name}` writes")
+
+
+def _tokens(site: SiteFile, path: Path) -> dict[str, ApiToken]:
+    tokens = {name: convert(table, ApiToken, path, f"tokens.{name}") for name, table in site.tokens.items()}
+    names: dict[str, str] = {}
+    for name, token in tokens.items():
+        if (other := names.setdefault(token.sha256, name)) != name:
+            raise BadInput(f"{path}: tokens.{name}: it is the same token as {other}: use `skerry token add`")
+    return tokens
+
+
+def _member(kind: Kind, table: NodeTable, floor: Floor) -> Member:
+    needed = (*LINKS[kind], *(("at",) if kind in LETTERS else ()))
+    for key in (key for key in NodeTable.__struct_fields__ if key != "public_key"):
+        given = getattr(table, key) is not None
+        if key in needed and not given:
+            raise BadInput(f"missing required field `{key}`")
+        if given and key not in needed and (key, kind) != ("closed", Kind.EJECT):
+            raise BadInput(f"`{key}` is not for {kind.name.lower()}s")
+    for link in LINKS[kind]:
+        address_of(getattr(table, link))
+    cell = None
+    if table.at is not None:
+        cell = cell_at(floor, *table.at)
+        station = floor.station_at(cell)
+        if station is None or kind_of(station) is not kind:
+            raise BadInput(
+                f"at: the map has no {LETTERS[kind]} at {list(table.at)}. "
+                "Put it back or, to remove the station, delete this table too"
+            )
+    status = MemberStatus.CLOSED if table.closed else MemberStatus.OPEN
+    return Member(dock=table.dock, wire=table.wire or "", http=table.http or "", cell=cell, status=status)
+
+
+def cell_at(floor: Floor, x: int, y: int) -> Cell:
+    if not (0 <= x < floor.width and 0 <= y < floor.height):
+        raise BadInput(
+            f"[{x}, {y}]: expected x from 0 to {floor.width - 1} and y from 0 to {floor.height - 1}"
+        )
+    return y * floor.width + x
+
+
+def _check_nothing_is_shared(nodes: dict[NodeId, Member]) -> None:
+    owners: dict[tuple[str, object], NodeId] = {}
+    for node, member in nodes.items():
+        claims = [("UDP address", member.dock), ("UDP address", member.wire), ("TCP address", member.http)]
+        for claim in (*claims, ("cell", member.cell), ("public_key", member.public_key)):
+            if claim in owners:
+                what = f"the {claim[0]} {claim[1]}" if claim in claims else f"the same {claim[0]}"
+                raise BadInput(f"{name_of(owners[claim])} and {name_of(node)} both have {what}")
+            if claim[1] not in ("", None):
+                owners[claim] = node
+
+
+def _check_every_letter_is_named(nodes: dict[NodeId, Member], floor: Floor, map_path: Path) -> None:
+    named = {member.cell for member in nodes.values()}
+    for kind, cells in ((Kind.INDUCT, floor.inducts), (Kind.EJECT, floor.ejects)):
+        for x, y in (floor.xy(cell) for cell in cells if cell not in named):
+            raise BadInput(
+                f"{map_path.name} has an {LETTERS[kind]} at [{x}, {y}], and no station is `at` it. "
+                f"Name it with `skerry plan add {kind.name.lower()} --at {x} {y}`, or write . in its place"
+            )
+
+
+def _layout(floor: Floor, closed: tuple[tuple[int, int, int, int], ...]) -> Layout:
+    free = floor.free.copy()
+    for x1, y1, x2, y2 in closed:
+        cell_at(floor, x1, y1), cell_at(floor, x2, y2)
+        free[min(y1, y2) : max(y1, y2) + 1, min(x1, x2) : max(x1, x2) + 1] = False
+    return replace(Layout.of(floor), free=Layout.pack(free))
+
+
+def _settings(site: SiteFile, path: Path) -> Settings:
+    with blaming(path, "radio.channel"):
+        address_of(site.radio.channel)
+    with blaming(path, "strategy"):
+        strategy = strategy_named(site.strategy or DEFAULT)
+    for role, config in (("robot", site.robot), ("induct", site.induct), ("eject", site.eject)):
+        for rule, value in config.items():
+            convert(value, Positive, path, f"{role}.{rule}")
+    settings = Settings(
+        radio=site.radio,
+        handling_s=site.handling_s,
+        strategy=strategy.name,
+        equipment=site.equipment,
+        robot=site.robot,
+        induct=site.induct,
+        eject=site.eject,
+    )
+    config_of(settings, {}, path)
+    return settings

@@ -1,0 +1,166 @@
+"""The one safety check that every new plan passes, whichever command makes it. It does no I/O of its own.
+
+Each objection names its remedy. Most also name a *risk*, such as `stranded:robot-3`, which the operator can
+accept with `--accept`. That overrules this objection and no other.
+"""
+
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from skerry.ledger.placement import ENOUGH_REPLICAS
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.site_plan import Draft, Member, MemberStatus, SitePlan, describe, successor
+from skerry.site_plan.rollout import Electorate, Rollout
+from skerry.site_plan.succession import id_of_draft, needs_restart
+
+_WAITING = ("waiting", "claimed")
+_CARRIED = ("picked_up",)
+
+FindTask = Callable[[Collection[NodeId], Sequence[str], Mapping[str, str]], str]
+"""Given induct stations, states and filters, it names a task that fits, or says which ledger can't be read.
+Its answer is empty if there is certainly no such task."""
+
+
+class Objection(NamedTuple):
+    why: str
+    risk: str = ""  # empty if nothing overrules it
+
+
+class Review(NamedTuple):
+    objections: Sequence[Objection]  # those that have not been accepted
+    proposed: SitePlan | None = None  # None if the draft changes nothing, or is stale
+    changes: Sequence[str] = ()
+    electorates: Sequence[Electorate] = ()  # who must agree to it
+    to_retire: Sequence[NodeId] = ()  # the stations must have retired these before it is proposed
+
+
+def review(
+    draft: Draft, rollout: Rollout, find_task: FindTask, accepted: Collection[str], *, new_site: bool = False
+) -> Review:
+    """`wire_client` has made its survey. `new_site` says that no station has ever started."""
+    heads, running = [signed.plan for signed in rollout.heads()], rollout.answering()
+    new_site = new_site and not running
+    found = []
+    if not (running or new_site):
+        why = "no station answers: check this machine's link to the wire, or start the site"
+        found.append(Objection(why, "site-stopped"))
+
+    def standing() -> list[Objection]:
+        return [each for each in dict.fromkeys(found) if not (each.risk and each.risk in accepted)]
+
+    if _is_stale(draft, heads):
+        why = (
+            f"the site runs version {heads[0].version}, and site.toml was edited from another plan, so it "
+            "would undo somebody's change: run `skerry plan pull`, and make your edits again"
+        )
+        found.append(Objection(why))
+        return Review(standing())
+    new = successor(draft, heads)
+    changes = list(dict.fromkeys(line for old in heads for line in describe(old, new)))
+    if len(heads) > 1:
+        why = (
+            "this folder and the stations hold rival plans, and the new one would replace them all: "
+            "check that every change above is meant, or run `skerry plan pull`"
+        )
+        found.append(Objection(why, "rival-plans"))
+    elif not changes:
+        return Review(standing())
+    electorates = []
+    for old in heads:
+        found += _to_growing(old, new)
+        if running:
+            electorate, objections = _electorate(old, running)
+            electorates.append(electorate)
+            found += [*objections, *_to_stopping(old, new, running)]
+        for node in () if new_site else old.existing(*Kind):
+            if not new.has(node):
+                found += _to_removing(node, old, running, find_task)
+    leaving = {node for old in heads for node in old.existing(Kind.INDUCT) if not new.has(node)}
+    return Review(standing(), new, changes, electorates, () if new_site else sorted(leaving))
+
+
+def _is_stale(draft: Draft, heads: Sequence[SitePlan]) -> bool:
+    """A draft that says just what the site runs is up to date, however it came to."""
+    return not {draft.edited_from, id_of_draft(draft)} & {old.draft_id for old in heads}
+
+
+def _electorate(old: SitePlan, running: Collection[NodeId]) -> tuple[Electorate, list[Objection]]:
+    """A majority of the induct stations. Without one, all that answer, if the others are said to be off."""
+    voters = list(old.existing(Kind.INDUCT))
+    present, needed = [node for node in voters if node in running], _majority(old)
+    if len(present) >= needed:
+        return Electorate(voters, needed), []
+    why = (
+        f"a new plan needs {needed} of the {len(voters)} induct stations, and {{}} does not answer. It may "
+        "be working beyond a cut, under another plan: reach it, or make sure that it is switched off"
+    )
+    silent = (name_of(node) for node in voters if node not in running)
+    return Electorate(present, len(present)), [Objection(why.format(name), f"off:{name}") for name in silent]
+
+
+def _majority(plan: SitePlan) -> int:
+    return len(plan.existing(Kind.INDUCT)) // 2 + 1
+
+
+def _to_growing(old: SitePlan, new: SitePlan) -> Iterator[Objection]:
+    if len(old.existing(Kind.INDUCT)) == 2 and len(new.existing(Kind.INDUCT)) >= ENOUGH_REPLICAS:
+        why = (
+            "until the new induct stations have started, only two know of each ledger, which is too few on a "
+            f"site of {ENOUGH_REPLICAS} or more: add one or two, apply, start them, and then add the rest"
+        )
+        yield Objection(why, "fast-growth")
+
+
+def _to_stopping(old: SitePlan, new: SitePlan, running: Collection[NodeId]) -> Iterator[Objection]:
+    was, now = old.settings, new.settings
+    if (was.strategy, was.radio.channel) != (now.strategy, now.radio.channel):
+        why = "nodes with different strategies or radio channels can't hear each other: stop the site first"
+        yield Objection(why, "radio-change")
+    inducts = [node for node in old.existing(Kind.INDUCT) if node in running and new.has(node)]
+    at_risk = [node for node in inducts if _machine(old.nodes[node]) != _machine(new.nodes[node])]
+    for name in map(name_of, at_risk) if len(inducts) - len(at_risk) < _majority(old) else ():
+        why = (
+            f"{name} stops unless its machine has its new address and key, and then too few induct stations "
+            "may be left to save a task: change fewer at a time, or check its machine"
+        )
+        yield Objection(why, f"stop:{name}")
+    silent = [name_of(node) for node in old.existing(Kind.INDUCT) if node not in running and new.has(node)]
+    for node in inducts if silent else ():
+        if needs_restart(node, old, new):
+            why = (
+                f"{name_of(node)} restarts for its new address or radio, and may then have to wait for "
+                f"{', '.join(silent)}: start those first, or retire and remove them"
+            )
+            yield Objection(why, f"stop:{name_of(node)}")
+
+
+def _machine(member: Member) -> tuple[object, ...]:
+    """What a node's machine must have for it to run."""
+    return member.public_key, *(link.partition(":")[0] for link in (member.dock, member.wire, member.http))
+
+
+def _to_removing(
+    node: NodeId, old: SitePlan, running: Collection[NodeId], find_task: FindTask
+) -> Iterator[Objection]:
+    name, inducts = name_of(node), old.existing(Kind.INDUCT)
+    why, risk = "", f"stranded:{name}"
+    match kind_of(node):
+        case Kind.INDUCT if not running:
+            why, risk = f"only running stations can retire {name}: start the site first", ""
+        case _ if not running:
+            why = f"no station answers, so {name} may still have parcels: start the site first"
+        case Kind.ROBOT if task := find_task(inducts, _CARRIED, {"robot": name}):
+            why = f"{name} may be carrying a parcel ({task}): `skerry drain {name}`, and wait"
+        case Kind.EJECT if old.nodes[node].status is not MemberStatus.CLOSED:
+            why = f"{name} still takes tasks: put it back, `skerry plan close {name}`, and apply that first"
+        case Kind.EJECT if task := find_task(inducts, _WAITING + _CARRIED, {"eject": name}):
+            why = f"a parcel may be on its way to {name} ({task}): wait, or redirect it"
+        case Kind.INDUCT if node in running:
+            why, risk = f"{name} is running: `skerry drain {name}`, let its belt empty, and stop it", ""
+        case Kind.INDUCT if task := find_task([node], _WAITING, {}):
+            why = (
+                f"{name} may have parcels on its belt ({task}): start it, or `skerry retire {name}` "
+                "and wait until they have their outcomes"
+            )
+    if why:
+        yield Objection(why, risk)

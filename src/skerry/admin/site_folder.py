@@ -1,0 +1,121 @@
+"""The operator's folder for a site: what is edited, the signing key, and the files that nodes are given.
+
+site.toml, floor.map    edited by the operator; `skerry plan apply` makes a plan of them
+plan.key                signs plans; no node needs it, so it stays here
+site.plan               the newest signed plan, which a node needs for its first start
+NAME.toml               one node's own settings
+NAME.key                one node's own secret, which only its machine needs
+api.token               the operator's token for the HTTP API; no node needs it
+endpoints.json          where clients find the induct stations
+"""
+
+import json
+import re
+import secrets
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import tomli_w
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from skerry.admin.plan_draft import read_draft
+from skerry.model.errors import BadInput
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.runtime.config_files import SiteFile, read_file, read_keys, read_plan
+from skerry.site_plan import SignedPlan, SitePlan, successor
+from skerry.site_plan.link_keys import KEY_BYTES, public_key_of, with_radio_key
+from skerry.site_plan.signed_plan import site_of
+
+
+class SiteFolder:
+    def __init__(self, path: Path) -> None:
+        self.path = path.parent if path.is_file() else path  # SKERRY_SITE may name its endpoints.json
+        self.draft_file = self.path / "site.toml"
+        self.plan_file = self.path / "site.plan"
+        self.key_file = self.path / "plan.key"
+        self.endpoints_file = self.path / "endpoints.json"
+
+    def plan(self) -> SignedPlan:
+        return read_plan(self.plan_file)
+
+    def next_plan(self, earlier: Sequence[SignedPlan]) -> SitePlan:
+        """What `site.toml` and the map ask for, as the successor of these plans."""
+        draft = read_draft(self.draft_file)
+        try:
+            return successor(draft, [signed.plan for signed in earlier])
+        except BadInput as error:
+            raise BadInput(f"{self.draft_file}: {error}") from None
+
+    def edited_from(self) -> str:
+        """The `draft_id` of the plan that `site.toml` last agreed with."""
+        return read_file(self.draft_file, SiteFile).edited_from or self.plan().plan.draft_id
+
+    def signing_key(self, site: str | None) -> Ed25519PrivateKey:
+        key = Ed25519PrivateKey.from_private_bytes(read_keys(self.key_file)[-1])
+        if site not in (None, theirs := site_of(key.public_key().public_bytes_raw())):
+            raise BadInput(
+                f"{self.key_file}: signs for site {theirs}, not for {site}: restore it from a backup"
+            )
+        return key
+
+    def sign(self, plan: SitePlan, site: str | None) -> SignedPlan:
+        key = self.signing_key(site)
+        return SignedPlan.sign(with_radio_key(plan, key.private_bytes_raw()), key)
+
+    def save(self, signed: SignedPlan, edited_from: str = "") -> None:
+        """Also brings the addresses in `endpoints.json` up to date, and keeps whatever else that has.
+
+        `site.toml` is marked as agreeing with this plan, unless `edited_from` names an older one.
+        """
+        try:
+            endpoints = json.loads(self.endpoints_file.read_bytes())
+            scheme = next(iter(endpoints["inducts"].values()), "http").partition(":")[0]
+        except (OSError, ValueError, LookupError, TypeError, AttributeError) as error:
+            raise BadInput(
+                f"{self.endpoints_file}: expected the file that `skerry init` wrote: {error}"
+            ) from None
+        inducts = signed.plan.existing(Kind.INDUCT)
+        endpoints["inducts"] = {
+            name_of(node): f"{scheme}://{member.http}" for node, member in inducts.items()
+        }
+        text = self.draft_file.read_text(encoding="utf-8")
+        line = f'edited_from = "{edited_from or signed.plan.draft_id}"'
+        text, found = re.subn(r"(?m)^[ \t]*edited_from[ \t]*=.*$", line, text, count=1)
+        write_file(self.plan_file, signed.data)
+        write_file(self.draft_file, (text if found else f"{line}\n{text}").encode())
+        write_file(self.endpoints_file, json.dumps(endpoints, indent=2).encode(), secret=True)
+
+    def new_node_key(self, node: NodeId) -> str:
+        """Returns its public half. The file keeps the keys that the node may still be running on."""
+        path, secret = self.path / f"{name_of(node)}.key", secrets.token_bytes(KEY_BYTES)
+        keys = [*(read_keys(path) if path.exists() else ()), secret]
+        write_file(path, "".join(f"{key.hex()}\n" for key in keys).encode(), secret=True)
+        return public_key_of(secret).hex()
+
+    def write_node_file(self, node: NodeId, site: str, host: str, start: tuple[int, int]) -> Path:
+        """`start` is where a robot's bench vehicle first stands."""
+        name = name_of(node)
+        keys: dict[str, object] = {"name": name, "site_id": site, "plan": self.plan_file.name}
+        keys |= {"key_file": f"{name}.key", "disk": f"state/{name}.db"}
+        if kind_of(node) is Kind.INDUCT:
+            keys |= {"belt_memory": f"state/{name}.belt", "radio_interface": host}
+        elif kind_of(node) is Kind.ROBOT:
+            keys |= {"deck_memory": f"state/{name}.deck", "radio_interface": host}
+            keys |= {"vehicle": {"kind": "bench", "start": start, "speed_m_s": 1.5}}
+        write_toml(path := self.path / f"{name}.toml", keys)
+        return path
+
+
+def write_toml(path: Path, document: Mapping[str, object]) -> None:
+    write_file(path, tomli_w.dumps(document).encode())
+
+
+def write_file(path: Path, data: bytes, *, secret: bool = False) -> None:
+    """All or nothing, so that a node which starts meanwhile never reads half a file."""
+    partial = path.with_name(f".{path.name}.partial")
+    try:
+        partial.touch(mode=0o600 if secret else 0o666)
+        partial.write_bytes(data)
+        partial.replace(path)
+    except OSError as error:
+        raise BadInput(f"{path}: can't write it: {error.strerror}") from None

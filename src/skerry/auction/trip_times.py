@@ -1,0 +1,58 @@
+"""How long a robot needs to reach each induct station, from where and when it is next free."""
+
+from skerry.auction.consensus.claim import Claim
+from skerry.model.floor import Cell, Floor
+from skerry.model.node_names import Kind, NodeId
+from skerry.model.ports import NodeContext, Radio
+
+_FIRST_INDUCT = int(Kind.INDUCT)
+
+
+class Trips:
+    __slots__ = ("_drives_s", "_context", "cell", "free_in_s", "speed_m_s")
+
+    def __init__(self, context: NodeContext, cell: Cell, free_in_s: float, speed_m_s: float) -> None:
+        self.cell = cell
+        self.free_in_s = free_in_s
+        self.speed_m_s = speed_m_s
+        self._context = context
+        self._drives_s: list[float] = []
+
+    def drive_s(self, induct: NodeId) -> float:
+        if not self._drives_s:
+            self._drives_s = self._context.travel.to_inducts_s(self.cell, self.speed_m_s).tolist()
+        return self._drives_s[induct - _FIRST_INDUCT]
+
+    def cost_s(self, induct: NodeId) -> float:
+        return self.free_in_s + self.drive_s(induct)
+
+    def correct(self, induct: NodeId, drive_s: float) -> None:
+        """Replaces the estimate of one drive, which is for a start from rest, by a better one."""
+        self.drive_s(induct)
+        self._drives_s = self._drives_s.copy()
+        self._drives_s[induct - _FIRST_INDUCT] = drive_s
+
+    def delayed(self, free_in_s: float) -> "Trips":
+        """The same drives, from another time."""
+        trips = Trips(self._context, self.cell, free_in_s, self.speed_m_s)
+        trips._drives_s = self._drives_s
+        return trips
+
+    def after(self, parcel: Claim) -> "Trips":
+        """The same, once this parcel too has been fetched and delivered."""
+        context = self._context
+        trips = Trips(context, context.floor.cell_of(parcel.eject), 0.0, self.speed_m_s)
+        trips.free_in_s = self.cost_s(parcel.induct) + trips.drive_s(parcel.induct) + 2 * context.handling_s
+        return trips
+
+
+def basis_of_bids(context: NodeContext, radio: Radio) -> tuple[object, ...]:
+    """What a plan can change under the auction. While this stays the same, its claims stay too."""
+    return context.floor, context.equipment, context.handling_s, radio.kbit_s
+
+
+def nearest(floor: Floor, cell: Cell, count: int) -> list[NodeId]:
+    """The induct stations nearest to a cell, nearest first."""
+    count = min(count, len(floor.induct_ids))  # removed stations sort last
+    order: list[int] = (floor.to_inducts[cell].argsort(kind="stable")[:count] + _FIRST_INDUCT).tolist()
+    return order

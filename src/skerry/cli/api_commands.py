@@ -1,0 +1,138 @@
+"""`skerry submit`, `status`, `cancel`, `redirect`, `drain` and `retire`: the HTTP API from a terminal.
+
+Exit status: 0 done, 1 the station refused, 2 bad input, 3 unknown (no answer, or 503): repeat the command.
+The token is that of endpoints.json, unless SKERRY_TOKEN holds another.
+"""
+
+import functools
+import json
+import os
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import click
+
+from skerry.cli.barcode_lookup import find_tasks, show, tasks_in_words, the_one_meant
+from skerry.cli.hub_status import hub_in_words, read_hub
+from skerry.client import Client, Found, Refused, Reply
+from skerry.client.api import task_path
+from skerry.model.errors import BadInput
+from skerry.model.node_names import Kind, id_of, kind_of
+
+_BAD_INPUT = (401, 403, 413, 422)
+
+_whose = click.option("--induct", metavar="NAME", help="The task's station. Default: look for it.")
+_which = click.option("--attempt", default=0, show_default=False, help="Which use of the barcode.")
+
+
+def _client_command(command: Callable[..., Reply]) -> click.Command:
+    @click.command(context_settings={"show_default": True})
+    @click.option(
+        "--site",
+        type=click.Path(path_type=Path),
+        default=".",
+        envvar="SKERRY_SITE",
+        show_envvar=True,
+        help="An endpoints.json, or its folder.",
+    )
+    @click.option("--ca", type=click.Path(path_type=Path), help="Trust this certificate, for TLS.")
+    @click.option("--patience", default=10.0, help="Seconds for which to repeat a request with no answer.")
+    @click.option("--json", "as_json", is_flag=True, help="Print the answer as JSON.")
+    @functools.wraps(command)
+    def run(site: Path, ca: Path | None, patience: float, as_json: bool, **arguments: object) -> None:
+        try:
+            reply = command(Client(site, ca, patience, os.environ.get("SKERRY_TOKEN")), **arguments)
+        except Refused as refusal:
+            reply = Reply(refusal.status, {"status": refusal.status, "detail": refusal.detail})
+        if as_json:
+            click.echo(json.dumps(reply.body))
+        elif reply.ok:
+            click.echo(_in_words(reply.body))
+        else:
+            click.echo(f"skerry: {reply.status or 'unknown'}: {reply.body['detail']}", err=True)
+        sys.exit(0 if reply.ok else 3 if reply.unknown else 2 if reply.status in _BAD_INPUT else 1)
+
+    return run
+
+
+def _in_words(body: Any) -> str:
+    if "stations" in body:
+        return hub_in_words(body)
+    if "state" not in body:
+        return str(body["detail"])
+    return tasks_in_words(body)
+
+
+def _change(client: Client, found: Found, action: str, body: dict[str, str] | None = None) -> Reply:
+    if isinstance(task := the_one_meant(found), Reply):
+        return task
+    return client.insist(task.induct, "POST", task_path(task.id, task.attempt, action), body)
+
+
+@_client_command
+@click.argument("task")
+@click.option("--induct", required=True, metavar="NAME", help="The station on whose belt the parcel lies.")
+@click.option("--eject", required=True, metavar="NAME", help="Where it must go.")
+@click.option("--cutoff", metavar="TIME", help="The shipping cutoff, as RFC 3339.")
+@click.option("--priority", default=0, help="0 to 9; higher goes first.")
+@click.option("--attempt", default=1, help="Raise it each time that the barcode comes to this station anew.")
+def submit(client: Client, task: str, induct: str, **fields: object) -> Reply:
+    """Ask for a parcel to be carried. TASK is its barcode."""
+    return client.insist(induct, "POST", "/v1/tasks", {"id": task, **fields})
+
+
+@_client_command
+@click.argument("task", required=False)
+@_whose
+@_which
+def status(client: Client, task: str | None, induct: str | None, attempt: int) -> Reply:
+    """Show every task with a barcode, or with none, the stations, the fleet and what is wrong."""
+    if task is not None:
+        return show(find_tasks(client, task, induct, attempt))
+    return read_hub(client, induct)
+
+
+@_client_command
+@click.argument("task")
+@_whose
+@_which
+def cancel(client: Client, task: str, induct: str | None, attempt: int) -> Reply:
+    """Cancel a task whose parcel has not been picked up."""
+    return _change(client, find_tasks(client, task, induct, attempt), "/cancel")
+
+
+@_client_command
+@click.argument("task")
+@click.argument("eject")
+@_whose
+@_which
+def redirect(client: Client, task: str, eject: str, induct: str | None, attempt: int) -> Reply:
+    """Send a parcel that has not been picked up to another eject station."""
+    return _change(client, find_tasks(client, task, induct, attempt), "/redirect", {"eject": eject})
+
+
+@_client_command
+@click.argument("node")
+@click.option("--undo", is_flag=True, help="Put it back in service.")
+def drain(client: Client, node: str, undo: bool) -> Reply:
+    """Take a robot or an induct station out of service. It finishes what it has."""
+    kind = kind_of(id_of(node))
+    if kind is Kind.EJECT:
+        raise BadInput(f"{node}: expected a robot or an induct station")
+    stations = client.inducts if kind is Kind.ROBOT else [node]
+    return client.insist_at_any(stations, "DELETE" if undo else "PUT", f"/v1/nodes/{node}/drain")
+
+
+@_client_command
+@click.argument("station")
+@click.option(
+    "--accept-loss",
+    is_flag=True,
+    help="State that it is off for good, though too few replicas of a ledger answer without it. Tasks that "
+    "only such stations hold are lost.",
+)
+def retire(client: Client, station: str, accept_loss: bool) -> Reply:
+    """Give the tasks of an induct station that will never return their outcomes. There is no undo."""
+    return client.ask_to_retire(station, accept_loss=accept_loss)

@@ -1,0 +1,193 @@
+"""The one path by which a command changes a site's plan.
+
+    survey    ask the stations which plan they hold                            `site_plan/rollout.py`
+    review    refuse what is stale or unsafe                                   `admin/preflight.py`
+    confirm   ask the operator
+    retire    have the stations retire each induct station that is to leave    `induct/retirement.py`
+    agree     have a majority of the induct stations choose the plan           `site_plan/plan_vote.py`
+    publish   write it into the folder, and give it to every station
+
+The folder is not written to before the last step.
+"""
+
+import sys
+from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import cached_property, wraps
+from pathlib import Path
+from random import SystemRandom
+from typing import Any, NoReturn
+from urllib.parse import urlencode
+
+import click
+
+from skerry.admin.new_site import has_never_started
+from skerry.admin.preflight import Review, review
+from skerry.admin.site_folder import SiteFolder
+from skerry.admin.wire_client import over_the_wire
+from skerry.client import Client
+from skerry.model.node_names import Kind, NodeId, name_of
+from skerry.runtime.config_files import blaming
+from skerry.site_plan import Draft, SignedPlan, describe
+from skerry.site_plan.rollout import Rollout
+from skerry.site_plan.succession import descends_from
+
+REFUSED, UNFINISHED = 1, 3
+"""Exit statuses."""
+
+_HEAD_START_S = 0.5
+"""The induct stations are offered a plan this long before the rest. No ledger commits while its stations are
+on different plans, and that moment is shorter if they needn't take turns with hundreds of eject stations."""
+
+site_option = click.option(
+    "--site",
+    "folder",
+    type=click.Path(path_type=Path),
+    default=".",
+    envvar="SKERRY_SITE",
+    show_envvar=True,
+    callback=lambda _context, _option, path: SiteFolder(path),
+    help="The folder that `skerry init` wrote.",
+)
+yes_option = click.option("--yes", is_flag=True, help="Don't ask first.")
+
+
+def change_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Gives a command the options that all changes share, and a `SiteChange` as its first argument."""
+
+    @site_option
+    @click.option("--ca", type=click.Path(path_type=Path), help="Trust this certificate, for TLS.")
+    @click.option("--patience", default=20.0, show_default=True, help="Seconds to wait for stations.")
+    @click.option("--accept", multiple=True, metavar="RISK", help="Accept one risk, as a refusal named it.")
+    @wraps(command)
+    def run(folder: SiteFolder, ca: Path | None, patience: float, accept: Sequence[str], **rest: Any) -> None:
+        command(SiteChange(folder, ca, patience, accept), **rest)
+
+    return run
+
+
+class SiteChange:
+    def __init__(
+        self,
+        folder: SiteFolder,
+        ca: Path | None = None,
+        patience_s: float = 0.0,
+        accepted: Sequence[str] = (),
+    ) -> None:
+        self.folder = folder
+        self._ca = ca
+        self._patience_s = patience_s
+        self._accepted = accepted
+
+    @cached_property
+    def running(self) -> SignedPlan:
+        """The newest plan that the folder or any station held at the survey."""
+        return self._rollout.heads()[0]
+
+    def check(self, draft: Draft) -> Review:
+        """Prints the changes, and ends the command if any objection to them stands."""
+        running, new_site = self.running, not self._rollout.answering() and has_never_started(self.folder)
+        with blaming(self.folder.draft_file):
+            found = review(draft, self._rollout, self._find_task, self._accepted, new_site=new_site)
+        if found.proposed:
+            click.echo("\n  ".join([f"Version {found.proposed.version} would:", *found.changes]))
+        elif not found.objections:
+            click.echo(f"No change: {self.folder.draft_file} and its map are plan version {running.version}.")
+        for why, risk in found.objections:
+            click.echo(f"Unsafe: {why}" + (f" (or `--accept {risk}`)" if risk else ""))
+        if found.objections:
+            _fail(REFUSED, "nothing was changed")
+        return found
+
+    def decide(self, draft: Draft, question: str | None) -> SignedPlan:
+        """Every step but the last. If it returns, the plan that it gives is the site's."""
+        found = self.check(draft)
+        if found.proposed is None:
+            return self.running
+        own, key = self.folder.sign(found.proposed, self.running.site), self.folder.signing_key(None)
+        if question:
+            click.confirm(question, abort=True)
+        for station in found.to_retire:
+            self._retire(name_of(station))
+        step = self._rollout.agree(own, found.electorates, key, SystemRandom(), self._patience_s)
+        chosen, proposed = over_the_wire(self._rollout, step)
+        if chosen is None and proposed:
+            _fail(UNFINISHED, "too few stations answered in time. The change may yet take effect: repeat it")
+        if chosen is None:
+            _fail(REFUSED, "too few stations answered in time, and the plan was not changed: repeat it")
+        if own.plan.identity() not in (chosen.plan.identity(), *chosen.plan.replaces):
+            over_the_wire(self._rollout, self._rollout.spread(chosen, self._patience_s))
+            theirs = "; ".join(describe(self.running.plan, chosen.plan))
+            _fail(
+                REFUSED,
+                f"another command came first, with version {chosen.version} ({theirs}). "
+                "Your change was not made: repeat it",
+            )
+        return own
+
+    def publish(self, signed: SignedPlan, edited_from: str = "") -> None:
+        """`edited_from` is as for `SiteFolder.save`."""
+        self.folder.save(signed, edited_from)
+        spread = self._rollout.spread(signed, self._patience_s)
+        behind = over_the_wire(self._rollout, spread, min(_HEAD_START_S, self._patience_s / 2))
+        stations = signed.plan.existing(Kind.INDUCT, Kind.EJECT)
+        lacking = [name_of(node) for node in stations if not self._rollout.runs(node, signed)]
+        click.echo(
+            f"Version {signed.version} is in {self.folder.plan_file}, and {len(stations) - len(lacking)} of "
+            f"{len(stations)} stations run it. A node that lacks it fetches it from the first one that it "
+            "meets by radio, dock or wire."
+        )
+        if 0 < len(lacking) < len(stations):
+            click.echo(f"Until then, these go by an older plan and its keys: {', '.join(lacking)}.")
+        if behind:
+            names = ", ".join(map(name_of, behind))
+            _fail(UNFINISHED, f"still without it: {names}. See their logs, and run `skerry plan apply`")
+
+    def stations_plan(self) -> SignedPlan:
+        """The newest plan that a station holds, or the folder's if that follows from it."""
+        rollout = self._rollout
+        held = [rollout.plans[rollout.stamps[node].digest] for node in rollout.answering()]
+        if not held:
+            _fail(REFUSED, "no station answers, and nothing was changed")
+        newest = max(held, key=lambda signed: (signed.version, signed.digest))
+        return self.running if descends_from(self.running.plan, newest.plan) else newest
+
+    @cached_property
+    def _rollout(self) -> Rollout:
+        rollout = Rollout(self.folder.plan())
+        over_the_wire(rollout, rollout.survey())
+        return rollout
+
+    @cached_property
+    def _client(self) -> Client:
+        return Client(self.folder.endpoints_file, self._ca, self._patience_s)
+
+    def _find_task(self, inducts: Collection[NodeId], states: Sequence[str], only: Mapping[str, str]) -> str:
+        for induct in map(name_of, inducts):
+            stations = sorted(self._answering(), key=lambda name: name != induct)  # a mirror can answer too
+            for state in states:
+                query = urlencode({"induct": induct, "state": state, "limit": 1, **only})
+                reply = self._client.insist_at_any(stations, "GET", f"/v1/tasks?{query}")
+                if not reply.ok:
+                    return f"the tasks of {induct} can't be read"
+                if reply.body["tasks"]:
+                    return f"{reply.body['tasks'][0]['id']} of {induct}"
+        return ""
+
+    def _retire(self, station: str) -> None:
+        reply = self._client.insist_at_any(self._answering(), "POST", f"/v1/nodes/{station}/retire")
+        if reply.unknown:
+            _fail(
+                UNFINISHED, f"{station} may have been retired, and the plan was not changed: {reply.detail}"
+            )
+        if not reply.ok:
+            _fail(REFUSED, f"the plan was not changed, since {station} was not retired: {reply.detail}")
+        click.echo(f"{station} is retired.")
+
+    def _answering(self) -> list[str]:
+        names = set(map(name_of, self._rollout.answering()))
+        return [name for name in self._client.inducts if name in names]
+
+
+def _fail(status: int, why: str) -> NoReturn:
+    click.echo(f"skerry: {why}", err=True)
+    sys.exit(status)

@@ -1,0 +1,106 @@
+"""What is wrong in a hub, in words. `skerry status` and the console show the same list."""
+
+from collections.abc import Iterator, Sequence
+from enum import StrEnum
+
+from msgspec import Struct
+
+from skerry.client.records import Eject, Robot, Station
+from skerry.model.telemetry import Activity
+
+
+class Trouble(StrEnum):
+    """The kinds of problem, the worst first. docs/console.md says what to do about each."""
+
+    STATION_DOWN = "station_down"
+    STATION_NOT_READY = "station_not_ready"
+    STATION_FULL = "station_full"
+    EJECT_SILENT = "eject_silent"
+    ROBOT_FLAT = "robot_flat"
+    ROBOT_SILENT = "robot_silent"
+    PARCELS_OVERDUE = "parcels_overdue"
+    ROBOT_ESTOPPED = "robot_estopped"
+    ROBOT_LOW = "robot_low"
+    REPLICA_BEHIND = "replica_behind"
+
+
+class Problem(Struct, frozen=True):
+    kind: Trouble
+    node: str
+    text: str  # goes on from the node's name
+
+
+def problems_of(
+    stations: Sequence[Station], robots: Sequence[Robot], ejects: Sequence[Eject]
+) -> list[Problem]:
+    """What an operator has taken out of service is no problem: retired, drained or closed."""
+    found = [problem for station in stations for problem in _of_station(station)]
+    found += _of_retired_ledgers(stations)
+    found += [problem for robot in robots if not robot.drained for problem in _of_robot(robot)]
+    found += [
+        Problem(Trouble.EJECT_SILENT, eject.name, _silence(eject.age_s))
+        for eject in ejects
+        if eject.silent and not eject.closed
+    ]
+    rank = {kind: number for number, kind in enumerate(Trouble)}
+    return sorted(found, key=lambda problem: rank[problem.kind])
+
+
+def duration_in_words(seconds: float) -> str:
+    if seconds < 120:
+        return f"{seconds:.0f} s"
+    return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.0f} h"
+
+
+def _of_station(station: Station) -> Iterator[Problem]:
+    name = station.name
+    if station.down:
+        yield Problem(Trouble.STATION_DOWN, name, f"is down: {station.detail.replace(f' from {name}', '')}")
+    if station.down or station.phase == "retired":
+        return
+    if not station.ready and not station.drained:
+        yield Problem(Trouble.STATION_NOT_READY, name, f"takes no task: {station.detail}")
+    elif station.mirrors_in_step < len(station.mirrors):
+        text = f"has only {station.mirrors_in_step} of its {len(station.mirrors)} mirrors in step"
+        yield Problem(Trouble.REPLICA_BEHIND, name, text)
+    if station.waiting >= station.queue:
+        yield Problem(Trouble.STATION_FULL, name, "is full, and turns parcels away")
+    if station.overdue:
+        parcels = "1 overdue parcel" if station.overdue == 1 else f"{station.overdue} overdue parcels"
+        yield Problem(Trouble.PARCELS_OVERDUE, name, f"has {parcels}")
+
+
+def _of_retired_ledgers(stations: Sequence[Station]) -> Iterator[Problem]:
+    """A station in service says itself that its ledger has lost tasks. A retired one can't."""
+    retired = {station.name for station in stations if station.phase == "retired"}
+    holders = {
+        ledger.induct: station.name
+        for station in stations
+        for ledger in station.ledgers
+        if ledger.has_gap and ledger.induct in retired and station.name not in retired
+    }
+    for name, holder in holders.items():
+        text = (
+            f"is retired, and some of its tasks may be missing: check them, then accept the loss at {holder}"
+        )
+        yield Problem(Trouble.STATION_NOT_READY, name, text)
+
+
+def _of_robot(robot: Robot) -> Iterator[Problem]:
+    where = "" if robot.place is None else f"at x={robot.place.x}, y={robot.place.y}"
+    where += ", with a parcel" if robot.loaded else ""
+    if robot.activity is Activity.FLAT:
+        yield Problem(Trouble.ROBOT_FLAT, robot.name, f"has a flat battery, {where}")
+    elif robot.silent:
+        text = _silence(robot.age_s) + (f"; last seen {where}" if where else "")
+        yield Problem(Trouble.ROBOT_SILENT, robot.name, text)
+    elif robot.activity is Activity.ESTOPPED:
+        yield Problem(Trouble.ROBOT_ESTOPPED, robot.name, f"is under an emergency stop, {where}")
+    elif robot.low:
+        yield Problem(Trouble.ROBOT_LOW, robot.name, f"is down to {robot.charge:.0%} charge, {where}")
+
+
+def _silence(age_s: float | None) -> str:
+    if age_s is None:
+        return "is silent: not heard since the stations started"
+    return f"is silent for {duration_in_words(age_s)}"

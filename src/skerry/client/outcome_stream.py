@@ -1,0 +1,170 @@
+"""One resumable stream of all the hub's outcomes.
+
+Each ledger numbers its own outcomes, so a place in the joined stream is one number for each ledger. A thread
+follows each ledger, at its station or, once that is retired, at whichever station has taken it over. A
+station that is down holds back only its own outcomes, which come when it is back.
+"""
+
+import re
+import threading
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from http import HTTPStatus
+from queue import Empty, Full, Queue
+from typing import NamedTuple
+
+import msgspec
+
+from skerry.client.records import Task
+from skerry.client.transport import Refused, Transport, Unknown
+from skerry.model.errors import BadInput
+
+_POSITION = re.compile(r"([0-9]{1,4}):([0-9]{1,19})")
+_BUFFERED = 1024
+_FIRST_RETRY_S = 0.5
+_LAST_RETRY_S = 5.0
+_RELOAD_S = 5.0
+
+
+class Outcome(NamedTuple):
+    task: Task
+    cursor: str
+    """Store it once the task is dealt with. A stream that is given it goes on after this outcome."""
+
+
+class _Event(NamedTuple):
+    induct: str
+    position: int
+    task: Task
+
+
+def ledger_outcomes(
+    transport: Transport, induct: str, after: int, *, follow: bool, among: Sequence[str] | None = None
+) -> Iterator[tuple[int, Task] | None]:
+    """One connection's outcomes of one ledger, each with its position, and None for each sign of incarnation.
+
+    It raises `Unknown` if no station streams this ledger now, and `Refused` if none ever will.
+    """
+    path = f"/v1/outcomes?induct={induct}&follow={'true' if follow else 'false'}"
+    failure: Refused | Unknown | None = None
+    for station in transport.candidates(induct, among):
+        connected = False
+        try:
+            for event in transport.events(station, path, after):
+                connected = True
+                yield event and (event[0], msgspec.json.decode(event[1], type=Task))
+        except (Refused, Unknown) as error:
+            if connected or (isinstance(error, Refused) and error.status != HTTPStatus.UNPROCESSABLE_ENTITY):
+                raise
+            failure = failure if isinstance(failure, Unknown) else error
+        else:
+            transport.note_replica(induct, station)
+            return
+    raise failure or Unknown("no station answers")
+
+
+def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Outcome]:
+    positions = _parse_cursor(cursor)
+    inbox: Queue[_Event | Exception | None] = Queue(_BUFFERED)
+    stopped = threading.Event()
+    followed: set[str] = set()
+    held: list[str] = []
+    running, reload_at, missed = 0, 0.0, []
+    try:
+        while follow or running or not followed:
+            if time.monotonic() >= reload_at:
+                reload_at = time.monotonic() + _RELOAD_S
+                transport.reload()
+                held = held or transport.held_ledgers()  # one that is removed later is already being followed
+                for induct in {*transport.inducts, *held, *positions} - followed:
+                    follower = _Follower(transport, induct, positions.setdefault(induct, 0), inbox, stopped)
+                    threading.Thread(target=follower.run, args=(follow,), daemon=True).start()
+                    followed.add(induct)
+                    running += 1
+            try:
+                event = inbox.get(timeout=_RELOAD_S)
+            except Empty:
+                continue
+            if isinstance(event, _Event):
+                positions[event.induct] = event.position
+                yield Outcome(event.task, _cursor_of(positions))
+                continue
+            running -= 1
+            if isinstance(event, Unknown):
+                missed.append(str(event))
+            elif event is not None:
+                raise event
+        if missed:
+            raise Unknown("; ".join(sorted(missed)))
+    finally:
+        stopped.set()
+
+
+class _Follower:
+    """Puts one ledger's outcomes into the inbox, and last of all None, or the error that ended it."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        induct: str,
+        position: int,
+        inbox: "Queue[_Event | Exception | None]",
+        stopped: threading.Event,
+    ) -> None:
+        self._transport = transport
+        self._induct = induct
+        self._position = position
+        self._inbox = inbox
+        self._stopped = stopped
+
+    def run(self, follow: bool) -> None:
+        try:
+            self._read(follow)
+        except Exception as error:  # the stream's reader raises it
+            self._put(error)
+        else:
+            self._put(None)
+
+    def _read(self, follow: bool) -> None:
+        deadline, retry_s = time.monotonic() + self._transport.patience_s, _FIRST_RETRY_S
+        while not self._stopped.is_set():
+            try:
+                for event in ledger_outcomes(self._transport, self._induct, self._position, follow=follow):
+                    retry_s = _FIRST_RETRY_S
+                    if event is not None:
+                        self._position = event[0]
+                        self._put(_Event(self._induct, *event))
+                    if self._stopped.is_set():
+                        return
+                if not follow:
+                    return
+            except Refused as refusal:
+                was_removed = self._induct not in self._transport.inducts
+                if was_removed and refusal.status == HTTPStatus.UNPROCESSABLE_ENTITY:
+                    return  # no station keeps its ledger any more
+                raise
+            except Unknown as error:
+                if not follow and time.monotonic() >= deadline:
+                    raise Unknown(f"the outcomes of {self._induct} can't be read now: {error}") from None
+            self._stopped.wait(retry_s)
+            retry_s = min(2 * retry_s, _LAST_RETRY_S)
+
+    def _put(self, event: _Event | Exception | None) -> None:
+        while not self._stopped.is_set():
+            with suppress(Full):
+                self._inbox.put(event, timeout=1.0)
+                return
+
+
+def _cursor_of(positions: Mapping[str, int]) -> str:
+    return ",".join(f"{induct.removeprefix('induct-')}:{at}" for induct, at in sorted(positions.items()))
+
+
+def _parse_cursor(cursor: str) -> dict[str, int]:
+    positions = {}
+    for part in cursor.strip().split(",") if cursor.strip() else ():
+        if not (match := _POSITION.fullmatch(part)):
+            raise BadInput(f"cursor: {part!r}: expected the cursor of an earlier outcome, or an empty one")
+        positions[f"induct-{int(match[1])}"] = int(match[2])
+    return positions

@@ -1,0 +1,207 @@
+"""The state of a whole hub, put together from what each induct station has heard (`model.telemetry`).
+
+A `StatusPoller` asks all stations in rounds, and remembers between rounds. So it still knows where a robot
+was last seen after the station that saw it has gone down. Silence is measured only up to the last answer from
+a station that could have heard the node: a survey that is itself cut off flags nobody new.
+"""
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from math import inf
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from skerry.client.diagnosis import Problem, problems_of
+from skerry.client.records import Eject, FloorPlan, Place, Robot, Station
+from skerry.client.transport import Refused, Transport, Unknown
+from skerry.model.node_names import id_of
+from skerry.model.telemetry import SILENT_AFTER_S, Activity, RobotReport, Sighting, latest
+
+_ANSWER_S = 2.0
+_RECENT_S = 60.0
+_WIDEST = 1 << 20  # cells are numbered here as on a map this wide, since a new plan may change the width
+
+
+class HubStatus(Struct, frozen=True):
+    stations: list[Station]
+    robots: list[Robot]
+    ejects: list[Eject]
+    problems: list[Problem]  # the worst first
+
+
+class _RobotSighting(Struct):
+    name: str
+    age_s: float
+    place: Place
+    activity: Activity
+    loaded: bool
+    charge: float | None
+    stamp: int
+    incarnation: int
+
+
+class _RobotList(Struct):
+    listening_s: float
+    silent_after_s: float
+    floor_version: str
+    robots: list[_RobotSighting]
+    drained: list[str]
+
+
+class _EjectSighting(Struct):
+    name: str
+    age_s: float | None
+    queue: int | None
+
+
+class _EjectList(Struct):
+    listening_s: float
+    ejects: list[_EjectSighting]
+
+
+class _Answers(NamedTuple):
+    station: Station
+    robots: _RobotList
+    robots_at: float
+    ejects: _EjectList
+    ejects_at: float
+
+
+@dataclass(slots=True)
+class _EjectWatch:
+    since: float = inf  # when the first of its collectors began to listen
+    checked_at: float = -inf  # when one of them last answered
+    heard_at: float = -inf
+    queue: int = 0
+
+
+class StatusPoller:
+    def __init__(self, transport: Transport, clock: Callable[[], float] = time.monotonic) -> None:
+        self.floor: FloorPlan | None = None
+        self.answered_at: dict[str, float] = {}
+        self.refusal: Refused | None = None
+        """Set while the stations refuse the token."""
+        self._transport = transport
+        self._clock = clock
+        self._stations: dict[str, Station] = {}
+        self._sightings: dict[str, Sighting] = {}
+        self._expected_since: dict[str, float] = {}
+        self._retired: set[str] = set()
+        self._drained: set[str] = set()
+        self._ejects: dict[str, _EjectWatch] = {}
+        self._robots_silent_after_s = SILENT_AFTER_S
+        self._round_began = -inf
+
+    def ask_all(self) -> None:
+        """One round. It takes a few seconds at most, whoever is silent."""
+        self._round_began, self.refusal = self._clock(), None
+        answers = self._transport.each(self._ask)
+        self._stations = {
+            name: answer.station if isinstance(answer, _Answers) else answer
+            for name, answer in answers.items()
+        }
+        heard = {name: answer for name, answer in answers.items() if isinstance(answer, _Answers)}
+        for answer in heard.values():
+            for ledger in answer.station.ledgers:
+                if ledger.induct not in ledger.replicas:
+                    self._retired.add(ledger.induct)
+        for name in (self._retired & answers.keys()) - heard.keys():
+            self._stations[name] = Station(name=name, phase="retired", detail="its replicas answer for it")
+        if not heard:
+            return
+        is_first = self.floor is None
+        self._refresh_floor(heard)
+        if self.floor is None:
+            return
+        # A robot that a later plan adds has been expected only from now on.
+        since = min(a.robots_at - a.robots.listening_s for a in heard.values()) if is_first else self._clock()
+        self._expected_since = {name: self._expected_since.get(name, since) for name in self.floor.robots}
+        self._drained = {robot for answer in heard.values() for robot in answer.robots.drained}
+        for name, answer in heard.items():
+            self.answered_at[name] = answer.robots_at
+            self._learn_robots(answer)
+            self._learn_ejects(answer)
+
+    def status(self) -> HubStatus:
+        now, stations = self._clock(), list(self._stations.values())
+        robots, ejects = [], []
+        if self.floor is not None:
+            checked_at = max(self.answered_at.values())
+            robots = [self._robot(name, now, checked_at) for name in self.floor.robots]
+            ejects = [self._eject(name, now, name in self.floor.closed) for name in self.floor.ejects]
+        return HubStatus(stations, robots, ejects, problems_of(stations, robots, ejects))
+
+    def _ask(self, name: str) -> _Answers | Station:
+        is_known = self.answered_at.get(name, -inf) > self._round_began - _RECENT_S / 4
+        ask = self._transport.ask
+        try:
+            station = ask(name, "GET", "/v1/station", None, _ANSWER_S).as_type(Station)
+            path = f"/v1/robots?within_s={_RECENT_S:g}" if is_known else "/v1/robots"
+            robots, robots_at = ask(name, "GET", path, None, _ANSWER_S).as_type(_RobotList), self._clock()
+            ejects = ask(name, "GET", "/v1/ejects", None, _ANSWER_S).as_type(_EjectList)
+        except Refused as refusal:
+            self.refusal = refusal
+            return Station(name=name, phase="down", detail=f"it refuses this client: {refusal}")
+        except Unknown as error:
+            return Station(name=name, phase="down", detail=str(error))
+        return _Answers(station, robots, robots_at, ejects, self._clock())
+
+    def _refresh_floor(self, heard: dict[str, _Answers]) -> None:
+        """While a new plan spreads, stations differ. The floor that most of them have is the one shown."""
+        versions = [answer.robots.floor_version for answer in heard.values()]
+        current = self.floor and self.floor.version
+        version = max(sorted(set(versions)), key=lambda one: (versions.count(one), one == current))
+        if version != current:
+            name = list(heard)[versions.index(version)]
+            if (reply := self._transport.ask(name, "GET", "/v1/floor")).ok:
+                self.floor = reply.as_type(FloorPlan)
+
+    def _learn_robots(self, answer: _Answers) -> None:
+        self._robots_silent_after_s = answer.robots.silent_after_s
+        for seen in answer.robots.robots:
+            cell = seen.place.y * _WIDEST + seen.place.x
+            report = RobotReport(
+                id_of(seen.name), seen.stamp, seen.incarnation, seen.charge, cell, seen.loaded, seen.activity
+            )
+            sighting, known = Sighting(report, answer.robots_at - seen.age_s), self._sightings.get(seen.name)
+            self._sightings[seen.name] = sighting if known is None else latest(known, sighting)
+
+    def _learn_ejects(self, answer: _Answers) -> None:
+        for seen in answer.ejects.ejects:
+            watch = self._ejects.setdefault(seen.name, _EjectWatch())
+            watch.since = min(watch.since, answer.ejects_at - answer.ejects.listening_s)
+            watch.checked_at = max(watch.checked_at, answer.ejects_at)
+            if seen.age_s is not None and answer.ejects_at - seen.age_s > watch.heard_at:
+                watch.heard_at, watch.queue = answer.ejects_at - seen.age_s, seen.queue or 0
+
+    def _robot(self, name: str, now: float, checked_at: float) -> Robot:
+        sighting, drained = self._sightings.get(name), name in self._drained
+        quiet_since = self._expected_since[name] if sighting is None else sighting.made_by
+        silent = checked_at - quiet_since > self._robots_silent_after_s
+        if sighting is None:
+            return Robot(name=name, silent=silent, drained=drained)
+        report = sighting.report
+        return Robot(
+            name=name,
+            silent=silent,
+            drained=drained,
+            age_s=round(now - sighting.made_by, 1),
+            place=Place(report.cell % _WIDEST, report.cell // _WIDEST),
+            activity=report.activity,
+            loaded=report.loaded,
+            charge=report.charge,
+        )
+
+    def _eject(self, name: str, now: float, closed: bool) -> Eject:
+        watch = self._ejects.get(name, _EjectWatch())
+        was_heard = watch.heard_at > -inf
+        return Eject(
+            name=name,
+            silent=watch.checked_at - (watch.heard_at if was_heard else watch.since) > SILENT_AFTER_S,
+            closed=closed,
+            watched=watch.checked_at >= self._round_began,
+            age_s=round(now - watch.heard_at, 1) if was_heard else None,
+            queue=watch.queue,
+        )

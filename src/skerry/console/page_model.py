@@ -1,0 +1,132 @@
+"""What the page is told, whether of a site or of an emulated run.
+
+Times are seconds on the page's timeline: Unix time for a site, and from the start for a run. A time of
+infinity means now.
+"""
+
+from typing import Literal, Protocol
+
+from msgspec import Struct
+
+from skerry.client import Place
+from skerry.model.floor import Cell
+
+UNKNOWN = -1
+"""The cell of a robot that has never been seen, or the charge of one without a battery."""
+
+
+class NotYet(Exception):
+    """There is nothing to show so far. The message says why."""
+
+
+class FloorView(Struct, frozen=True, kw_only=True):
+    """What seldom changes. A frame's lists are in the order of `robots` and of `inducts`."""
+
+    mode: Literal["site", "live", "replay"]
+    name: str
+    strategy: str
+    version: str = ""
+    rows: list[str]
+    queue: int
+    robots: list[str]
+    inducts: dict[str, Cell]
+    ejects: dict[str, Cell]
+    chargers: list[Cell]
+    window_s: float  # each point of a trend covers this much ...
+    trend_s: float  # ... and the points go back this far
+
+
+class Alert(Struct, frozen=True):
+    node: str
+    text: str  # goes on from the node's name
+    severe: bool
+
+
+class StationState(Struct, frozen=True):
+    state: str  # in a word or two
+    mood: Literal["good", "warn", "bad", "off"]
+    detail: str = ""
+
+
+class Frame(Struct, frozen=True, kw_only=True):
+    t: float
+    first: float
+    last: float
+    version: str = ""  # of the layout
+
+    # By robot.
+    cells: list[Cell]
+    loaded: list[int]
+    charges: list[int]  # in percent
+    activities: list[str]
+    ages_s: list[int] = []  # of its last report; a run shows the truth instead, and has none
+    islands: list[int] = []  # only a run knows them; 0 is the largest group, and -1 is none
+
+    # By induct station.
+    queues: list[int]
+    stations: list[StationState]
+    induct_islands: list[int] = []
+
+    island_sizes: list[int] = []  # in robots
+    down: dict[str, str]  # by node: crash, pause, flat, silent or down
+    out_of_service: list[str] = []  # drained or closed
+    eject_ages_s: list[int] = []
+    alerts: list[Alert]
+    news_age_s: float | None = None  # since any station of a site last answered
+
+    longest_wait_s: float
+    wait_p50_s: float | None  # of the parcels picked up in the last window
+    wait_p99_s: list[float | None]  # a trend; its last point is now
+    deliveries_an_hour: list[float]  # likewise
+    delivered: int
+    refused: int | None = None  # a site's stations keep no list of them
+
+
+class ParcelState(Struct):
+    """Where a parcel stands. The fields are named as in the stations' own answer."""
+
+    id: str  # what the page asks for it by
+    state: str
+    induct: str | None = None
+    eject: str | None = None
+    robot: str | None = None
+    overdue: bool = False
+    last_seen: Place | None = None
+    reason: str | None = None
+    barcode: str | None = None  # if that is not the id
+    attempt: int = 1
+    cutoff_in_s: int | None = None  # negative once it has passed; None once the task has ended
+    note: str = ""  # where this news comes from, if not from the parcel's own station
+
+
+class Step(Struct, frozen=True):
+    t: float
+    text: str
+
+
+class ParcelTrace(Struct, frozen=True):
+    standing: ParcelState
+    steps: list[Step]
+
+
+class PageStatus(Struct, frozen=True, kw_only=True):
+    troubles: list[ParcelState]  # the overdue, the undeliverable, and those near their cutoffs
+    silent: list[str]  # stations whose parcels may be missing from that
+    ruling: object = None  # a run's promises
+    marks: list[object] = []  # a run's faults
+
+
+class PageSource(Protocol):
+    """Any call may raise `NotYet`."""
+
+    def layout(self) -> FloorView: ...
+
+    def latest_t(self) -> float: ...
+
+    def frame(self, t: float) -> Frame: ...
+
+    async def status(self, t: float) -> PageStatus: ...
+
+    async def search(self, text: str, t: float, limit: int) -> list[ParcelState]: ...
+
+    async def story(self, task: str, t: float) -> ParcelTrace | None: ...

@@ -1,0 +1,83 @@
+"""Keeps a `TaskTable` up to date: each station's open tasks, and its stream of outcomes.
+
+While a station is down its replicas list its open tasks, but nobody streams its outcomes. So a task that
+leaves the list is read by itself, and a parcel can be followed to its end.
+"""
+
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from http import HTTPStatus
+from math import inf
+
+from skerry.client import Client, Refused, Task, Unknown
+from skerry.client.outcome_stream import ledger_outcomes
+from skerry.console.task_table import TaskTable
+from skerry.model.errors import BadInput
+
+_CATCH_UP_S = 1.0  # of outcomes in one round; the next round goes on from there
+_SINGLE_READS = 20
+_RETRY_STREAM_S = 10.0
+
+
+class TaskPoller:
+    """`client` has no patience: what fails in one round is asked again in the next."""
+
+    def __init__(self, client: Client, clock: Callable[[], float]) -> None:
+        self.table = TaskTable()
+        self.read_at: dict[str, float] = {}
+        """When each station's open tasks were last listed."""
+        self.clock_offsets_s: dict[str, float] = {}
+        self._client = client
+        self._clock = clock
+        self._positions: dict[str, int] = {}
+        self._stream_at: dict[str, float] = {}
+
+    def read_all(self, inducts: Sequence[str], answering: Sequence[str]) -> None:
+        """One round. Only the stations that answered lately are asked, so dead ones cost no waiting."""
+        self._client.each(lambda induct: self._read(induct, answering), inducts)
+
+    def look_up(self, barcode: str, inducts: Sequence[str], answering: Sequence[str]) -> None:
+        with suppress(Refused, BadInput):
+            for task in self._client.find(barcode, inducts, answering).tasks:
+                self.add([task], task.induct)
+
+    def add(self, tasks: Sequence[Task], induct: str) -> None:
+        self.table.add(tasks, self.clock_offsets_s.get(induct, 0.0), self._clock())
+
+    def _read(self, induct: str, answering: Sequence[str]) -> None:
+        with suppress(Refused, Unknown, BadInput):  # the last, if a new plan has just removed a station
+            listed = list(self._client.tasks(induct, answering, open=True))
+            self.add(listed, induct)
+            self.read_at[induct] = self._clock()
+            self._read_outcomes(induct, answering)
+            still_open = {task.uid for task in listed}
+            gone = [task for task in self.table.open_tasks(induct) if task.uid not in still_open]
+            for task in gone[:_SINGLE_READS]:
+                self._read_one(task, answering)
+
+    def _read_outcomes(self, induct: str, answering: Sequence[str]) -> None:
+        if self._clock() < self._stream_at.get(induct, -inf):
+            return
+        deadline, after = time.monotonic() + _CATCH_UP_S, self._positions.get(induct, 0)
+        try:
+            for event in ledger_outcomes(self._client, induct, after, follow=False, among=answering):
+                if event is not None:
+                    self._positions[induct], task = event
+                    self.add([task], induct)
+                    if time.monotonic() > deadline:
+                        return
+        except (Refused, Unknown):  # every station has just been asked in vain, so that is done seldom
+            self._stream_at[induct] = self._clock() + _RETRY_STREAM_S
+
+    def _read_one(self, task: Task, answering: Sequence[str]) -> None:
+        try:
+            found = self._client.task(task.id, task.induct, task.attempt, answering)
+        except Refused as refusal:
+            if refusal.status != HTTPStatus.NOT_FOUND:
+                raise
+            self.table.discard(task)
+        else:
+            if found.uid != task.uid:
+                self.table.discard(task)
+            self.add([found], task.induct)

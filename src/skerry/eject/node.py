@@ -1,0 +1,269 @@
+"""The eject station's node: a queue of robots, and for each an unload permit, an unloading and a receipt.
+
+Its disk may come back old or empty, and it can't tell. So it doesn't trust the disk to remember that a token
+is void: just before each unloading it asks the parcel's ledger, which any of its replicas can answer.
+The ledger notes which incarnation of this station it has cleared, and so knows later whether this station's
+"I never took it" covers all the time in which it could have (docs/ledger.md).
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from math import inf
+
+from msgspec import Struct
+
+from skerry.eject.berth_queue import BerthQueue
+from skerry.eject.receipt_store import ReceiptStore
+from skerry.eject.telemetry import StatusSender
+from skerry.ledger.placement import EVERYWHERE, Hosts, Placement
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.ports import Chute, Disk, Label, Link, NodeContext
+from skerry.net import dock as said
+from skerry.net.dock import PRESENT_S, open_dock
+from skerry.net.wire import messages as wired
+from skerry.net.wire.messages import open_wire
+
+_ROBOTS_REMEMBERED = 256
+_QUEUE_MAX = 4096
+_ASK_AHEAD_S = 0.05  # the unload permit is here when the dock comes free
+_TURN_S = 0.3  # a robot that can't be served holds up those behind it for this long
+_FIRST_RETRY_S = 0.1
+_LAST_RETRY_S = 1.0
+_CHUTE_RETRY_S = 0.02
+_ASKS_FOR_A_LOW_BATTERY = 6  # they take 3.5 s, which is within a robot's turn in the berth
+
+
+class EjectConfig(Struct, kw_only=True, forbid_unknown_fields=True):
+    hosts: Hosts
+    retention_s: float = 900.0
+    """How long filed receipts and voids are kept."""
+
+
+@dataclass(slots=True)
+class _Visit:
+    label: Label
+    token: str
+    number: int
+    heard_at: float
+    turn_at: float = inf  # when its turn came
+    ask_at: float = -inf
+    asks: int = 0
+    echoed: bool = False  # the robot has answered since the visit began
+    cleared: bool = False
+    aboard: bool = False  # the robot is sure that it had the parcel after this incarnation began
+    battery_low: bool = False
+
+
+class EjectNode:
+    def __init__(
+        self, context: NodeContext, chute: Chute, dock: Link, wire: Link, disk: Disk, config: EjectConfig
+    ) -> None:
+        self._context = context
+        self._recorder = context.recorder
+        self._chute = chute
+        self._dock = open_dock(context, dock, _ROBOTS_REMEMBERED)
+        self._wire = open_wire(context, wire)
+        self._receipts = ReceiptStore(disk, context.recorder, config.retention_s, self._wire.incarnation)
+        self._config = config
+        self._telemetry = StatusSender(context, self._wire)
+        self._visits: dict[NodeId, _Visit] = {}  # in the order of arrival
+        self._placement = Placement(config.hosts)
+        self._visited = self._passed_on = 0
+        self._line = BerthQueue(context)
+        self._free_at = -inf
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        if (membership := self._context.membership) and membership.adopt(None):
+            self._on_plan()
+        self._dock.now = self._wire.now = now
+        wake = self._serve(now)
+        for label, robot, tries in self._receipts.due(now):
+            self._tell_replicas(label, self._receipt(label, robot), tries)
+        return min(wake, self._receipts.tidy(now), self._telemetry.step(len(self._visits), now))
+
+    def on_dock(self, message: bytes, now: float) -> None:
+        self._wire.now = now
+        received = self._dock.receive(message, now)
+        if received is None or kind_of(robot := received.sender) is not Kind.ROBOT:
+            return
+        match received.message:
+            case said.Arrived(label, token, outlasted, number) as arrived:
+                self._telemetry.on_report(robot, arrived.status, now)
+                self._line.heard(now)
+                if visit := self._arrived(robot, label, token, now):
+                    visit.echoed |= number == visit.number
+                    visit.aboard |= outlasted == self._dock.incarnation
+                    visit.battery_low = arrived.battery_low
+            case said.Halted():
+                self._wire.send(self._context.random.choice(sorted(self._config.hosts)), wired.FleetHalted())
+            case said.Dropped(label) if label.eject == self._context.me and self._has_ledger(label):
+                if self._receipts[label].taken_from is None and not self._receipts.full:
+                    self._receipts.take(label, robot, now, reported_by_robot=True)
+                self._dock.send(robot, said.ReceiptStored(label.task))
+                self._pass_on(label, wired.Receipt(label, robot, reported_by_robot=True))
+            case said.Dropped(label):
+                self._pass_on(label, wired.Receipt(label, robot, reported_by_robot=True))
+            case said.Rejected(label):
+                self._pass_on(label, wired.RejectReport(label, robot))
+
+    def on_wire(self, message: bytes, now: float) -> None:
+        self._dock.now = now
+        received = self._wire.receive(message, now)
+        if received is None or kind_of(sender := received.sender) is not Kind.INDUCT:
+            return
+        match received.message:
+            case wired.UnloadPermit() as permit:
+                self._answered(permit, now)
+            case wired.ReceiptAck(label, robot):
+                self._receipts.file(label, now)
+                self._dock.send(robot, said.ReceiptCommitted(label.task))
+            case wired.Inquiry(owner, tasks):
+                self._report(sender, owner, tasks, now)
+            case wired.Void(label):
+                self._void(sender, label, now)
+            case wired.Ping(is_reply=False):
+                self._wire.send(sender, wired.Ping(is_reply=True))
+
+    def _on_plan(self) -> None:
+        self._dock.on_plan()
+        self._wire.on_plan()
+        self._telemetry.on_plan(self._context)
+        self._placement.on_plan(self._config.hosts)
+        self._receipts.retention_s = self._config.retention_s
+
+    def _arrived(self, robot: NodeId, label: Label, token: str, now: float) -> _Visit | None:
+        if self._receipts[label].void:
+            self._turn_away(robot, label, "voided_token", now)
+        elif not (self._has_ledger(label) and self._context.floor.knows(label.eject)):
+            # This station's plan may be old. Unanswered, the robot waits long enough for a newer one to come.
+            self._recorder.count("label_not_in_plan")
+        elif label.eject != self._context.me:
+            self._turn_away(robot, label, "stray_parcel", now)
+        elif self._receipts[label].taken_from is None:
+            visit = self._visits.get(robot)
+            if visit and visit.label == label and now < visit.heard_at + PRESENT_S:
+                visit.heard_at = now
+            else:
+                self._end_visit(robot, now)
+                self._visited += 1
+                visit = _Visit(label, token, self._visited, now)
+                if len(self._visits) < _QUEUE_MAX:
+                    self._visits[robot] = visit
+            self._dock.send(robot, said.Hold(label.task, visit.number))
+            return visit
+        return None
+
+    def _serve(self, now: float) -> float:
+        """Gives robots their turns in order. Unload permit is asked late, so few are cleared but not
+        taken."""
+        for robot in [robot for robot, visit in self._visits.items() if now >= visit.heard_at + PRESENT_S]:
+            self._end_visit(robot, now)
+        if not self._visits:
+            return inf
+        if now < self._free_at - _ASK_AHEAD_S:
+            return self._free_at - _ASK_AHEAD_S
+        wake = min(visit.heard_at for visit in self._visits.values()) + PRESENT_S
+        for robot, visit in list(self._visits.items()):
+            if not visit.echoed:  # its words may have lain in a buffer since before it died
+                continue
+            visit.turn_at = min(visit.turn_at, now)
+            if not visit.cleared:
+                wake = min(wake, self._ask(robot, visit, now))
+            elif now < self._free_at:
+                return self._free_at
+            elif self._take(robot, visit.label, now):
+                return self._free_at - _ASK_AHEAD_S
+            else:
+                wake = min(wake, now + _CHUTE_RETRY_S)
+            if now < visit.turn_at + _TURN_S:
+                return min(wake, visit.turn_at + _TURN_S)
+        return wake
+
+    def _ask(self, robot: NodeId, visit: _Visit, now: float) -> float:
+        """A ledger that can't commit costs time and no parcel, so it is asked while the robot can wait."""
+        if now >= visit.ask_at:
+            retry_s = min(_FIRST_RETRY_S * 2 ** min(visit.asks, 8), _LAST_RETRY_S)
+            if visit.battery_low and visit.asks >= _ASKS_FOR_A_LOW_BATTERY:
+                self._turn_away(robot, visit.label, "battery_too_low_to_wait", now)
+                return inf
+            self._receipts.sign()
+            clear = wired.UnloadRequest(visit.label, robot, visit.token, visit.number)
+            self._tell_replicas(visit.label, clear, visit.asks)
+            visit.ask_at = now + retry_s
+            visit.asks += 1
+        return visit.ask_at
+
+    def _answered(self, permit: wired.UnloadPermit, now: float) -> None:
+        for robot, visit in self._visits.items():
+            if (self._wire.incarnation, visit.number) == (permit.incarnation, permit.number):
+                if permit.granted:
+                    visit.cleared = True
+                else:
+                    self._turn_away(
+                        robot, visit.label, "voided_token" if permit.void else "uncleared_parcel", now
+                    )
+                return
+
+    def _take(self, robot: NodeId, label: Label, now: float) -> bool:
+        if self._receipts.full or not self._chute.take(label.task, robot):
+            self._recorder.count("chute_refused")
+            return False
+        del self._visits[robot]
+        self._free_at = now + self._context.handling_s
+        self._receipts.take(label, robot, now)
+        self._dock.send(robot, said.ReceiptStored(label.task))
+        return True
+
+    def _turn_away(self, robot: NodeId, label: Label, why: str, now: float) -> None:
+        self._end_visit(robot, now)
+        self._recorder.count(why)
+        self._recorder.event("turned_away", task=label.task, robot=name_of(robot), why=why)
+        self._dock.send(robot, said.TurnedAway(label.task))
+
+    def _end_visit(self, robot: NodeId, now: float) -> None:
+        """With no unloading. An unload permit for it is worth nothing from now on, and the receipt store says
+        so."""
+        if (visit := self._visits.pop(robot, None)) and (visit.asks or visit.aboard):
+            self._recorder.count("clearance_unused")
+            self._receipts.leave_unused(visit.label, visit.number, now, aboard=visit.aboard)
+
+    def _report(self, sequencer: NodeId, owner: NodeId, tasks: Sequence[str], now: float) -> None:
+        waiting = {visit.label for visit in self._visits.values()}
+        present, absent = [], []
+        for task in tasks:
+            label = Label(task, owner, self._context.me)
+            if (robot := self._receipts[label].taken_from) is not None:
+                self._wire.send(sequencer, self._receipt(label, robot))
+            elif label in waiting:
+                present.append(task)
+            elif not self._line.may_hide_a_robot(now):
+                absent.append(task)
+        self._wire.send(sequencer, wired.Report(owner, tuple(present), tuple(absent)))
+
+    def _void(self, sequencer: NodeId, label: Label, now: float) -> None:
+        if (robot := self._receipts[label].taken_from) is not None:
+            self._recorder.count("void_met_receipt")
+            self._wire.send(sequencer, self._receipt(label, robot))
+            return
+        for robot in [robot for robot, visit in self._visits.items() if visit.label == label]:
+            self._end_visit(robot, now)
+        if not self._receipts[label].void:
+            self._receipts.void(label, now)
+            self._recorder.event("void", task=label.task)
+        self._wire.send(sequencer, wired.Voided(label, self._receipts[label].accounted))
+
+    def _receipt(self, label: Label, robot: NodeId) -> wired.Receipt:
+        return wired.Receipt(label, robot, self._receipts[label].reported_by_robot)
+
+    def _has_ledger(self, label: Label) -> bool:
+        return kind_of(label.induct) is Kind.INDUCT and self._context.floor.knows(label.induct)
+
+    def _pass_on(self, label: Label, word: wired.Message) -> None:
+        """A robot repeats its word until that is filed, and each repeat goes to other stations."""
+        self._passed_on += 1
+        self._tell_replicas(label, word, EVERYWHERE + self._passed_on)
+
+    def _tell_replicas(self, label: Label, message: wired.Message, tries: int) -> None:
+        if self._has_ledger(label):
+            for station in self._placement.whom_to_ask(label.induct, tries):
+                self._wire.send(station, message)

@@ -1,0 +1,179 @@
+"""An eject station's receipt store: the parcels that it took, the tokens that it voided, the unload permits
+left unused.
+
+A receipt is sent to the ledger's replicas until one says that it is filed, and is never dropped before.
+Everything else stays for the retention time, and a note on a parcel that is still undecided for an hour at
+least. The receipt store only ever states what did happen, and nothing is concluded from what it lacks, so an
+old or empty disk can make an outcome `unconfirmed` but never untrue.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from math import inf
+
+from msgspec import DecodeError, Struct, msgpack
+from msgspec.structs import replace
+
+from skerry.model.ledger_rows import UnloadPermits, join_permits
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Disk, DiskError, Label, Recorder
+
+ENTRIES_MAX = 4096
+_UNDECIDED_KEPT_S = 3600.0  # longer than a ledger waits for a carrier, even through an emergency stop
+_FIRST_RETRY_S = 0.15
+_LAST_RETRY_S = 5.0
+_INCARNATIONS_KEY = "lives"
+_INCARNATIONS_KEPT = 8
+_EVERY_REQUEST = 1 << 62
+
+
+class ReceiptEntry(Struct, frozen=True, array_like=True):
+    label: Label
+    taken_from: NodeId | None = None
+    reported_by_robot: bool = False  # on the robot's word, after a crash
+    filed: bool = False
+    void: bool = False
+    unused: UnloadPermits = ()
+    outlasted: tuple[int, ...] = ()  # lives that had ended when the parcel was seen on its robot
+
+    @property
+    def accounted(self) -> UnloadPermits:
+        return (*self.unused, *((incarnation, _EVERY_REQUEST) for incarnation in self.outlasted))
+
+
+@dataclass(slots=True)
+class _Uncommitted:
+    robot: NodeId
+    due: float = -inf
+    tries: int = 0
+
+
+class ReceiptStore:
+    def __init__(self, disk: Disk, recorder: Recorder, retention_s: float, incarnation: int) -> None:
+        self._disk = disk
+        self._recorder = recorder
+        self.retention_s = retention_s
+        self._incarnation = incarnation
+        self._earlier_incarnations: tuple[int, ...] = ()
+        self._signed = False
+        self._entries = {entry.label: entry for entry in self._load()}
+        self.unfiled = {
+            label: _Uncommitted(entry.taken_from)
+            for label, entry in self._entries.items()
+            if entry.taken_from is not None and not entry.filed
+        }
+        self._expiry: dict[Label, float] = {}  # of all the others, soonest first
+        self._undecided_until: dict[Label, float] = {}  # of those that are kept past the retention time
+        self._unwritten: dict[str, bytes | None] = {}
+        if self.unfiled:
+            recorder.count("receipt_recovered", len(self.unfiled))
+
+    def __len__(self) -> int:
+        return len(self._entries)
+
+    def __getitem__(self, label: Label) -> ReceiptEntry:
+        return self._entries.get(label) or ReceiptEntry(label)
+
+    @property
+    def full(self) -> bool:
+        return len(self.unfiled) >= ENTRIES_MAX
+
+    def sign(self) -> None:
+        """Before its first request for unload permit, so that later lives can account for this one."""
+        if not self._signed:
+            self._signed = True
+            self._unwritten[_INCARNATIONS_KEY] = msgpack.encode(
+                (*self._earlier_incarnations, self._incarnation)[-_INCARNATIONS_KEPT:]
+            )
+            self._commit()
+
+    def take(self, label: Label, robot: NodeId, now: float, *, reported_by_robot: bool = False) -> None:
+        self.unfiled[label] = _Uncommitted(robot)
+        self._put(
+            replace(self[label], taken_from=robot, reported_by_robot=reported_by_robot, filed=False), now
+        )
+        self._commit()
+
+    def file(self, label: Label, now: float) -> None:
+        """Written with the next commit: if it is forgotten, the receipt is only sent once more."""
+        if self.unfiled.pop(label, None):
+            entry = self[label]  # hearsay is only passed on: the ledger may not have believed it
+            self._put(
+                replace(entry, filed=True, taken_from=None if entry.reported_by_robot else entry.taken_from),
+                now,
+            )
+
+    def void(self, label: Label, now: float) -> None:
+        self._put(replace(self[label], void=True), now)
+        self._commit()
+
+    def leave_unused(self, label: Label, number: int, now: float, *, aboard: bool) -> None:
+        if (entry := self[label]).taken_from is None:
+            unused = join_permits(entry.unused, ((self._incarnation, number),))
+            outlasted = self._earlier_incarnations if aboard else entry.outlasted
+            self._put(replace(entry, unused=unused, outlasted=outlasted), now)
+            self._commit()
+
+    def due(self, now: float) -> Iterator[tuple[Label, NodeId, int]]:
+        """The receipts to send now, each with how often it has been sent before."""
+        for label, unfiled in self.unfiled.items():
+            if now >= unfiled.due:
+                yield label, unfiled.robot, unfiled.tries
+                unfiled.due = now + min(_FIRST_RETRY_S * 2 ** min(unfiled.tries, 8), _LAST_RETRY_S)
+                unfiled.tries += 1
+
+    def tidy(self, now: float) -> float:
+        """Prunes, and says when there is next something to send or to prune."""
+        if len(self._expiry) + len(self.unfiled) < len(self._entries):  # read from the disk, of unknown age
+            loaded = (label for label in self._entries if label not in self.unfiled)
+            self._expiry = dict.fromkeys(loaded, now + self.retention_s)
+        pruned, prune_at = False, inf
+        while self._expiry:
+            label, expires_at = next(iter(self._expiry.items()))
+            if now < expires_at and len(self._expiry) <= ENTRIES_MAX:
+                prune_at = expires_at
+                break
+            del self._expiry[label]
+            entry, until = self._entries[label], self._undecided_until.pop(label, now + _UNDECIDED_KEPT_S)
+            decided = entry.void or entry.filed
+            if not decided and now < until and len(self._expiry) < ENTRIES_MAX:
+                self._expiry[label], self._undecided_until[label] = now + self.retention_s, until
+                continue
+            del self._entries[label]
+            self._unwritten[_key(label)] = None
+            pruned = True
+        if pruned and not self._expiry:  # otherwise a later commit takes the deletions along
+            self._commit()
+        return min([prune_at, *(unfiled.due for unfiled in self.unfiled.values())])
+
+    def _put(self, entry: ReceiptEntry, now: float) -> None:
+        self._entries[entry.label] = entry
+        self._unwritten[_key(entry.label)] = msgpack.encode(entry)
+        self._expiry.pop(entry.label, None)
+        if entry.label not in self.unfiled:
+            self._expiry[entry.label] = now + self.retention_s
+
+    def _commit(self) -> None:
+        """A failing disk stops nothing: the ledger knows that this incarnation was cleared, and won't
+        guess."""
+        try:
+            self._disk.commit(self._unwritten)
+        except DiskError:
+            self._recorder.count("disk_error")
+            if len(self._unwritten) < 2 * ENTRIES_MAX:
+                return
+        self._unwritten = {}
+
+    def _load(self) -> Iterator[ReceiptEntry]:
+        try:
+            for key, value in self._disk.load().items():
+                if key == _INCARNATIONS_KEY:
+                    self._earlier_incarnations = msgpack.decode(value, type=tuple[int, ...])
+                else:
+                    yield msgpack.decode(value, type=ReceiptEntry)
+        except (DiskError, DecodeError, UnicodeDecodeError):
+            self._recorder.count("disk_unreadable")
+
+
+def _key(label: Label) -> str:
+    return f"{label.induct}/{label.task}"

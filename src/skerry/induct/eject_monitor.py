@@ -1,0 +1,130 @@
+"""For how long has each eject station been silent? It is asked while it has open tasks or fails to answer.
+
+Silence proves nothing to a station that is itself cut off or paused. So it is not measured by the clock, but
+summed over questions that went unanswered *while somebody else on the wire did answer*. While tasks
+hang on it, a silent station is also called ten times a second, lest loss hide a brief return. Only a silence
+throughout which the ledger could commit decides an outcome.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from math import inf
+
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
+from skerry.net.wire.messages import Ping, Wire
+
+_QUIET_S = 10.0  # between questions to a station that answers
+_KEEN_S = 4.0  # to one that doesn't, or that a late parcel is expected at
+_ANSWER_S = 0.5
+_CALL_GAP_S = 0.1  # the first answer of a new incarnation takes six messages, any of which may be lost
+_REFERENCES = 2
+
+
+@dataclass(slots=True)
+class _Watch:
+    asked_at: float = -inf
+    judge_at: float = inf  # while an answer is awaited
+    missed: bool = False
+    silent_s: float = 0.0
+    watched_s: float = 0.0  # the last part of that, in which it had open tasks
+    surveyed: bool = False  # it has had no task, so one answer ends the watch
+    unproven_s: float = 0.0  # the first part of the silence, before it had any task or the ledger worked
+    reported_s: float = 0.0  # how much longer another station has found it silent
+
+
+class EjectMonitor:
+    def __init__(self, context: NodeContext, wire: Wire, ask: Callable[[NodeId, float], None]) -> None:
+        self._context = context
+        self._wire = wire
+        self._ask = ask
+        self._watches: dict[NodeId, _Watch] = {}
+        self._wire_heard_at = self._call_at = -inf
+
+    def __len__(self) -> int:
+        return len(self._watches)
+
+    def silent_s(self, eject: NodeId) -> float:
+        return self._watches[eject].silent_s if eject in self._watches else 0.0
+
+    def suspected_s(self, eject: NodeId) -> float:
+        """Takes other stations' word too, so it may delay a parcel but must never decide an outcome."""
+        return self.silent_s(eject) + (self._watches[eject].reported_s if eject in self._watches else 0.0)
+
+    def proven_s(self, eject: NodeId) -> float:
+        """Leaves out the time before its first task, when it was asked too seldom to rule out mere loss."""
+        return self.silent_s(eject) - (self._watches[eject].unproven_s if eject in self._watches else 0.0)
+
+    def begin_proofs_anew(self) -> None:
+        """The wire may be split, so any of them may be running on its other side."""
+        for watch in self._watches.values():
+            watch.unproven_s = watch.silent_s
+
+    def misses_any(self, ejects: Iterable[NodeId]) -> bool:
+        return any(self._watches[eject].missed for eject in ejects if eject in self._watches)
+
+    def watch(self, eject: NodeId, reported_s: float = 0.0) -> None:
+        """Asks it at the next step, and from then on until it answers."""
+        watch = self._watches.setdefault(eject, _Watch(surveyed=True))
+        watch.reported_s = max(watch.reported_s, reported_s - watch.silent_s)
+
+    def watched_s(self, eject: NodeId) -> float:
+        return self._watches[eject].watched_s if eject in self._watches else 0.0
+
+    def wire_works(self, until: float) -> None:
+        self._wire_heard_at = max(self._wire_heard_at, until)
+
+    def heard(self, eject: NodeId) -> bool:
+        """True if it had been silent."""
+        watch = self._watches.get(eject)
+        if watch is None:
+            return False
+        was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
+        watch.watched_s = watch.unproven_s = watch.reported_s = 0.0
+        if watch.surveyed:
+            del self._watches[eject]
+        return was_silent
+
+    def forget(self, ejects: Iterable[NodeId]) -> None:
+        for eject in ejects:
+            self._watches.pop(eject, None)
+
+    def woke(self) -> None:
+        for watch in self._watches.values():
+            watch.judge_at = inf
+
+    def step(
+        self, now: float, wanted: set[NodeId], keen: set[NodeId], references: Iterable[NodeId]
+    ) -> tuple[list[NodeId], float]:
+        """Asks those that are due. Returns those just found silent once more, and when to look again."""
+        silent, wake, in_doubt = [], inf, False
+        for eject in sorted(wanted - self._watches.keys()):
+            self._watches[eject] = _Watch()
+        for eject, watch in list(self._watches.items()):
+            watch.surveyed &= eject not in wanted
+            if now >= watch.judge_at:
+                if watch.missed and self._wire_heard_at >= watch.asked_at:
+                    watch.silent_s += _KEEN_S
+                    watch.unproven_s += _KEEN_S if watch.surveyed else 0.0
+                    watch.watched_s = watch.watched_s + _KEEN_S if eject in wanted else 0.0
+                    silent.append(eject)
+                watch.judge_at, watch.missed = inf, True
+            if now >= watch.asked_at + (_KEEN_S if watch.missed or eject in keen else _QUIET_S):
+                if eject not in wanted and not (watch.missed or watch.surveyed):
+                    del self._watches[eject]
+                    continue
+                watch.asked_at, watch.judge_at = now, now + _ANSWER_S
+                in_doubt |= watch.missed
+                self._ask(eject, now)
+            wake = min(wake, watch.judge_at, watch.asked_at + _KEEN_S if watch.missed else inf)
+        if missing := [eject for eject, watch in self._watches.items() if watch.missed and eject in wanted]:
+            if now >= self._call_at:
+                self._call_at = now + _CALL_GAP_S
+                for eject in missing:
+                    self._wire.send(eject, Ping())
+            wake = min(wake, self._call_at)
+        if in_doubt:
+            others = (self._context.random.choice(self._context.floor.eject_ids) for _ in range(_REFERENCES))
+            for node in (*references, *others):
+                self._wire.send(node, Ping())
+        return silent, wake

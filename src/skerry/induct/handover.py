@@ -1,0 +1,292 @@
+"""The loading bay: the parcels on the belt, the robots on the dock, and the handover between them.
+
+*The belt decides whether a parcel can be handed over, not the ledger.* A parcel is offered only after a scan
+has shown it, and is forgotten in the same breath as its loading starts. So there is no second handover
+whatever the disk forgets, and a handover waits for no disk and no mirror: the ledger is told afterwards. If
+that is lost, the next scan shows the parcel gone, and the eject station names the carrier when it arrives.
+"""
+
+from dataclasses import dataclass
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.induct.config import InductConfig
+from skerry.ledger.replica import Replica
+from skerry.model.ledger_rows import EPOCH_SHIFT, OutcomeKind, Row
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Belt, Label, NodeContext
+from skerry.model.strategy import Auctioneer
+from skerry.net.dock import PRESENT_S, Dock, Grant
+
+_RETRY_S = 0.01
+_TRY_BRIEFLY_S = 0.05  # while another robot is waiting
+_TRY_LONG_S = 0.9
+_TRY_BLOCKED_S = 5.0
+_SWITCH_S = 120.0
+
+
+@dataclass(slots=True)
+class _Parcel:
+    arrived_at: float
+    eject: NodeId  # on its label
+    fresh: bool = False
+    rank_s: float | None = None  # while it is on offer
+    level: int = 0
+
+
+@dataclass(slots=True)
+class _Waiter:
+    speed_m_s: float
+    heard_at: float
+    failed_at: float = -inf
+
+
+@dataclass(slots=True)
+class _Award:
+    task: str
+    robot: NodeId
+    speed_m_s: float
+    at: float
+
+
+class HandoverControl:
+    def __init__(
+        self,
+        context: NodeContext,
+        auctioneer: Auctioneer,
+        belt: Belt,
+        dock: Dock,
+        ledger: Replica,
+        config: InductConfig,
+    ) -> None:
+        self._context = context
+        self._recorder = context.recorder
+        self._auctioneer = auctioneer
+        self._belt = belt
+        self._dock = dock
+        self._ledger = ledger
+        self._config = config
+        self._epoch = 0
+        self._withheld: set[NodeId] = set()  # eject stations
+        self._to_withhold: set[NodeId] = set()  # what that is to become, at the next good moment
+        self._switch_by = inf
+        self._award: _Award | None = None
+        self._berths_free_at = [-inf] * context.equipment.berths  # the soonest first
+        self.parcels: dict[str, _Parcel] = {}
+        self.robots: dict[NodeId, _Waiter] = {}  # longest first
+        self.undecided = (
+            False  # the dock is free, with robots and parcels, but the auctioneer has named no pair
+        )
+
+    @property
+    def _free_at(self) -> float:
+        """When a berth is next free. Loadings overlap, but start one at a time, each with its own award."""
+        return self._berths_free_at[0]
+
+    def open(self, epoch: int, now: float) -> list[Label]:
+        """Scans the belt, and returns the parcels that the ledger knows nothing of."""
+        self._epoch = epoch
+        self._auctioneer.open(epoch, now)
+        rows = self._ledger.rows
+        labels = sorted(
+            self._belt.scan(), key=lambda label: rows[label.task].serial if label.task in rows else 0
+        )
+        for place, label in enumerate(labels):  # when they came is forgotten, but not in what order
+            self.parcels[label.task] = _Parcel(
+                now - (len(labels) - place) * self._context.handling_s, label.eject
+            )
+        return [label for label in labels if label.task not in rows]
+
+    def shut(self, now: float) -> None:
+        """The station has been retired: its tasks are somebody else's, and its parcels a person's."""
+        for task in self.parcels:
+            self._auctioneer.close(task, now)
+        for label in self._belt.scan():
+            self._belt.divert(label.task)
+        self.parcels.clear()
+        self._award, self.undecided = None, False
+
+    def on_plan(self, now: float) -> None:
+        """The plan may have changed the number of berths, and added or removed a parcel's eject station."""
+        berths = self._context.equipment.berths
+        self._berths_free_at = ([-inf] * berths + self._berths_free_at)[-berths:]
+        for task in list(self.parcels):
+            self.on_change(task, now)
+
+    def on_change(self, task: str, now: float) -> None:
+        """Brings the belt and the auctioneer into line with a task's row."""
+        row, committed = self._ledger.rows.get(task), self._ledger.committed.get(task)
+        if row is None:
+            return
+        if task not in self.parcels and committed and row.open and not row.picked:
+            self._admit(row, now)
+        if (parcel := self.parcels.get(task)) is None:
+            return
+        # A parcel that is being redirected can't be loaded until its label can say what the ledger says.
+        routed = committed is not None and row.open and committed.route == row.route
+        if routed and parcel.eject != row.eject:
+            self._take_off_offer(task, now)
+            self._belt.admit(Label(task, self._context.me, row.eject))
+            parcel.eject = row.eject
+        if routed and row.eject not in self._withheld and self._context.floor.has(row.eject):
+            if parcel.rank_s is None or parcel.level != row.level:
+                self._offer(row, parcel, now)
+        elif not (
+            committed
+            and committed.open
+            and (row.end.kind is OutcomeKind.EJECT_DOWN or self._is_redirecting(row))
+        ):
+            # One that is being given up or redirected stays in the views until that is committed, or a robot
+            # comes (`load`). So the views of a fleet that stands still change no sooner than the belt does.
+            self._take_off_offer(task, now)
+        if committed and not committed.open:
+            self._belt.divert(task)
+            del self.parcels[task]
+
+    def withhold(self, eject: NodeId, on: bool) -> None:
+        """A robot sent to a dead eject station is lost to the fleet for minutes, so its parcels wait here.
+
+        It takes effect when a robot is at the dock or a parcel arrives. Until then it matters little, and
+        a fleet that stands still is spared a change of its views.
+        """
+        self._to_withhold = self._to_withhold | {eject} if on else self._to_withhold - {eject}
+
+    def on_ready(self, robot: NodeId, speed_m_s: float, now: float) -> None:
+        if waiter := self.robots.get(robot):
+            waiter.heard_at = now
+        else:
+            self._forget_absent(now)
+            self.robots[robot] = _Waiter(speed_m_s, now)
+
+    def on_leaving(self, robot: NodeId) -> None:
+        self.robots.pop(robot, None)
+
+    def repeat_token(self, robot: NodeId, task: str) -> None:
+        if (row := self._ledger.rows.get(task)) and row.carrier == robot and row.deliverable:
+            self._recorder.count("token_repeated")
+            self._dock.send(robot, Grant(task, row.token(robot)))
+
+    def load(self, now: float, *, halted: bool = False) -> float:
+        """Starts a loading if one can start, and says when to try next."""
+        self.undecided = False
+        if self._withheld == self._to_withhold:
+            self._switch_by = inf
+        else:
+            self._switch_by = now + _SWITCH_S if halted else min(self._switch_by, now + _SWITCH_S)
+            if now >= self._switch_by or (now >= self._free_at and self._candidates(now)):
+                self._switch(now)
+        for task in self.parcels if self.robots or self._award else ():
+            if (row := self._ledger.rows.get(task)) and (not row.open or self._is_redirecting(row)):
+                self._take_off_offer(task, now)
+        if self._award and not self._still_stands(self._award, now):
+            self.call_off(now)
+        if self._award is None:
+            if not self.robots or all(parcel.rank_s is None for parcel in self.parcels.values()):
+                return inf
+            if now < self._free_at:
+                return self._free_at
+            if not (candidates := self._candidates(now)):
+                return inf
+            if (pair := self._auctioneer.award(candidates, now)) is None:
+                self.undecided = True
+                return inf
+            self._award = _Award(*pair, self.robots[pair[1]].speed_m_s, now)
+        return self._hand_over(self._award, now)
+
+    def call_off(self, now: float) -> None:
+        if (award := self._award) is None:
+            return
+        self._award = None
+        self._recorder.count("handover_called_off")
+        if waiter := self.robots.get(award.robot):
+            waiter.failed_at = now
+        if (parcel := self.parcels.get(award.task)) and parcel.rank_s is not None:
+            self._offer(self._ledger.rows[award.task], parcel, now)
+
+    def _is_redirecting(self, row: Row) -> bool:
+        committed = self._ledger.committed.get(row.task)
+        return committed is not None and row.open and committed.route != row.route
+
+    def _take_off_offer(self, task: str, now: float) -> None:
+        if self.parcels[task].rank_s is not None:
+            self.parcels[task].rank_s = None
+            self._auctioneer.close(task, now)
+
+    def _switch(self, now: float) -> None:
+        changed, self._withheld, self._switch_by = self._withheld ^ self._to_withhold, self._to_withhold, inf
+        for task in list(self.parcels) if changed else ():
+            if (row := self._ledger.rows.get(task)) and row.eject in changed:
+                self._recorder.count("parcel_withheld" if row.eject in self._withheld else "parcel_released")
+                self.on_change(task, now)
+
+    def _hand_over(self, award: _Award, now: float) -> float:
+        task, robot = award.task, award.robot
+        row = self._ledger.rows[task]
+        if not self._belt.hand_over(task, robot, token := row.token(robot)):
+            self._recorder.count("belt_refused")
+            return now + _RETRY_S
+        self._award = None
+        self._berths_free_at = [*self._berths_free_at[1:], now + self._context.handling_s]
+        del self.parcels[task], self.robots[robot]
+        for waiter in self.robots.values():  # so it was the dock that had been blocked
+            waiter.failed_at = -inf
+        self._auctioneer.close(task, now)
+        self._dock.send(robot, Grant(task, token))
+        row = replace(row, picked=True, carrier=robot, speed_m_s=award.speed_m_s)
+        self._ledger.write(replace(row, picked_up_at=self._context.wall()))
+        return max(self._free_at, now)
+
+    def _still_stands(self, award: _Award, now: float) -> bool:
+        """The belt doesn't say whether it is the robot that is gone or the dock that is blocked. So every
+        robot gets a brief try, and once all have failed, one at a time gets a long one.
+
+        A robot that goes on speaking while it is refused is there, so the dock is blocked. It then keeps its
+        award for longer still: each new award is news that a large floor takes two seconds to agree on.
+        """
+        parcel = self.parcels.get(award.task)
+        if parcel is None or parcel.rank_s is None or award.robot not in self.robots:
+            return False
+        untried = any(w.failed_at == -inf for robot, w in self.robots.items() if robot != award.robot)
+        in_time = now < award.at + (_TRY_BRIEFLY_S if untried else _TRY_LONG_S)
+        waiter = self.robots[award.robot]
+        if -inf < waiter.failed_at and now < min(award.at + _TRY_BLOCKED_S, waiter.heard_at + PRESENT_S):
+            in_time |= not untried or waiter.heard_at > award.at
+        return in_time and self._auctioneer.claimant(award.task) == award.robot
+
+    def _candidates(self, now: float) -> list[NodeId]:
+        self._forget_absent(now)
+        untried = [robot for robot, waiter in self.robots.items() if waiter.failed_at == -inf]
+        # A robot that has spoken within the last try is still there. One that hasn't gets no other.
+        return untried or [
+            robot for robot, w in self.robots.items() if w.heard_at > w.failed_at - _TRY_LONG_S / 2
+        ]
+
+    def _forget_absent(self, now: float) -> None:
+        for robot in [robot for robot, waiter in self.robots.items() if now > waiter.heard_at + PRESENT_S]:
+            del self.robots[robot]
+
+    def _admit(self, row: Row, now: float) -> None:
+        """The belt ignores a parcel that it has handed over, so the scan tells which kind this one is."""
+        self._belt.admit(Label(row.task, self._context.me, row.eject))
+        if any(label.task == row.task for label in self._belt.scan()):
+            self._switch(now)
+            self.parcels[row.task] = _Parcel(now, row.eject, fresh=row.serial >> EPOCH_SHIFT == self._epoch)
+        else:
+            self._recorder.count("handover_inferred_from_scan")
+            self._ledger.write(replace(row, picked=True))
+
+    def _offer(self, row: Row, parcel: _Parcel, now: float) -> None:
+        if self._award and self._award.task == row.task:
+            self._award = None
+        if parcel.rank_s is None or parcel.level != row.level:
+            parcel.level = row.level
+            parcel.rank_s = parcel.arrived_at - row.level * self._config.priority_s - self._urgency_s(row)
+        self._auctioneer.offer(row.task, row.eject, parcel.rank_s, now, fresh=parcel.fresh)
+        parcel.fresh = False
+
+    def _urgency_s(self, row: Row) -> float:
+        if row.terms.cutoff is None:
+            return 0.0
+        near_s = self._config.urgent_s - (row.terms.cutoff - self._context.wall())
+        return min(max(near_s, 0.0), self._config.urgency_max_s)

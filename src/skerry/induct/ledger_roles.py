@@ -1,0 +1,179 @@
+"""What a station does for one ledger that it holds, its own or another's.
+
+    Recovering --> Mirror <--> TakingOver --> Primary
+        ^            |                           |
+        '------------'<--------------------------'   the ledger, or its sequencer, has moved
+
+Every replica that has recovered clears unloadings and files receipts. The generation's first replica is also
+the sequencer: it commits a new epoch, and is then the primary, which pursues lost parcels. Only the owner has
+a bay and an intake. They all react to the ledger's changes, one task at a time.
+"""
+
+from dataclasses import dataclass
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.induct.config import InductConfig
+from skerry.induct.delivery import Delivery
+from skerry.induct.handover import HandoverControl
+from skerry.induct.intake import Intake
+from skerry.induct.overdue import OverdueTracker
+from skerry.induct.pending_requests import PendingRequests
+from skerry.induct.task_status import status_of
+from skerry.ledger.replica import Replica
+from skerry.ledger.sequencer import Sequencer
+from skerry.model.errors import MustStop
+from skerry.model.node_names import NodeId, name_of
+from skerry.model.ports import Label, NodeContext
+from skerry.model.strategy import Auctioneer
+from skerry.model.tasks import TaskStatus
+from skerry.net.wire.messages import Wire
+
+
+@dataclass(frozen=True, slots=True)
+class Recovering:
+    """It answers nothing about tasks."""
+
+
+@dataclass(frozen=True, slots=True)
+class Mirror:
+    """It answers reads, clears unloadings and files receipts."""
+
+
+@dataclass(frozen=True, slots=True)
+class TakingOver:
+    """As a mirror, while its new epoch is being committed."""
+
+    sequencer: Sequencer
+
+
+@dataclass(frozen=True, slots=True)
+class Primary:
+    sequencer: Sequencer
+    overdue_tracker: OverdueTracker
+    intake: Intake | None  # None if the ledger is that of a retired station
+
+
+Role = Recovering | Mirror | TakingOver | Primary
+
+
+class HeldLedger:
+    def __init__(
+        self,
+        context: NodeContext,
+        wire: Wire,
+        ledger: Replica,
+        pending: PendingRequests,
+        config: InductConfig,
+        front: tuple[HandoverControl, Auctioneer] | None,
+    ) -> None:
+        """`front` is given for the station's own ledger."""
+        self._context = context
+        self._wire = wire
+        self._config = config
+        self._handover = front[0] if front else None
+        self._auctioneer = front[1] if front else None
+        self.ledger = ledger
+        self.delivery = Delivery(context, wire, ledger, pending)
+        self.role: Role = Recovering()
+
+    @property
+    def overdue_tracker(self) -> OverdueTracker | None:
+        return self.role.overdue_tracker if isinstance(self.role, Primary) else None
+
+    @property
+    def intake(self) -> Intake | None:
+        return self.role.intake if isinstance(self.role, Primary) else None
+
+    @property
+    def has_work(self) -> bool:
+        return self.ledger.has_changes or self._role_is_out_of_date()
+
+    def status(self, task: str) -> TaskStatus:
+        claimant = self._auctioneer.claimant(task) if self._auctioneer and self.intake else None
+        return status_of(self.ledger, task, self._context.floor, claimant)
+
+    def on_plan(self) -> None:
+        if isinstance(self.role, Primary | TakingOver):
+            sequencer = self.role.sequencer
+            sequencer.retention_s, sequencer.rows_max = self._config.retention_s, self._config.rows_max
+        if self.overdue_tracker:
+            self.overdue_tracker.on_plan()
+
+    def react(self, now: float) -> None:
+        """Takes up the role that the ledger's generation gives this station, and acts on what has changed."""
+        while self._role_is_out_of_date():
+            self.role = self._next_role(now)
+            if isinstance(self.role, Primary):
+                rows = self.ledger.rows
+                self.ledger.take_changes()
+                for task in sorted(rows, key=lambda task: rows[task].serial):
+                    self._on_change(self.role, task, now)
+        while self.ledger.has_changes:
+            changes = self.ledger.take_changes()
+            if isinstance(self.role, Primary):
+                for task in changes:
+                    self._on_change(self.role, task, now)
+        if isinstance(self.role, Primary):
+            self.role.sequencer.step(now)
+
+    def track_overdue(self, now: float, halted: bool) -> float:
+        return self.role.overdue_tracker.step(now, halted) if isinstance(self.role, Primary) else inf
+
+    def _role_is_out_of_date(self) -> bool:
+        ledger, role = self.ledger, self.role
+        if isinstance(role, Recovering):
+            return ledger.recovered
+        if isinstance(role, Mirror):
+            return not ledger.recovered or ledger.sequencer == self._context.me
+        return role.sequencer.deposed or (isinstance(role, TakingOver) and role.sequencer.in_office)
+
+    def _next_role(self, now: float) -> Role:
+        ledger, config = self.ledger, self._config
+        match self.role:
+            case Mirror() if ledger.recovered:
+                incarnation = self._wire.incarnation
+                return TakingOver(
+                    Sequencer(self._context, ledger, incarnation, config.retention_s, config.rows_max)
+                )
+            case TakingOver(sequencer) if not sequencer.deposed:
+                return self._take_over(sequencer, now)
+            case Primary(intake=Intake()) if ledger.recovered:
+                raise MustStop(
+                    f"another incarnation of {name_of(ledger.owner)} has taken over its ledger. If a second "
+                    "copy is running, leave one of them off; otherwise start this one again"
+                )
+        return Mirror() if ledger.recovered else Recovering()
+
+    def _take_over(self, sequencer: Sequencer, now: float) -> Primary:
+        ledger, handover, intake = self.ledger, self._handover, None
+        self._context.recorder.event("epoch", induct=name_of(ledger.owner), epoch=sequencer.epoch)
+        if handover:
+            for label in handover.open(sequencer.epoch, now):
+                self._adopt(sequencer, label)
+            intake = Intake(self._context, ledger, sequencer, handover, self._config, self.status)
+        else:
+            self._context.recorder.count("ledger_inherited")
+        belt, withhold = (handover.parcels, handover.withhold) if handover else ({}, _withhold_nothing)
+        overdue_tracker = OverdueTracker(
+            self._context, self._wire, ledger, sequencer, self._config, belt, withhold
+        )
+        return Primary(sequencer, overdue_tracker, intake)
+
+    def _on_change(self, primary: Primary, task: str, now: float) -> None:
+        primary.sequencer.on_change(task)
+        if self._handover:
+            self._handover.on_change(task, now)
+        primary.overdue_tracker.on_change(task, now)
+
+    def _adopt(self, sequencer: Sequencer, label: Label) -> None:
+        """A parcel is admitted only after its row is committed. With mirrors, this one proves a gap."""
+        self._context.recorder.count("parcel_adopted")
+        sequencer.adopt(label)
+        if self.ledger.peers:
+            self.ledger.write_header(replace(self.ledger.header, gap_epoch=sequencer.epoch))
+
+
+def _withhold_nothing(eject: NodeId, on: bool) -> None:
+    pass

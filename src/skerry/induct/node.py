@@ -1,0 +1,307 @@
+"""The induct station's node: it routes messages to its parts, and turns them all in one loop.
+
+A parcel's way through it: `submit` (counter, intake) writes a row; the ledger commits it on its mirrors; the
+bay admits and offers the parcel, and hands it over; a replica clears its unloading and files its receipt; the
+sequencer publishes the outcome. If no receipt comes, the overdue tracker finds out why.
+"""
+
+from collections.abc import Mapping, Sequence
+from functools import partial
+from math import inf
+
+from skerry.induct.config import InductConfig
+from skerry.induct.halt_detector import HaltDetector
+from skerry.induct.handover import HandoverControl
+from skerry.induct.ledger_roles import HeldLedger, Primary
+from skerry.induct.pause_fence import PauseFence
+from skerry.induct.pending_requests import PendingRequests
+from skerry.induct.request_handler import RequestHandler
+from skerry.induct.service_registry import ServiceRegistry
+from skerry.induct.telemetry import Telemetry
+from skerry.ledger.local_replicas import LocalReplicas
+from skerry.ledger.placement import EVERYWHERE
+from skerry.model.ledger_rows import ServiceMode, ServiceState
+from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.ports import Belt, Disk, Link, NodeContext
+from skerry.model.strategy import Auctioneer
+from skerry.net import dock as said
+from skerry.net.dock import open_dock
+from skerry.net.wire import messages as wired
+from skerry.net.wire.messages import open_wire
+from skerry.net.wire.replication import LedgerMessage
+
+_ROBOTS_REMEMBERED = 1024
+_SLOWEST_M_S = 0.01  # a carrier's deadline comes from its speed; a drained robot gives none
+
+
+class InductNode(RequestHandler):
+    def __init__(
+        self,
+        context: NodeContext,
+        auctioneer: Auctioneer,
+        belt: Belt,
+        dock: Link,
+        wire: Link,
+        disk: Disk,
+        config: InductConfig,
+    ) -> None:
+        self._auctioneer = auctioneer
+        self.telemetry = Telemetry(context, auctioneer)
+        self._dock = open_dock(context, dock, _ROBOTS_REMEMBERED)
+        channel, stored, pending = open_wire(context, wire), disk.load(), PendingRequests()
+        ledgers = LocalReplicas(context, channel, disk, stored, config.hosts, config.replace_after_s)
+        self._handover = HandoverControl(context, auctioneer, belt, self._dock, ledgers.own, config)
+        self._opened = {
+            context.me: HeldLedger(
+                context, channel, ledgers.own, pending, config, (self._handover, auctioneer)
+            )
+        }
+        registry = ServiceRegistry(context, channel, disk, stored, ledgers.placement)
+        fence = PauseFence(ledgers.own, context.recorder)
+        super().__init__(context, config, channel, ledgers, self._opened, registry, fence, pending)
+        self._retire_removed()
+        self._hold_new_ledgers()
+        self._halt_detector = HaltDetector(context, channel)
+        self._passed_on = 0
+        self._parted: set[NodeId] = set()
+        self._greeted: dict[NodeId, None] = {}  # robots that are owed a welcome
+        self._part_with_retired()
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        if plan_port := self._context.plan_port:
+            frames = plan_port.step(now, frames)
+            if plan_port.adopt(self._context.floor.cell_of(self._context.me)):
+                self._on_plan(now)
+        if now >= self._due:
+            self._turn(now)
+        wake = self._auctioneer.step(now, frames)
+        self.telemetry.step(now)
+        if self._handover.undecided:  # what the auctioneer has just heard may have made up its mind
+            self._turn(now)
+            if not self._handover.undecided:
+                wake = self._auctioneer.step(now, ())
+        return wake if wake < self._due else self._due
+
+    def on_dock(self, message: bytes, now: float) -> None:
+        received = self._dock.receive(message, now)
+        if received is None or kind_of(robot := received.sender) is not Kind.ROBOT:
+            return
+        self._wake_up(now)
+        match received.message:
+            case said.Ready(speed_m_s, dock_sync, halted) as ready:
+                self.telemetry.on_dock_report(robot, ready.status, now)
+                self._halt_detector.on_robot(halted, now)
+                if dock_sync:
+                    self._auctioneer.on_dock_sync(dock_sync, now)
+                if (
+                    _SLOWEST_M_S <= speed_m_s < inf
+                    and self._registry.about(robot).service is ServiceMode.IN_SERVICE
+                ):
+                    self._handover.on_ready(robot, speed_m_s, now)
+                else:
+                    self._handover.on_leaving(robot)
+                self._greeted[robot] = None
+            case said.Halted():
+                self._halt_detector.on_robot(True, now)
+            case said.Leaving():
+                self._handover.on_leaving(robot)
+            case said.AskToken(task) if self._readiness.serving:
+                self._handover.repeat_token(robot, task)
+            case said.Dropped(label):
+                self._pass_on(wired.Receipt(label, robot, reported_by_robot=True), now)
+            case said.Rejected(label):
+                self._pass_on(wired.RejectReport(label, robot), now)
+
+    def on_wire(self, message: bytes, now: float) -> None:
+        self._dock.now = now
+        received = self._wire.receive(message, now)
+        if received is not None and isinstance(received.message, wired.EjectStatus):
+            self.telemetry.on_eject_status(received.sender, received.message, now)
+            return  # before anything takes it as a sign of incarnation: no decision depends on telemetry
+        if received is None or (
+            self._readiness.retired and not isinstance(received.message, wired.ReceiptAck)
+        ):
+            return
+        sender, incarnation, content = received
+        if self._ledgers.answer_probe(sender, content):
+            return  # the commonest message changes nothing here, so it needs no turn
+        self._wake_up(now)
+        if sender in self._registry.retired:
+            self._registry.dismiss(sender)
+            if not _is_robots_word(content):
+                return
+        elif not self._readiness.retired:
+            self._heard(sender, incarnation, now)
+        match content:
+            case _ if isinstance(content, LedgerMessage):
+                self._ledgers.on_message(sender, incarnation, content, now)
+                self._hold_new_ledgers()
+            case wired.UnloadRequest(label) if held := self._held.get(label.induct):
+                held.delivery.clear(sender, incarnation, content, now)
+            case wired.Receipt(label, robot) | wired.RejectReport(label, robot) if label.induct in self._held:
+                if sender == label.eject or _is_robots_word(content):
+                    tell = partial(self._wire.send, sender, wired.ReceiptAck(label, robot))
+                    self._held[label.induct].delivery.file(content, now, tell)
+            case wired.ReceiptAck(label, robot):
+                self._dock.send(robot, said.ReceiptCommitted(label.task))
+            case wired.Report(owner) if (held := self._held.get(owner)) and held.overdue_tracker:
+                if not self._fence.up:
+                    held.overdue_tracker.on_report(sender, incarnation, content, now)
+            case wired.Voided(label) if (held := self._held.get(label.induct)) and held.overdue_tracker:
+                held.overdue_tracker.on_voided(sender, incarnation, content, now)
+            case wired.ServiceStates() if kind_of(sender) is Kind.INDUCT:
+                self._registry.on_service_states(sender, content)
+                for (
+                    service_state
+                ) in content.service_states:  # a client that gave this station up has asked another
+                    self.stamps.dock_sync(service_state.node)
+            case wired.AskGenerations(owners):
+                self._wire.send(sender, self._census.known_here(owners))
+            case wired.KnownGenerations() if kind_of(sender) is Kind.INDUCT:
+                self._census.on_report(sender, content, now)
+            case wired.FleetHalted() if kind_of(sender) is Kind.EJECT:
+                self._halt_detector.on_robot(True, now)
+            case wired.FleetHalted():
+                self._halt_detector.on_word(now)
+            case wired.Suspect() if kind_of(sender) is Kind.INDUCT and self._own.overdue_tracker:
+                self._own.overdue_tracker.on_suspect(content)
+            case wired.Ping(is_reply=False):
+                self._wire.send(sender, wired.Ping(is_reply=True))
+
+    def drained_robots(self) -> list[NodeId]:
+        return sorted(
+            r for r in self._context.robots if self._registry.about(r).service is ServiceMode.DRAINED
+        )
+
+    def tables(self) -> Mapping[str, int]:
+        """The number of entries in each table, for the metrics."""
+        ledgers, own = self._held.values(), self._own
+        return {
+            "rows": len(own.ledger.rows),
+            "mirrored_rows": sum(len(held.ledger.rows) for held in ledgers if held is not own),
+            "owed_rows": sum(held.ledger.backlog for held in ledgers),
+            "outcomes": sum(held.role.sequencer.size for held in ledgers if isinstance(held.role, Primary)),
+            "trails": sum(held.overdue_tracker.size for held in ledgers if held.overdue_tracker is not None),
+            "intake": 0 if own.intake is None else own.intake.size,
+            "parcels": len(self._handover.parcels),
+            "robots": len(self._handover.robots),
+            "waits": len(self._pending),
+            "notices": len(self._registry),
+            "dock_peers": len(self._dock),
+            "wire_peers": len(self._wire),
+        }
+
+    def _on_plan(self, now: float) -> None:
+        self._wake_up(now)
+        self._dock.on_plan()
+        self._wire.on_plan()
+        self._ledgers.on_plan(self._config.hosts, self._config.replace_after_s)
+        self._registry.on_plan(self._ledgers.placement, self._context.me)
+        self._retire_removed()
+        self._hold_new_ledgers()
+        for held in self._held.values():
+            held.on_plan()
+        self.telemetry.on_plan(now)
+        self._auctioneer.on_plan(now)
+        self._handover.on_plan(now)
+
+    def _retire_removed(self) -> None:
+        for removed in self._context.floor.removed:
+            if kind_of(removed) is Kind.INDUCT:
+                self._registry.learn(ServiceState(removed, 1, ServiceMode.RETIRED))
+
+    def _pass_on(self, word: wired.Receipt | wired.RejectReport, now: float) -> None:
+        """From a robot at the dock to the replicas of the parcel's ledger, of which this may be one."""
+        owner, self._passed_on = word.label.induct, self._passed_on + 1
+        for replica in self._ledgers.placement.whom_to_ask(owner, EVERYWHERE + self._passed_on):
+            if replica != self._context.me:
+                self._wire.send(replica, word)
+        if (held := self._held.get(owner)) and not self._readiness.retired:
+            held.delivery.file(
+                word, now, partial(self._dock.send, word.robot, said.ReceiptCommitted(word.label.task))
+            )
+
+    def _hold_new_ledgers(self) -> None:
+        if len(self._opened) < len(self._ledgers.replicas):
+            for owner, ledger in self._ledgers.replicas.items():
+                if owner not in self._opened:
+                    self._opened[owner] = HeldLedger(
+                        self._context, self._wire, ledger, self._pending, self._config, None
+                    )
+
+    def _heard(self, sender: NodeId, incarnation: int, now: float) -> None:
+        self._registry.heard(sender, incarnation)
+        self._ledgers.on_heard(sender)
+        self._heard_at[sender] = now
+        for held in self._held.values():
+            if held.overdue_tracker:
+                held.overdue_tracker.eject_monitor.wire_works(now)
+                held.overdue_tracker.on_heard(sender, now)
+
+    def _turn(self, now: float) -> None:
+        """Does all that is due. The dock comes before any disk, since belt wait is what counts."""
+        self._wake_up(now)
+        self._dock.now = now
+        self._part_with_retired()
+        self._due = self._turn_retired(now) if self._readiness.retired else self._turn_in_service(now)
+        for robot in self._greeted:
+            service_state = self._registry.about(robot)
+            is_open = self._readiness.serving and (
+                not self._readiness.drained or bool(self._handover.parcels)
+            )
+            dock_sync = self._auctioneer.dock_sync(now) if self._readiness.serving else b""
+            self._dock.send(
+                robot,
+                said.Welcome(
+                    is_open, dock_sync, service_state.version, service_state.service is ServiceMode.DRAINED
+                ),
+            )
+        self._greeted.clear()
+
+    def _turn_in_service(self, now: float) -> float:
+        ledgers = self._held.values()
+        while True:
+            wake = self._fence.step(now)
+            self._react(now)
+            if self._readiness.serving:
+                for robot in list(self._handover.robots):  # it may have been drained while it waited here
+                    if self._registry.about(robot).service is not ServiceMode.IN_SERVICE:
+                        self._handover.on_leaving(robot)
+                wake = min(wake, self._handover.load(now, halted=self._halt_detector.holds(now)))
+            else:
+                self._handover.call_off(now)
+                self._handover.undecided = False
+            if not self._fence.up:
+                wake = min(
+                    wake, *(held.track_overdue(now, self._halt_detector.holds(now)) for held in ledgers)
+                )
+            wake = min(wake, self._registry.step(now))
+            self._react(now)
+            wake = min(wake, self._pending.poll(now))
+            wake = min(wake, self._ledgers.step(now))
+            if not any(held.has_work for held in ledgers):
+                return wake
+
+    def _turn_retired(self, now: float) -> float:
+        if self._context.me not in self._parted:
+            self._parted.add(self._context.me)
+            self._context.recorder.count("learned_of_own_retirement")
+            self._handover.shut(now)
+        return min(self._registry.step(now), self._pending.poll(now))
+
+    def _react(self, now: float) -> None:
+        for held in self._held.values():
+            held.react(now)
+
+    def _part_with_retired(self) -> None:
+        for node in sorted(self._registry.retired - self._parted - {self._context.me}):
+            self._parted.add(node)
+            self._ledgers.retire(node)
+        self._ledgers.write_off(self._registry.written_off)
+
+
+def _is_robots_word(message: object) -> bool:
+    """A retired station has no say, but a robot may be standing there with the only evidence of a parcel."""
+    return isinstance(message, wired.RejectReport) or (
+        isinstance(message, wired.Receipt) and message.reported_by_robot
+    )

@@ -1,0 +1,303 @@
+"""How the sequencer finds out what became of a parcel whose receipt doesn't come.
+
+    carried --late--> overdue --very late, and not at the eject station--> void --Voided--> undeliverable
+       ^-----------------' seen waiting there                               `--Receipt--> delivered
+
+The void is committed first, so no unload permit is granted after it, and all earlier ones show in the row.
+Then the eject station is asked. Its `Voided` speaks for its present incarnation only: if an earlier
+incarnation was cleared and left no note that it didn't use the unload permit, it may have taken the parcel
+and lost the receipt, and the outcome is `unconfirmed`, unless the carrier says that it used the reject lane.
+It is `unconfirmed` too when the eject station is gone. Parcels still on the belt for it are then diverted.
+
+Only a ledger that can commit loses patience. While a parcel is late or an eject station is silent, the
+sequencer tests that every second, and after a failed test all its patience begins anew.
+"""
+
+from collections.abc import Callable, Container
+from dataclasses import dataclass
+from functools import partial
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.induct.config import InductConfig
+from skerry.induct.eject_monitor import EjectMonitor
+from skerry.induct.eject_prober import EjectProber
+from skerry.ledger.replica import Replica
+from skerry.ledger.sequencer import Sequencer
+from skerry.model.ledger_rows import (
+    EPOCH_SHIFT,
+    INCARNATIONS_MAX,
+    NO_INCARNATION,
+    CarrierStatus,
+    OutcomeKind,
+    Row,
+)
+from skerry.model.node_names import NOBODY, NodeId, name_of
+from skerry.model.ports import Label, NodeContext
+from skerry.net.wire.messages import TASKS_A_MESSAGE, Inquiry, Report, Suspect, Void, Voided, Wire
+
+_TICK_S = 1.0
+_STALL_S = 2.5  # a commit that takes longer is not merely held up by loss or by a change of generation
+_ASK_AHEAD_S = 10.0  # so that a robot in a long queue is seen there before it counts as overdue
+_ABSENT_S = 3.0  # an eject station that has just started or woken has yet to hear who is waiting
+_NEW_INCARNATION_S = (
+    15.0  # one that has restarted needs a handshake with each of them, on a link that may be bad
+)
+_ANSWER_COUNTS_S = 4.0  # the time between questions: an answer shows that the station ran for no longer
+_RESTARTS_S = 8.0  # added to any wait that is spread over several incarnations of an eject station
+_LOST_S = 8.0  # a silence may begin with questions that the wire lost while the eject station still ran
+_WATCHED_S = (
+    24.0  # even one that has long been silent is watched closely for this long before a task is ended
+)
+
+
+@dataclass(slots=True)
+class _OverdueTimer:
+    overdue_at: float
+    late_at: float  # the end of its trip and its grace, if the fleet never stands still
+    void_from: float
+    stood_s: float = 0.0
+    absent_since: float = inf
+    eject_incarnation: int = NO_INCARNATION
+    incarnation_since: float = inf
+    answered_at: float = -inf
+    answered_s: float = 0.0  # for how long the eject station has been answering, summed over its incarnations
+
+    def meet(self, eject_incarnation: int, now: float) -> None:
+        """The eject station has answered. One that keeps restarting must not put off the outcome for ever."""
+        self.answered_s += min(now - self.answered_at, _ANSWER_COUNTS_S)
+        self.answered_at = now
+        if eject_incarnation != self.eject_incarnation:
+            self.eject_incarnation, self.incarnation_since, self.absent_since = eject_incarnation, now, inf
+
+    @property
+    def void_at(self) -> float:
+        return max(self.late_at + self.stood_s, self.void_from)
+
+
+class OverdueTracker:
+    def __init__(
+        self,
+        context: NodeContext,
+        wire: Wire,
+        ledger: Replica,
+        sequencer: Sequencer,
+        config: InductConfig,
+        belt: Container[str],
+        withhold: Callable[[NodeId, bool], None],
+    ) -> None:
+        self._context = context
+        self._recorder = context.recorder
+        self._wire = wire
+        self._ledger = ledger
+        self._sequencer = sequencer
+        self._config = config
+        self._belt = belt
+        self._withhold = withhold
+        self._open: dict[str, None] = {}
+        self._timers: dict[
+            str, _OverdueTimer
+        ] = {}  # for those that have left the belt, or whose station is retired
+        self._due = self._ticked_at = -inf
+        self._tested_at = inf  # when the last test of the ledger began; infinite while none is needed
+        self.eject_monitor = EjectMonitor(context, wire, self._ask)
+        self._eject_prober = (
+            EjectProber(context, wire, self.eject_monitor) if ledger.owner == context.me else None
+        )
+
+    @property
+    def size(self) -> int:
+        return len(self._timers)
+
+    def open_rows(self) -> list[Row]:
+        rows = self._ledger.rows
+        return [rows[task] for task in self._open if task in rows and rows[task].open]
+
+    def on_change(self, task: str, now: float) -> None:
+        row = self._ledger.rows.get(task)
+        if row is None or not row.open:
+            self._open.pop(task, None)
+            self._timers.pop(task, None)
+            return
+        self._open[task] = None
+        if task not in self._timers and (row.picked or self._ledger.owner != self._context.me):
+            self._timers[task] = self._first_timer(row, now)
+        if self._is_void(task):
+            self._wire.send(row.eject, Void(self._label(row)))
+
+    def step(self, now: float, halted: bool) -> float:
+        if self._eject_prober:
+            self._eject_prober.step(now)
+        if not self._open and not self.eject_monitor:
+            return self._eject_prober.due if self._eject_prober else inf
+        if now < self._due:
+            return self._due
+        stood_s, self._ticked_at = min(now - self._ticked_at, _TICK_S) if halted else 0.0, now
+        for stopped in self._timers.values():
+            stopped.stood_s = min(stopped.stood_s + stood_s, self._config.standstill_max_s)
+        rows = self.open_rows()
+        for row in rows:
+            timer = self._timers.get(row.task)
+            stranded = self.eject_monitor.silent_s(row.eject) >= self._config.withhold_s
+            if (
+                timer
+                and row.picked
+                and not row.carrier_status.overdue
+                and (now >= timer.overdue_at or stranded)
+            ):
+                self._recorder.count("overdue")
+                self._recorder.event("overdue", task=row.task, robot=_name(row.carrier))
+                self._sight(row, overdue=True, at_eject=row.carrier_status.at_eject)
+        wanted = {row.eject for row in rows}
+        keen = {row.eject for row in rows if self._is_late(row, now)}
+        silent, wake = self.eject_monitor.step(now, wanted, keen, self._ledger.peers)
+        self._test_ledger(now, needed=bool(keen) or self.eject_monitor.misses_any(wanted))
+        for eject in silent:
+            self._on_silence(eject, rows)
+        self._due = min(wake, now + _TICK_S)
+        return self._due
+
+    def on_plan(self) -> None:
+        """Every deadline stands, and so does what the eject monitor knows of eject stations that still
+        exist."""
+        self.eject_monitor.forget(self._context.floor.removed - {row.eject for row in self.open_rows()})
+        if self._eject_prober:
+            self._eject_prober.on_plan(self._context)
+
+    def on_suspect(self, suspect: Suspect) -> None:
+        if self._context.floor.has(suspect.eject):
+            self.eject_monitor.watch(suspect.eject, suspect.silent_s)
+
+    def on_heard(self, eject: NodeId, now: float) -> None:
+        if self.eject_monitor.heard(eject):
+            self._ask(eject, now)  # it may not be back for long
+            self._withhold(eject, False)
+            for row in self.open_rows():
+                if row.eject == eject and row.task in self._timers:
+                    self._timers[row.task].absent_since = inf
+
+    def on_report(self, eject: NodeId, incarnation: int, report: Report, now: float) -> None:
+        for task in (*report.present, *report.absent):
+            row, timer = self._ledger.rows.get(task), self._timers.get(task)
+            if not (row and timer and row.open and row.eject == eject) or row.void:
+                continue
+            if task in report.present:
+                self._recorder.count("carrier_seen_waiting")
+                self._timers[task] = self._timer(0.0, now)
+                if row.carrier_status.overdue or not row.carrier_status.at_eject:
+                    self._sight(row, overdue=False, at_eject=True)
+                continue
+            timer.meet(incarnation, now)
+            timer.absent_since = min(timer.absent_since, now)
+            if now < timer.void_at:
+                timer.answered_s = 0.0
+            elif now >= max(timer.absent_since + _ABSENT_S, timer.incarnation_since + _NEW_INCARNATION_S) or (
+                timer.answered_s >= _NEW_INCARNATION_S + _RESTARTS_S
+            ):
+                timer.answered_s = 0.0
+                self._recorder.count("token_voided")
+                self._ledger.write(replace(row, void=True))
+
+    def on_voided(self, eject: NodeId, incarnation: int, voided: Voided, now: float) -> None:
+        row = self._ledger.rows.get(voided.label.task)
+        if not (row and row.open and row.eject == eject and self._is_void(row.task)):
+            return
+        unused = dict(voided.unused)
+        unaccounted = any(
+            other != incarnation and unused.get(other, 0) < number for other, number in row.cleared
+        )
+        if (unaccounted or len(row.cleared) >= INCARNATIONS_MAX) and not row.rejected:
+            if timer := self._timers.get(row.task):
+                # A carrier that gave up just before this incarnation began is still on its way to a dock.
+                timer.meet(incarnation, now)
+                wait_s = self._drive_s(row) + self._config.overdue_s
+                if now < timer.incarnation_since + wait_s and timer.answered_s < wait_s + _RESTARTS_S:
+                    return
+            self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_restarted")
+        elif row.serial >> EPOCH_SHIFT <= self._ledger.header.doubt_epoch:
+            self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_ledger_damaged")
+        elif row.picked:
+            self._end(row, OutcomeKind.CARRIER_LOST, "carrier_lost")
+        else:
+            self._end(row, OutcomeKind.INDUCT_RETIRED, "induct_retired")
+
+    def _test_ledger(self, now: float, *, needed: bool) -> None:
+        if now > self._tested_at + _STALL_S:  # also after a pause of this station
+            self._recorder.count("pursuit_waited_for_ledger")
+            self.eject_monitor.begin_proofs_anew()
+            for timer in self._timers.values():
+                timer.void_from = now + self._config.give_up_s
+        if not needed:
+            self._tested_at = inf
+        elif self._tested_at == inf or (now >= self._tested_at + _TICK_S and self._ledger.recommit_header()):
+            self._tested_at = now
+
+    def _on_silence(self, eject: NodeId, rows: list[Row]) -> None:
+        silent_s = self.eject_monitor.proven_s(eject)
+        if self.eject_monitor.suspected_s(eject) >= self._config.withhold_s:
+            self._withhold(eject, True)
+        if silent_s >= self._config.give_up_s + _LOST_S and self.eject_monitor.watched_s(eject) >= _WATCHED_S:
+            for row in rows:
+                if row.eject != eject:
+                    continue
+                if row.task in self._belt:
+                    self._end(row, OutcomeKind.EJECT_DOWN, "eject_down")
+                elif row.task in self._timers and (row.carrier_status.overdue or not row.picked):
+                    self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_gone")
+
+    def _ask(self, eject: NodeId, now: float) -> None:
+        late = [row for row in self.open_rows() if row.eject == eject and self._is_late(row, now)]
+        tasks = [row.task for row in late if not self._is_void(row.task)]
+        for first in range(0, max(1, len(tasks)), TASKS_A_MESSAGE):
+            self._wire.send(eject, Inquiry(self._ledger.owner, tuple(tasks[first : first + TASKS_A_MESSAGE])))
+        for row in late:
+            if self._is_void(row.task):
+                self._wire.send(eject, Void(self._label(row)))
+
+    def _first_timer(self, row: Row, now: float) -> _OverdueTimer:
+        if not row.picked:  # on the belt of a retired station, as far as is known
+            return _OverdueTimer(now, -inf, now)
+        # Overdue says nothing of how long an earlier incarnation waited: a silent eject station makes it so early.
+        return self._timer(0.0 if row.carrier_status.at_eject else self._drive_s(row), now)
+
+    def _drive_s(self, row: Row) -> float:
+        floor = self._context.floor
+        if not floor.has(row.eject):
+            return 0.0
+        speeds = (other.speed_m_s for other in self._ledger.rows.values() if other.speed_m_s)
+        speed_m_s = row.speed_m_s or min(speeds, default=self._config.slow_m_s)
+        trip_s = partial(self._context.travel.induct_s, floor.cell_of(row.eject), speed_m_s=speed_m_s)
+        # The floor has no distances for a station that has been removed, so allow for a long way.
+        owner = self._ledger.owner
+        return trip_s(owner) if floor.has(owner) else 2 * max(map(trip_s, floor.induct_ids))
+
+    def _timer(self, drive_s: float, now: float) -> _OverdueTimer:
+        config = self._config
+        trip_s = drive_s + 2 * self._context.handling_s
+        overdue_s = trip_s + config.overdue_s
+        late_s = max(trip_s + max(config.grace_s, trip_s / 4), overdue_s + _ASK_AHEAD_S)
+        return _OverdueTimer(now + overdue_s, now + late_s, now + config.give_up_s)
+
+    def _is_late(self, row: Row, now: float) -> bool:
+        timer = self._timers.get(row.task)
+        return timer is not None and (row.void or now >= timer.overdue_at - _ASK_AHEAD_S)
+
+    def _is_void(self, task: str) -> bool:
+        return task in self._ledger.committed and self._ledger.committed[task].void
+
+    def _sight(self, row: Row, *, overdue: bool, at_eject: bool) -> None:
+        self._ledger.write(
+            replace(row, carrier_status=CarrierStatus(row.carrier_status.version + 1, overdue, at_eject))
+        )
+
+    def _end(self, row: Row, kind: OutcomeKind, counter: str) -> None:
+        self._recorder.count(counter)
+        self._sequencer.end(row.task, kind)
+
+    def _label(self, row: Row) -> Label:
+        return Label(row.task, self._ledger.owner, row.eject)
+
+
+def _name(robot: NodeId) -> str | None:
+    return None if robot == NOBODY else name_of(robot)

@@ -1,0 +1,132 @@
+"""Whether an induct station is fit to serve, and if not, why: the words of its 503s and of its health."""
+
+from collections.abc import Iterable
+
+from skerry.induct.config import InductConfig
+from skerry.induct.ledger_roles import HeldLedger, Primary, TakingOver
+from skerry.induct.pause_fence import PauseFence
+from skerry.induct.quorum_read import GAP
+from skerry.induct.service_registry import ServiceRegistry
+from skerry.ledger.local_replicas import LocalReplicas
+from skerry.ledger.replica import Replica
+from skerry.model.ledger_rows import ServiceMode
+from skerry.model.node_names import NodeId, name_of
+from skerry.model.requests import Health, LedgerHealth, Protection
+
+RETIRED = "this station has been retired; its mirrors answer for its tasks"
+DISK_FAILING = "the disk is full or failing"
+
+_NAMED_MAX = 6
+
+
+class Readiness:
+    def __init__(
+        self,
+        own: HeldLedger,
+        ledgers: LocalReplicas,
+        registry: ServiceRegistry,
+        fence: PauseFence,
+        config: InductConfig,
+    ) -> None:
+        self._me = own.ledger.owner
+        self._own = own
+        self._ledgers = ledgers
+        self._registry = registry
+        self._fence = fence
+        self._config = config
+
+    @property
+    def retired(self) -> bool:
+        return self._me in self._registry.retired
+
+    @property
+    def drained(self) -> bool:
+        return self._registry.about(self._me).service is ServiceMode.DRAINED
+
+    @property
+    def serving(self) -> bool:
+        return self._own.intake is not None and not self._fence.up and not self.retired
+
+    def obstacle(self) -> str | None:
+        """Why a station that is serving can't save a new task, if it can't."""
+        ledger = self._own.ledger
+        if ledger.header.has_gap:
+            return GAP
+        if self.drained:
+            return "this station is drained"
+        if len(ledger.rows) >= self._config.rows_max:
+            return "the ledger is at its bound"
+        if ledger.disk_failing or not ledger.in_touch:
+            return self.trouble(self._own)
+        return None
+
+    def trouble(self, held: HeldLedger) -> str:
+        """Why a request about this ledger could not be answered."""
+        ledger = held.ledger
+        if self.retired:
+            return RETIRED
+        if ledger.disk_failing:
+            return DISK_FAILING
+        if held is not self._own and not ledger.is_member:
+            return f"catching up: the ledger of {name_of(ledger.owner)} is on its way here"
+        if ledger.generation is None:
+            awaited = in_words(self._ledgers.awaited) or "its mirrors"
+            return f"looking for this station's ledger: waiting for {awaited}"
+        silent = in_words(ledger.silent_peers or self._ledgers.awaited)
+        if missed := ledger.indispensable_retired:
+            return (
+                f"too few replicas of the ledger are left without {in_words(missed)}. "
+                + (f"Start {silent}, which may hold a newer copy. " if silent else "")
+                + "If the ledger has not moved on, `skerry retire --accept-loss` lets it go on without them"
+            )
+        if not ledger.recovered:
+            return f"catching up: waiting for {silent or 'the other replicas'}"
+        if held is self._own and self._fence.up:
+            return "woken from a pause: waiting for the mirrors"
+        return "too few replicas of the ledger have answered in time" + (
+            f": waiting for {silent}" if silent else ""
+        )
+
+    def health(self) -> Health:
+        own, ledger = self._own, self._own.ledger
+        protection, lacks = self._protection(ledger)
+        obstacle = self.obstacle() if self.serving else self.trouble(own)
+        rows = [] if own.overdue_tracker is None or self.retired else own.overdue_tracker.open_rows()
+        phase = "lost" if ledger.header.has_gap else "serving" if self.serving else "catching_up"
+        return Health(
+            ready=not obstacle,
+            phase="retired" if self.retired else phase,
+            detail="; ".join(filter(None, (obstacle, lacks))),
+            protection=protection,
+            drained=self.drained,
+            epoch=own.role.sequencer.epoch if isinstance(own.role, Primary | TakingOver) else 0,
+            waiting=sum(not row.picked for row in rows),
+            carried=sum(row.picked for row in rows),
+            overdue=sum(row.carrier_status.overdue for row in rows),
+            mirrors=tuple(ledger.peers),
+            mirrors_in_step=len(ledger.peers_in_step),
+            ledgers=tuple(
+                LedgerHealth(owner, held.generation.replicas, self._protection(held)[0], held.header.has_gap)
+                for owner, held in sorted(self._ledgers.replicas.items())
+                if held.generation and held.is_member
+            ),
+        )
+
+    def _protection(self, ledger: Replica) -> tuple[Protection, str]:
+        """And what is lacking, in words."""
+        if (generation := ledger.generation) is None:
+            return Protection.DEGRADED, ""
+        lacks = self._ledgers.placement.shortfall(generation.replicas)
+        behind = set(generation.members) - {self._me, *ledger.peers_in_step}
+        if behind or generation.previous or not ledger.recovered:
+            why = f"replicas that are not in step: {in_words(behind)}" if behind else "the ledger is moving"
+            return Protection.DEGRADED, "; ".join(filter(None, (why if ledger.recovered else "", lacks)))
+        if len(generation.replicas) == 1:
+            return Protection.NONE, lacks
+        return Protection.REDUCED if lacks else Protection.FULL, lacks
+
+
+def in_words(stations: Iterable[NodeId]) -> str:
+    names = [name_of(station) for station in sorted(stations)]
+    more = f" and {len(names) - _NAMED_MAX} more" if len(names) > _NAMED_MAX else ""
+    return ", ".join(names[:_NAMED_MAX]) + more

@@ -1,0 +1,349 @@
+"""The counter at which clients and operators are served: the side of an induct station that the API sees.
+
+Every call is answered exactly once. One that has to wait, for a commit or for the station to catch up,
+is tried again until `answer_s` has passed, and then gets a 503 that says what it was waiting for.
+
+A write takes the `stamp` that its client last saw, and gets 412 where it might be a late copy (see
+`request_stamps`).
+"""
+
+from collections.abc import Callable, Mapping
+from functools import partial
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.induct.config import InductConfig
+from skerry.induct.intake import PRIORITIES, STALE, Intake, fault_in
+from skerry.induct.ledger_census import LedgerCensus
+from skerry.induct.ledger_roles import HeldLedger, Primary
+from skerry.induct.pause_fence import PauseFence
+from skerry.induct.pending_requests import PendingRequests
+from skerry.induct.quorum_read import QuorumCheck, QuorumRead, unknown
+from skerry.induct.readiness import RETIRED, Readiness
+from skerry.induct.request_stamps import Stamps
+from skerry.induct.retirement import DECIDED_WITHIN_S, Retirement
+from skerry.induct.service_registry import ServiceRegistry
+from skerry.ledger.local_replicas import LocalReplicas
+from skerry.model.ledger_rows import ServiceMode
+from skerry.model.node_names import NodeId, name_of
+from skerry.model.ports import NodeContext
+from skerry.model.requests import PAGE_MAX, Health, NumberedOutcome, OutcomeListing, Query, Reply, TaskListing
+from skerry.model.task_id import NEWEST, TaskId, is_barcode
+from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
+from skerry.net.wire.messages import Wire
+
+_CLIENT_VOUCHES_S = 5.0  # a client can't be pinged, so its request has to count for a while
+
+
+class RequestHandler:
+    def __init__(
+        self,
+        context: NodeContext,
+        config: InductConfig,
+        wire: Wire,
+        ledgers: LocalReplicas,
+        held: Mapping[NodeId, HeldLedger],
+        registry: ServiceRegistry,
+        fence: PauseFence,
+        pending: PendingRequests,
+    ) -> None:
+        self._context = context
+        self._config = config
+        self._wire = wire
+        self._ledgers = ledgers
+        self._held = held
+        self._own = held[context.me]
+        self._registry = registry
+        self._fence = fence
+        self._pending = pending
+        self._readiness = Readiness(self._own, ledgers, registry, fence, config)
+        self._census = LedgerCensus(context, wire, ledgers, registry)
+        self._heard_at: dict[NodeId, float] = {}  # of the stations on the wire
+        self._due = -inf
+        self.stamps = Stamps(wire.incarnation, context.recorder)
+
+    def submit(self, task_request: TaskRequest, now: float, reply: Reply, stamp: str | None = None) -> None:
+        """201 saved, 200 a repeat, 409 other contents, 422, 429 full, 503 unknown."""
+        quorum = QuorumCheck(self._own.ledger)
+        # Even a request with no stamp is new only as it arrives: its repeat may get a 429 while it waits.
+        admit = partial(
+            self.stamps.admit, task_request.barcode, self.stamps.latest if stamp is None else stamp
+        )
+
+        def attempt(intake: Intake, now: float) -> TaskResponse | None:
+            answer = intake.submit(task_request, now, self._readiness.obstacle(), admit)
+            if answer is STALE and stamp is None:
+                return TaskResponse(
+                    StatusCode.UNAVAILABLE, detail="another request for this id has overtaken it"
+                )
+            # A station that was cut off may have been retired unawares. Its tasks have then all ended.
+            return None if answer and answer.code is StatusCode.FULL and not quorum.passed(now) else answer
+
+        if fault := fault_in(task_request, self._context.floor):
+            reply(TaskResponse(StatusCode.INVALID, detail=fault))
+        else:
+            self._ask_intake(now, self.stamps.noting(task_request.barcode, reply), attempt)
+
+    def cancel(
+        self, barcode: str, now: float, reply: Reply, attempt: int = NEWEST, stamp: str | None = None
+    ) -> None:
+        """200 cancelled (also on a repeat), 409 too late, 404, 503."""
+        admit, reply = partial(self.stamps.admit, barcode, stamp), self.stamps.noting(barcode, reply)
+        self._ask_about(barcode, attempt, now, reply, lambda intake, task, now: intake.cancel(task, admit))
+
+    def prioritise(
+        self,
+        barcode: str,
+        priority: int,
+        now: float,
+        reply: Reply,
+        attempt: int = NEWEST,
+        stamp: str | None = None,
+    ) -> None:
+        """200, 409 no longer on the belt, 404, 422, 503."""
+        written = False
+
+        def change(intake: Intake, task: str, now: float) -> TaskResponse | None:
+            nonlocal written
+            if not written:  # only once, or two such requests would overwrite each other without end
+                written = True
+                if refusal := intake.set_priority(task, priority, partial(self.stamps.admit, barcode, stamp)):
+                    return refusal
+            return intake.prioritise(task, priority)
+
+        if priority in PRIORITIES:
+            self._ask_about(barcode, attempt, now, self.stamps.noting(barcode, reply), change)
+        else:
+            reply(TaskResponse(StatusCode.INVALID, detail="priority: expected 0 to 9"))
+
+    def redirect(
+        self,
+        barcode: str,
+        eject: NodeId,
+        now: float,
+        reply: Reply,
+        attempt: int = NEWEST,
+        stamp: str | None = None,
+    ) -> None:
+        """200 the parcel goes to that eject station, 409 no longer on the belt, 404, 422, 503."""
+        written = False
+
+        def change(intake: Intake, task: str, now: float) -> TaskResponse | None:
+            nonlocal written
+            if not written:
+                written = True
+                if refusal := intake.set_route(task, eject, partial(self.stamps.admit, barcode, stamp)):
+                    return refusal
+            return intake.redirect(task, eject)
+
+        self._ask_about(barcode, attempt, now, self.stamps.noting(barcode, reply), change)
+
+    def read(self, induct: NodeId, barcode: str, now: float, reply: Reply, attempt: int = NEWEST) -> None:
+        """A task of this station or of one that it mirrors: 200, 404, 422 (no mirror of it) or 503."""
+        if (held := self._held_for(induct)) is None:
+            reply(self._no_mirror_of(induct))
+        elif not is_barcode(barcode):
+            reply(TaskResponse(StatusCode.NOT_FOUND, detail="no task can have this id"))
+        elif held is self._own:
+            quorum_read = QuorumRead(held, TaskId(barcode, attempt, induct), now)
+
+            def tell(answer: TaskResponse) -> None:
+                # If every read were noted, a client that polls a task could keep others from changing it.
+                if answer.code is StatusCode.NOT_FOUND:
+                    self.stamps.dock_sync(barcode)
+                reply(answer)
+
+            self._ask_about(barcode, attempt, now, tell, lambda intake, task, now: quorum_read.attempt(now))
+        else:
+            self._ask(now, reply, QuorumRead(held, TaskId(barcode, attempt, induct), now).attempt, held=held)
+
+    def retire(
+        self, induct: NodeId, now: float, reply: Reply, accept_loss: bool = False, stamp: str | None = None
+    ) -> None:
+        """Of a station that is gone for good: 200 (also on a repeat), 409 alive or needed, 422, 503."""
+        if not self.stamps.admit(induct, stamp):
+            reply(STALE)
+        elif induct in self._config.hosts or induct in self._registry.retired:
+            retirement = Retirement(
+                self._context,
+                self._wire,
+                self._registry,
+                self._census,
+                self._heard_at,
+                induct,
+                now,
+                accept_loss,
+            )
+            self._ask(now, reply, retirement.attempt, max(self._config.answer_s, DECIDED_WITHIN_S))
+        else:
+            reply(TaskResponse(StatusCode.INVALID, detail=f"there is no induct station {name_of(induct)}"))
+
+    def accept_loss(self, now: float, reply: Reply, stamp: str | None = None) -> None:
+        """After more disks were lost than a ledger can bear: it takes tasks again, and unknown ids are 404.
+
+        This covers the station's own ledger, and those of retired stations that it holds.
+        """
+        if not self.stamps.admit(self._context.me, stamp):
+            reply(STALE)
+            return
+        whose = {self._context.me, *self._registry.retired}
+        ledgers = [
+            held.ledger for owner, held in self._held.items() if owner in whose and held.ledger.header.has_gap
+        ]
+
+        def attempt(intake: Intake, now: float) -> TaskResponse | None:
+            for ledger in ledgers:
+                if ledger.recovered and ledger.header.has_gap:
+                    ledger.write_header(replace(ledger.header, accepted_epoch=ledger.header.gap_epoch))
+            waiting = any(
+                ledger.header.has_gap or ledger.committed_header != ledger.header for ledger in ledgers
+            )
+            return None if waiting else TaskResponse(StatusCode.OK)
+
+        self._ask_intake(now, reply, attempt)
+
+    def drain(self, on: bool, now: float, reply: Reply, stamp: str | None = None) -> None:
+        """A drained station hands out what it has and answers 503 to new tasks. Survives a restart."""
+        self._post(self._context.me, on, now, reply, stamp)
+
+    def drain_robot(
+        self, robot: NodeId, on: bool, now: float, reply: Reply, stamp: str | None = None
+    ) -> None:
+        """Asked of any station; the robot learns of it when it next docks at an induct station."""
+        if robot in self._context.robots:
+            self._post(robot, on, now, reply, stamp)
+        else:
+            reply(TaskResponse(StatusCode.INVALID, detail=f"the site's plan has no robot {name_of(robot)}"))
+
+    def page(self, query: Query, now: float) -> TaskListing:
+        held = self._held_for(self._context.me if query.induct is None else query.induct)
+        if held is None:
+            return TaskListing(StatusCode.INVALID, detail=self._no_mirror_of(query.induct or 0).detail)
+        if self._readiness.retired or not (
+            self._readiness.serving if held is self._own else held.ledger.recovered
+        ):
+            return TaskListing(StatusCode.UNAVAILABLE, detail=self._readiness.trouble(held))
+        found: list[TaskStatus] = []
+        for task in held.ledger.index.listed(query.after):
+            row = held.ledger.committed.get(task)
+            # The console lists the open tasks every 2 s, and most rows have ended.
+            if row and (row.open or not query.open) and query.matches(status := held.status(task)):
+                if len(found) >= min(max(query.limit, 1), PAGE_MAX):
+                    return TaskListing(StatusCode.OK, tuple(found), found[-1].task)
+                found.append(status)
+        return TaskListing(StatusCode.OK, tuple(found))
+
+    def outcomes(self, after: int, limit: int, now: float, induct: NodeId | None = None) -> OutcomeListing:
+        """Outcomes with a cursor above `after` (0: all that are retained). Cheap when there are none."""
+        held = self._held_for(self._context.me if induct is None else induct)
+        if held is None:
+            return OutcomeListing(StatusCode.INVALID, detail=self._no_mirror_of(induct or 0).detail)
+        if (known := held.ledger.generation) and (sequencer := known.replicas[0]) != self._context.me:
+            return OutcomeListing(
+                StatusCode.UNAVAILABLE, detail=f"these outcomes are streamed by {name_of(sequencer)}"
+            )
+        if self._readiness.retired or not isinstance(held.role, Primary):
+            return OutcomeListing(StatusCode.UNAVAILABLE, detail=self._readiness.trouble(held))
+        rows = held.role.sequencer.outcomes(after, min(limit, PAGE_MAX))
+        return OutcomeListing(
+            StatusCode.OK, tuple(NumberedOutcome(row.end.cursor, held.status(row.task)) for row in rows)
+        )
+
+    def health(self, now: float) -> Health:
+        return self._readiness.health()
+
+    def mirrored(self) -> list[NodeId]:
+        """The other stations whose ledgers this one holds now."""
+        return [owner for owner in self._held if owner != self._context.me and self._held_for(owner)]
+
+    def _held_for(self, owner: NodeId) -> HeldLedger | None:
+        return self._held[owner] if self._ledgers.belongs_here(owner) else None
+
+    def _wake_up(self, now: float) -> None:
+        """Something has happened, so the next step has work to do."""
+        self._due = self._wire.now = now
+        if self._fence.woke(now):
+            for held in self._held.values():
+                if held.overdue_tracker is not None:
+                    held.overdue_tracker.eject_monitor.woke()
+
+    def _ask(
+        self,
+        now: float,
+        reply: Reply,
+        attempt: Callable[[float], TaskResponse | None],
+        for_s: float = 0.0,
+        held: HeldLedger | None = None,
+    ) -> None:
+        def finished(now: float) -> bool:
+            answer = (
+                TaskResponse(StatusCode.UNAVAILABLE, detail=RETIRED)
+                if self._readiness.retired
+                else attempt(now)
+            )
+            if answer is not None:
+                reply(answer)
+            return answer is not None
+
+        def give_up() -> None:
+            self._context.recorder.count("request_timed_out")
+            reply(TaskResponse(StatusCode.UNAVAILABLE, detail=self._readiness.trouble(held or self._own)))
+
+        self._wake_up(now)
+        for kept in self._held.values():
+            if (
+                kept.overdue_tracker is not None and not kept.ledger.peers
+            ):  # its only sign that the wire works
+                kept.overdue_tracker.eject_monitor.wire_works(now + _CLIENT_VOUCHES_S)
+        self._pending.add(now, for_s or self._config.answer_s, finished, give_up)
+
+    def _ask_intake(
+        self, now: float, reply: Reply, attempt: Callable[[Intake, float], TaskResponse | None]
+    ) -> None:
+        def when_serving(now: float) -> TaskResponse | None:
+            if self._own.intake is None or not self._readiness.serving:
+                return None
+            self._own.react(now)
+            return attempt(self._own.intake, now)
+
+        self._ask(now, reply, when_serving)
+
+    def _ask_about(
+        self,
+        barcode: str,
+        attempt: int,
+        now: float,
+        reply: Reply,
+        act: Callable[[Intake, str, float], TaskResponse | None],
+    ) -> None:
+        """The request stays with the task that it first found, though a newer attempt may come meanwhile."""
+        ledger, task = self._own.ledger, None
+
+        def when_committed(intake: Intake, now: float) -> TaskResponse | None:
+            nonlocal task
+            task = task or ledger.index.find(barcode, attempt)
+            if task is None or task not in ledger.rows:
+                return unknown(self._own)
+            return act(intake, task, now) if task in ledger.committed else None
+
+        self._ask_intake(now, reply, when_committed)
+
+    def _post(self, node: NodeId, drained: bool, now: float, reply: Reply, stamp: str | None) -> None:
+        posted = False
+
+        def attempt(intake: Intake, now: float) -> TaskResponse | None:
+            nonlocal posted
+            if not posted:
+                if not self.stamps.admit(node, stamp):
+                    return STALE
+                self._registry.post(node, ServiceMode.DRAINED if drained else ServiceMode.IN_SERVICE)
+                posted = True
+            return TaskResponse(StatusCode.OK) if self._registry.written else None
+
+        self._ask_intake(now, reply, attempt)
+
+    def _no_mirror_of(self, induct: NodeId) -> TaskResponse:
+        return TaskResponse(
+            StatusCode.INVALID, detail=f"{name_of(self._context.me)} is no mirror of {name_of(induct)}"
+        )

@@ -1,0 +1,126 @@
+"""Operators' notices (drained, back in service, retired, written off), spread to every induct station.
+
+Each station passes news to its neighbours in the ring, among whom are those with whom it shares a
+ledger, until they echo it. A neighbour that has restarted is told everything again. There is at most one
+notice a node, and a site without notices sends nothing.
+"""
+
+from collections.abc import Mapping
+from contextlib import suppress
+from itertools import islice
+from math import inf
+
+from msgspec import DecodeError, msgpack
+
+from skerry.ledger.placement import Placement
+from skerry.model.ledger_rows import ServiceMode, ServiceState
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Disk, DiskError, NodeContext
+from skerry.net.wire.messages import SERVICE_STATES_A_MESSAGE, ServiceStates, Wire
+
+_PREFIX = "notice/"
+_RETRY_S = 1.0
+_RING_REACH = 5
+
+
+class ServiceRegistry:
+    def __init__(
+        self, context: NodeContext, wire: Wire, disk: Disk, stored: Mapping[str, bytes], placement: Placement
+    ) -> None:
+        self._wire = wire
+        self._disk = disk
+        self._recorder = context.recorder
+        self._service_states: dict[NodeId, ServiceState] = {}
+        self._owed: dict[NodeId, set[NodeId]] = {node: set() for node in _neighbours(placement, context.me)}
+        self._incarnations: dict[NodeId, int] = {}
+        self._unwritten: set[NodeId] = set()
+        self._due = inf
+        self.retired: set[NodeId] = set()
+        self.written_off: set[NodeId] = set()  # some of the retired
+        for key, value in stored.items():
+            if key.startswith(_PREFIX):
+                with suppress(DecodeError):  # the neighbours will tell it again
+                    self.learn(msgpack.decode(value, type=ServiceState))
+        self._unwritten.clear()
+
+    def __len__(self) -> int:
+        return len(self._service_states)
+
+    @property
+    def written(self) -> bool:
+        return not self._unwritten
+
+    def on_plan(self, placement: Placement, me: NodeId) -> None:
+        """A new neighbour is told everything."""
+        self._owed = {
+            node: self._owed.get(node, set(self._service_states)) for node in _neighbours(placement, me)
+        }
+        self._due = -inf
+
+    def about(self, node: NodeId) -> ServiceState:
+        return self._service_states.get(node) or ServiceState(node)
+
+    def post(self, node: NodeId, service: ServiceMode) -> None:
+        """Always a new version: the node may have been drained by other means since the last."""
+        self.learn(ServiceState(node, self.about(node).version + 1, service))
+
+    def learn(self, service_state: ServiceState) -> None:
+        node = service_state.node
+        if (joined := self.about(node).join(service_state)) != self.about(node):
+            self._service_states[node] = joined
+            self._unwritten.add(node)
+            if joined.service >= ServiceMode.RETIRED:
+                self.retired.add(node)
+            if joined.service is ServiceMode.WRITTEN_OFF:
+                self.written_off.add(node)
+            for owed in self._owed.values():
+                owed.add(node)
+            self._due = -inf
+
+    def heard(self, sender: NodeId, incarnation: int) -> None:
+        if sender in self._owed and self._incarnations.get(sender) != incarnation:
+            self._incarnations[sender] = incarnation
+            self._owed[sender] = set(self._service_states)
+            if self._service_states:
+                self._due = -inf
+
+    def on_service_states(self, sender: NodeId, message: ServiceStates) -> None:
+        for service_state in message.service_states:
+            self.learn(service_state)
+            if sender in self._owed and service_state == self.about(service_state.node):
+                self._owed[sender].discard(service_state.node)
+        if not message.is_reply:
+            self._wire.send(
+                sender,
+                ServiceStates(
+                    True, tuple(self.about(service_state.node) for service_state in message.service_states)
+                ),
+            )
+
+    def dismiss(self, retired: NodeId) -> None:
+        """Answers a retired station that has come back. Nobody writes to one otherwise."""
+        self._wire.send(retired, ServiceStates(True, (self.about(retired),)))
+
+    def step(self, now: float) -> float:
+        if now >= self._due:
+            self._write()
+            self._due = inf if self.written else now + _RETRY_S
+            for neighbour, owed in self._owed.items():
+                if owed and neighbour not in self.retired:
+                    nodes = islice(sorted(owed), SERVICE_STATES_A_MESSAGE)
+                    self._wire.send(neighbour, ServiceStates(False, tuple(map(self.about, nodes))))
+                    self._due = now + _RETRY_S
+        return self._due
+
+    def _write(self) -> None:
+        try:
+            if self._unwritten:
+                self._disk.commit({f"{_PREFIX}{n}": msgpack.encode(self.about(n)) for n in self._unwritten})
+            self._unwritten.clear()
+        except DiskError:
+            self._recorder.count("disk_error")
+
+
+def _neighbours(placement: Placement, me: NodeId) -> list[NodeId]:
+    others = placement.ring_from(me)[1:]
+    return sorted({*others[:_RING_REACH], *others[-_RING_REACH:]})

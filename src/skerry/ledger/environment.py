@@ -1,0 +1,79 @@
+"""What all the replicas on one station share."""
+
+from dataclasses import dataclass
+
+from skerry.ledger.failure_detector import FailureDetector
+from skerry.ledger.placement import ENOUGH_REPLICAS, Placement
+from skerry.ledger.quorum import can_commit
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
+from skerry.net.wire.messages import Wire
+from skerry.net.wire.replication import Generation
+
+
+@dataclass(frozen=True, slots=True)
+class ReplicaEnvironment:
+    context: NodeContext
+    wire: Wire
+    placement: Placement
+    detector: FailureDetector
+    retired: set[NodeId]  # only `LocalReplicas` adds to it
+    written_off: set[NodeId]  # likewise: those of the retired whose loss an operator has accepted
+
+    @property
+    def me(self) -> NodeId:
+        return self.context.me
+
+    def leads(self, generation: Generation) -> bool:
+        """Only the first replica that answers moves a ledger, so that two opinions don't take turns."""
+        answering = [node for node in generation.members if node not in self.detector.silent | self.retired]
+        return answering[:1] == [self.me] and can_commit(generation, answering)
+
+    def in_service(self) -> set[NodeId]:
+        return self.placement.hosts.keys() - self.retired
+
+    def planned_replicas(self, owner: NodeId) -> tuple[NodeId, ...]:
+        return self.placement.choose(owner, self.retired, lambda station: station not in self.retired)
+
+    def is_stranded(self, generation: Generation) -> bool:
+        """So many of its members are retired that it will never commit again."""
+        return bool(self.retired) and not can_commit(generation, set(generation.members) - self.retired)
+
+    def may_abandon(self, generation: Generation) -> bool:
+        """It is stranded, and an operator has accepted the loss of enough members to make up a quorum."""
+        gone = self.retired - self.written_off
+        return self.is_stranded(generation) and can_commit(generation, set(generation.members) - gone)
+
+    def first_replicas(self, owner: NodeId, willing: set[NodeId]) -> tuple[NodeId, ...]:
+        """Who holds a new ledger. Where the plan has five or more for it, one that has not answered makes up
+        the five, since four could not restart while one of them is dead."""
+        chosen, hosts = self.wanted_replicas(owner, (), willing), self.placement.hosts
+        planned = self.planned_replicas(owner)
+        if not len(chosen) < ENOUGH_REPLICAS <= len(planned):
+            return chosen
+        used = {hosts[station] for station in chosen}
+        return (*chosen, min(set(planned) - set(chosen), key=lambda node: (hosts[node] in used, node)))
+
+    def wanted_replicas(
+        self, owner: NodeId, current: tuple[NodeId, ...], willing: set[NodeId] | None = None
+    ) -> tuple[NodeId, ...]:
+        """Who should hold a ledger now. If `willing` is given, no other station may be added.
+
+        A replica keeps its place until it has long been silent, and even then unless another can take it.
+        The owner keeps its place until it is retired, and a sequencer stays one while it has a place.
+        """
+        detector, size = self.detector, self.placement.size(self.retired)
+
+        def usable(station: NodeId) -> bool:
+            if station in self.retired:
+                return False
+            if station == owner:
+                return owner in current or not current
+            if station in current:
+                return station not in detector.absent
+            return station not in detector.silent if willing is None else station in willing
+
+        chosen = self.placement.choose(owner, self.retired, usable)
+        spare = [station for station in current if station not in chosen and station not in self.retired]
+        ranked = sorted(chosen, key=lambda station: station != owner and station not in current[:1])
+        return (*ranked, *spare)[:size]

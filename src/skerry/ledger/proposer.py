@@ -1,0 +1,304 @@
+"""The proposer's side of forming a generation, by which a ledger survives a restart and changes its replicas.
+
+    POLL      Who is there, and what is the latest generation? This stops nobody, so a proposer that can't
+              reach a quorum does no harm.
+    PREPARE   Each promises, on its disk, to take no further part in any earlier generation.
+    CONFIRM   Once all have promised, each says so again, in the same incarnation. So there was one instant
+              at which a whole quorum held the promise, and at that instant at most two of their disks were
+              lost. Without this round, disks could be lost and repaired in turn behind the proposer's back.
+    FETCH     The new generation's initial state is the join of the rows of those who installed the latest
+              generation.
+
+Only those who confirmed may install the new generation. New replicas are added in a joint generation, which
+needs quorums of the old and of the new ones; once that is established, a further change drops the old.
+
+If the members can't prove that their generation is the latest (`quorum.py`), the proposer starts again with
+every station in service. Only then may it also leave out members whose loss an operator has accepted. So an
+old disk never uses that acceptance a second time: it finds the generations that came of the first.
+"""
+
+from collections.abc import Callable
+from enum import Enum, auto
+from math import inf
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from skerry.ledger.environment import ReplicaEnvironment
+from skerry.ledger.quorum import can_commit, can_recover, commit_size, is_damaged, lost_disks
+from skerry.ledger.state_transfer import Snapshot, Transfer
+from skerry.model.ledger_rows import LedgerHeader
+from skerry.model.node_names import NodeId, name_of
+from skerry.net.wire.replication import (
+    NO_BALLOT,
+    Ballot,
+    Generation,
+    Poll,
+    Polled,
+    Prepare,
+    Promise,
+    ReplicaMessage,
+    ReplicaStatus,
+    RowPage,
+)
+
+_STRAGGLER_S = 0.25  # a round that has its quorum waits this long for the others
+_FIRST_RETRY_S = 0.05
+_LAST_RETRY_S = 0.5
+_KEEP_ALIVE_S = 0.25
+
+
+class ProposalPhase(Enum):
+    POLL = auto()
+    PREPARE = auto()
+    CONFIRM = auto()
+    FETCH = auto()
+    FAILED = auto()
+
+
+class NewGeneration(NamedTuple):
+    generation: Generation
+    initial: Snapshot
+    confirmed: frozenset[NodeId]
+
+
+def marked_damaged(header: LedgerHeader, *, gap: bool) -> LedgerHeader:
+    """Rows may lack facts. If the owner's disk was lost too, there is a `gap`: whole rows may be missing."""
+    epoch = max(header.epoch, header.accepted_epoch + 1)
+    return replace(header, doubt_epoch=epoch, gap_epoch=epoch if gap else header.gap_epoch)
+
+
+class Proposer:
+    def __init__(
+        self,
+        env: ReplicaEnvironment,
+        owner: NodeId,
+        generation: Generation | None,
+        established: Ballot,
+        own_rows: Callable[[], Snapshot],
+        send: Callable[[NodeId, ReplicaMessage], None],
+        now: float,
+        *,
+        only_to_move: bool,
+    ) -> None:
+        """`generation` is the latest that is known, or None to found the ledger. `established` is the latest
+        generation that this replica has seen a quorum install. `send` also delivers to this replica."""
+        self._env = env
+        self._owner = owner
+        self._generation = generation
+        self._established = established
+        self._own_rows = own_rows
+        self._send = send
+        self._only_to_move = only_to_move
+        self._nonce = env.context.random.getrandbits(62) + 1
+        self._needs_everybody = False
+        self._incarnations: dict[NodeId, int] = {}
+        self._highest = NO_BALLOT
+        self._statuses: dict[NodeId, ReplicaStatus] = {}
+        self._asked: set[NodeId] = set()
+        self._sources: list[NodeId] = []
+        self._transfer: Transfer | None = None
+        self._merged: Snapshot | None = None
+        self.phase = ProposalPhase.POLL
+        self.ballot = NO_BALLOT
+        self.result: NewGeneration | None = None
+        self._enter(ProposalPhase.POLL, now)
+
+    def on_polled(self, sender: NodeId, incarnation: int, polled: Polled) -> None:
+        # A replica that waits for a proposal which has been outbid is not left out. Where recovery needs
+        # every replica, each proposer would otherwise strand one for the next to do without.
+        busy = polled.busy and polled.promised >= self._highest
+        if self.phase is ProposalPhase.POLL and polled.nonce == self._nonce and not busy:
+            self._incarnations[sender] = incarnation
+            self._highest = max(self._highest, polled.promised)
+        elif polled.refused == self.ballot != NO_BALLOT:
+            self.phase = ProposalPhase.FAILED
+        elif polled.nonce == self._nonce + 1 and self.phase in (ProposalPhase.PREPARE, ProposalPhase.CONFIRM):
+            self.phase = (
+                ProposalPhase.FAILED
+            )  # a member without which there is no quorum is back: start again
+
+    def on_greeting(self, station: NodeId) -> None:
+        """A station that has just started need not wait for the next repeat of the poll."""
+        if self.phase is ProposalPhase.POLL and station in self._asked:
+            self._send(station, Poll(self._owner, self._nonce))
+
+    def on_promise(self, sender: NodeId, promise: Promise) -> None:
+        expected = ProposalPhase.CONFIRM if promise.confirming else ProposalPhase.PREPARE
+        if promise.ballot == self.ballot and self.phase is expected and sender in self._asked:
+            self._statuses[sender] = promise.status
+            if (generation := promise.status.generation) and (
+                self._generation is None or generation.ballot > self._generation.ballot
+            ):
+                self._generation = generation
+
+    def on_page(self, sender: NodeId, page: RowPage, now: float) -> None:
+        if self._transfer and sender == self._transfer.source:
+            self._transfer.on_page(page)
+            self._since = now
+
+    def step(self, now: float, patience_s: float) -> float:
+        if self.phase is ProposalPhase.POLL:
+            return self._poll(now)
+        if now >= self._since + patience_s:
+            self.phase = ProposalPhase.FAILED
+        if self.phase is ProposalPhase.FAILED:
+            return inf
+        wake = self._fetch(now) if self.phase is ProposalPhase.FETCH else self._gather_promises(now)
+        return min(wake, self._since + patience_s)
+
+    def _enter(self, phase: ProposalPhase, now: float) -> None:
+        self.phase, self._since = phase, now
+        self._retry_at, self._retry_s, self._proceed_at = now, _FIRST_RETRY_S, inf
+
+    def _poll(self, now: float) -> float:
+        env, generation, answered = self._env, self._generation, self._incarnations.keys()
+        self._needs_everybody |= generation is not None and env.is_stranded(generation)
+        witnesses = env.in_service() if self._needs_everybody else set()
+        if now >= self._retry_at:
+            current = generation.replicas if generation else ()
+            candidates = env.wanted_replicas(self._owner, current) if self._may_move() else ()
+            members = generation.members if generation else ()
+            self._asked = {*members, *candidates, *witnesses} - env.retired
+            self._repeat(now, lambda node: Poll(self._owner, self._nonce), self._asked - answered)
+        if generation is None:
+            enough = self._can_found(set(answered))
+        elif self._needs_everybody:
+            enough = self._suffices_with_everybody(generation, set(answered))
+        else:
+            enough = can_commit(generation, answered - env.retired)
+        awaited = self._asked - answered - env.detector.silent
+        if not self._may_proceed(now, enough=enough and env.me in answered, complete=not awaited):
+            return min(self._retry_at, self._proceed_at)
+        self._asked = answered - env.retired
+        if self._only_to_move and generation and self._next_generation().groups == generation.groups:
+            self.phase = ProposalPhase.FAILED
+            return inf
+        self.ballot = Ballot(self._highest.number + 1, env.wire.incarnation)
+        self._enter(ProposalPhase.PREPARE, now)
+        return now
+
+    def _suffices_with_everybody(self, generation: Generation, heard: set[NodeId]) -> bool:
+        env = self._env
+        return env.in_service() <= heard and (
+            can_commit(generation, heard - env.retired) or env.may_abandon(generation)
+        )
+
+    def _poll_everybody(self, now: float) -> float:
+        self._needs_everybody, self._nonce = True, self._nonce + 2
+        self._incarnations, self._statuses, self.ballot = {}, {}, NO_BALLOT
+        self._env.context.recorder.count("every_station_polled")
+        self._enter(ProposalPhase.POLL, now)
+        return now
+
+    def _gather_promises(self, now: float) -> float:
+        env, generation, statuses = self._env, self._generation, self._statuses
+        retired, complete = env.retired, self._asked <= statuses.keys()
+        if generation is None:
+            enough = self._can_found(set(statuses))
+        elif self._needs_everybody:
+            enough = self._suffices_with_everybody(generation, set(statuses))
+        else:
+            voters = {node: status for node, status in statuses.items() if node not in retired}
+            planned = [env.planned_replicas(owner) for owner in {self._owner, *generation.members}]
+            enough = can_recover(generation, voters, planned)
+            if not enough and set(generation.members) - retired <= statuses.keys():
+                return self._poll_everybody(now)
+        if now >= self._retry_at and complete and not enough and generation:
+            missing = set(generation.members) - self._asked - retired
+            self._repeat(now, lambda node: Poll(self._owner, self._nonce + 1), missing)
+        elif now >= self._retry_at:
+            self._repeat(now, self._prepare, self._asked - statuses.keys())
+        if not self._may_proceed(now, enough=enough and env.me in statuses, complete=complete):
+            return min(self._retry_at, self._proceed_at)
+        self._asked = set(statuses)
+        if self.phase is ProposalPhase.PREPARE:
+            self._statuses = {}
+            self._enter(ProposalPhase.CONFIRM, now)
+        else:
+            latest = max(status.installed for status in statuses.values())
+            self._sources = [node for node in sorted(statuses) if statuses[node].installed == latest]
+            self._enter(ProposalPhase.FETCH, now)
+            self._retry_at = now + _KEEP_ALIVE_S
+            self._fetch_next(self._own_rows())
+        return now
+
+    def _fetch(self, now: float) -> float:
+        assert self._transfer is not None
+        if copy := self._transfer.result:
+            self._merged = self._merged.join(copy) if self._merged else copy
+            if not self._sources:
+                self.result = NewGeneration(
+                    self._next_generation(), self._judged(self._merged), frozenset(self._asked)
+                )
+                return inf
+            self._fetch_next(self._merged)
+        if now >= self._transfer.due:
+            self._send(self._transfer.source, self._transfer.request(now))
+        if now >= self._retry_at:
+            self._retry_at = now + _KEEP_ALIVE_S
+            for node in sorted(self._asked):
+                self._send(node, self._prepare(node))
+        return min(self._retry_at, self._transfer.due)
+
+    def _fetch_next(self, base: Snapshot) -> None:
+        self._transfer = Transfer(self._owner, self.ballot, self._sources.pop(), base, initial=False)
+
+    def _next_generation(self) -> Generation:
+        generation, willing, retired = self._generation, set(self._asked), self._env.retired
+        if generation is None:
+            return Generation(self.ballot, self._env.first_replicas(self._owner, willing))
+        if self._needs_everybody and self._env.may_abandon(generation):
+            left = (tuple(node for node in group if node not in retired) for group in generation.groups)
+            return Generation(self.ballot, *filter(None, left))
+        if generation.previous:
+            return Generation(
+                self.ballot,
+                generation.replicas,
+                () if self._established == generation.ballot else generation.previous,
+            )
+        if self._may_move():
+            wanted = self._env.wanted_replicas(self._owner, generation.replicas, willing)
+            joint = Generation(self.ballot, wanted, generation.replicas)
+            if set(wanted) != set(generation.replicas) and can_commit(joint, willing - retired):
+                return joint
+        return Generation(self.ballot, generation.replicas)
+
+    def _judged(self, state: Snapshot) -> Snapshot:
+        """The state, marked if more disks were lost than the ledger can bear."""
+        env, generation = self._env, self._generation
+        if generation is None:
+            return state
+        recorder, lost = env.context.recorder, lost_disks(generation, self._statuses)
+        for node in lost:
+            recorder.count("disk_found_old" if self._statuses[node].version.commits else "disk_found_empty")
+        if not is_damaged(generation, self._statuses, env.retired):
+            return state
+        gone = lost | env.retired.intersection(generation.members)
+        recorder.count("ledger_damaged")
+        recorder.event("ledger_damaged", induct=name_of(self._owner), lost=sorted(map(name_of, gone)))
+        return Snapshot(marked_damaged(state.header, gap=self._owner in gone), state.rows)
+
+    def _may_move(self) -> bool:
+        return self._generation is None or self._env.leads(self._generation)
+
+    def _can_found(self, willing: set[NodeId]) -> bool:
+        env = self._env
+        replicas = env.wanted_replicas(self._owner, (), willing)
+        return len(replicas) >= commit_size(env.placement.size(env.retired))
+
+    def _prepare(self, node: NodeId) -> Prepare:
+        return Prepare(
+            self._owner, self.ballot, self._incarnations[node], self.phase is not ProposalPhase.PREPARE
+        )
+
+    def _repeat(self, now: float, request: Callable[[NodeId], ReplicaMessage], nodes: set[NodeId]) -> None:
+        self._retry_at, self._retry_s = now + self._retry_s, min(2 * self._retry_s, _LAST_RETRY_S)
+        for node in sorted(nodes):
+            if node != self._env.me:
+                self._env.detector.expect(node, now)
+            self._send(node, request(node))
+
+    def _may_proceed(self, now: float, *, enough: bool, complete: bool) -> bool:
+        self._proceed_at = min(self._proceed_at, now + _STRAGGLER_S) if enough else inf
+        return enough and (complete or now >= self._proceed_at)

@@ -1,0 +1,45 @@
+"""What every node knows of the site's vehicles and docks, from their data sheets.
+
+The defaults describe ideal equipment: vehicles that start, stop and turn at once and never run down, and
+docks with one berth in which one robot replaces another at once. scenarios/FORMAT.md gives the meanings.
+"""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+PUSH_CLEAR_S = 10.0
+"""A vehicle that has broken down in a berth is pushed clear after this long."""
+
+_Amount = Annotated[float, Meta(ge=0, le=1e7)]
+_Positive = Annotated[float, Meta(gt=0, le=1e7)]
+
+
+class BatteryModel(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A charge is a share of a full battery, from 0 to 1."""
+
+    run_s: _Positive = 5400  # a full battery lasts this long while driving, turning, loading or unloading
+    idle_share: Annotated[float, Meta(ge=0, le=1)] = 0.2  # a vehicle that stands uses this share of that
+    charge_s: _Positive = 600  # from empty to full, at an even rate
+    plug_s: _Amount = 10  # from arriving on a free charger until charging begins
+
+    def used(self, working_s: float, standing_s: float = 0.0) -> float:
+        """The charge that so much work and so much standing take."""
+        return (working_s + self.idle_share * standing_s) / self.run_s
+
+
+class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    accel_m_s2: _Amount = 0.0  # speeding up and braking; 0 means at once
+    turn_s: _Amount = 0.0  # for a quarter turn, standing
+    berths: Annotated[int, Meta(ge=1, le=64)] = 1  # of an induct station; an eject station has one
+    swap_s: _Amount = 0.0  # from one robot's leaving a berth until the next can stand in it
+    battery: BatteryModel | None = None
+
+    @property
+    def has_body(self) -> bool:
+        """Whether corners cost time, so that vehicles take the ways with the fewest."""
+        return bool(self.accel_m_s2 or self.turn_s)
+
+    def leg_overhead_s(self, speed_m_s: float) -> float:
+        """What a straight leg costs beyond its length: a quarter turn before it, speeding up and braking."""
+        return self.turn_s + (speed_m_s / self.accel_m_s2 if self.accel_m_s2 else 0.0)

@@ -1,0 +1,192 @@
+"""What a ledger is made of: a row for each task, and a head.
+
+Every field only ever grows, and `join` keeps the greater of each. The join is commutative, associative and
+idempotent, so copies may be exchanged in any order, any number of times, and any replica may write.
+"""
+
+from enum import IntEnum
+from hashlib import blake2b
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from skerry.model.node_names import NOBODY, NodeId
+
+EPOCH_SHIFT = 32
+"""Serials and cursors are an epoch above a count, so a station that lost its disk never reuses one."""
+
+NO_INCARNATION = 0
+
+
+class OutcomeKind(IntEnum):
+    """The sequencer writes at most one of those in between; a receipt, from any replica, beats them all."""
+
+    OPEN = 0
+    UNCONFIRMED = 1
+    CARRIER_LOST = 2
+    EJECT_DOWN = 3
+    INDUCT_RETIRED = 4
+    CANCELLED = 5
+    SUPERSEDED = 6  # a second row for one request, which no client is ever shown
+    DELIVERED = 7
+
+
+class RowOutcome(NamedTuple):
+    kind: OutcomeKind = OutcomeKind.OPEN
+    cursor: int = 0  # its place in the stream of outcomes; 0 until the sequencer has given it one
+    at: float = 0.0  # Unix time
+
+
+class Terms(NamedTuple):
+    """What the client first asked for. A repeat of its request has to match this."""
+
+    eject: NodeId
+    cutoff: float | None = None
+    priority: int = 0
+
+
+class Route(NamedTuple):
+    version: int = 0  # 0: the parcel has not been redirected
+    eject: NodeId = 0
+
+
+class Priority(NamedTuple):
+    version: int = 0  # 0: the priority of the terms stands
+    level: int = 0
+
+
+class CarrierStatus(NamedTuple):
+    version: int = 0
+    overdue: bool = False
+    at_eject: bool = False
+
+
+UnloadPermits = tuple[tuple[int, int], ...]
+"""Lives of an eject station, each with the number of its latest request to unload the parcel."""
+
+INCARNATIONS_MAX = 4
+"""A row with this many may have had more."""
+
+
+def join_permits(some: UnloadPermits, others: UnloadPermits) -> UnloadPermits:
+    return tuple(dict(sorted((*some, *others))).items())[:INCARNATIONS_MAX]
+
+
+class Row(Struct, frozen=True, array_like=True):
+    task: str  # the task's unique id, and the row's key
+    terms: Terms
+    serial: int
+    salt: bytes
+    adopted: bool = False  # found on the belt, so only the label's part of the terms is known
+    priority: Priority = Priority()
+    picked: bool = False
+    carrier: NodeId = NOBODY
+    speed_m_s: float = 0.0  # the carrier's; 0 if it isn't known
+    carrier_status: CarrierStatus = CarrierStatus()
+    cleared: UnloadPermits = ()
+    void: bool = False
+    end: RowOutcome = RowOutcome()
+    rejected: bool = False  # its carrier has put it into a reject lane
+    route: Route = Route()
+    renewed: int = 0  # the latest number that it was given: its cursor, or one for being open so long
+    saved_at: float = 0.0  # Unix times; 0 if not known
+    picked_up_at: float = 0.0
+
+    @property
+    def eject(self) -> NodeId:
+        return self.route.eject if self.route.version else self.terms.eject
+
+    @property
+    def position(self) -> int:
+        """Rows are pruned in this order. It only grows, even while a late receipt has yet to get a cursor."""
+        return max(self.serial, self.renewed)
+
+    @property
+    def open(self) -> bool:
+        return self.end.kind is OutcomeKind.OPEN
+
+    @property
+    def deliverable(self) -> bool:
+        return not self.void and self.end.kind <= OutcomeKind.UNCONFIRMED
+
+    @property
+    def level(self) -> int:
+        return self.priority.level if self.priority.version else self.terms.priority
+
+    def token(self, robot: NodeId) -> str:
+        """Always the same for one robot, of no use to another, and unguessable without the row."""
+        return blake2b(robot.to_bytes(2, "big"), key=self.salt, digest_size=16).hexdigest()
+
+    def join(self, other: "Row") -> "Row":
+        if self.serial != other.serial:  # the parcel was adopted from the belt after its row had been lost
+            return self if self.serial > other.serial else other
+        return Row(
+            self.task,
+            self.terms,
+            self.serial,
+            self.salt,
+            self.adopted,
+            max(self.priority, other.priority),
+            self.picked or other.picked,
+            min(self.carrier, other.carrier),
+            max(self.speed_m_s, other.speed_m_s),
+            max(self.carrier_status, other.carrier_status),
+            join_permits(self.cleared, other.cleared),
+            self.void or other.void,
+            max(self.end, other.end),
+            self.rejected or other.rejected,
+            max(self.route, other.route),
+            max(self.renewed, other.renewed),
+            self.saved_at,
+            max(self.picked_up_at, other.picked_up_at),
+        )
+
+
+class LedgerHeader(Struct, frozen=True, array_like=True):
+    epoch: int = 0  # the sequencer's
+    horizon: int = 0  # rows with a lower position are finished and pruned
+    doubt_epoch: int = 0  # too many disks were lost: rows up to this epoch may lack facts ...
+    gap_epoch: int = 0  # ... and the station's own was one of them: whole rows may be missing
+    accepted_epoch: int = 0  # an operator has accepted the gap
+    incarnation: int = NO_INCARNATION  # of the sequencer that took the epoch
+
+    @property
+    def term(self) -> tuple[int, int]:
+        """Unlike the epoch alone, this is never taken twice, even if it was not committed."""
+        return self.epoch, self.incarnation
+
+    @property
+    def has_gap(self) -> bool:
+        return self.gap_epoch > self.accepted_epoch
+
+    def join(self, other: "LedgerHeader") -> "LedgerHeader":
+        return LedgerHeader(
+            max(self.epoch, other.epoch),
+            max(self.horizon, other.horizon),
+            max(self.doubt_epoch, other.doubt_epoch),
+            max(self.gap_epoch, other.gap_epoch),
+            max(self.accepted_epoch, other.accepted_epoch),
+            max(self.term, other.term)[1],
+        )
+
+
+class ServiceMode(IntEnum):
+    IN_SERVICE = 0
+    DRAINED = 1
+    RETIRED = 2
+    WRITTEN_OFF = 3  # retired, and an operator has accepted the loss of what only this station holds
+
+
+class ServiceState(NamedTuple):
+    """An operator's word on a node. The later version wins, except that retirement is for good."""
+
+    node: NodeId
+    version: int = 0
+    service: ServiceMode = ServiceMode.IN_SERVICE
+
+    def join(self, other: "ServiceState") -> "ServiceState":
+        return max(
+            self,
+            other,
+            key=lambda service_state: (max(service_state.service, ServiceMode.DRAINED), service_state),
+        )

@@ -1,0 +1,252 @@
+"""Everything that a node's logic can touch, as ports that hardware could fill.
+
+Node logic is pure: it opens no socket, reads no clock and starts no thread. A driver hands it bytes and
+the time, and it acts through these ports. `now` is always the node's own monotonic clock, in seconds from
+an arbitrary start. It runs on through a pause, starts anew after a crash, and may drift.
+
+All links carry datagrams that may be lost, repeated, reordered or forged.
+"""
+
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+from random import Random
+from typing import Protocol, TypeVar
+
+from msgspec import Struct
+
+from skerry.model.equipment import Equipment
+from skerry.model.floor import Cell, Floor
+from skerry.model.node_names import CAPACITY, Kind, NodeId
+from skerry.model.travel_times import TravelTimes
+
+T = TypeVar("T")
+
+LEASE_S = 10.0
+"""A claim that its robot stops renewing is gone after this long."""
+
+RADIO_GAP_S = 0.010
+"""After a step that had urgent frames, a driver lets further ones gather for this long before the next."""
+
+WIRE_MTU = 1200
+"""The longest dock or wire message, in bytes."""
+
+
+class Node(Protocol):
+    """A robot, an induct station or an eject station. The driver calls `step` after every other call."""
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        """Takes the radio frames heard since the last step, does what is due, and says when to wake next."""
+
+    def on_dock(self, message: bytes, now: float) -> None: ...
+
+    def on_wire(self, message: bytes, now: float) -> None: ...
+
+
+class Radio(Protocol):
+    @property
+    def mtu(self) -> int: ...
+
+    @property
+    def kbit_s(self) -> float:
+        """From the radio's data sheet: frames are lost while a node hears more than this."""
+
+    def send(self, frame: bytes, urgent: bool = True) -> None:
+        """Broadcasts one hop. An urgent frame wakes those who hear it.
+
+        A background frame (`urgent=False`) takes the same air, loss and delay, but wakes nobody. It is handed
+        over at the hearer's next step, whatever causes that, ahead of the step's urgent frames. So the two
+        kinds may overtake each other, and a background frame's age says little about the radio.
+        """
+
+    def nap(self, seconds: float) -> None:
+        """Called in a step that had urgent frames: lets further ones gather for this long, instead of for
+        `RADIO_GAP_S`, before they wake the node."""
+
+
+class Link(Protocol):
+    """The dock link (between a station and the robots on its cell) or the wire (between stations)."""
+
+    def send(self, to: NodeId, message: bytes) -> None: ...
+
+
+class Datagram(bytes):
+    """A dock or wire message from a driver that can answer wherever it came from, whoever sent it."""
+
+    reply: Callable[[bytes], None]
+
+
+class PlanPort(Protocol):
+    """What a node needs of the site's plan."""
+
+    @property
+    def binding(self) -> bytes:
+        """Goes into the channels' keys, so that only nodes on the same plan understand each other."""
+
+    def has(self, node: NodeId) -> bool: ...
+
+    def inducts_as_old_as(self, station: NodeId) -> set[NodeId]:
+        """The existing induct stations that were in every version that had this one, itself included."""
+
+    def on_unauthentic(self, packet: bytes) -> bool:
+        """Takes each packet that fails its tag. True if it was part of the exchange of plans."""
+
+    def step(self, now: float, frames: Sequence[bytes]) -> Sequence[bytes]:
+        """Does the radio's part of that exchange, and returns the frames that are the strategy's."""
+
+    def adopt(self, cell: Cell | None) -> bool:
+        """Goes over to a newer plan, if one has been fetched. `cell` is where the node is, if it knows.
+
+        True if it did. The node's `NodeContext` and rules have then been changed in place, and the node has
+        to bring whatever it has derived from them up to date, before it does anything else.
+        """
+
+
+class Keyring(Protocol):
+    def key_for(self, link: str, peer: NodeId) -> bytes | None:
+        """The secret that only this node and that one have for a link. None if the two may not use it."""
+
+
+class Label(Struct, frozen=True):
+    """What is printed on a parcel."""
+
+    task: str  # the task's unique id (see `task_id`), not just its barcode
+    induct: NodeId
+    eject: NodeId
+
+
+class Docking(IntEnum):
+    """Whether a vehicle has, or waits for, a place that holds only one."""
+
+    NONE = 0
+    WAITING_FOR_BERTH = 1  # it stands beside a station, and has no dock link yet
+    IN_BERTH = 2  # only where there is a swap time; others may be waiting for it to leave
+    WAITING_FOR_CHARGER = 3  # another vehicle holds the charger on this cell
+    ON_CHARGER = 4  # it is plugging in, charging or full, and holds the charger until it drives off
+
+
+class VehicleState(Struct, frozen=True):
+    """A vehicle's report: at start, at every change, once a second while it moves, and every few seconds
+    while it stands, if it has a battery."""
+
+    cell: Cell
+    goal: Cell | None  # None while it stands where it was last sent
+    to_go_m: float
+    speed_m_s: float  # what it makes when it drives
+    deck: Label | None
+    handling: bool  # loading or unloading; it drives on by itself afterwards if it has a goal
+    halted: bool  # an emergency stop is in force: it can't drive
+    rejected: Label | None = None  # what it has itself put into a reject lane since it was last loaded
+    charge: float = 1.0  # from 0 to 1; at 0 it never drives again
+    docking: Docking = Docking.NONE
+    to_go_s: float | None = None  # until it stands at its goal, loading apart, if the vehicle can tell
+
+
+class Vehicle(Protocol):
+    def drive(self, goal: Cell) -> None:
+        """Replaces the goal. A crash or a pause of the robot stops the vehicle and clears its goal."""
+
+    def reject(self, task: str) -> None:
+        """Unloads into the reject lane of the eject station's cell on which it stands."""
+
+
+class Belt(Protocol):
+    """An induct station's belt. Calls take effect before they return."""
+
+    def admit(self, label: Label) -> None:
+        """Lets a parcel onto the belt. One that is there already gets this label in place of its own.
+        Nothing happens if it has been handed over."""
+
+    def divert(self, task: str) -> None:
+        """Takes a parcel off the belt for a person to deal with."""
+
+    def scan(self) -> Sequence[Label]: ...
+
+    def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
+        """Starts loading. False if the dock is in use, or the robot is not standing there empty."""
+
+
+class Chute(Protocol):
+    """An eject station's chute. Calls take effect before they return."""
+
+    def take(self, task: str, robot: NodeId) -> bool:
+        """Consents, and unloading starts. False if the dock is in use, or robot and parcel aren't there."""
+
+
+class DiskError(Exception):
+    """The disk is full or failing. The commit may or may not have been written."""
+
+
+class Disk(Protocol):
+    """A table that survives a crash, unless the disk comes back old or empty."""
+
+    def load(self) -> Mapping[str, bytes]: ...
+
+    def commit(self, changes: Mapping[str, bytes | None]) -> None:
+        """Writes all or nothing (None deletes), and syncs before it returns."""
+
+
+class Recorder(Protocol):
+    """Where a node says what it did. Nothing is ever read back from it."""
+
+    def view(self, task_key: int, claimant: NodeId) -> None:
+        """This node now names that claimant, or NOBODY, for a task key: a strategy's 64-bit name for a
+        task."""
+
+    def task_key(self, task_key: int, task: str) -> None:
+        """A station says which task a task key stands for, before any node can hear of the task key."""
+
+    def bid(self, task_key: int, cost_s: float | None, *, halted: bool) -> None:
+        """This robot now bids that it can be at a task key's dock in so long; None takes its bid back."""
+
+    def event(self, ev: str, **fields: object) -> None: ...
+
+    def count(self, counter: str, by: int = 1) -> None:
+        """For metrics, and for tests to prove that a rare branch was reached. Cheap."""
+
+
+class WallClock(Protocol):
+    def __call__(self) -> float:
+        """Unix time as this node believes it: skewed, and it may jump. For showing, not for deciding."""
+
+
+class Memo(Protocol):
+    """Wraps a pure function of a frame. Nodes in one process hear the same frames, and share the work."""
+
+    def __call__(self, work: Callable[[bytes], T], /) -> Callable[[bytes], T]: ...
+
+
+def _afresh(work: Callable[[bytes], T]) -> Callable[[bytes], T]:
+    return work
+
+
+_IDEAL = Equipment()
+
+
+@dataclass(slots=True)
+class NodeContext:
+    """What every node is given at its start, and all its parts share.
+
+    A new plan changes the floor, the robots, the equipment, `handling_s` and the keys in place (see
+    `PlanPort.adopt`). So a part reads those when it needs them, or has an `on_plan` method.
+    """
+
+    me: NodeId
+    floor: Floor
+    handling_s: float
+    site_key: bytes  # the radio's; with no keyring, every link's
+    random: Random  # differs at every start; the system's own generator on a real site
+    wall: WallClock
+    recorder: Recorder
+    memo: Memo = _afresh
+    equipment: Equipment = _IDEAL
+    robots: Collection[NodeId] = range(CAPACITY[Kind.ROBOT])  # those that the site has
+    plan_port: PlanPort | None = None  # None in an emulated run, whose nodes are fixed by its scenario
+    keyring: Keyring | None = None  # None in an emulated run, whose nodes trust each other
+
+    def key_for(self, link: str, peer: NodeId) -> bytes | None:
+        return self.keyring.key_for(link, peer) if self.keyring else self.site_key
+
+    @property
+    def travel(self) -> TravelTimes:
+        return TravelTimes(self.floor, self.equipment)

@@ -1,0 +1,85 @@
+"""What an induct station tells its clients and operators, beyond `model.tasks`."""
+
+from collections.abc import Callable
+from enum import StrEnum
+
+from msgspec import Struct
+
+from skerry.model.node_names import NodeId
+from skerry.model.tasks import OUTCOMES, State, StatusCode, TaskResponse, TaskStatus
+
+Reply = Callable[[TaskResponse], None]
+"""Called exactly once, at once or within `InductConfig.answer_s`, unless the station crashes."""
+
+PAGE_MAX = 500
+
+
+class Query(Struct, frozen=True, kw_only=True):
+    """Tasks in the order of their barcodes and attempts. A filter that is None lets everything pass."""
+
+    induct: NodeId | None = None  # whose tasks; by default the station's own
+    state: State | None = None
+    eject: NodeId | None = None
+    robot: NodeId | None = None
+    overdue: bool | None = None
+    open: bool | None = None  # True: it has no outcome yet
+    after: str = ""  # the previous page's `next`
+    limit: int = 100
+
+    def matches(self, status: TaskStatus) -> bool:
+        return (
+            self.state in (None, status.state)
+            and self.eject in (None, status.task_request.eject)
+            and self.robot in (None, status.robot)
+            and self.overdue in (None, status.overdue)
+            and self.open in (None, status.state not in OUTCOMES)
+        )
+
+
+class TaskListing(Struct, frozen=True):
+    code: StatusCode
+    tasks: tuple[TaskStatus, ...] = ()
+    next: str | None = None
+    detail: str = ""
+
+
+class NumberedOutcome(Struct, frozen=True):
+    cursor: int
+    status: TaskStatus
+
+
+class OutcomeListing(Struct, frozen=True):
+    """Outcomes by rising cursor. None is missed within the retention time; a restart may repeat some."""
+
+    code: StatusCode
+    outcomes: tuple[NumberedOutcome, ...] = ()
+    detail: str = ""
+
+
+class Protection(StrEnum):
+    FULL = "full"  # five or six replicas on hosts of their own, all in step
+    DEGRADED = "degraded"  # a replica is silent, catching up or being replaced
+    REDUCED = "reduced"  # the site has too few induct stations or hosts; `Health.detail` says what that costs
+    NONE = "none"  # no mirror: a lost disk loses the ledger
+
+
+class LedgerHealth(Struct, frozen=True):
+    induct: NodeId  # whose ledger it is
+    replicas: tuple[NodeId, ...]
+    protection: Protection
+    has_gap: bool  # tasks may be missing, and an operator has yet to accept that
+
+
+class Health(Struct, frozen=True, kw_only=True):
+    ready: bool  # it can save a task now, if it has room
+    phase: str  # catching_up, serving, retired or lost
+    detail: str  # why it isn't ready, and what protection it lacks, in words
+    protection: Protection
+    drained: bool
+    epoch: int
+    waiting: int
+    carried: int
+    overdue: int
+    mirrors: tuple[NodeId, ...]
+    mirrors_in_step: int
+    ledgers: tuple[LedgerHealth, ...]  # all that this station holds

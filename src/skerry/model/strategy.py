@@ -1,0 +1,109 @@
+"""The seam between carrying parcels, which is always the same, and deciding who fetches which.
+
+A strategy is a `Bidder` in each robot and a `Auctioneer` in each induct station. They own the radio and the
+node's view. Safety does not rest on them: whatever they decide, the station's ledger gives one token.
+
+A class that inherits from `Bidder` or `Auctioneer` may leave out the methods that return nothing, and
+`dock_sync` and `take_reports`. docs/research.md has a worked example.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+from msgspec import Struct
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Docking, NodeContext, Radio
+
+DOCK_SYNC_BYTES = 900
+"""The most that a strategy may add to a dock message."""
+
+
+class Availability(Struct, frozen=True):
+    """When and where a robot can next take a parcel."""
+
+    cell: Cell
+    speed_m_s: float
+    free_cell: Cell  # the eject station's cell while it carries a parcel, else `cell`
+    free_in_s: float  # 0 with an empty deck; it counts loading, turns, braking and unloading
+    halted: bool
+    available: bool  # False while it is drained or flat, or waits at an eject station that doesn't answer
+    charge: float = 1.0  # now, from 0 to 1
+    docking: Docking = Docking.NONE
+    drive: tuple[Cell, float] | None = None  # the vehicle's goal and its own time to there, if it can tell
+
+
+class Participant(Protocol):
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        """As `Node.step`. The node calls it after every other call."""
+
+    def dock_sync(self, now: float) -> bytes:
+        """What to tell the other end of the dock link, which radio faults don't touch. May be empty."""
+        return b""
+
+    def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
+        """The other end's note, already authenticated."""
+
+    def on_plan(self, now: float) -> None:
+        """The node has adopted a new plan, which may have changed its `NodeContext`. Whatever was derived
+        from the old floor is out of date, and a bidder's `goal` and `charger` must exist on the new one."""
+
+
+class Bidder(Participant, Protocol):
+    @property
+    def goal(self) -> NodeId | None:
+        """The induct station to drive to once the deck is empty; None to stay."""
+
+    @property
+    def charger(self) -> Cell | None:
+        """The cell of a charger to drive to once the deck is empty, and to stay on. It comes before `goal`,
+        and holds for a drained robot too."""
+
+    def on_availability(self, availability: Availability, now: float) -> None:
+        """Called with every vehicle report."""
+
+    def report(self, packed: bytes, now: float) -> None:
+        """Sends the robot's status report (`model.telemetry`) towards the nearest induct station, as best it
+        can. The first two bytes name the robot, and the next two are a big-endian serial that wraps.
+        The rest is opaque, and no decision may depend on it. A strategy may drop every report."""
+
+    def on_silent_dock(self, induct: NodeId, now: float) -> None:
+        """The robot has stood at this station for some seconds and it doesn't answer, or is drained."""
+
+
+class Auctioneer(Participant, Protocol):
+    def open(self, epoch: int, now: float) -> None:
+        """The ledger has caught up, in an epoch above all earlier ones. Until then an auctioneer only
+        relays."""
+
+    def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
+        """A saved parcel waits on the belt. Parcels go in the order of `rank_s`, a time on this node's
+        clock: the arrival, brought forward for a priority or a near cutoff. Offering again changes the
+        rank. `fresh` is true for a new arrival, which counts as demand."""
+
+    def close(self, task: str, now: float) -> None:
+        """The parcel has left the belt, or may not be fetched any more. Unknown tasks are ignored."""
+
+    def claimant(self, task: str) -> NodeId | None: ...
+
+    def take_reports(self) -> list[bytes]:
+        """The robots' status reports that have arrived since the last call. The station calls it about twice
+        a second. A strategy keeps a bounded number meanwhile."""
+        return []
+
+    def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
+        """The dock is free, and these robots stand on it empty (longest first), which is a bid for any
+        parcel. Picks a parcel and a robot. The view then names that robot until the station calls `close`
+        or, if the handover failed, `offer`: within a second, or five at a blocked dock. To save traffic, it
+        tries this between `offer` and the next `step`."""
+
+
+@dataclass(frozen=True, slots=True)
+class Strategy:
+    name: str
+    bidder: Callable[[NodeContext, Radio], Bidder]
+    auctioneer: Callable[[NodeContext, Radio], Auctioneer]
+    relays_reports: bool = False
+    """Whether `Bidder.report` reaches stations. If not, robots are seen only at docks."""

@@ -1,0 +1,73 @@
+"""What a client can ask of an induct station, and what it can be told. The HTTP API is a thin coat on it."""
+
+from enum import IntEnum, StrEnum
+
+from msgspec import Struct
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import NodeId
+
+STATION_HEADER = "Skerry-Station"
+"""In a request: the station that it is meant for."""
+
+STAMP_HEADER = "Skerry-Stamp"
+"""In an answer: the station's stamp (see `induct.request_stamps`). In a write: the last one that its client
+saw."""
+
+NO_STAMP = "none"
+"""What a client sends until it has seen a stamp. It is always stale."""
+
+
+class State(StrEnum):
+    WAITING = "waiting"
+    CLAIMED = "claimed"
+    PICKED_UP = "picked_up"
+    DELIVERED = "delivered"
+    UNDELIVERABLE = "undeliverable"
+    CANCELLED = "cancelled"
+
+
+OUTCOMES = frozenset({State.DELIVERED, State.UNDELIVERABLE, State.CANCELLED})
+
+
+class TaskRequest(Struct, frozen=True):
+    barcode: str  # at most 64 printable ASCII characters
+    eject: NodeId
+    cutoff: float | None = None  # Unix time
+    priority: int = 0  # 0 to 9; higher goes first
+    attempt: int = 1  # raised by the client each time that this barcode comes to this station anew
+
+
+class TaskStatus(Struct, frozen=True):
+    task_request: TaskRequest  # with the eject station and the priority that it has now
+    induct: NodeId
+    state: State
+    robot: NodeId | None = None
+    overdue: bool = False
+    last_seen: Cell | None = None  # where the carrier was last known to be
+    reason: str | None = None
+    task: str = ""  # its unique id
+    # Unix times, each by the wall clock of the station that recorded the step.
+    saved_at: float | None = None
+    picked_up_at: float | None = None
+    ended_at: float | None = None
+
+
+class StatusCode(IntEnum):
+    """The values are HTTP's."""
+
+    OK = 200
+    SAVED = 201
+    NOT_FOUND = 404
+    CONFLICT = 409
+    STALE = 412  # it may be a late copy: repeat it with this answer's stamp
+    INVALID = 422
+    FULL = 429
+    UNAVAILABLE = 503
+
+
+class TaskResponse(Struct, frozen=True):
+    code: StatusCode
+    status: TaskStatus | None = None
+    detail: str = ""
+    earlier: tuple[TaskStatus, ...] = ()  # in answer to a read: lower attempts of the barcode, newest first

@@ -1,0 +1,101 @@
+"""What robots and eject stations report about themselves, for people to look at. No decision depends on it.
+
+A robot packs a `RobotReport` every few seconds. Its strategy relays that by radio to the nearest induct
+station, and the robot also hands it to every station at which it docks. So each induct station has a part of
+the picture, and whoever wants all of it asks every station and keeps the `latest` sighting of each robot.
+
+A report can be carried around for a long time before it reaches a station, and no two clocks agree. So the
+time of its arrival is only an upper bound on the time at which it was made. The robot's own clock, which is
+in the report, tightens that bound: a report stamped 5 s after another was made 5 s after it, however late it
+arrives. Without this, a report that arrived late would make a dead robot look alive.
+"""
+
+import struct
+from enum import StrEnum
+from typing import NamedTuple
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import Kind, NodeId
+
+REPORT_EVERY_S = 6.0
+"""A robot reports this often."""
+
+SILENT_AFTER_S = 50.0
+"""A robot or an eject station whose last report is older than this is shown as silent."""
+
+UNRELAYED_SILENT_AFTER_S = 600.0
+"""The same for a robot under a strategy that relays no reports, which is seen only when it docks."""
+
+LOW_CHARGE = 0.05
+"""A robot that has less charge than this, and is not on a charger, is shown as low."""
+
+TICK_S = 0.1
+TICKS = 1 << 16
+"""A robot's clock counts ticks, and wraps after this many."""
+
+_LAYOUT = struct.Struct(">HHBBI")  # robot, stamp, incarnation, charge, and then cell, loaded and activity
+_FULL_CHARGE = 200
+_NO_BATTERY = 255
+_LONGEST_DELAY_S = 600.0
+_CLOCK_DRIFT = 1e-3
+
+
+class Activity(StrEnum):
+    IDLE = "idle"
+    DRIVING = "driving"
+    HANDLING = "handling"  # loading or unloading
+    QUEUING = "queuing"  # for a berth or a charger
+    CHARGING = "charging"
+    DRAINED = "drained"  # it stands, and an operator has taken it out of service
+    ESTOPPED = "estopped"
+    FLAT = "flat"
+
+
+_ACTIVITIES = tuple(Activity)  # all eight values of three bits
+
+
+class RobotReport(NamedTuple):
+    robot: NodeId
+    stamp: int  # the robot's clock, in ticks
+    incarnation: int  # one random byte, which changes when the robot restarts and its clock with it
+    charge: float | None  # from 0 to 1; None without a battery
+    cell: Cell
+    loaded: bool
+    activity: Activity
+
+    def pack(self) -> bytes:
+        charge = _NO_BATTERY if self.charge is None else round(_FULL_CHARGE * min(max(self.charge, 0), 1))
+        state = self.cell << 4 | self.loaded << 3 | _ACTIVITIES.index(self.activity)
+        return _LAYOUT.pack(self.robot, self.stamp, self.incarnation, charge, state)
+
+
+def unpack_report(packed: bytes) -> RobotReport | None:
+    """None if these bytes are no robot's report."""
+    if len(packed) != _LAYOUT.size:
+        return None
+    robot, stamp, incarnation, level, state = _LAYOUT.unpack(packed)
+    if robot >= Kind.INDUCT:
+        return None
+    charge = level / _FULL_CHARGE if level <= _FULL_CHARGE else None
+    return RobotReport(robot, stamp, incarnation, charge, state >> 4, bool(state & 8), _ACTIVITIES[state & 7])
+
+
+class Sighting(NamedTuple):
+    report: RobotReport
+    made_by: float
+    """The report was made at or before this time on the observer's clock."""
+
+
+def latest(one: Sighting, other: Sighting) -> Sighting:
+    """The newer of two sightings of a robot, dated as exactly as the two together allow."""
+    ticks_apart = (other.report.stamp - one.report.stamp + TICKS // 2) % TICKS - TICKS // 2
+    older, newer = (one, other) if ticks_apart >= 0 else (other, one)
+    apart_s = abs(ticks_apart) * TICK_S
+    same_clock = (
+        older.report.incarnation == newer.report.incarnation
+        and abs(newer.made_by - older.made_by - apart_s) <= _LONGEST_DELAY_S
+    )
+    if not same_clock:
+        return max(one, other, key=lambda sighting: sighting.made_by)
+    implied = older.made_by + apart_s * (1 + _CLOCK_DRIFT) + TICK_S
+    return newer if newer.made_by <= implied else Sighting(newer.report, implied)

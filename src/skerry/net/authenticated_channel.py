@@ -1,0 +1,261 @@
+"""Authentic, fresh messages over a dock link or the wire, with no shared clock and nothing on disk.
+
+A packet names its sender and addressee and ends in a keyed BLAKE2b tag. That stops forgery; tickets stop
+replay. The receiver gives each sender a random *ticket*, and accepts each of the sender's counters once
+under it. A packet with any other ticket only earns a *challenge* that offers a new one, upon which a
+living sender repeats the message, if it is under a second old. A receiver that restarts has forgotten its
+tickets, so nothing recorded earlier is of use.
+
+Every start of a node is a new *incarnation*, a random number, and a ticket is bound to the incarnation that
+first used it. So once a message from a new incarnation has been accepted, no straggler from an earlier one
+ever is. The ledger's recovery from a lost disk rests on that.
+
+An earlier incarnation that is still running is a second copy of the node. A station never goes back to an
+incarnation that it has seen superseded: it tells that copy to stop, and the copy raises `MustStop`. A robot
+only reports a second copy of a station, since it may have met the two in the wrong order, and no robot may
+stop a station.
+
+On a site each pair of nodes has a key of its own, so no node can speak as another. The key is also derived
+from the plan, so only nodes that hold the same one understand each other.
+"""
+
+import struct
+from dataclasses import dataclass
+from hashlib import blake2b
+from hmac import compare_digest
+from math import inf
+from typing import Generic, NamedTuple, TypeVar
+
+from msgspec import DecodeError
+from msgspec.msgpack import Decoder, Encoder
+
+from skerry.model.errors import MustStop
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.ports import WIRE_MTU, Link, NodeContext
+
+M = TypeVar("M")
+
+FORMAT = 1
+"""Of every dock and wire message. Raise it with any change that an older node would misread."""
+
+_HEADER = struct.Struct("<HHBBQQQ")  # sender, addressee, format, kind, incarnation, ticket, counter
+_MESSAGE, _CHALLENGE, _SUPERSEDED = range(3)  # the incarnation in the last two kinds is the addressee's
+_SUPERSEDED_KEPT = 4
+_TAG_BYTES = 16
+_WINDOW = 64  # how far a packet may be overtaken
+_REPEAT_S = 1.0
+_COMPLAIN_EVERY_S = 60.0
+_NO_TICKET = 0
+_encode = Encoder().encode
+
+BODY_BYTES = WIRE_MTU - _HEADER.size - _TAG_BYTES
+
+
+class Received(NamedTuple, Generic[M]):
+    sender: NodeId
+    incarnation: int
+    message: M
+
+
+class _Sent(NamedTuple):
+    to: NodeId
+    body: bytes
+    at: float
+
+
+@dataclass(slots=True)
+class _Peer:
+    theirs: int = _NO_TICKET  # what we show when we send
+    theirs_since: int = 0  # the messages after this counter have shown it
+    ours: int = _NO_TICKET  # what we accept
+    offer: int = _NO_TICKET  # replaces `ours` when it is first shown
+    incarnation: int = 0
+    superseded: tuple[int, ...] = ()  # its earlier incarnations
+    highest: int = 0
+    seen: int = 0  # bit k: counter `highest - k` has been accepted
+
+
+class Channel(Generic[M]):
+    """`name` keys the tags and prefixes the counters. `peers` bounds the tickets and messages remembered."""
+
+    def __init__(self, context: NodeContext, line: Link, name: str, decoder: Decoder[M], peers: int) -> None:
+        self._me = context.me
+        self._random = context.random
+        self._recorder = context.recorder
+        self._line = line
+        self._name = name
+        self._decoder = decoder
+        self._plan_port = plan_port = context.plan_port
+        self._binding = plan_port.binding if plan_port else b""
+        self._key_for = context.key_for
+        self._macs: dict[bytes, blake2b] = {}  # by key
+        self._room = peers
+        self._peers: dict[NodeId, _Peer] = {}
+        self._sent: dict[int, _Sent] = {}
+        self._counter = 0
+        self._complain_at = -inf
+        self.incarnation = self._fresh()
+        self.now = 0.0
+        """Set by `receive`, and by the node before it sends of its own accord."""
+
+    def __len__(self) -> int:
+        return len(self._peers)
+
+    def on_plan(self) -> None:
+        """The keys change. Lives and tickets stay, so no peer takes this node for restarted."""
+        assert self._plan_port is not None
+        self._binding = self._plan_port.binding
+        self._macs.clear()
+
+    def send(self, to: NodeId, message: M) -> None:
+        body = _encode(message)
+        if len(body) <= BODY_BYTES:
+            self._transmit(to, body, self.now)
+        else:  # only by quoting an absurd message from somebody who has the key
+            self._drop("unsendable")
+
+    def receive(self, packet: bytes, now: float) -> Received[M] | None:
+        """The message, if it is authentic, meant for this node, and has not been accepted before."""
+        self.now = now
+        if len(packet) > WIRE_MTU:
+            return self._drop("oversized")
+        if len(packet) < _HEADER.size + _TAG_BYTES:
+            return self._unauthentic(packet, "truncated")
+        signed = packet[:-_TAG_BYTES]
+        sender, addressee, their_format, kind, incarnation, ticket, counter = _HEADER.unpack_from(signed)
+        if not compare_digest(self._tag(sender, signed), packet[-_TAG_BYTES:]):
+            return self._unauthentic(packet, "forged")
+        if addressee != self._me:
+            return self._drop("misaddressed")
+        if their_format != FORMAT:
+            return self._other_format(sender, their_format)
+        if self._plan_port and not self._plan_port.has(sender):
+            return self._drop("not_in_plan")
+        if kind == _CHALLENGE:
+            return self._meet_challenge(sender, incarnation, ticket, counter)
+        if kind == _SUPERSEDED:
+            return self._stop_if_superseded(sender, incarnation)
+        peer = self._peer(sender)
+        if incarnation in peer.superseded and kind_of(self._me) is not Kind.ROBOT:
+            # If that incarnation has ended, as is usual, then nobody heeds this.
+            self._emit(
+                sender, _HEADER.pack(self._me, sender, FORMAT, _SUPERSEDED, incarnation, _NO_TICKET, counter)
+            )
+            return self._drop("stale")
+        if ticket == peer.offer != _NO_TICKET:
+            self._accept_incarnation(sender, peer, incarnation)
+        if ticket == _NO_TICKET or (ticket, incarnation) != (peer.ours, peer.incarnation):
+            peer.offer = peer.offer or self._fresh()
+            self._emit(
+                sender, _HEADER.pack(self._me, sender, FORMAT, _CHALLENGE, incarnation, peer.offer, counter)
+            )
+            return self._drop("unticketed" if ticket == _NO_TICKET else "stale")
+        if not _first_time(peer, counter):
+            return self._drop("replayed")
+        try:
+            return Received(sender, incarnation, self._decoder.decode(signed[_HEADER.size :]))
+        except (DecodeError, UnicodeDecodeError, RecursionError):
+            return self._drop("malformed")
+
+    def _unauthentic(self, packet: bytes, why: str) -> Received[M] | None:
+        return None if self._plan_port and self._plan_port.on_unauthentic(packet) else self._drop(why)
+
+    def _other_format(self, sender: NodeId, theirs: int) -> Received[M] | None:
+        difference = f"{name_of(sender)} sends format {theirs}, and this node reads format {FORMAT}"
+        self._complain("other_format", difference, "run one version of Skerry")
+        return self._drop("other_format")
+
+    def _complain(self, ev: str, difference: str, remedy: str) -> None:
+        if self.now >= self._complain_at:
+            self._complain_at = self.now + _COMPLAIN_EVERY_S
+            self._recorder.event(ev, difference=difference, remedy=remedy)
+
+    def _accept_incarnation(self, sender: NodeId, peer: _Peer, incarnation: int) -> None:
+        if incarnation in peer.superseded:  # it has answered a challenge that is newer than its successor
+            self._recorder.count("second_copy_heard")
+            self._complain(
+                "second_copy", f"two copies of {name_of(sender)} are running", "switch the old one off"
+            )
+        if peer.incarnation not in (0, incarnation):
+            earlier = (other for other in peer.superseded if other != incarnation)
+            peer.superseded = (*earlier, peer.incarnation)[-_SUPERSEDED_KEPT:]
+        peer.ours, peer.offer, peer.incarnation, peer.highest, peer.seen = (
+            peer.offer,
+            _NO_TICKET,
+            incarnation,
+            0,
+            0,
+        )
+
+    def _stop_if_superseded(self, sender: NodeId, incarnation: int) -> Received[M] | None:
+        if incarnation != self.incarnation or kind_of(sender) is Kind.ROBOT:
+            return self._drop("stale")
+        raise MustStop(
+            f"a second copy of {name_of(self._me)} is running, and {name_of(sender)} has gone over to it. "
+            "Leave this one off; or, if it is the right one, stop the other and start this one again"
+        )
+
+    def _meet_challenge(
+        self, sender: NodeId, incarnation: int, offer: int, counter: int
+    ) -> Received[M] | None:
+        peer, sent = self._peer(sender), self._sent.get(counter)
+        # A straggler from before the last change of ticket must not cause another, or they never end.
+        is_news = incarnation == self.incarnation and peer.theirs_since < counter <= self._counter
+        if is_news:  # also if the message has been forgotten, or a busy node could never reach a slow one
+            peer.theirs, peer.theirs_since = offer, self._counter
+        if incarnation != self.incarnation or sent is None or sent.to != sender:
+            return None if is_news else self._drop("stale")
+        del self._sent[counter]
+        if self.now < sent.at + _REPEAT_S:
+            self._transmit(sender, sent.body, sent.at)
+        return None
+
+    def _transmit(self, to: NodeId, body: bytes, at: float) -> None:
+        self._counter += 1
+        ticket = self._peer(to).theirs
+        self._sent[self._counter] = _Sent(to, body, at)
+        self._sent.pop(self._counter - min(self._room, _WINDOW), None)
+        self._emit(
+            to, _HEADER.pack(self._me, to, FORMAT, _MESSAGE, self.incarnation, ticket, self._counter) + body
+        )
+
+    def _emit(self, to: NodeId, signed: bytes) -> None:
+        if tag := self._tag(to, signed):
+            self._line.send(to, signed + tag)
+
+    def _peer(self, node: NodeId) -> _Peer:
+        """Forgetting the least recent peer is safe: it costs that peer one more challenge."""
+        peer = self._peers[node] = self._peers.pop(node) if node in self._peers else _Peer()
+        if len(self._peers) > self._room:
+            del self._peers[next(iter(self._peers))]
+        return peer
+
+    def _tag(self, peer: NodeId, signed: bytes) -> bytes:
+        """Empty if this node has no key for that one on this link."""
+        if (secret := self._key_for(self._name, peer)) is None:
+            return b""
+        if secret not in self._macs:
+            key = blake2b(secret + self._binding, digest_size=32, person=self._name.encode()).digest()
+            self._macs[secret] = blake2b(key=key, digest_size=_TAG_BYTES)
+        mac = self._macs[secret].copy()
+        mac.update(signed)
+        return mac.digest()
+
+    def _fresh(self) -> int:
+        return self._random.getrandbits(62) + 1
+
+    def _drop(self, why: str) -> Received[M] | None:
+        self._recorder.count(f"{self._name}_{why}")
+        return None
+
+
+def _first_time(peer: _Peer, counter: int) -> bool:
+    behind = peer.highest - counter
+    if behind < 0:
+        peer.seen = (peer.seen << min(-behind, _WINDOW) | 1) & ((1 << _WINDOW) - 1)
+        peer.highest = counter
+        return True
+    if behind >= _WINDOW or peer.seen >> behind & 1:
+        return False
+    peer.seen |= 1 << behind
+    return True

@@ -1,0 +1,122 @@
+"""The short link between a station and the robots on its cell, and what they say over it.
+
+    at an induct station                      at an eject station
+    robot: Ready     each second              robot: Arrived   each second
+    station: Welcome                          station: Hold    until it may unload, or
+    station: Grant   as loading starts        station: TurnedAway, and the robot uses the reject lane
+                                              station: Noted   once its own disk has the receipt
+                                              station: Filed   once the ledger has the receipt
+
+A robot that unloaded but heard no `ReceiptCommitted` says `Dropped` at every station that it stands on, until
+it does, and it stays at the eject station until it has heard one of the two. One that used the reject lane
+says `Rejected` wherever it stands, until it hears `ReceiptCommitted`. One that an emergency stop has caught
+on a station's cell says `Halted`. Robots repeat themselves and stations only answer, so any message may be
+lost.
+"""
+
+from msgspec import Struct
+from msgspec.msgpack import Decoder
+
+from skerry.model.ports import Label, Link, NodeContext
+from skerry.net.authenticated_channel import Channel
+
+REPEAT_S = 1.0
+"""A robot that waits at a station speaks this often."""
+
+PRESENT_S = 1.6
+"""A station counts on a robot for this long after it last spoke."""
+
+
+class _Message(Struct, frozen=True, array_like=True):
+    pass
+
+
+class Ready(_Message, frozen=True, tag=1):
+    speed_m_s: float
+    dock_sync: bytes
+    halted: bool
+    status: bytes = b""  # the robot's status report, for display only
+
+
+class Welcome(_Message, frozen=True, tag=2):
+    open: bool  # False: no parcel is to be had here for now
+    dock_sync: bytes
+    service_state: int  # the version of the operator's last word on this robot; 0 if there is none
+    drained: bool
+
+
+class Leaving(_Message, frozen=True, tag=3):
+    pass
+
+
+class AskToken(_Message, frozen=True, tag=4):
+    task: str
+
+
+class Grant(_Message, frozen=True, tag=5):
+    task: str
+    token: str
+
+
+class Arrived(_Message, frozen=True, tag=6):
+    label: Label
+    token: str  # empty if the robot has lost its disk; the ledger then goes by its name
+    outlasted: int = (
+        0  # an incarnation of this station that began while the parcel was certainly still aboard
+    )
+    visit: int = 0  # echoed from the last `Hold`, to show that these are no old words
+    status: bytes = b""  # as in `Ready`
+    battery_low: bool = False  # if it waited much longer, it could no longer reach a charger
+
+
+class Hold(_Message, frozen=True, tag=7):
+    task: str
+    visit: int
+
+
+class TurnedAway(_Message, frozen=True, tag=8):
+    task: str
+
+
+class Dropped(_Message, frozen=True, tag=9):
+    label: Label
+
+
+class ReceiptCommitted(_Message, frozen=True, tag=10):
+    task: str
+
+
+class Halted(_Message, frozen=True, tag=11):
+    pass
+
+
+class ReceiptStored(_Message, frozen=True, tag=12):
+    task: str
+
+
+class Rejected(_Message, frozen=True, tag=13):
+    label: Label
+
+
+Message = (
+    Ready
+    | Welcome
+    | Leaving
+    | AskToken
+    | Grant
+    | Arrived
+    | Hold
+    | TurnedAway
+    | Dropped
+    | ReceiptCommitted
+    | Halted
+    | ReceiptStored
+    | Rejected
+)
+Dock = Channel[Message]
+
+_DECODER: Decoder[Message] = Decoder(Message)
+
+
+def open_dock(context: NodeContext, line: Link, peers: int) -> Dock:
+    return Channel(context, line, "dock", _DECODER, peers)

@@ -1,0 +1,136 @@
+"""Lets through only frames that are authentic, recent and not heard before.
+
+A frame is recent if its logical time is within FRESH_S of the hearer's, and the heads of recent frames are
+remembered, so a replay is either stale or a repeat. A node that has just started has no clock worth trusting:
+it sends *greetings* with a random nonce, and believes nothing until a neighbour has echoed the nonce. A time
+that is far ahead could be a recording from before the whole fleet restarted, and is challenged likewise.
+
+A greeting has to be answered whatever its time, so a recorded one can't be told from a new one. Greetings
+are therefore rationed by a token bucket, and a replay costs each hearer two small frames a second at most.
+"""
+
+from collections.abc import Sequence
+
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext, Radio
+from skerry.net.radio.frame_auth import OVERHEAD_BYTES, SERIAL_BITS, mac_for
+from skerry.net.radio.logical_clock import LAST_TIME_S, LogicalClock
+
+FRESH_S = 1.0
+_GREETING_GAP_S = 0.02
+_GREETING_COST_S = 0.5
+_GREETINGS_IN_A_BURST = 16
+_NONCE_BYTES = 8
+_NO_NONCE = bytes(_NONCE_BYTES)
+
+Heard = tuple[NodeId, bytes, float]
+"""A sender, its payload, and the logical time at which it was sent."""
+
+
+class Transceiver:
+    def __init__(self, context: NodeContext, radio: Radio) -> None:
+        self.clock = LogicalClock()
+        self.payload_bytes = radio.mtu - OVERHEAD_BYTES
+        self._me = context.me
+        self._radio = radio
+        self._mtu = radio.mtu
+        self._count = context.recorder.count
+        self._context = context
+        self._take_key()
+        self._stamp = 0
+        self._random = context.random
+        self._greeted = False
+        self._nonce = _NO_NONCE
+        self._nonce_until = 0.0
+        self._asking = False
+        self._to_echo: dict[bytes, None] = {}
+        self._greet_after = self._greetings_paid_until = float("-inf")
+        self._heads: set[int] = set()
+        self._older_heads: set[int] = set()
+        self._forget_at_s = 0.0
+
+    def _take_key(self) -> None:
+        """A new plan may change the key at any step. Doing this here spares every strategy the duty."""
+        self._key = self._context.site_key
+        self._mac = mac_for(self._key)
+        self._open = self._context.memo(self._mac.open)
+
+    def send(self, payload: bytes, now: float, *, urgent: bool = True) -> None:
+        """Until a neighbour has answered, a greeting goes out in the payload's place."""
+        if self._greeted:
+            self._transmit(payload, now, greeting=False, urgent=urgent)
+        else:
+            self._challenge(now)
+            if now >= self._greet_after:  # it replaces a frame, so it is not rationed
+                self._greet(now)
+
+    def receive(self, frames: Sequence[bytes], now: float) -> list[Heard]:
+        if self._key is not self._context.site_key:
+            self._take_key()
+        heard = []
+        logical_now_s = self.clock.at(now)
+        if logical_now_s >= self._forget_at_s:
+            self._older_heads, self._heads = self._heads, set()
+            self._forget_at_s = logical_now_s + FRESH_S
+        for frame in frames:
+            opened = self._open(frame) if len(frame) <= self._mtu else None
+            if opened is None:
+                self._count("radio_oversized" if len(frame) > self._mtu else "radio_forged")
+                continue
+            head, sender, sent_s, greeting, payload = opened
+            if sender == self._me:
+                continue
+            if sent_s >= LAST_TIME_S:
+                self._count("radio_impossible_time")
+            elif greeting:
+                self._on_greeting(payload, sent_s, now)
+                logical_now_s = self.clock.at(now)
+            elif not self._greeted or sent_s >= logical_now_s + FRESH_S:
+                self._count("radio_unproven")
+                self._challenge(now)
+            elif sent_s <= logical_now_s - FRESH_S:
+                self._count("radio_stale")
+            elif head in self._heads or head in self._older_heads:
+                self._count("radio_replayed")
+            else:
+                self._heads.add(head)
+                heard.append((sender, payload, sent_s))
+                if sent_s > logical_now_s:
+                    self.clock.catch_up(logical_now_s := sent_s, now)
+        if self._to_echo:
+            (self._greet_if_allowed if self._greeted else self._challenge)(now)
+        return heard
+
+    def _on_greeting(self, payload: bytes, sent_s: float, now: float) -> None:
+        nonces = [payload[at : at + _NONCE_BYTES] for at in range(0, len(payload), _NONCE_BYTES)]
+        if self._nonce != _NO_NONCE and self._nonce in nonces[1:] and now < self._nonce_until:
+            self.clock.catch_up(sent_s, now)
+            # The nonce stays good: the first to echo it need not be the neighbour that is ahead.
+            self._greeted, self._asking = True, False
+        room = self.payload_bytes // _NONCE_BYTES - 1
+        if len(payload) >= _NONCE_BYTES and nonces[0] != _NO_NONCE and len(self._to_echo) < room:
+            self._to_echo[nonces[0]] = None
+
+    def _challenge(self, now: float) -> None:
+        if self._nonce == _NO_NONCE or now >= self._nonce_until:
+            self._nonce, self._nonce_until = self._random.randbytes(_NONCE_BYTES), now + FRESH_S
+        self._asking = True
+        self._greet_if_allowed(now)
+
+    def _greet_if_allowed(self, now: float) -> None:
+        paid_until = max(self._greetings_paid_until, now - _GREETINGS_IN_A_BURST * _GREETING_COST_S)
+        if now >= self._greet_after and now >= paid_until + _GREETING_COST_S:
+            self._greetings_paid_until = paid_until + _GREETING_COST_S
+            self._greet(now)
+
+    def _greet(self, now: float) -> None:
+        self._greet_after = now + _GREETING_GAP_S
+        nonce = self._nonce if self._asking and now < self._nonce_until else _NO_NONCE
+        self._transmit(nonce + b"".join(self._to_echo), now, greeting=True, urgent=True)
+        self._to_echo.clear()
+
+    def _transmit(self, payload: bytes, now: float, *, greeting: bool, urgent: bool) -> None:
+        if self._key is not self._context.site_key:
+            self._take_key()
+        self._stamp = max(self._stamp + 1, int(self.clock.at(now) * 1000) << SERIAL_BITS)
+        self._radio.send(self._mac.close(self._me, self._stamp, payload, greeting=greeting), urgent)

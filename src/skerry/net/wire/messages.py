@@ -1,0 +1,149 @@
+"""What stations say to each other. Whoever wants something repeats itself, so any message may be lost."""
+
+from msgspec import Struct
+from msgspec.msgpack import Decoder
+
+from skerry.model.ledger_rows import ServiceState, UnloadPermits
+from skerry.model.node_names import CAPACITY, Kind, NodeId
+from skerry.model.ports import Label, Link, NodeContext
+from skerry.net.authenticated_channel import Channel
+from skerry.net.wire.replication import Generation, LedgerMessage
+
+TASKS_A_MESSAGE = 12
+SERVICE_STATES_A_MESSAGE = 64
+SIGHTINGS_A_MESSAGE = 40
+GENERATIONS_A_MESSAGE = 16
+
+
+class _Message(Struct, frozen=True, array_like=True):
+    pass
+
+
+# From an eject station to a ledger's replicas, and back.
+
+
+class UnloadRequest(_Message, frozen=True, tag=6):
+    label: Label
+    robot: NodeId
+    token: str
+    number: int  # rises with each visit in this incarnation, so that each is a new value to be committed
+
+
+class UnloadPermit(_Message, frozen=True, tag=7):
+    incarnation: int
+    number: int
+    granted: bool
+    void: bool = False
+
+
+class Receipt(_Message, frozen=True, tag=8):
+    label: Label
+    robot: NodeId
+    reported_by_robot: bool = False  # the robot's word, passed on by whichever station it stands at
+
+
+class RejectReport(_Message, frozen=True, tag=17):
+    """The robot's word that the parcel is in a reject lane. Any station passes it on."""
+
+    label: Label
+    robot: NodeId
+
+
+class ReceiptAck(_Message, frozen=True, tag=9):
+    label: Label
+    robot: NodeId
+
+
+# From a ledger's sequencer to an eject station, and back.
+
+
+class Inquiry(_Message, frozen=True, tag=10):
+    """Are you there, and is a robot waiting with any of these? Receipts for them are sent again."""
+
+    owner: NodeId
+    tasks: tuple[str, ...]
+
+
+class Report(_Message, frozen=True, tag=11):
+    owner: NodeId
+    present: tuple[str, ...]
+    absent: tuple[str, ...]
+
+
+class Void(_Message, frozen=True, tag=12):
+    label: Label
+
+
+class Voided(_Message, frozen=True, tag=13):
+    """In this incarnation I have not unloaded the parcel, and I never will."""
+
+    label: Label
+    unused: UnloadPermits  # nor did these earlier incarnations, up to these requests
+
+
+# Between any two stations.
+
+
+class Ping(_Message, frozen=True, tag=14):
+    is_reply: bool = False
+
+
+class ServiceStates(_Message, frozen=True, tag=15):
+    is_reply: bool
+    service_states: tuple[ServiceState, ...]
+
+
+class AskGenerations(_Message, frozen=True, tag=31):
+    """From an induct station that has been asked to retire another: where are these ledgers?"""
+
+    owners: tuple[NodeId, ...]
+
+
+class KnownGenerations(_Message, frozen=True, tag=32):
+    latest: dict[NodeId, Generation | None]  # by owner
+
+
+class FleetHalted(_Message, frozen=True, tag=16):
+    """A robot is under an emergency stop. An eject station tells one induct station, which tells all."""
+
+
+class EjectStatus(_Message, frozen=True, tag=40):
+    """From an eject station to an induct station, for display only. It is neither answered nor repeated."""
+
+    queue: int  # robots that wait to unload
+    sightings: tuple[tuple[bytes, float], ...]  # the status reports of robots that docked, each with its age
+
+
+class Suspect(_Message, frozen=True, tag=30):
+    """From an induct station to all others: this eject station has not answered me for so long."""
+
+    eject: NodeId
+    silent_s: float
+
+
+Message = (
+    LedgerMessage
+    | UnloadRequest
+    | UnloadPermit
+    | Receipt
+    | RejectReport
+    | ReceiptAck
+    | Inquiry
+    | Report
+    | Void
+    | Voided
+    | Ping
+    | ServiceStates
+    | AskGenerations
+    | KnownGenerations
+    | FleetHalted
+    | EjectStatus
+    | Suspect
+)
+Wire = Channel[Message]
+
+_DECODER: Decoder[Message] = Decoder(Message)
+
+
+def open_wire(context: NodeContext, line: Link) -> Wire:
+    return Channel(context, line, "wire", _DECODER, CAPACITY[Kind.INDUCT] + CAPACITY[Kind.EJECT])

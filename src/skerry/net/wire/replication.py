@@ -1,0 +1,156 @@
+"""What the replicas of one ledger say to each other. docs/ledger.md describes the protocol.
+
+Whoever wants something repeats its request, so any of these messages may be lost.
+"""
+
+from enum import IntEnum
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from skerry.model.ledger_rows import LedgerHeader, Row
+from skerry.model.node_names import NodeId
+
+
+class Ballot(NamedTuple):
+    """Names one attempt to form a generation. The incarnation makes it unique whatever disks forget."""
+
+    number: int = 0
+    incarnation: int = 0
+
+
+NO_BALLOT = Ballot()
+
+
+class Generation(Struct, frozen=True, array_like=True):
+    """The stations that hold a ledger. While they change, a *joint* generation names the old ones too."""
+
+    ballot: Ballot
+    replicas: tuple[NodeId, ...]  # the first is the sequencer
+    previous: tuple[NodeId, ...] = ()
+
+    @property
+    def groups(self) -> tuple[tuple[NodeId, ...], ...]:
+        """Every quorum has to be reached in each of these."""
+        return (self.replicas, self.previous) if self.previous else (self.replicas,)
+
+    @property
+    def members(self) -> tuple[NodeId, ...]:
+        return tuple(dict.fromkeys(self.replicas + self.previous))
+
+
+class DiskVersion(NamedTuple):
+    """How far a replica's disk has come. One that is behind what others saw of it has gone back in time."""
+
+    generation_number: int = 0
+    commits: int = 0
+
+
+class ReplicaStatus(Struct, frozen=True, array_like=True):
+    """What a replica tells the proposer of a new generation about its disk."""
+
+    generation: Generation | None  # the latest that it knows of
+    installed: Ballot  # the generation that its rows belong to
+    first_promise: Ballot  # its disk knows nothing of the generations before this one
+    recovered: bool  # it has installed a generation since it started, so its disk is certainly not old
+    version: DiskVersion
+    seen: dict[NodeId, DiskVersion]  # of the other replicas
+
+
+Position = tuple[int, int]
+"""A row's place in a transfer: its serial and a hash of its task."""
+
+
+class _Message(Struct, frozen=True, array_like=True):
+    pass
+
+
+class Hello(_Message, frozen=True, tag=50):
+    """From a station that has started, or that has had no answer from this one."""
+
+
+class HelloReply(_Message, frozen=True, tag=51):
+    knows_your_ledger: bool
+
+
+class _About(_Message, frozen=True):
+    owner: NodeId  # the station whose ledger it is
+
+
+class Poll(_About, frozen=True, tag=52):
+    nonce: int = 0
+
+
+class Polled(_About, frozen=True, tag=53):
+    """Answers a poll. It is also sent to a replica that is behind, and to refuse a ballot."""
+
+    generation: Generation | None
+    promised: Ballot
+    busy: bool  # another proposer's change of generation is under way
+    nonce: int = 0
+    refused: Ballot = NO_BALLOT
+
+
+class Prepare(_About, frozen=True, tag=54):
+    ballot: Ballot
+    incarnation: int  # of the addressee: after a restart it must not take this for a new request
+    confirming: bool
+
+
+class Promise(_About, frozen=True, tag=55):
+    ballot: Ballot
+    confirming: bool
+    status: ReplicaStatus
+
+
+class Install(_About, frozen=True, tag=56):
+    """The generation has been formed: fetch its initial state from the sender."""
+
+    generation: Generation
+
+
+class FetchRows(_About, frozen=True, tag=57):
+    """Asks for the rows in a range, unless they are the same as the asker's own."""
+
+    ballot: Ballot
+    initial: bool  # the new generation's initial state, and not the addressee's own
+    after: Position
+    upto: Position
+    digest: int
+    narrow: bool  # if they differ, only say so
+
+
+class RowPage(_About, frozen=True, tag=58):
+    """All the rows in a range. Without `rows`, it says whether the asker's are the same."""
+
+    ballot: Ballot
+    initial: bool
+    header: LedgerHeader
+    after: Position
+    upto: Position
+    rows: tuple[Row, ...] | None
+    same: bool = False
+    more: bool = False  # the next page has been sent as well
+
+
+class Purpose(IntEnum):
+    REQUEST = 0  # the reply is to have the same rows, as they are on the receiver's disk
+    REPLY = 1
+    COMMITTED = 2  # these values are committed; there is no reply
+
+
+class Replicate(_About, frozen=True, tag=59):
+    """Rows and a head that are on the sender's disk, in one generation."""
+
+    ballot: Ballot
+    purpose: Purpose
+    version: DiskVersion
+    header: LedgerHeader
+    rows: tuple[Row, ...]
+    probe: int = 0  # echoed
+    asks: tuple[str, ...] = ()  # further rows that the reply is to have, if they exist
+    seen: dict[NodeId, DiskVersion] = {}  # with commits: how far the other replicas' disks have come
+
+
+ReplicaMessage = Poll | Polled | Prepare | Promise | Install | FetchRows | RowPage | Replicate
+LedgerMessage = Hello | HelloReply | ReplicaMessage

@@ -1,5 +1,0 @@
-"""Radio frames that are known to be ours and known to be fresh, whatever strategy fills them."""
-
-from skerry.radio.transceiver import Transceiver
-
-__all__ = ["Transceiver"]

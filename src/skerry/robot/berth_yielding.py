@@ -1,0 +1,70 @@
+"""When a robot drives off a berth or a charger for the sake of others, and when it comes back.
+
+Where there is a swap time, a berth holds one robot until that robot leaves, and no robot can see who waits
+behind it. So a robot stays only while it can be served:
+
+    it has nowhere to go     it steps aside and stays there
+    it is drained            it asks whether it is wanted again, steps aside, and returns after a while
+    it can't be unloaded     after a short turn it steps aside and joins the line again, at the back
+
+An empty robot that waits for a parcel keeps its berth, since it can take whichever parcel comes.
+"""
+
+from math import inf
+from typing import NamedTuple
+
+from skerry.model.floor import Cell, Floor
+from skerry.model.ports import Docking, Label, VehicleState
+
+UNLOADING_TURN_S = 5.0
+"""Long enough to tell a silent eject station from a slow one."""
+_DRAINED_TURN_S = 1.0
+_DRAINED_AWAY_S = 30.0
+
+
+class _Errand(NamedTuple):
+    target: Cell | None
+    deck: Label | None
+    parking: bool
+
+
+class _Aside(NamedTuple):
+    cell: Cell
+    until: float
+    errand: _Errand  # it ends early if this changes
+
+
+class Yielding:
+    def __init__(self, floor: Floor) -> None:
+        self._floor = floor
+        self._aside: _Aside | None = None
+        self._turn_ends_at = inf
+        self.due = inf
+        """When `steer` is to be called again, if no vehicle report comes first."""
+
+    def steer(self, state: VehicleState, target: Cell | None, now: float, *, parking: bool) -> Cell | None:
+        """Where to drive in place of `target`, if anywhere. `parking`: it goes there only because it is
+        drained."""
+        self.due, errand = inf, _Errand(target, state.deck, parking)
+        if (aside := self._aside) is not None:
+            there = state.goal is None and state.cell == aside.cell
+            if aside.errand == errand and not (there and now >= aside.until):
+                self.due = aside.until if there else inf
+                return aside.cell
+            self._aside = None
+        if state.docking is not Docking.NONE and target is None:
+            return self._step_aside(state, errand, now)
+        in_turn = state.docking is Docking.IN_BERTH and state.cell == target and bool(state.deck or parking)
+        if not in_turn or state.handling or state.halted:
+            self._turn_ends_at = inf
+            return None
+        turn_s = UNLOADING_TURN_S if state.deck else _DRAINED_TURN_S
+        self.due = self._turn_ends_at = min(self._turn_ends_at, now + turn_s)
+        if now < self._turn_ends_at:
+            return None
+        return self._step_aside(state, errand, now if state.deck else now + _DRAINED_AWAY_S)
+
+    def _step_aside(self, state: VehicleState, errand: _Errand, until: float) -> Cell:
+        self._aside = _Aside(self._floor.beside(state.cell), until, errand)
+        self.due = self._turn_ends_at = inf
+        return self._aside.cell

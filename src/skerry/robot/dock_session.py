@@ -1,0 +1,70 @@
+"""A robot's stay at one station: when to speak next, and for how long it has gone unanswered."""
+
+from skerry.model.node_names import NodeId
+from skerry.net.dock import REPEAT_S
+
+SILENT_S = 3.0
+"""A station that has not answered for this long is taken to be down."""
+
+_FIRST_REPEAT_S = 0.1
+_SURE_AFTER = 2  # words of its own, by when the vehicle has reported any unloading that came before
+_SURE_GAP_S = 0.4
+
+
+class DockSession:
+    def __init__(self, station: NodeId, task: str | None, now: float) -> None:
+        self.station = station
+        self.task = task  # what it has come to unload; None if it has come to load
+        self.due = now
+        self.turned_away = False
+        self.interrupted = False  # it has left the berth, and will come back to it
+        self._incarnation = self._words = (
+            0  # the station's, and what the robot has said since it first heard it
+        )
+        self.visit = 0  # the station's number for this stay
+        self.was_answered = False
+        self._gap_s = _FIRST_REPEAT_S
+        # Summed from the waits between its own words, so a pause of the robot isn't held against the station.
+        self.silent_s = 0.0
+
+    @property
+    def outlasted(self) -> int:
+        return self._incarnation if self._words >= _SURE_AFTER - 1 else 0
+
+    def held_by(self, incarnation: int, now: float) -> None:
+        self.answered()
+        if incarnation != self._incarnation:
+            self._incarnation, self._words, self.due = incarnation, 0, now + _SURE_GAP_S
+
+    def spoke(self, now: float) -> None:
+        """The first repeats come quickly, as a lost greeting would leave the dock idle."""
+        self._words += 1
+        gap_s = _SURE_GAP_S if self._incarnation and self._words < _SURE_AFTER else self._gap_s
+        self.due = now + gap_s
+        self.silent_s += gap_s
+        self._gap_s = min(2 * self._gap_s, REPEAT_S)
+
+    def hurry(self, now: float) -> None:
+        """A packet has come that was no answer, such as a challenge. A handshake takes six packets in a row,
+        so on a bad link one try a second could use up the robot's patience with a station that is running."""
+        if self.silent_s > REPEAT_S and (early_s := self.due - now - _FIRST_REPEAT_S) > 0:
+            self.due, self.silent_s = self.due - early_s, self.silent_s - early_s
+            self._gap_s = _FIRST_REPEAT_S
+
+    def resume(self, now: float, most_s: float) -> None:
+        """It has a berth again, after it gave way to others. If the station was silent before, the time in
+        between counts as silence too, up to `most_s`. Otherwise each robot in the line of a dead station
+        would have to use up all its patience alone in the berth."""
+        if self.silent_s >= SILENT_S:
+            self.silent_s += max(min(now - self.due, most_s), 0.0)
+        self.interrupted, self.due = False, now
+
+    def answered(self) -> None:
+        if self._gap_s < REPEAT_S:
+            self.due += REPEAT_S - self._gap_s
+            self._gap_s = REPEAT_S
+        self.silent_s, self.was_answered = 0.0, True
+
+    def turn_away(self, now: float) -> None:
+        if not self.turned_away:
+            self.turned_away, self.due = True, now

@@ -1,0 +1,344 @@
+"""The robot's node: where to drive, and what to say at a dock.
+
+It holds almost no state. The deck says what is to be done: with a parcel on it the robot goes to the eject
+station on the label, and with none it goes where its bidder says. So a robot that restarts with an empty
+disk simply carries on. `_act` looks at the latest vehicle report and does what is missing; it runs after
+each report or dock message, when the bidder's goal changes, and on one timer. Radio frames bypass it.
+"""
+
+from collections.abc import Sequence
+from math import inf
+
+from msgspec import Struct
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.ports import Disk, Docking, Label, Link, NodeContext, Vehicle, VehicleState
+from skerry.model.strategy import Availability, Bidder
+from skerry.model.telemetry import REPORT_EVERY_S
+from skerry.net import dock as said
+from skerry.net.dock import REPEAT_S, open_dock
+from skerry.robot.berth_yielding import Yielding
+from skerry.robot.dock_session import SILENT_S, DockSession
+from skerry.robot.drop_reporter import DropReporter
+from skerry.robot.store import RobotStore
+from skerry.robot.telemetry import Reporter
+
+_STATIONS_REMEMBERED = 16
+_REORDER_S = 0.5
+_OUTWAITING = 1.5
+_RESERVE = 0.03  # of a battery, for the line at the berth and the line at a charger
+
+
+class RobotConfig(Struct, kw_only=True, forbid_unknown_fields=True):
+    eject_patience_s: float = 270.0
+    """How long it waits at an eject station that doesn't answer, before it uses the reject lane."""
+
+
+class RobotNode:
+    def __init__(
+        self,
+        context: NodeContext,
+        bidder: Bidder,
+        vehicle: Vehicle,
+        dock: Link,
+        disk: Disk,
+        config: RobotConfig | None = None,
+    ) -> None:
+        self._context = context
+        self._plan_port = context.plan_port
+        self._read_setting()
+        self._yielding = Yielding(context.floor)
+        self._recorder = context.recorder
+        self._bidder = bidder
+        self._vehicle = vehicle
+        self._dock = open_dock(context, dock, _STATIONS_REMEMBERED)
+        self._store = RobotStore(disk, context.recorder)
+        self._config = config or RobotConfig()
+        self._drop_reporter = DropReporter(
+            self._floor, self._recorder, self._dock, self._store, self._config.eject_patience_s
+        )
+        self._state: VehicleState | None = None
+        self._goal: NodeId | None = None  # the bidder's, when last looked at
+        self._charger: Cell | None = None  # likewise
+        self._due = inf
+        self._order: tuple[Cell, float] | None = None  # the last drive order, and when it was given
+        self._session: DockSession | None = None
+        self._handled_at = -inf  # when the current loading or unloading will be over
+        self._say_halted_at = -inf
+        self._reporter = Reporter(context, self._dock.incarnation)
+        self._report_at = -inf
+
+    def _read_setting(self) -> None:
+        context = self._context
+        self._floor = context.floor
+        self._travel = context.travel
+        self._handling_s = context.handling_s
+        self._battery = context.equipment.battery
+        self._swaps = context.equipment.swap_s > 0
+
+    def _on_plan(self, now: float) -> None:
+        """Its stay, and so its patience with a station that doesn't answer, goes on while that exists."""
+        if self._floor is not self._context.floor:
+            self._yielding = Yielding(self._context.floor)
+        self._read_setting()
+        if self._session and not self._floor.has(self._session.station):
+            self._session = None
+        self._dock.on_plan()
+        self._drop_reporter.on_plan(self._floor, self._config.eject_patience_s)
+        self._bidder.on_plan(now)
+        self._tell_availability(now)
+        self._due = now
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        if self._plan_port:
+            frames = self._plan_port.step(now, frames)
+            if self._plan_port.adopt(self._state.cell if self._state else None):
+                self._on_plan(now)
+        if now >= self._report_at:
+            self._report_at = now + REPORT_EVERY_S
+            if status := self._status(now):
+                self._bidder.report(status, now)
+        wake = min(self._bidder.step(now, frames), self._report_at)
+        if now < self._due and self._bidder.goal == self._goal and self._bidder.charger == self._charger:
+            return wake if wake < self._due else self._due
+        self._goal, self._charger = self._bidder.goal, self._bidder.charger
+        self._due, self._dock.now = inf, now
+        if self._state is not None and self._act(self._state, now):
+            wake = min(self._bidder.step(now, ()), self._report_at)
+            if self._bidder.goal != self._goal or self._bidder.charger != self._charger:
+                return now
+        return min(wake, self._due)
+
+    def on_vehicle(self, state: VehicleState, now: float) -> None:
+        before, self._state = self._state, state
+        if state.handling and not (before and before.handling):
+            self._handled_at = now + self._handling_s
+        if before is None and state.deck:
+            self._recorder.count("robot_started_loaded")
+        self._drop_reporter.on_vehicle(before, state, now)
+        self._tell_availability(now)
+        self._due = now
+
+    def on_dock(self, message: bytes, now: float) -> None:
+        received = self._dock.receive(message, now)
+        if received is None and self._session and self._session.task is not None:
+            self._session.hurry(now)
+            self._due = now
+        if received is None or kind_of(received.sender) is Kind.ROBOT:
+            return
+        session = self._session if self._session and self._session.station == received.sender else None
+        match received.message:
+            case said.Welcome() as welcome:
+                self._welcomed(welcome, session, now)
+            case said.Grant(task, token):
+                self._store.keep_token(task, token)
+            case said.Hold(task, visit) if session and session.task == task:
+                was_silent = session.silent_s >= SILENT_S
+                session.held_by(received.incarnation, now)
+                if visit != session.visit and self._state and self._state.deck:
+                    session.visit = visit
+                    self._dock.send(session.station, self._arrival(session, self._state.deck, outlasted=0))
+                if was_silent:
+                    self._tell_availability(now)
+            case said.TurnedAway(task) if session and session.task == task:
+                session.turn_away(now)
+            case said.ReceiptStored(task):
+                self._drop_reporter.on_receipt_stored(task)
+            case said.ReceiptCommitted(task):
+                self._drop_reporter.on_receipt_committed(task)
+        self._due = now
+
+    def on_wire(self, message: bytes, now: float) -> None:
+        """No robot is on the wire."""
+
+    def drain(self, on: bool, now: float) -> None:
+        """Out of service: it finishes the parcel that it has and takes no other. Survives a restart."""
+        self._store.set_drained(on)
+        self._tell_availability(now)
+        self._due = now
+
+    @property
+    def drained(self) -> bool:
+        return self._store.drained
+
+    def _act(self, state: VehicleState, now: float) -> bool:
+        """Does what is due and sets the timer. True if the bidder was called, and so needs a step."""
+        if self._drop_reporter.release(now) and not state.handling:
+            self._tell_availability(now)  # it has been unavailable; the timer brings the bidder's next step
+            self._due = now
+        station = self._destination(state)
+        stays = state.charge > 0 and self._steer(state, station, now)
+        linked = state.goal is None and state.docking is not Docking.WAITING_FOR_BERTH
+        here = self._station_at(state.cell) if linked else None
+        if state.halted:
+            self._say_halted(state, now)
+        if self._drop_reporter.has_word:
+            hearer = self._station_at(state.cell) if state.handling else here
+            self._due = min(self._due, self._drop_reporter.speak(hearer, now))
+        if state.deck and state.handling and self._store.token(state.deck.task) == "":
+            self._ask_token(state.deck, now)
+        wanted = stays and not state.handling
+        if here is None or not wanted or (state.deck is None and kind_of(here) is not Kind.INDUCT):
+            self._leave(state)
+            return False
+        task = state.deck.task if state.deck else None
+        if not self._session or (self._session.station, self._session.task) != (here, task):
+            self._session = DockSession(here, task, now)
+        elif self._session.interrupted:  # it must find the station silent once more before it gives up
+            patience_s = self._patience_s(self._session)
+            self._session.resume(now, min(patience_s / 4, patience_s - SILENT_S - self._session.silent_s))
+        session, spoke = self._session, now >= self._session.due
+        if spoke and state.deck:
+            self._wait_to_unload(session, state.deck, now)
+        elif spoke:
+            self._wait_to_load(session, state, now)
+        self._due = min(self._due, session.due)
+        return spoke
+
+    def _destination(self, state: VehicleState) -> NodeId | None:
+        if state.deck:
+            return self._drop_off(state.deck)
+        if self._drop_reporter.staying_for:
+            return self._drop_reporter.staying_for.eject
+        if self._charger is not None:
+            return None
+        if self._store.drained:  # it parks where it can hear that it is wanted again
+            return Kind.INDUCT + int(self._floor.to_inducts[state.cell].argmin())
+        return self._goal
+
+    def _steer(self, state: VehicleState, station: NodeId | None, now: float) -> bool:
+        """Gives the vehicle its order. True if the robot means to stay on the cell where it is."""
+        target = self._charger if station is None else self._floor.cell_of(station)
+        parking = self._store.drained and station is not None and kind_of(station) is Kind.INDUCT
+        if (aside := self._yielding.steer(state, target, now, parking=parking)) is not None:
+            target = aside
+        self._due = min(self._due, self._yielding.due)
+        if target is not None:
+            self._drive(state, target, now)
+        elif self._order is not None:
+            self._order = None
+            self._vehicle.drive(state.cell)
+        return aside is None and target in (state.cell, None)
+
+    def _drop_off(self, label: Label) -> NodeId:
+        """Where a parcel is to go. If this robot's plan lacks its eject station, another will either give
+        the robot a newer plan, or send the parcel to its reject lane."""
+        return label.eject if self._floor.has(label.eject) else self._floor.eject_ids[0]
+
+    def _drive(self, state: VehicleState, cell: Cell, now: float) -> None:
+        """Orders until the vehicle's reports agree, since a pause clears its goal."""
+        ordered, at = self._order or (cell, -inf)
+        if ordered == cell and (state.cell if state.goal is None else state.goal) == cell:
+            return
+        if ordered != cell or now >= at + _REORDER_S:
+            self._order, at = (cell, now), now
+            self._vehicle.drive(cell)
+        self._due = min(self._due, at + _REORDER_S)
+
+    def _station_at(self, cell: Cell) -> NodeId | None:
+        if self._session and self._floor.cell_of(self._session.station) == cell:
+            return self._session.station
+        return self._floor.station_at(cell)
+
+    def _leave(self, state: VehicleState) -> None:
+        if self._session and self._session.task is None and state.deck is None:
+            self._dock.send(self._session.station, said.Leaving())
+        if self._swaps and self._session and state.deck and self._session.task == state.deck.task:
+            self._session.interrupted = True
+        else:
+            self._session = None
+
+    def _wait_to_load(self, session: DockSession, state: VehicleState, now: float) -> None:
+        if session.silent_s >= SILENT_S and not self._store.drained:
+            self._recorder.count("robot_silent_dock")
+            self._bidder.on_silent_dock(session.station, now)
+            session.answered()
+        # A drained robot goes on asking, with no speed, so that it hears when it is put back.
+        speed_m_s = 0.0 if self._store.drained else state.speed_m_s
+        self._dock.send(
+            session.station,
+            said.Ready(speed_m_s, self._bidder.dock_sync(now), state.halted, self._status(now)),
+        )
+        session.spoke(now)
+
+    def _patience_s(self, session: DockSession) -> float:
+        # A station that answered may have been cleared to unload it, and the parcel on the deck is the best
+        # proof that it didn't. So the robot tries to outwait the ledger.
+        return self._config.eject_patience_s * (_OUTWAITING if session.was_answered else 1)
+
+    def _wait_to_unload(self, session: DockSession, label: Label, now: float) -> None:
+        if session.turned_away or session.silent_s >= self._patience_s(session):
+            if self._drop_reporter.ordered_reject != label:
+                self._recorder.count("robot_turned_away" if session.turned_away else "robot_gave_up_waiting")
+            self._drop_reporter.ordered_reject = label
+            self._vehicle.reject(label.task)
+        else:
+            self._dock.send(session.station, self._arrival(session, label, session.outlasted))
+        session.spoke(now)
+        if SILENT_S <= session.silent_s <= SILENT_S + REPEAT_S:
+            self._tell_availability(now)
+
+    def _arrival(self, session: DockSession, label: Label, outlasted: int) -> said.Arrived:
+        token, status = self._store.token(label.task), self._status(self._dock.now)
+        return said.Arrived(label, token, outlasted, session.visit, status, self._battery_is_low())
+
+    def _battery_is_low(self) -> bool:
+        """Whether little more is left than it takes to plug in at the nearest charger."""
+        if self._battery is None or (state := self._state) is None:
+            return False
+        drive_s = min(self._travel.to_chargers_s(state.cell, state.speed_m_s).tolist(), default=0.0)
+        return state.charge <= self._battery.used(drive_s, self._battery.plug_s) + _RESERVE
+
+    def _status(self, now: float) -> bytes:
+        return b"" if self._state is None else self._reporter.packed(self._state, self.drained, now)
+
+    def _ask_token(self, label: Label, now: float) -> None:
+        """The grant is normally here within moments of the parcel. It is asked for again half way."""
+        ask_at = self._handled_at - self._handling_s / 2
+        if now < ask_at:
+            self._due = min(self._due, ask_at)
+        elif self._state and self._floor.station_at(self._state.cell) == label.induct:
+            self._dock.send(label.induct, said.AskToken(label.task))
+
+    def _say_halted(self, state: VehicleState, now: float) -> None:
+        if (station := self._station_at(state.cell)) is not None:
+            if now >= self._say_halted_at:
+                self._say_halted_at = now + REPEAT_S
+                self._dock.send(station, said.Halted())
+            self._due = min(self._due, self._say_halted_at)
+
+    def _welcomed(self, welcome: said.Welcome, session: DockSession | None, now: float) -> None:
+        if welcome.dock_sync:
+            self._bidder.on_dock_sync(welcome.dock_sync, now)
+        if session and welcome.open:
+            session.answered()
+        if self._store.heed(welcome.service_state, welcome.drained):
+            self._tell_availability(now)
+
+    def _tell_availability(self, now: float) -> None:
+        if (state := self._state) is None:
+            return
+        free_cell, free_in_s = state.cell, 0.0
+        if state.deck:
+            free_cell = self._floor.cell_of(self._drop_off(state.deck))
+            if state.goal == free_cell or state.cell == free_cell or not self._floor.has(state.deck.induct):
+                to_go_s = state.to_go_m / state.speed_m_s if state.to_go_s is None else state.to_go_s
+            else:  # the vehicle has no route yet
+                to_go_s = self._travel.induct_s(free_cell, state.deck.induct, state.speed_m_s)
+            free_in_s = max(0.0, self._handled_at - now) + to_go_s + self._handling_s
+        stuck = state.deck is not None and self._session is not None and self._session.silent_s >= SILENT_S
+        stuck = stuck or (self._drop_reporter.staying_for is not None and not state.handling)
+        available = not (stuck or self._store.drained) and state.charge > 0
+        availability = Availability(
+            state.cell,
+            state.speed_m_s,
+            free_cell,
+            free_in_s,
+            state.halted,
+            available,
+            state.charge,
+            state.docking,
+            None if state.goal is None or state.to_go_s is None else (state.goal, state.to_go_s),
+        )
+        self._bidder.on_availability(availability, now)

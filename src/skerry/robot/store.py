@@ -1,0 +1,73 @@
+"""The little that a robot keeps on its disk. It can lose all of it and still finish its job."""
+
+from msgspec import DecodeError, Struct, msgpack
+from msgspec.structs import replace
+
+from skerry.model.ports import Disk, DiskError, Label, Recorder
+
+_KEY = "pocket"
+_DROPS = 4
+
+
+class _Kept(Struct, frozen=True):
+    task: str = ""
+    token: str = ""
+    drained: bool = False
+    service_state: int = 0
+    drops: tuple[Label, ...] = ()
+
+
+class RobotStore:
+    def __init__(self, disk: Disk, recorder: Recorder) -> None:
+        self._disk = disk
+        self._recorder = recorder
+        self._filed = ""
+        try:
+            stored = disk.load().get(_KEY)
+            self._kept = msgpack.decode(stored, type=_Kept) if stored else _Kept()
+        except (DiskError, DecodeError, UnicodeDecodeError):
+            recorder.count("disk_unreadable")
+            self._kept = _Kept()
+        self.drops = self._kept.drops  # unloaded, and not known to be in the ledger
+
+    @property
+    def drained(self) -> bool:
+        return self._kept.drained
+
+    def set_drained(self, on: bool) -> None:
+        self._keep(replace(self._kept, drained=on))
+
+    def heed(self, service_state: int, drained: bool) -> bool:
+        """Takes an operator's word from a station. True if it was news."""
+        if service_state <= self._kept.service_state:
+            return False
+        self._keep(replace(self._kept, service_state=service_state, drained=drained))
+        return True
+
+    def token(self, task: str) -> str:
+        return self._kept.token if self._kept.task == task else ""
+
+    def keep_token(self, task: str, token: str) -> None:
+        self._keep(replace(self._kept, task=task, token=token))
+
+    def keep_drop(self, label: Label) -> None:
+        if label.task != self._filed:  # the station's word can overtake the vehicle's report
+            self.drops = (*self.drops, label)[-_DROPS:]
+
+    def forget_drop(self, task: str) -> None:
+        self._filed = task
+        self.drops = tuple(label for label in self.drops if label.task != task)
+        if self._kept.drops:
+            self.write_drops()
+
+    def write_drops(self) -> None:
+        """Nearly every drop is filed within moments, so one is written only when that hasn't happened."""
+        self._keep(replace(self._kept, drops=self.drops))
+
+    def _keep(self, kept: _Kept) -> None:
+        if kept != self._kept:
+            self._kept = kept
+            try:
+                self._disk.commit({_KEY: msgpack.encode(kept)})
+            except DiskError:
+                self._recorder.count("disk_error")

@@ -1,0 +1,100 @@
+"""An induct station's Prometheus metrics.
+
+`Metrics` stands between the logic and its recorder, so whatever the logic counts is exported without being
+declared twice. Gauges are read from the station when the page is asked for.
+"""
+
+from collections import Counter as Tally
+from collections.abc import Mapping
+
+from prometheus_client import (
+    CollectorRegistry,
+    Counter,
+    Gauge,
+    Histogram,
+    ProcessCollector,
+    generate_latest,
+)
+
+from skerry.induct import Health, InductConfig
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
+
+MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+_GAUGES = {
+    "ready": "1 if the station can save a task, given room.",
+    "drained": "1 if an operator has drained the station.",
+    "epoch": "Rises at every start.",
+    "queue_limit": "Waiting parcels at which the station refuses.",
+    "tasks_waiting": "Parcels on the belt.",
+    "tasks_carried": "Parcels picked up that have no outcome yet.",
+    "tasks_overdue": "Carried parcels whose robot has been silent for too long.",
+    "mirrors": "Stations that should hold a copy of this ledger.",
+    "mirrors_in_step": "Stations that do.",
+}
+
+
+class Metrics:
+    def __init__(self, context: NodeContext, config: InductConfig) -> None:
+        self._recorder = context.recorder
+        self._uncollected: Tally[str] = Tally()
+        self._registry = registry = CollectorRegistry()
+        ProcessCollector(registry=registry)
+        self._gauges = {
+            name: Gauge(f"skerry_{name}", meaning, registry=registry) for name, meaning in _GAUGES.items()
+        }
+        self._gauges["queue_limit"].set_function(lambda: config.queue)
+        self._tables = Gauge("skerry_table_entries", "Entries in a table.", ["table"], registry=registry)
+        self._events = Counter("skerry_events", "What the logic counted.", ["event"], registry=registry)
+        self._answers = Counter("skerry_http_answers", "HTTP answers.", ["method", "code"], registry=registry)
+        self._ack_s = Histogram(
+            "skerry_ack_seconds",
+            "From a task's request to its 201.",
+            buckets=(0.002, 0.005, 0.01, 0.025, 0.1, 0.5, 2),
+            registry=registry,
+        )
+        # A series that first appears at 1 shows no increase, so the ones that alerts watch start at 0.
+        for code in (401, 429, 503):
+            self._answers.labels("POST", code)
+
+    def view(self, task_key: int, claimant: NodeId) -> None:
+        self._recorder.view(task_key, claimant)
+
+    def task_key(self, task_key: int, task: str) -> None:
+        self._recorder.task_key(task_key, task)
+
+    def bid(self, task_key: int, cost_s: float | None, *, halted: bool) -> None:
+        self._recorder.bid(task_key, cost_s, halted=halted)
+
+    def event(self, ev: str, **fields: object) -> None:
+        self._recorder.event(ev, **fields)
+
+    def count(self, counter: str, by: int = 1) -> None:
+        self._uncollected[counter] += by
+        self._recorder.count(counter, by)
+
+    def answered(self, method: str, code: int, took_s: float) -> None:
+        self._answers.labels(method, code).inc()
+        if code == 201:
+            self._ack_s.observe(took_s)
+
+    def page(self, health: Health, tables: Mapping[str, int]) -> bytes:
+        readings = {
+            "ready": health.ready,
+            "drained": health.drained,
+            "epoch": health.epoch,
+            "tasks_waiting": health.waiting,
+            "tasks_carried": health.carried,
+            "tasks_overdue": health.overdue,
+            "mirrors": len(health.mirrors),
+            "mirrors_in_step": health.mirrors_in_step,
+        }
+        for name, reading in readings.items():
+            self._gauges[name].set(reading)
+        for table, entries in tables.items():
+            self._tables.labels(table).set(entries)
+        for event, times in self._uncollected.items():
+            self._events.labels(event).inc(times)
+        self._uncollected.clear()
+        return generate_latest(self._registry)

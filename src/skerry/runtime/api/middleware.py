@@ -1,0 +1,131 @@
+"""What every request passes before a route sees it: the token and its role, the station that it is
+meant for, the size limit, and the count. Every answer gets the station's stamp here.
+
+The token is checked before the body is read, so a stranger can't make the station parse anything. It is
+checked again for each part of a streamed answer, or a stream would outlast its token.
+"""
+
+import logging
+import time
+from collections.abc import Callable, Mapping
+
+from starlette.responses import Response
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from skerry.model.api_tokens import ApiToken, Role, token_hash
+from skerry.model.tasks import STAMP_HEADER, STATION_HEADER
+from skerry.runtime.api.errors import problem
+from skerry.runtime.api.metrics import Metrics
+
+log = logging.getLogger(__name__)
+
+BODY_BYTES = 4096
+OPEN_PATHS = frozenset({"/openapi.json", "/healthz", "/readyz", "/metrics"})
+
+WARM_UP = "skerry.warm_up"
+"""Marks the scope of a request that the server makes to itself. No client can set it."""
+
+_METHODS = frozenset({"GET", "POST", "PUT", "PATCH", "DELETE"})  # bounds the metrics' labels
+_STAMP, _STATION = STAMP_HEADER.lower().encode(), STATION_HEADER.lower().encode()
+
+
+def role_for(method: str, path: str) -> Role:
+    """A route that changes something needs the highest role, unless it is named here."""
+    if method == "GET":
+        return Role.READ
+    about_a_task = path.startswith("/v1/tasks/")
+    cancels = method == "POST" and about_a_task and path.endswith("/cancel")
+    submits = (method, path) == ("POST", "/v1/tasks")
+    return Role.SUBMIT if submits or cancels or (method == "PATCH" and about_a_task) else Role.OPERATE
+
+
+class _Revoked(Exception):
+    """Ends a streamed answer."""
+
+
+class AccessMiddleware:
+    def __init__(
+        self,
+        app: ASGIApp,
+        tokens: Mapping[str, ApiToken],
+        metrics: Metrics,
+        name: str,
+        stamp: Callable[[], str],
+    ) -> None:
+        self._app = app
+        self._tokens = tokens  # a new plan changes them in place
+        self._metrics = metrics
+        self._name = name
+        self._stamp = stamp
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        began = time.monotonic()
+        answered = False
+        authorization = dict(scope["headers"]).get(b"authorization", b"")
+
+        async def counted(message: Message) -> None:
+            nonlocal answered
+            if message["type"] == "http.response.start":
+                answered = True
+                method = scope["method"] if scope["method"] in _METHODS else "other"
+                self._metrics.answered(method, message["status"], time.monotonic() - began)
+                message["headers"] = [*message.get("headers", ()), (_STAMP, self._stamp().encode())]
+            elif message.get("more_body") and self._refusal(scope, authorization):
+                await send({"type": "http.response.body"})
+                raise _Revoked
+            await send(message)
+
+        try:
+            await self._admit(scope, receive, counted)
+        except* _Revoked:
+            pass
+        except* Exception:
+            log.exception("request_failed", extra={"method": scope["method"], "path": scope["path"]})
+            if not answered:
+                await problem(503, "the station failed to answer; see its log")(scope, receive, counted)
+
+    def _refusal(self, scope: Scope, authorization: bytes) -> Response | None:
+        if scope["path"] in OPEN_PATHS or WARM_UP in scope:
+            return None
+        scheme, _, token = authorization.partition(b" ")
+        if scheme.lower() != b"bearer":
+            return problem(401, "expected the header 'Authorization: Bearer TOKEN'")
+        # The time that this lookup takes can tell only of the hash, which is no secret.
+        shown = token_hash(token.strip())
+        known = next(((name, one.role) for name, one in self._tokens.items() if one.sha256 == shown), None)
+        if known is None:
+            return problem(401, "header Authorization: this token is not among the site's [tokens]")
+        (name, role), needed = known, role_for(scope["method"], scope["path"])
+        if not role.covers(needed):
+            return problem(403, f"tokens.{name}: its role is {role}, and this request needs {needed}")
+        return None
+
+    async def _admit(self, scope: Scope, receive: Receive, send: Send) -> None:
+        headers = dict(scope["headers"])
+        refusal = self._refusal(scope, headers.get(b"authorization", b""))
+        meant = headers.get(_STATION, b"").decode(errors="replace")
+        if not refusal and meant not in ("", self._name):
+            refusal = problem(421, f"this address belongs to {self._name}, not to {meant}")
+        if refusal:
+            await refusal(scope, receive, send)
+            return
+
+        body, more = b"", True
+        while more:
+            message = await receive()
+            if message["type"] != "http.request":
+                return
+            body += message.get("body", b"")
+            more = message.get("more_body", False)
+            if len(body) > BODY_BYTES:
+                await problem(413, f"a body may have {BODY_BYTES} bytes at most")(scope, receive, send)
+                return
+
+        # Every body is JSON, so there is no reason to fail the client that forgot to say so.
+        scope["headers"] = list((headers | {b"content-type": b"application/json"}).items())
+        unread: list[Message] = [{"type": "http.request", "body": body}]
+
+        async def replay() -> Message:
+            return unread.pop() if unread else await receive()
+
+        await self._app(scope, replay, send)

@@ -1,0 +1,122 @@
+"""The metrics of the work itself: outcomes, belt wait, cutoffs, and the robots and eject stations heard.
+
+They are worked out from the station's own answers when the page is asked for, so they cost nothing otherwise.
+A station has heard only some of the robots lately. The hub's figure for a robot is the least silence that any
+station reports, as in deploy/alerts.yml.
+"""
+
+from collections.abc import Iterator
+
+from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
+from prometheus_client.core import GaugeMetricFamily
+
+from skerry.induct import Query
+from skerry.model.node_names import name_of
+from skerry.model.ports import NodeContext
+from skerry.model.requests import PAGE_MAX
+from skerry.model.strategy import Strategy
+from skerry.model.tasks import OUTCOMES, State, TaskStatus
+from skerry.model.telemetry import SILENT_AFTER_S, Activity
+from skerry.runtime.api.fleet_routes import robots_silent_after_s
+from skerry.runtime.async_station import AsyncStation
+
+_BATCHES_A_PAGE = 4  # bounds how long a page holds up the station; the next page counts the rest
+
+
+class OperationsMetrics:
+    def __init__(self, async_station: AsyncStation, context: NodeContext, strategy: Strategy) -> None:
+        self._async_station = async_station
+        self._context = context
+        self._silent_after_s = robots_silent_after_s(strategy)
+        self._started_at: float | None = context.wall()  # None once the earlier outcomes have been skipped
+        self._cursor = 0
+        self._registry = registry = CollectorRegistry()
+        self._outcomes = Counter("skerry_outcomes", "Tasks that ended.", ["state"], registry=registry)
+        self._missed = Counter(
+            "skerry_missed_cutoffs",
+            "Tasks delivered late, or undeliverable, with a cutoff.",
+            registry=registry,
+        )
+        self._belt_wait_s = Histogram(
+            "skerry_belt_wait_seconds",
+            "From saving a task to its pickup. It is counted when the task ends.",
+            buckets=(1, 2, 5, 10, 15, 20, 30, 45, 90, 300),
+            registry=registry,
+        )
+        for state in sorted(OUTCOMES):
+            self._outcomes.labels(state)
+        registry.register(self)
+
+    def page(self) -> bytes:
+        for _ in range(_BATCHES_A_PAGE):
+            for outcome in self._async_station.station.outcomes(
+                self._cursor, PAGE_MAX, self._async_station.clock()
+            ).outcomes:
+                self._cursor = outcome.cursor
+                self._count(outcome.status)
+        return generate_latest(self._registry)
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        """Prometheus's client calls this for the gauges."""
+        yield from self._open_tasks()
+        yield from self._robots()
+        yield from self._ejects()
+
+    def _count(self, task: TaskStatus) -> None:
+        if self._started_at is not None and (task.ended_at or 0.0) < self._started_at:
+            return
+        self._started_at = None
+        self._outcomes.labels(task.state).inc()
+        if task.saved_at is not None and task.picked_up_at is not None:
+            self._belt_wait_s.observe(max(0.0, task.picked_up_at - task.saved_at))
+        if (cutoff := task.task_request.cutoff) is not None and task.state is not State.CANCELLED:
+            self._missed.inc(task.state is State.UNDELIVERABLE or (task.ended_at or 0.0) > cutoff)
+
+    def _open_tasks(self) -> Iterator[GaugeMetricFamily]:
+        tasks = self._async_station.station.page(
+            Query(open=True, limit=PAGE_MAX), self._async_station.clock()
+        ).tasks
+        wall = self._context.wall()
+        waits = [
+            wall - task.saved_at for task in tasks if task.saved_at and task.state is not State.PICKED_UP
+        ]
+        late = sum(task.task_request.cutoff is not None and task.task_request.cutoff < wall for task in tasks)
+        yield GaugeMetricFamily(
+            "skerry_longest_wait_seconds", "Of the parcels on the belt.", max([0, *waits])
+        )
+        yield GaugeMetricFamily("skerry_tasks_past_cutoff", "Open tasks whose cutoff has passed.", late)
+
+    def _robots(self) -> Iterator[GaugeMetricFamily]:
+        station, now = self._async_station.station, self._async_station.clock()
+        silence = GaugeMetricFamily(
+            "skerry_robot_silence_seconds", "Since this station last heard a robot.", labels=["robot"]
+        )
+        charge = GaugeMetricFamily(
+            "skerry_robot_charge", "From 0 to 1, of a robot heard lately and not charging.", labels=["robot"]
+        )
+        drained = set(station.drained_robots())
+        for robot, (report, made_by) in sorted(station.telemetry.robots.items()):
+            if robot not in drained:
+                silence.add_metric([name_of(robot)], round(now - made_by, 1))
+                is_fresh = now - made_by <= SILENT_AFTER_S
+                if report.charge is not None and is_fresh and report.activity is not Activity.CHARGING:
+                    charge.add_metric([name_of(robot)], report.charge)
+        in_service = len(self._context.robots) - len(drained)
+        yield GaugeMetricFamily("skerry_robots", "Robots of the site that are not drained.", in_service)
+        yield GaugeMetricFamily(
+            "skerry_robot_silence_limit_seconds", "A robot is silent after this.", self._silent_after_s
+        )
+        yield from (silence, charge)
+
+    def _ejects(self) -> Iterator[GaugeMetricFamily]:
+        telemetry, now = self._async_station.station.telemetry, self._async_station.clock()
+        silence = GaugeMetricFamily(
+            "skerry_eject_silence_seconds",
+            "Since this station last heard an open eject station that reports to it, or since it started.",
+            labels=["eject"],
+        )
+        for eject, sighting in telemetry.ejects.items():
+            if eject not in self._context.floor.closed:
+                silence_s = telemetry.listening_s(now) if sighting is None else now - sighting.heard_at
+                silence.add_metric([name_of(eject)], round(silence_s, 1))
+        yield silence

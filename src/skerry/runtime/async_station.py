@@ -1,0 +1,103 @@
+"""An induct station's logic on asyncio, in the same thread as the HTTP server.
+
+The async station is to an induct station what `event_loop` is to a robot, and it also turns the station's
+callbacks into something that a request can await. All that arrives in one turn of the event loop is followed
+by one step, so twenty requests at once can share a write to the disk.
+
+If the logic raises, its state can no longer be trusted. The async station then ends the process, which the
+protocol survives like any crash, and clients see a lost connection: "unknown, repeat the request".
+"""
+
+import asyncio
+import math
+from collections.abc import Callable, Sequence
+
+from skerry.induct import InductNode
+from skerry.model.requests import Reply
+from skerry.model.tasks import StatusCode, TaskResponse
+from skerry.runtime.drivers.interfaces import Clock, RadioInbox
+from skerry.runtime.event_loop import LONGEST_WAIT_S, Feed, by_descriptor
+
+_GONE = TaskResponse(StatusCode.UNAVAILABLE, detail="the station is stopping")
+
+
+class AsyncStation:
+    station: InductNode  # from `start` on, so a route must not read it before its first request
+
+    def __init__(self, clock: Clock) -> None:
+        self.clock = clock
+        self._loop = asyncio.get_running_loop()
+        self.failure: asyncio.Future[None] = self._loop.create_future()
+        self._step_queued = False
+        self._alarm: asyncio.TimerHandle | None = None
+        self._alarm_at = math.inf
+
+    def start(self, station: InductNode, radio: RadioInbox, feeds: Sequence[Feed]) -> None:
+        self.station = station
+        self._radio = radio
+        for fd, sharing in by_descriptor(feeds).items():
+            self._loop.add_reader(fd, self._guarded, self._feed, sharing)
+        self._loop.add_reader(radio.fileno(), self._guarded, self._hear, False)
+        self._step()
+
+    async def ask(self, call: Callable[[float, Reply], None]) -> TaskResponse:
+        """Makes one of the station's client calls, given the time and a reply, and waits for the reply."""
+        if self.failure.done():
+            return _GONE
+        answer: asyncio.Future[TaskResponse] = self._loop.create_future()
+
+        def reply(given: TaskResponse) -> None:
+            if not answer.done():
+                answer.set_result(given)
+
+        self._guarded(call, self.clock(), reply)
+        self._queue_step()
+        return await answer
+
+    def _guarded(self, action: Callable[..., None], *arguments: object) -> None:
+        if self.failure.done():
+            return
+        try:
+            action(*arguments)
+        except Exception as error:
+            self.failure.set_exception(error)
+
+    def _feed(self, feeds: Sequence[Feed]) -> None:
+        for inbox, take in feeds:
+            for item in inbox.drain():
+                take(item, self.clock())
+        self._queue_step()
+
+    def _hear(self, resting: bool) -> None:
+        rest_s = 0.0
+        if frames := self._radio.drain():
+            self._step(frames)
+            rest_s = self._radio.take_nap_s() or self._radio.rest_s
+        if rest_s:
+            if not resting:
+                self._loop.remove_reader(self._radio.fileno())
+            self._loop.call_later(rest_s, self._guarded, self._hear, True)
+        elif resting:
+            self._loop.add_reader(self._radio.fileno(), self._guarded, self._hear, False)
+
+    def _queue_step(self) -> None:
+        if not self._step_queued:
+            self._step_queued = True
+            self._loop.call_soon(self._guarded, self._step)
+
+    def _step(self, frames: Sequence[bytes] = ()) -> None:
+        self._step_queued = False
+        if background := self._radio.drain_background():
+            frames = [*background, *frames]
+        wake = self.station.step(self.clock(), frames)
+        # An alarm that rings early costs one idle step, which is cheaper than moving it at every step.
+        if wake < self._alarm_at:
+            if self._alarm:
+                self._alarm.cancel()
+            self._alarm_at = wake
+            wait_s = max(0.0, min(wake - self.clock(), LONGEST_WAIT_S))
+            self._alarm = self._loop.call_later(wait_s, self._guarded, self._ring)
+
+    def _ring(self) -> None:
+        self._alarm, self._alarm_at = None, math.inf
+        self._step()

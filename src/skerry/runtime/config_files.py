@@ -1,0 +1,176 @@
+"""A site's files: the operator's `site.toml`, the signed plan made from it, and a small file for each node.
+
+Paths are relative to the file that names them. An unknown key, a wrong value or a file that is missing is an
+error that names the file and the key.
+"""
+
+import re
+import tomllib
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated, Any, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct, field
+
+from skerry.model.equipment import Equipment
+from skerry.model.errors import BadInput
+from skerry.runtime.drivers.udp_link import Address
+from skerry.site_plan import RadioSettings, SignedPlan
+
+_T = TypeVar("_T")
+
+Positive = Annotated[float, Meta(gt=0, le=1e9)]
+HostPort = str  # checked by `address_of`
+
+_HOST_PORT = re.compile(r"([A-Za-z0-9._-]+):([0-9]{1,5})")
+
+
+class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class FloorTable(_Table, frozen=True, kw_only=True):
+    map: Path
+    cell_m: Positive = 1.0
+    closed: tuple[tuple[int, int, int, int], ...] = ()  # aisles, each as x and y of two opposite corners
+
+
+class NodeTable(_Table, frozen=True, kw_only=True):
+    dock: HostPort
+    wire: HostPort | None = None  # stations
+    http: HostPort | None = None  # induct stations
+    at: tuple[int, int] | None = None  # stations: x and y of its letter on the map
+    closed: bool | None = None  # eject stations
+    public_key: str | None = None
+
+
+class SiteFile(_Table, frozen=True, kw_only=True):
+    floor: FloorTable
+    radio: RadioSettings
+    nodes: Mapping[str, Mapping[str, Any]]  # each is converted to a NodeTable, so that an error can name it
+    tokens: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)  # likewise, to ApiTokens
+    edited_from: str = ""  # written by the commands: which plan this file last agreed with
+    handling_s: Positive = 3.0
+    equipment: Equipment = Equipment()
+    strategy: str | None = None
+    # The fields of RobotRules, InductRules and EjectRules, which check them.
+    robot: Mapping[str, Any] = field(default_factory=dict)
+    induct: Mapping[str, Any] = field(default_factory=dict)
+    eject: Mapping[str, Any] = field(default_factory=dict)
+
+
+class Bench(_Table, frozen=True, kw_only=True, tag="bench", tag_field="kind"):
+    start: tuple[int, int]  # x and y on the map, until it has moved
+    speed_m_s: Positive = 1.5
+
+
+class Vda5050(_Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind"):
+    broker: HostPort
+    manufacturer: Annotated[str, Meta(pattern="^[^/+#]+$")]
+    serial_number: Annotated[str, Meta(pattern="^[A-Za-z0-9_.:-]+$")]
+    map_id: str
+    interface: Annotated[str, Meta(pattern="^[^/+#]+$")] = "uagv"
+    version: Literal["2.0.0", "2.1.0"] = "2.1.0"
+    origin_m: tuple[float, float] = (0.0, 0.0)  # the middle of the map's top left cell, to the vehicle
+    speed_m_s: Positive = 1.5
+    station_type: str = "floor"
+    load_type: str = "EPAL"
+    action_parameters: Mapping[str, str | float | bool] = field(default_factory=dict)  # for pick and drop
+    empty_percent: Annotated[float, Meta(ge=0, le=90)] = 0.0  # the batteryCharge at which it stops driving
+    username: str | None = None
+    password_file: Path | None = None
+    ca_file: Path | None = None  # TLS to the broker
+
+
+class Tls(_Table, frozen=True, kw_only=True):
+    certificate: Path
+    private_key: Path
+
+
+class EjectFile(_Table, frozen=True, kw_only=True):
+    name: str
+    site_id: str
+    plan: Path  # the node runs on this or on its disk's, whichever is newer
+    key_file: Path  # this node's own secret; it is read again for each new plan
+    disk: Path
+    log_level: Literal["debug", "info", "warning", "error"] = "info"
+
+
+class InductFile(EjectFile, frozen=True, kw_only=True):
+    radio_interface: str  # this machine's own address on the mesh
+    belt_memory: Path
+    tls: Tls | None = None
+
+
+class RobotFile(EjectFile, frozen=True, kw_only=True):
+    radio_interface: str
+    deck_memory: Path
+    vehicle: Bench | Vda5050
+
+
+@contextmanager
+def blaming(path: Path, key: str = "") -> Iterator[None]:
+    """Names the file and the key in an error that doesn't know them."""
+    try:
+        yield
+    except BadInput as error:
+        raise type(error)(f"{path}: {key + ': ' if key else ''}{error}") from None
+
+
+def read_plan(path: Path, site: str | None = None) -> SignedPlan:
+    try:
+        data = path.read_bytes()
+    except OSError as error:
+        raise BadInput(f"{path}: can't read it: {error.strerror}") from None
+    with blaming(path):
+        return SignedPlan.read(data, site)
+
+
+def read_file(path: Path, shape: type[_T]) -> _T:
+    try:
+        document = tomllib.loads(path.read_text(encoding="utf-8"))
+    except OSError as error:
+        raise BadInput(f"{path}: can't read it: {error.strerror}") from None
+    except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
+        raise BadInput(f"{path}: not TOML: {error}") from None
+    return convert(document, shape, path)
+
+
+def convert(table: object, shape: type[_T], path: Path, under: str = "") -> _T:
+    def beside(_: type, value: object) -> Path:
+        if not isinstance(value, str):
+            raise TypeError("Expected a path")
+        return path.parent / value
+
+    try:
+        return msgspec.convert(table, shape, dec_hook=beside)
+    except msgspec.ValidationError as error:
+        what, _, where = str(error).partition(" - at `$")
+        key = (under + where.rstrip("`")).strip(".")
+        what = what.removeprefix("Object ")
+        raise BadInput(f"{path}: {key + ': ' if key else ''}{what[0].lower()}{what[1:]}") from None
+
+
+def address_of(text: HostPort) -> Address:
+    match = _HOST_PORT.fullmatch(text)
+    if not match or not 0 < int(match[2]) < 65536:
+        raise BadInput(f"{text!r}: expected HOST:PORT")
+    return match[1], int(match[2])
+
+
+def read_secret(path: Path) -> str:
+    try:
+        return path.read_text(encoding="ascii").strip()
+    except (OSError, UnicodeDecodeError) as error:
+        raise BadInput(f"{path}: can't read the secret: {error}") from None
+
+
+def read_keys(path: Path) -> list[bytes]:
+    """One key a line, the newest last."""
+    lines = read_secret(path).splitlines() or [""]
+    for number, line in enumerate(lines, 1):
+        if not re.fullmatch("[0-9a-fA-F]{64}", line.strip()):
+            raise BadInput(f"{path}: expected a key of 64 hexadecimal digits on line {number}")
+    return list(map(bytes.fromhex, lines))

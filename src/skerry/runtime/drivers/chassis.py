@@ -1,0 +1,62 @@
+"""A chassis is the part of a vehicle that moves and lifts, and knows nothing of parcels or stations.
+
+It is told again and again what is wanted, never what to do next, so that a lost message or a restart on
+either side needs no recovery of its own.
+"""
+
+from typing import Literal, Protocol
+
+from msgspec import Struct
+
+from skerry.model.floor import Cell, Floor
+from skerry.model.ports import Docking, NodeContext
+
+
+class Lift(Struct, frozen=True):
+    """One pick or drop, to be carried out once however often it is asked for."""
+
+    id: str
+    action: Literal["pick", "drop"]
+    cell: Cell
+    station: str  # a station's name, or "reject"
+
+
+Aim = Lift | Cell | None
+"""What is wanted: a lift, to be at a cell, or to stand still. To stand on a charger is to charge."""
+
+
+class Pose(Struct, frozen=True):
+    cell: Cell
+    done: bool  # the aim is reached, and it stands still
+    halted: bool = False
+    charge: float = 1.0  # the share of its usable charge that is left
+    docking: Docking = Docking.NONE
+
+
+class Chassis(Protocol):
+    @property
+    def speed_m_s(self) -> float: ...
+
+    def on_plan(self, context: NodeContext) -> None:
+        """Routes from now on are over the setting's new floor."""
+
+    def pursue(self, aim: Aim, now: float) -> Pose | None:
+        """Called at least ten times a second. None until it knows where it is."""
+
+
+def route(floor: Floor, start: Cell, goal: Cell) -> list[Cell]:
+    """The cells of a shortest path, both ends included. It goes straight on wherever it can."""
+    steps = floor.field(goal)
+    cells = [start]
+    heading = (0, 1)
+    while (here := cells[-1]) != goal:
+        x, y = floor.xy(here)
+        for dx, dy in (heading, (1, 0), (-1, 0), (0, 1), (0, -1)):
+            inside = 0 <= x + dx < floor.width and 0 <= y + dy < floor.height
+            if inside and steps[there := here + dx + dy * floor.width] < steps[here]:
+                cells.append(there)
+                heading = (dx, dy)
+                break
+        else:
+            raise ValueError(f"no way from {floor.xy(start)} to {floor.xy(goal)}")
+    return cells

@@ -1,0 +1,135 @@
+"""The disk port on SQLite: one table, a write-ahead log, and a sync before every commit returns.
+
+The file is locked for as long as the node runs, so a second copy of the node can't start on it. A file that
+is corrupt is set aside and the node starts empty: the stations' protocol survives an empty disk, but could
+not survive one that is half believed.
+"""
+
+import glob
+import logging
+import os
+import sqlite3
+import time
+import zlib
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from skerry.model.errors import BadInput
+from skerry.model.ports import DiskError
+
+log = logging.getLogger(__name__)
+
+# These are the machine's faults. Any other error in opening a file is taken for damage to the file.
+_NOT_THE_FILES_FAULT = (
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_LOCKED,
+    sqlite3.SQLITE_NOMEM,
+    sqlite3.SQLITE_PERM,
+)
+_KEPT_ASIDE = 3
+_SETUP = """
+PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA cache_size = -256;
+PRAGMA wal_autocheckpoint = 256;
+PRAGMA journal_size_limit = 1100000;
+"""
+_TABLE = """entries (
+    key TEXT PRIMARY KEY, value BLOB NOT NULL, crc INT NOT NULL
+) WITHOUT ROWID"""
+
+
+class _Corrupt(Exception):
+    pass
+
+
+class SqliteDisk:
+    def __init__(self, path: Path) -> None:
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            try:
+                self._db = _open(path)
+            except _Corrupt as damage:
+                aside = _set_aside(path)
+                log.error("disk_corrupt", extra={"why": str(damage), "set_aside": str(aside)})
+                self._db = _open(path)
+        except (OSError, sqlite3.Error, _Corrupt) as error:
+            hint = " (is this node running already?)" if "locked" in str(error) else ""
+            raise BadInput(f"{path}: can't open the node's disk: {error}{hint}") from None
+
+    def load(self) -> Mapping[str, bytes]:
+        try:
+            return dict(self._db.execute("SELECT key, value FROM entries"))
+        except sqlite3.Error as error:
+            raise DiskError(str(error)) from error
+
+    def commit(self, changes: Mapping[str, bytes | None]) -> None:
+        db = self._db
+        try:
+            db.execute("BEGIN IMMEDIATE")
+            for key, value in changes.items():
+                if value is None:
+                    db.execute("DELETE FROM entries WHERE key = ?", (key,))
+                else:
+                    crc = zlib.crc32(key.encode() + value)
+                    db.execute("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", (key, value, crc))
+            db.execute("COMMIT")
+        except sqlite3.Error as error:
+            with suppress(sqlite3.Error):
+                db.rollback()
+            raise DiskError(str(error)) from error
+
+    def close(self) -> None:
+        self._db.close()
+
+
+def _open(path: Path) -> sqlite3.Connection:
+    db = sqlite3.connect(path, isolation_level=None, timeout=1.0)
+    try:
+        db.executescript(_SETUP)
+        verdict = _inspect(db)
+    except (sqlite3.Error, UnicodeDecodeError, MemoryError) as error:
+        db.close()
+        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+        if code in _NOT_THE_FILES_FAULT or not os.access(path, os.W_OK):
+            raise
+        raise _Corrupt(str(error)) from error
+    if verdict != "ok":
+        db.close()
+        raise _Corrupt(verdict)
+    return db
+
+
+def _inspect(db: sqlite3.Connection) -> str:
+    """What is wrong with the file, or "ok". SQLite checks its structure, but not what is in it."""
+    if not db.execute("PRAGMA schema_version").fetchone()[0]:
+        db.execute(f"CREATE TABLE {_TABLE}")
+    if db.execute("SELECT sql FROM sqlite_schema").fetchall() != [(f"CREATE TABLE {_TABLE}",)]:
+        return "it does not hold the expected table"
+    if (verdict := db.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
+        return str(verdict)
+    for key, value, crc in db.execute("SELECT key, value, crc FROM entries"):
+        if not (
+            isinstance(key, str) and isinstance(value, bytes) and crc == zlib.crc32(key.encode() + value)
+        ):
+            return "an entry fails its checksum"
+    # A damaged header can make the file read-only. This write never reaches the disk, which may be full.
+    db.executescript("BEGIN; REPLACE INTO entries VALUES ('', x'', 0); ROLLBACK;")
+    return "ok"
+
+
+def _set_aside(path: Path) -> Path:
+    earlier = sorted(path.parent.glob(f"{glob.escape(path.name)}.corrupt-*[0-9]"))
+    for old in earlier[: 1 - _KEPT_ASIDE]:
+        Path(f"{old}-wal").unlink(missing_ok=True)
+        old.unlink()
+    aside = path.with_name(f"{path.name}.corrupt-{time.time_ns()}")
+    # The log goes first: left beside a new file, it would be replayed into it.
+    with suppress(FileNotFoundError):
+        Path(f"{path}-wal").rename(f"{aside}-wal")
+    return path.rename(aside)

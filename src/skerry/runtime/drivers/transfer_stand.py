@@ -1,0 +1,144 @@
+"""A belt and a chute for a station that has no conveyor: a stand that vehicles pick from or drop onto.
+
+There is no scanner, so the belt is a list of what was admitted and has not left. It is kept in a file of its
+own, apart from the station's disk, since replacing a disk moves no parcel. The ports answer before they
+return, so a transfer waits for the vehicle: one round trip for each step, `_ANSWER_S` at worst.
+"""
+
+import logging
+import secrets
+import socket
+import time
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+
+from msgspec import Struct, msgpack
+
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.ports import Disk, DiskError, Label, NodeContext
+from skerry.runtime.drivers import deferred_sigterm
+from skerry.runtime.drivers.interlock import HOLD_S, Ask, Begun, Go, Held, seal, unseal
+from skerry.runtime.drivers.udp_link import DATAGRAM_BYTES, Address
+
+log = logging.getLogger(__name__)
+
+_ANSWER_S = 0.25
+_REPEAT_S = 0.025
+_REMEMBERED = 4096  # parcels handed over, so that none is admitted again
+
+
+class TransferStand:
+    """The station's end of the interlock. On its own it is an eject station's chute."""
+
+    def __init__(self, context: NodeContext, docks: Mapping[NodeId, Address]) -> None:
+        self._context = context
+        self._docks = docks
+        self._sock = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self._sock.bind((docks[context.me][0], 0))
+        self._sock.settimeout(_REPEAT_S)
+        self._busy_until: list[float] = []  # of the berths that are in use
+
+    def close(self) -> None:
+        self._sock.close()
+
+    def take(self, task: str, robot: NodeId) -> bool:
+        hold = self.hold(task, robot, loading=False)
+        if hold is not None:
+            self.go(task, robot, hold, None)
+        return hold is not None
+
+    def hold(self, task: str, robot: NodeId, *, loading: bool) -> bytes | None:
+        self._busy_until = [until for until in self._busy_until if time.monotonic() < until]
+        berths = self._context.equipment.berths if kind_of(self._context.me) is Kind.INDUCT else 1
+        if len(self._busy_until) >= berths or robot not in self._docks:
+            return None
+        answer = self._call(robot, Ask(secrets.token_bytes(8), self._context.me, robot, task, loading))
+        hold = answer.hold if isinstance(answer, Held) else None
+        deferred_sigterm.defer(HOLD_S if hold else 0)
+        return hold
+
+    def go(self, task: str, robot: NodeId, hold: bytes, deck: Label | None) -> None:
+        self._busy_until.append(time.monotonic() + self._context.handling_s)
+        if self._call(robot, Go(secrets.token_bytes(8), hold, deck)) is None:
+            log.error("transfer_unconfirmed", extra={"task": task, "robot": name_of(robot)})
+        deferred_sigterm.defer(0)
+
+    def _call(self, robot: NodeId, signal: Ask | Go) -> Held | Begun | None:
+        deadline = time.monotonic() + _ANSWER_S
+        repeat = True
+        while time.monotonic() < deadline:
+            if repeat:
+                with suppress(OSError):
+                    self._sock.sendto(seal(signal, self._context, robot), self._docks[robot])
+            try:
+                sender, answer = unseal(self._sock.recv(DATAGRAM_BYTES), self._context) or (None, None)
+            except OSError:
+                repeat = True
+                continue
+            if sender == robot and isinstance(answer, Held | Begun) and answer.nonce == signal.nonce:
+                return answer
+            repeat = False  # a late answer to an earlier call: the one to this may be right behind it
+        return None
+
+
+class _Entry(Struct, frozen=True, array_like=True):
+    label: Label
+    handover: int = 0  # 0 while it is on the belt; then its place in the order of handovers
+
+
+class StandBelt:
+    """Only a handover has to be on the disk before it happens. While the disk is full, a parcel that is
+    admitted or diverted is noted in memory: after a crash, the station would admit or divert it again."""
+
+    def __init__(self, stand: TransferStand, memory: Disk) -> None:
+        self._stand = stand
+        self._memory = memory
+        entries = [msgpack.decode(value, type=_Entry) for value in memory.load().values()]
+        entries.sort(key=lambda entry: entry.handover)
+        self._waiting = {entry.label.task: entry.label for entry in entries if not entry.handover}
+        self._gone = dict.fromkeys(entry.label.task for entry in entries if entry.handover)
+        self._unwritten: dict[str, bytes | None] = {}
+        self._handovers = entries[-1].handover if entries else 0
+
+    def admit(self, label: Label) -> None:
+        if self._waiting.get(label.task) != label and label.task not in self._gone:
+            self._write({label.task: msgpack.encode(_Entry(label))})
+            self._waiting[label.task] = label
+
+    def divert(self, task: str) -> None:
+        if task in self._waiting:
+            self._write({task: None})
+            del self._waiting[task]
+            log.warning("parcel_diverted", extra={"task": task})
+
+    def scan(self) -> Sequence[Label]:
+        return list(self._waiting.values())
+
+    def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
+        label = self._waiting.get(task)
+        if label is None or (hold := self._stand.hold(task, robot, loading=True)) is None:
+            return False
+        forgotten = [next(iter(self._gone))] if len(self._gone) >= _REMEMBERED else []
+        entry = msgpack.encode(_Entry(label, self._handovers + 1))
+        if not self._write({task: entry, **dict.fromkeys(forgotten)}):
+            self._unwritten[task] = msgpack.encode(_Entry(label))  # a failed commit may have been written
+            return False
+        self._handovers += 1
+        self._gone[task] = None
+        del self._waiting[task]
+        for old in forgotten:
+            del self._gone[old]
+        self._stand.go(task, robot, hold, label)
+        return True
+
+    def _write(self, changes: Mapping[str, bytes | None]) -> bool:
+        was_failing = bool(self._unwritten)
+        self._unwritten.update(changes)
+        try:
+            self._memory.commit(self._unwritten)
+        except DiskError as error:
+            if not was_failing:
+                log.error("belt_not_written", extra={"why": str(error)})
+            return False
+        self._unwritten = {}
+        return True

@@ -1,0 +1,80 @@
+"""Datagram sockets: the wire between stations, and what every other UDP driver is made of.
+
+Every link may lose datagrams, so an error in sending is a loss like any other, and the logic above repeats
+what matters. Nothing here trusts a sender's address: messages are authenticated further up.
+"""
+
+import errno
+import socket
+from collections.abc import Mapping
+from contextlib import suppress
+from functools import partial
+
+from skerry.model.errors import BadInput
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Datagram
+
+Address = tuple[str, int]
+
+RECEIVE_BUFFER_BYTES = 2 << 20
+DATAGRAM_BYTES = 2048  # above every MTU, so that an oversized datagram is still seen to be oversized
+DRAIN_LIMIT = 512  # a flood must not keep a node from its timers
+
+
+def bind_udp(address: Address) -> socket.socket:
+    sock = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    try:
+        sock.bind(address)
+    except OSError as error:
+        sock.close()
+        raise cannot_listen("UDP", address, error) from None
+    return sock
+
+
+def cannot_listen(protocol: str, address: Address, error: OSError) -> BadInput:
+    hints: dict[int | None, str] = {
+        errno.EADDRINUSE: " (is another copy of this node running?)",
+        errno.EADDRNOTAVAIL: " (has the plan moved this node to another machine? Then leave this copy off)",
+    }
+    hint = hints.get(error.errno, "")
+    return BadInput(f"can't listen on {protocol} {address[0]}:{address[1]}: {error.strerror}{hint}")
+
+
+class UdpInbox:
+    def __init__(self, sock: socket.socket) -> None:
+        sock.setblocking(False)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+        self._sock = sock
+
+    def fileno(self) -> int:
+        return self._sock.fileno()
+
+    def drain(self) -> list[bytes]:
+        datagrams: list[bytes] = []
+        try:
+            for _ in range(DRAIN_LIMIT):
+                datagrams.append(self._answerable(*self._sock.recvfrom(DATAGRAM_BYTES)))
+        except OSError:
+            pass
+        return datagrams
+
+    def _answerable(self, data: bytes, source: Address) -> Datagram:
+        datagram = Datagram(data)
+        datagram.reply = partial(self._send, address=source)
+        return datagram
+
+    def _send(self, datagram: bytes, address: Address) -> None:
+        with suppress(OSError):
+            self._sock.sendto(datagram, address)
+
+
+class UdpLink(UdpInbox):
+    """A line on which each node has a fixed address. What is sent to a node with none is lost."""
+
+    def __init__(self, sock: socket.socket, peers: Mapping[NodeId, Address]) -> None:
+        super().__init__(sock)
+        self._peers = peers
+
+    def send(self, to: NodeId, message: bytes) -> None:
+        if address := self._peers.get(to):
+            self._send(message, address)

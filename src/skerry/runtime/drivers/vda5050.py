@@ -1,0 +1,295 @@
+"""VDA 5050 (2.x) as a chassis: each Skerry robot is its own vehicle's master control.
+
+Pure: messages and the time go in, messages come out. The pilot compares the vehicle's latest `state` with
+the aim and sends whatever would close the gap, again every second until the state shows that it arrived:
+
+    the vehicle                          the pilot sends
+    is silent, or has news to give       stateRequest
+    works on an order for another aim    cancelOrder
+    is idle, and the aim isn't reached   an order: the route's corners, with a pick or drop at the last
+    stands on a charger, and isn't full  startCharging
+    is charging, and has to leave        stopCharging, and no order until it has stopped
+
+An order's id begins with its aim, so a restarted pilot knows its own orders, and a repeated order keeps its
+id, so the vehicle carries it out once. That is why QoS 0 will do, and why a broker may restart at any time.
+"""
+
+import itertools
+import logging
+import math
+import secrets
+from collections.abc import Callable, Mapping
+from typing import Literal
+
+from msgspec import DecodeError, Struct, json
+
+from skerry.model.floor import Cell, Floor
+from skerry.model.ports import Docking
+from skerry.runtime.config_files import Vda5050
+from skerry.runtime.drivers.chassis import Aim, Lift, Pose, route
+
+log = logging.getLogger(__name__)
+
+Topic = Literal["order", "instantActions"]
+Body = Mapping[str, object]
+
+_REPEAT_S = 1.0
+_BUSY_POLL_S = 0.4
+_IDLE_POLL_S = 2.0
+_SILENT_S = 5.0
+_IN_FLIGHT_S = 3.0  # an order that the state doesn't show by now was lost or refused
+_FULL = 0.99  # vehicles stop charging by themselves near the top, and are not told to start again
+_PLUG_PATIENCE_S = 30.0  # a charger that gives nothing for this long counts as taken
+_PLUGGING = ("startCharging", "stopCharging")
+_INSTANT = ("stateRequest", "cancelOrder", *_PLUGGING)
+
+
+class _Position(Struct, rename="camel"):
+    x: float
+    y: float
+    position_initialized: bool
+
+
+class _Action(Struct, rename="camel"):
+    action_id: str
+    action_status: str
+
+    @property
+    def open(self) -> bool:
+        return self.action_status not in ("FINISHED", "FAILED")
+
+
+class _Battery(Struct, rename="camel"):
+    battery_charge: float  # in percent
+    charging: bool
+
+
+class _Safety(Struct, rename="camel"):
+    e_stop: str
+    field_violation: bool
+
+
+class _Error(Struct, frozen=True, rename="camel"):
+    error_type: str
+    error_level: str
+    error_description: str = ""
+
+
+class _State(Struct, rename="camel"):
+    order_id: str
+    node_states: list[object]
+    edge_states: list[object]
+    action_states: list[_Action]
+    driving: bool
+    operating_mode: str
+    safety_state: _Safety
+    errors: list[_Error]
+    paused: bool = False
+    agv_position: _Position | None = None
+    loads: list[object] | None = None  # None: the vehicle can't tell
+    battery_state: _Battery | None = None
+
+    @property
+    def charging(self) -> bool:
+        return self.battery_state is not None and self.battery_state.charging
+
+    @property
+    def plugging(self) -> bool:
+        return any(action.open and action.action_id.startswith(_PLUGGING) for action in self.action_states)
+
+    @property
+    def busy(self) -> bool:
+        lifting = any(
+            action.open and not action.action_id.startswith(_INSTANT) for action in self.action_states
+        )
+        return bool(self.node_states or self.edge_states or self.driving or lifting)
+
+    @property
+    def halted(self) -> bool:
+        return self.held or any(error.error_level == "FATAL" for error in self.errors)
+
+    @property
+    def held(self) -> bool:
+        """By a person or by its safety system."""
+        return (
+            self.paused
+            or self.safety_state.e_stop != "NONE"
+            or self.safety_state.field_violation
+            or self.operating_mode not in ("AUTOMATIC", "SEMIAUTOMATIC")
+        )
+
+
+class _Connection(Struct, rename="camel"):
+    connection_state: str
+
+
+def instant(action: str) -> Body:
+    """None of them blocks: a vehicle must answer `stateRequest` while it plugs in, or it counts as silent."""
+    action_id = f"{action}-{secrets.token_hex(6)}"
+    return {"actions": [{"actionType": action, "actionId": action_id, "blockingType": "NONE"}]}
+
+
+class Pilot:
+    def __init__(self, floor: Floor, config: Vda5050, publish: Callable[[Topic, Body], None]) -> None:
+        self.speed_m_s = config.speed_m_s
+        self._floor = floor
+        self._config = config
+        self._publish = publish
+        self._state: _State | None = None
+        self._cell: Cell | None = None
+        self._order_id = ""
+        self._errors: set[_Error] = set()
+        self._heard_at = self._asked_at = self._ordered_at = self._cancelled_at = self._plugged_at = -math.inf
+        self._charge = 1.0
+        self._unserved_since: float | None = (
+            None  # it has stood on a charger, wanting charge and getting none
+        )
+
+    def on_plan(self, floor: Floor) -> None:
+        self._floor = floor
+
+    def on_message(self, topic: str, payload: bytes, now: float) -> None:
+        try:
+            if topic == "state":
+                self._state, self._heard_at = json.decode(payload, type=_State), now
+                for error in set(self._state.errors) - self._errors:
+                    log.warning(
+                        "vehicle_error", extra={"type": error.error_type, "why": error.error_description}
+                    )
+                self._errors = set(self._state.errors)
+            elif json.decode(payload, type=_Connection).connection_state != "ONLINE":
+                self.on_lost()
+        except (DecodeError, UnicodeDecodeError, RecursionError) as error:
+            log.warning("vehicle_message_unreadable", extra={"topic": topic, "why": str(error)})
+
+    def on_lost(self) -> None:
+        """The vehicle or the broker has gone, so the last state may no longer be true."""
+        self._state = None
+
+    def pursue(self, aim: Aim, now: float) -> Pose | None:
+        state = self._state if now < self._heard_at + _SILENT_S else None
+        poll_s = _IDLE_POLL_S if state and not (state.busy or state.plugging) else _BUSY_POLL_S
+        if now >= max(self._heard_at, self._asked_at) + poll_s:
+            self._asked_at = now
+            self._publish("instantActions", instant("stateRequest"))
+        if not (state and state.agv_position and (cell := self._cell_at(state.agv_position)) is not None):
+            return None if self._cell is None else Pose(self._cell, False, True, self._charge)
+        self._cell = cell
+        if state.battery_state:
+            empty = self._config.empty_percent
+            self._charge = min(max((state.battery_state.battery_charge - empty) / (100 - empty), 0.0), 1.0)
+        done = self._steer(aim, cell, state, state.agv_position, now)
+        return Pose(cell, done, state.halted, self._charge, self._plug(aim, cell, state, now))
+
+    def _plug(self, aim: Aim, cell: Cell, state: _State, now: float) -> Docking:
+        """Starts and stops charging."""
+        stays = not isinstance(aim, Lift) and aim in (None, cell)
+        on_charger = stays and not state.busy and cell in self._floor.chargers
+        unserved = on_charger and not state.charging and self._charge < _FULL
+        if not unserved:
+            self._unserved_since = None
+        elif self._unserved_since is None:
+            self._unserved_since = now
+        wrong = unserved or (state.charging and not stays)
+        if wrong and not (state.held or state.plugging) and now >= self._plugged_at + _IN_FLIGHT_S:
+            self._plugged_at = now
+            self._publish("instantActions", instant("startCharging" if unserved else "stopCharging"))
+        if self._unserved_since is not None and now >= self._unserved_since + _PLUG_PATIENCE_S:
+            return Docking.WAITING_FOR_CHARGER
+        return Docking.ON_CHARGER if on_charger else Docking.NONE
+
+    def _steer(self, aim: Aim, cell: Cell, state: _State, position: _Position, now: float) -> bool:
+        """Sends and cancels orders. True if the aim is reached and the vehicle stands still."""
+        name = _name(aim)
+        if state.busy:
+            if not state.order_id.startswith(name) and now >= self._cancelled_at + _REPEAT_S:
+                self._cancelled_at = now
+                self._publish("instantActions", instant("cancelOrder"))
+            return False
+        in_flight = self._order_id != state.order_id and now < self._ordered_at + _IN_FLIGHT_S
+        if aim is None or _reached(aim, cell, state):
+            return not in_flight
+        same_aim = self._order_id.startswith(name)
+        if not (state.halted or state.charging or state.plugging) and not (
+            same_aim and now < self._ordered_at + _REPEAT_S
+        ):
+            if not same_aim or self._order_id == state.order_id:
+                self._order_id = name + secrets.token_hex(4)
+            self._ordered_at = now
+            self._publish("order", self._order(aim, cell, position))
+        return False
+
+    def _order(self, aim: Lift | Cell, cell: Cell, position: _Position) -> Body:
+        cells = route(self._floor, cell, aim.cell if isinstance(aim, Lift) else aim)
+        corners = [b for a, b, c in zip(cells, cells[1:], cells[2:], strict=False) if b - a != c - b]
+        # The first node is where the vehicle is, under a name that no earlier order can be stitched to.
+        stops = [(f"start-{self._order_id}", position.x, position.y)]
+        for stop in dict.fromkeys([cell, *corners, cells[-1]]):
+            x, y = self._metres(stop)
+            if abs(x - stops[-1][1]) + abs(y - stops[-1][2]) > self._floor.cell_m / 100:
+                stops.append(("cell-{}-{}".format(*self._floor.xy(stop)), x, y))
+        nodes = [
+            {
+                "nodeId": node_id,
+                "sequenceId": 2 * place,
+                "released": True,
+                "nodePosition": {"x": x, "y": y, "mapId": self._config.map_id},
+                "actions": [self._action(aim)] if isinstance(aim, Lift) and place == len(stops) - 1 else [],
+            }
+            for place, (node_id, x, y) in enumerate(stops)
+        ]
+        edges = [
+            {
+                "edgeId": f"{start[0]}_{end[0]}",
+                "sequenceId": 2 * place + 1,
+                "released": True,
+                "startNodeId": start[0],
+                "endNodeId": end[0],
+                "maxSpeed": self.speed_m_s,
+                "actions": [],
+            }
+            for place, (start, end) in enumerate(itertools.pairwise(stops))
+        ]
+        return {"orderId": self._order_id, "orderUpdateId": 0, "nodes": nodes, "edges": edges}
+
+    def _action(self, lift: Lift) -> Body:
+        parameters = {
+            "stationType": self._config.station_type,
+            "stationName": lift.station,
+            "loadType": self._config.load_type,
+            **self._config.action_parameters,
+        }
+        return {
+            "actionType": lift.action,
+            "actionId": self._order_id,
+            "blockingType": "HARD",
+            "actionParameters": [{"key": key, "value": value} for key, value in parameters.items()],
+        }
+
+    def _metres(self, cell: Cell) -> tuple[float, float]:
+        """The map's rows run down the page, and VDA 5050's y runs up it."""
+        (x, y), (origin_x, origin_y) = self._floor.xy(cell), self._config.origin_m
+        return origin_x + x * self._floor.cell_m, origin_y - y * self._floor.cell_m
+
+    def _cell_at(self, position: _Position) -> Cell | None:
+        floor, (origin_x, origin_y) = self._floor, self._config.origin_m
+        x, y = (position.x - origin_x) / floor.cell_m + 0.5, (origin_y - position.y) / floor.cell_m + 0.5
+        if not (position.position_initialized and 0 <= x < floor.width and 0 <= y < floor.height):
+            return None
+        cell = int(y) * floor.width + int(x)
+        return cell if floor.reachable[cell] else None
+
+
+def _name(aim: Aim) -> str:
+    return f"{aim.action}-{aim.id}-" if isinstance(aim, Lift) else f"to-{aim}-"
+
+
+def _reached(aim: Lift | Cell, cell: Cell, state: _State) -> bool:
+    if not isinstance(aim, Lift):
+        return cell == aim
+    if state.loads is not None:
+        return bool(state.loads) == (aim.action == "pick")
+    return any(
+        action.action_id.startswith(_name(aim)) and action.action_status == "FINISHED"
+        for action in state.action_states
+    )

@@ -1,0 +1,32 @@
+"""A file descriptor that turns readable on a steady tick, and whenever any thread rings it."""
+
+import os
+import threading
+import time
+from contextlib import suppress
+
+TICK_S = 0.05
+
+
+class Wakeup:
+    def __init__(self) -> None:
+        self._read_end, self._write_end = os.pipe()
+        os.set_blocking(self._read_end, False)
+        os.set_blocking(self._write_end, False)
+        threading.Thread(target=self._tick, name="bell", daemon=True).start()
+
+    def fileno(self) -> int:
+        return self._read_end
+
+    def ring(self) -> None:
+        with suppress(BlockingIOError):
+            os.write(self._write_end, b"!")
+
+    def silence(self) -> None:
+        with suppress(BlockingIOError):
+            os.read(self._read_end, 65536)
+
+    def _tick(self) -> None:
+        while True:
+            time.sleep(TICK_S)
+            self.ring()

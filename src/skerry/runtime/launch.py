@@ -1,0 +1,253 @@
+"""Starts one node from its config file, on the drivers in `drivers`.
+
+A node adopts a new plan while it runs (`resolved_config.py`). Only if the plan changes its own addresses, its
+radio's channel or its strategy does the incarnation end: its sockets are closed, and the next is built from
+the disk in the same process.
+"""
+
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+from pathlib import Path
+from time import monotonic
+from typing import NoReturn
+
+from skerry.admin.plan_draft import cell_at
+from skerry.admin.site_folder import SiteFolder
+from skerry.ledger.placement import shortfall
+from skerry.model.errors import BadInput
+from skerry.model.floor import Cell, Floor
+from skerry.model.node_names import Kind, id_of, kind_of
+from skerry.runtime.config_files import (
+    Bench,
+    EjectFile,
+    InductFile,
+    RobotFile,
+    Tls,
+    address_of,
+    blaming,
+    read_file,
+    read_keys,
+    read_plan,
+)
+from skerry.runtime.drivers.bench_chassis import BenchChassis, pushed_clear
+from skerry.runtime.drivers.chassis import Chassis
+from skerry.runtime.drivers.sqlite_disk import SqliteDisk
+from skerry.runtime.drivers.transfer_stand import StandBelt, TransferStand
+from skerry.runtime.drivers.udp_link import Address, UdpLink, bind_udp, cannot_listen
+from skerry.runtime.drivers.udp_radio import UdpRadio
+from skerry.runtime.drivers.vehicle import ChassisVehicle, VehicleDock, read_deck
+from skerry.runtime.drivers.wakeup import Wakeup
+from skerry.runtime.eject_process import run_eject
+from skerry.runtime.logs import log_as
+from skerry.runtime.resolved_config import ResolvedConfig, resolve
+from skerry.runtime.robot_process import run_robot
+from skerry.site_plan import (
+    LabelledDisk,
+    NodeKeyring,
+    PlanAcceptor,
+    PlanChanged,
+    SignedPlan,
+    choose_plan,
+    describe,
+    keep_successor,
+)
+
+log = logging.getLogger(__name__)
+
+
+class _Process:
+    """What outlives an incarnation: the node's own file, and its disks."""
+
+    def __init__(self, path: Path, node: EjectFile, kind: Kind) -> None:
+        log_as(node.name, node.log_level)
+        self._node = node
+        with blaming(path, "name"):
+            self._me = id_of(node.name)
+            if kind_of(self._me) is not kind:
+                raise BadInput(f"expected one of the {kind.name.lower()}s, not {node.name}")
+        self._given = read_plan(node.plan, node.site_id)
+        self.disk = self.open_disk(node.disk, "state")
+        _warn_of_unapplied_edits(SiteFolder(node.plan), self._given)
+
+    def open_disk(self, path: Path, holds: str) -> LabelledDisk:
+        disk = SqliteDisk(path)
+        with blaming(path):
+            return LabelledDisk(disk, self._node.site_id, self._me, holds)
+
+    def run(self, incarnation: Callable[[ResolvedConfig, ExitStack], None]) -> NoReturn:
+        while True:
+            with blaming(self._node.plan):
+                signed = choose_plan(self._me, self.disk, self._given)
+            keyring = self._keyring(signed)
+            try:
+                with ExitStack() as opened:
+                    incarnation(
+                        ResolvedConfig(signed, self._node.plan, self._me, keyring, self._prepare), opened
+                    )
+            except PlanChanged as change:
+                log.info("restarting_for_plan", extra={"plan_version": change.plan.version})
+                self._given = change.plan
+
+    def _prepare(self, running: SignedPlan, fetched: SignedPlan) -> NodeKeyring:
+        with blaming(self._node.plan):
+            keep_successor(self._me, self.disk, running, fetched)
+        return self._keyring(fetched)
+
+    def _keyring(self, signed: SignedPlan) -> NodeKeyring:
+        secrets = read_keys(self._node.key_file)
+        with blaming(self._node.key_file):
+            return NodeKeyring(self._me, secrets, signed.plan)
+
+
+def launch_robot(path: Path) -> NoReturn:
+    node = read_file(path, RobotFile)
+    process = _Process(path, node, Kind.ROBOT)
+    disk, memory, wakeup = process.disk, process.open_disk(node.deck_memory, "deck"), Wakeup()
+
+    def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
+        context, floor = config.context, config.context.floor
+        chassis: Chassis
+        with blaming(path, "vehicle"):
+            if isinstance(node.vehicle, Bench):
+                cell = _bench_cell(floor, node.vehicle, read_deck(memory).cell)
+                chassis = BenchChassis(floor, cell, node.vehicle.speed_m_s, context.handling_s)
+            else:
+                from skerry.runtime.drivers.mqtt import MqttChassis  # only such a robot pays for the client
+
+                chassis = opened.enter_context(closing(MqttChassis(floor, node.vehicle, wakeup.ring)))
+                if context.equipment.battery is None:
+                    why = "site.toml has no [equipment.battery], so this robot never goes to a charger"
+                    log.warning("battery_unmanaged", extra={"why": why})
+        vehicle = ChassisVehicle(context, chassis, memory, wakeup, monotonic)
+        sock = opened.enter_context(bind_udp(config.docks[context.me]))
+        dock, radio = (
+            VehicleDock(sock, context, config.docks, vehicle, config.exchange.stamp),
+            _radio(config, node, opened),
+        )
+        opened.callback(dock.finish_transfer)
+        config.drivers_on_plan += [vehicle.on_plan, lambda: dock.on_plan(config.docks, config.exchange.stamp)]
+        log.info("started", extra={"plan_version": config.signed.version})
+        run_robot(
+            context, config.strategy, config.robot_config, radio=radio, dock=dock, vehicle=vehicle, disk=disk
+        )
+
+    process.run(incarnation)
+
+
+def launch_induct(path: Path) -> NoReturn:
+    from skerry.runtime.induct_process import (
+        Api,
+        run_induct,  # only an induct station pays for the web framework
+    )
+
+    node = read_file(path, InductFile)
+    process = _Process(path, node, Kind.INDUCT)
+    with blaming(path, "tls"):
+        tls = () if node.tls is None else _checked(node.tls)
+    memory = process.open_disk(node.belt_memory, "belt")
+
+    def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
+        context = config.context
+        config.exchange.use_acceptor(PlanAcceptor(context.me, process.disk))
+        http = resolve(config.signed.plan.nodes[context.me].http)
+        api = Api(opened.enter_context(_listen(http)), config.tokens, *tls)
+        dock, wire = _lines(config, opened)
+        belt = StandBelt(opened.enter_context(closing(TransferStand(context, config.docks))), memory)
+        radio = _radio(config, node, opened)
+        url = "{}://{}:{}".format("https" if tls else "http", *http)
+        log.info("started", extra={"url": url, "plan_version": config.signed.version})
+        _warn_of_lacking_protection(config)
+        config.drivers_on_plan.append(lambda: _warn_of_lacking_protection(config))
+        run_induct(
+            context,
+            config.strategy,
+            config.induct_config,
+            api,
+            radio=radio,
+            belt=belt,
+            dock=dock,
+            wire=wire,
+            disk=process.disk,
+        )
+
+    process.run(incarnation)
+
+
+def launch_eject(path: Path) -> NoReturn:
+    process = _Process(path, read_file(path, EjectFile), Kind.EJECT)
+
+    def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
+        dock, wire = _lines(config, opened)
+        chute = opened.enter_context(closing(TransferStand(config.context, config.docks)))
+        log.info("started", extra={"plan_version": config.signed.version})
+        run_eject(config.context, config.eject_config, chute=chute, dock=dock, wire=wire, disk=process.disk)
+
+    process.run(incarnation)
+
+
+def _warn_of_unapplied_edits(folder: SiteFolder, given: SignedPlan) -> None:
+    """On a machine that has the operator's files too, somebody may expect a restart to apply them."""
+    try:
+        changes = describe(given.plan, folder.next_plan([given])) if folder.draft_file.exists() else []
+    except BadInput as error:
+        changes = [str(error)]
+    if changes:
+        difference = f"{folder.draft_file} or its map differs from plan version {given.version}: {changes[0]}"
+        log.warning(
+            "edits_not_applied", extra={"difference": difference, "remedy": "run `skerry plan apply`"}
+        )
+
+
+def _warn_of_lacking_protection(config: ResolvedConfig) -> None:
+    if lacks := shortfall(config.induct_config.hosts):
+        log.warning("protection_lacking", extra={"why": lacks})
+
+
+def _lines(config: ResolvedConfig, opened: ExitStack) -> tuple[UdpLink, UdpLink]:
+    """A station's dock link and wire."""
+    dock, wire = (
+        UdpLink(opened.enter_context(bind_udp(addresses[config.context.me])), addresses)
+        for addresses in (config.docks, config.wires)
+    )
+    return dock, wire
+
+
+def _radio(config: ResolvedConfig, node: InductFile | RobotFile, opened: ExitStack) -> UdpRadio:
+    settings = config.signed.plan.settings.radio
+    radio = UdpRadio(address_of(settings.channel), node.radio_interface, settings.mtu, settings.kbit_s)
+
+    def on_plan() -> None:
+        radio.kbit_s = config.signed.plan.settings.radio.kbit_s
+
+    config.drivers_on_plan.append(on_plan)
+    config.exchange.use_radio(radio)
+    return opened.enter_context(closing(radio))
+
+
+def _bench_cell(floor: Floor, vehicle: Bench, last: Cell | None) -> Cell:
+    if last is None:
+        start = cell_at(floor, *vehicle.start)
+        if not floor.reachable[start]:
+            raise BadInput(
+                f"start = {list(vehicle.start)}: expected a floor cell from which the stations can be reached"
+            )
+        return start
+    return pushed_clear(floor, last)
+
+
+def _listen(address: Address) -> socket.socket:
+    try:
+        return socket.create_server(address)
+    except OSError as error:
+        raise cannot_listen("TCP", address, error) from None
+
+
+def _checked(tls: Tls) -> tuple[Path, Path]:
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(tls.certificate, tls.private_key, password="")
+    except OSError as error:
+        raise BadInput(f"can't use {tls.certificate} with {tls.private_key}: {error}") from None
+    return tls.certificate, tls.private_key

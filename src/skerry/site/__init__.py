@@ -1,5 +1,0 @@
-"""One node as a real process: the thin shell of sockets, disk and HTTP round the pure logic.
-
-`drivers` says what the shell needs from hardware. `robot`, `induct` and `eject` each run one kind of
-node on such drivers. This file imports nothing, so that a robot never pays for the web framework.
-"""

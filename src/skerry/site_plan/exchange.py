@@ -1,0 +1,224 @@
+"""How a node learns that a peer holds another plan, and how the one that is behind catches up.
+
+On a dock link and on the wire, a channel's key is derived from the plan. So a packet from a node on any other
+plan fails its tag, and comes here:
+
+    behind (version 3)                        ahead (version 5)
+    any packet                  ------>
+                                <------       Stamp(5)
+    Fetch(0)                    ------>
+                                <------       Piece(0), and so on to the end
+
+If the node that is ahead speaks first, it gets `PlanStamp(3)` and answers with its own. This needs no timer:
+each datagram answers another, and after a loss the node's next packet resumes the transfer. Answers go to
+where a datagram came from, since an old plan may not have the other's address.
+
+That would never reach a robot that stands idle away from the docks. So each radio also broadcasts its stamp
+every few seconds, and more often just after a start or while it is behind. A node that hears an older stamp
+broadcasts its whole plan, unless a neighbour has just done so. This is Trickle (RFC 6206), simplified.
+
+A plan that has been fetched is adopted at the start of the node's next step, when none of its parts is in the
+middle of anything. The node keeps all its state, and its channels their tickets, so the next packet is heard.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from math import inf, log
+from random import Random
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skerry.model.errors import BadInput
+from skerry.model.floor import Cell
+from skerry.model.node_names import NOBODY, NodeId, name_of
+from skerry.model.ports import Datagram, Radio, Recorder
+from skerry.site_plan.plan_vote import PlanAcceptor
+from skerry.site_plan.signed_plan import SignedPlan, digest_of
+from skerry.site_plan.succession import check_acceptable
+from skerry.site_plan.transfer import (
+    MARK,
+    Downloads,
+    FetchPiece,
+    Piece,
+    PlanStamp,
+    decode,
+    encode,
+    piece_of,
+    stamp_of,
+)
+
+_STAMP_GAP_MAX_S = 5.0
+_ROUND_S = 1.0  # a node that is behind asks this often, and a neighbourhood answers at most this often
+_PIECES_A_STEP = 16
+_CROWD = 64  # the most neighbours for which the delay before an answer is reckoned
+_REMEMBERED_MAX = 4096
+
+
+@dataclass(frozen=True, slots=True)
+class _Fetched:
+    signed: SignedPlan
+    reachable: NDArray[np.bool_] | None  # None if it came by dock or wire, and so to a station's cell
+
+
+class PlanExchange:
+    """A node's `PlanPort` port. `install` is the driver's part of adopting a plan: it writes the plan to
+    the disk, and changes the node's setting, rules and addresses, or else raises."""
+
+    def __init__(
+        self,
+        me: NodeId,
+        signed: SignedPlan,
+        recorder: Recorder,
+        random: Random,
+        install: Callable[[SignedPlan], None] = lambda signed: None,
+    ) -> None:
+        self._me = me
+        self._recorder = recorder
+        self._random = random
+        self._install = install
+        self._refused: set[bytes] = set()
+        self._reported: set[str] = set()
+        self._radio: Radio | None = None
+        self._acceptor: PlanAcceptor | None = None
+        self._hold(signed)
+
+    def _hold(self, signed: SignedPlan) -> None:
+        self.binding = signed.digest
+        self.has = signed.plan.has
+        self.inducts_as_old_as = signed.plan.inducts_as_old_as
+        self.stamp = encode(stamp_of(signed, self._me, is_reply=False))
+        self._signed = signed
+        self._downloads = Downloads()
+        self._stamped_at = self._stamp_at = self._quiet_until = -inf
+        self._stamp_gap_s = _ROUND_S
+        self._broadcast_at = inf
+        self._next_piece = 0
+        self._fetched: _Fetched | None = None  # and not yet adopted
+
+    def adopt(self, cell: Cell | None) -> bool:
+        if (fetched := self._fetched) is None:
+            return False
+        # A robot in an aisle that the new plan closes has to find its way out by the old one.
+        if fetched.reachable is not None and (cell is None or not fetched.reachable[cell]):
+            return False
+        self._recorder.count("plan_fetched" if fetched.reachable is None else "plan_heard")
+        self._hold(fetched.signed)
+        self._install(fetched.signed)
+        return True
+
+    def use_radio(self, radio: Radio) -> None:
+        self._radio = radio
+
+    def use_acceptor(self, acceptor: PlanAcceptor) -> None:
+        """For an induct station, which votes on the next plan."""
+        self._acceptor = acceptor
+
+    def on_unauthentic(self, packet: bytes) -> bool:
+        if not isinstance(packet, Datagram):
+            return False
+        answer: PlanStamp | FetchPiece | Piece | None = None
+        match message := decode(packet):
+            case PlanStamp():
+                if not message.is_reply:
+                    packet.reply(encode(stamp_of(self._signed, self._me, is_reply=True)))
+                answer = self._compare(message)
+            case FetchPiece():
+                answer = piece_of(self._signed, message)
+            case Piece():
+                outcome = self._add(message)
+                if isinstance(outcome, SignedPlan):
+                    self._fetched = _Fetched(outcome, None)
+                else:
+                    answer = outcome
+            case None if not packet.startswith(MARK):
+                answer = stamp_of(self._signed, self._me, is_reply=False)
+        if answer:
+            packet.reply(encode(answer))
+        if message and self._acceptor and (vote := self._acceptor.answer(message, self._signed)):
+            packet.reply(encode(vote))
+        return message is not None
+
+    def step(self, now: float, frames: Sequence[bytes]) -> Sequence[bytes]:
+        if self._radio is None:
+            return frames
+        others = []
+        for frame in frames:
+            if frame.startswith(MARK):
+                self._hear(frame, now)
+            else:
+                others.append(frame)
+        if now >= self._stamp_at and not self._fetched:
+            self._stamped_at, self._stamp_at = now, now + self._stamp_gap_s * self._random.uniform(0.5, 1.5)
+            self._stamp_gap_s = min(1.5 * self._stamp_gap_s, _STAMP_GAP_MAX_S)
+            self._radio.send(self.stamp, urgent=False)
+        if now >= self._broadcast_at:
+            self._broadcast(self._radio, now)
+        return others
+
+    def _hear(self, frame: bytes, now: float) -> None:
+        mine = self._signed
+        match message := decode(frame):
+            case PlanStamp() if message.digest != mine.digest:
+                if self._compare(message):
+                    self._stamp_at = min(self._stamp_at, self._stamped_at + _ROUND_S)
+                    self._stamp_gap_s = _ROUND_S
+                elif (
+                    message.site == mine.site and message.version < mine.version and now >= self._quiet_until
+                ):
+                    # Late answers are exponentially likelier, so that even in a crowd few come first.
+                    delay_s = _ROUND_S * log(self._random.uniform(1, _CROWD), _CROWD)
+                    self._broadcast_at = min(self._broadcast_at, now + delay_s)
+            case Piece() if message.digest == mine.digest:
+                if self._next_piece == 0:
+                    self._broadcast_at, self._quiet_until = inf, now + _ROUND_S
+            case Piece() if isinstance(signed := self._add(message), SignedPlan):
+                self._fetched = _Fetched(signed, signed.plan.floor().reachable)
+
+    def _broadcast(self, radio: Radio, now: float) -> None:
+        if self._next_piece == 0:
+            radio.send(
+                encode(stamp_of(self._signed, self._me, is_reply=True))
+            )  # opens the hearers' downloads
+        for _ in range(_PIECES_A_STEP):
+            if (piece := piece_of(self._signed, FetchPiece(self._signed.digest, self._next_piece))) is None:
+                self._next_piece, self._broadcast_at, self._quiet_until = 0, inf, now + _ROUND_S
+                return
+            radio.send(encode(piece))
+            self._next_piece += 1
+
+    def _compare(self, theirs: PlanStamp) -> FetchPiece | None:
+        """Reports a difference that needs an operator. Gives a request if theirs is a plan to fetch."""
+        mine = self._signed
+        peer = name_of(theirs.node) if 0 <= theirs.node < NOBODY else None
+        if peer and theirs.site != mine.site:
+            difference = f"{peer} belongs to site {theirs.site[:32]}, and this is site {mine.site}"
+            self._report(
+                "peer_of_other_site", difference, "stop it, or give the two sites separate addresses"
+            )
+        elif peer and theirs.version == mine.version and theirs.digest != mine.digest:
+            difference = f"{peer} holds another plan that is also version {mine.version}"
+            self._report("peer_on_rival_plan", difference, "run `skerry plan apply`, to replace both")
+        if theirs.site != mine.site or theirs.version <= mine.version or theirs.digest in self._refused:
+            return None
+        return self._downloads.resume(theirs.digest)
+
+    def _add(self, piece: Piece) -> SignedPlan | FetchPiece | None:
+        if not isinstance(data := self._downloads.add(piece), bytes):
+            return data
+        try:
+            signed = SignedPlan.read(data, self._signed.site)
+            check_acceptable(self._me, self._signed.plan, signed.plan)
+        except BadInput as error:
+            if len(self._refused) < _REMEMBERED_MAX:
+                self._refused.add(digest_of(data))
+            remedy = "run `skerry plan apply` while this node can be reached"
+            self._report("plan_refused", f"a peer's plan: {error}", remedy)
+            return None
+        return signed
+
+    def _report(self, ev: str, difference: str, remedy: str) -> None:
+        self._recorder.count(ev)
+        if difference not in self._reported and len(self._reported) < _REMEMBERED_MAX:
+            self._reported.add(difference)
+            self._recorder.event(ev, difference=difference, remedy=remedy)

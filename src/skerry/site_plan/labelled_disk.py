@@ -1,0 +1,130 @@
+"""A disk that says whose it is, and holds the plan under which it was written.
+
+The label is committed no later than the first entry, and a plan no later than the first entry that is written
+under it. So whatever a node finds on its disk, even on an old one, names only stations that its plan knows.
+"""
+
+from collections.abc import Mapping
+from contextlib import suppress
+
+from msgspec import DecodeError, Struct, msgpack
+
+from skerry.model.errors import BadInput, MustStop
+from skerry.model.node_names import NodeId, name_of
+from skerry.model.ports import Disk, DiskError
+from skerry.site_plan.signed_plan import SignedPlan
+from skerry.site_plan.succession import check_acceptable, needs_restart
+
+FORMAT = 1
+"""Of everything that nodes keep on their disks."""
+
+_LABEL_KEY = "site/label"
+_PLAN_KEY = "site/plan"
+_BALLOT_KEYS = ("site/promised", "site/accepted")
+
+
+class PlanChanged(Exception):
+    """Ends the incarnation of a node that can't adopt this plan in place. Its driver starts the next one."""
+
+    def __init__(self, plan: SignedPlan) -> None:
+        self.plan = plan
+
+
+class _Label(Struct, frozen=True):
+    format: int
+    site: str
+    node: NodeId
+    holds: str  # "state", or which piece of machinery it stands in for
+
+
+class LabelledDisk:
+    """A `Disk` that refuses to open for any other site, node or purpose. Its user sees no extra entries."""
+
+    def __init__(self, disk: Disk, site: str, node: NodeId, holds: str = "state") -> None:
+        self._disk = disk
+        self._unwritten: dict[str, bytes] = {}
+        label, stored = _Label(FORMAT, site, node, holds), disk.load()
+        if stored:
+            _check_label(stored.get(_LABEL_KEY, b""), label)
+        self.plan = SignedPlan.read(stored[_PLAN_KEY], site) if _PLAN_KEY in stored else None
+        self.ballots = [stored.get(key, b"") for key in _BALLOT_KEYS]
+        if not stored:
+            self._write(_LABEL_KEY, msgpack.encode(label))
+
+    def keep(self, plan: SignedPlan) -> None:
+        if self.plan is None or self.plan.digest != plan.digest:
+            self.plan = plan
+            self._write(_PLAN_KEY, plan.data)
+
+    def keep_ballots(self, promised: bytes, accepted: bytes) -> None:
+        """Unlike a plan, a vote must not be acted on before it is on the disk. So this raises `DiskError`."""
+        self.commit(dict(zip(_BALLOT_KEYS, (promised, accepted), strict=True)))
+        self.ballots = [promised, accepted]
+
+    def load(self) -> Mapping[str, bytes]:
+        own = (_LABEL_KEY, _PLAN_KEY, *_BALLOT_KEYS)
+        return {key: value for key, value in self._disk.load().items() if key not in own}
+
+    def commit(self, changes: Mapping[str, bytes | None]) -> None:
+        self._disk.commit({**changes, **self._unwritten} if self._unwritten else changes)
+        self._unwritten = {}
+
+    def _write(self, key: str, value: bytes) -> None:
+        """A failing disk stops no node from starting. The entry then goes with the next commit."""
+        self._unwritten[key] = value
+        with suppress(DiskError):
+            self.commit({})
+
+
+def choose_plan(node: NodeId, disk: LabelledDisk, given: SignedPlan) -> SignedPlan:
+    """The newer of the disk's plan and the one that the node was started with, which the disk then keeps."""
+    stored = disk.plan
+    if stored is None or given.version > stored.version:
+        try:
+            if stored:
+                check_acceptable(node, stored.plan, given.plan)
+        except BadInput as error:
+            raise MustStop(
+                f"plan version {given.version} does not follow from the one on the disk ({error}). "
+                "Start this node with its old plan file, and run `skerry plan apply` while it can be reached"
+            ) from None
+        stored = given
+    if node not in stored.plan.nodes:
+        raise MustStop(
+            f"plan version {stored.version} has no {name_of(node)}. Add it with `skerry plan add` and "
+            "`skerry plan apply`, and copy the new site.plan to its machine"
+        )
+    disk.keep(stored)
+    if not stored.plan.has(node):
+        raise MustStop(
+            f"{name_of(node)} has been removed from the site (plan version {stored.version}). "
+            "Leave it off, or add its machine to the plan under a new name"
+        )
+    return stored
+
+
+def keep_successor(node: NodeId, disk: LabelledDisk, running: SignedPlan, fetched: SignedPlan) -> None:
+    """Writes a running node's next plan to its disk. Returns only if the node can adopt it in place."""
+    choose_plan(node, disk, fetched)
+    if needs_restart(node, running.plan, fetched.plan):
+        raise PlanChanged(fetched)
+
+
+def _check_label(stored: bytes, wanted: _Label) -> None:
+    remedy = f"Give {name_of(wanted.node)} its own disk, or an empty one"
+    try:
+        found = msgpack.decode(stored, type=_Label)
+    except (DecodeError, UnicodeDecodeError):
+        raise MustStop(f"the disk has entries, but no label of a Skerry site. {remedy}") from None
+    if found.format != wanted.format:
+        raise MustStop(
+            f"the disk has format {found.format}, and this Skerry reads {wanted.format}. "
+            "Run the version that wrote it, or a later one"
+        )
+    if found.site != wanted.site:
+        raise MustStop(f"the disk is from site {found.site}, and this is site {wanted.site}. {remedy}")
+    if found != wanted:
+        raise MustStop(
+            f"the disk holds the {found.holds} of {name_of(found.node)}, "
+            f"not the {wanted.holds} of {name_of(wanted.node)}. {remedy}"
+        )

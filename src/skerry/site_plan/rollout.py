@@ -1,0 +1,176 @@
+"""The operator's end of the exchange of plans: finds out which plan the stations hold, has the induct
+stations agree on the next (`plan_vote.py`), and gives it to them.
+
+It speaks on the wire as a peer would (`exchange.py`), so it reaches eject stations too, and needs no token.
+It has no socket or clock. Each of its steps is a generator, which yields the datagrams that every station is
+to get. Its driver sends them, passes the replies to `answer` for `REPEAT_S`, and resumes it.
+"""
+
+from collections.abc import Callable, Collection, Generator, Sequence
+from contextlib import suppress
+from math import ceil
+from random import Random
+from typing import NamedTuple, TypeVar
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from skerry.model.errors import BadInput
+from skerry.model.node_names import NOBODY, Kind, NodeId
+from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
+from skerry.site_plan.signed_plan import SignedPlan
+from skerry.site_plan.succession import descends_from
+from skerry.site_plan.transfer import (
+    Canvass,
+    Downloads,
+    FetchPiece,
+    Message,
+    Piece,
+    PlanStamp,
+    Vote,
+    cut,
+    decode,
+    encode,
+    piece_of,
+    stamp_of,
+)
+
+REPEAT_S = 0.2
+SURVEY_S = 2.0
+_BACKOFF_REPEATS_MAX = 6  # a command that meets a higher ballot waits up to this long, for the other to end
+
+T = TypeVar("T")
+Exchanges = Generator[Sequence[bytes], None, T]
+
+
+class Electorate(NamedTuple):
+    voters: Collection[NodeId]
+    needed: int
+
+
+class Agreement(NamedTuple):
+    chosen: SignedPlan | None  # perhaps another operator's; None if too few stations voted in time
+    proposed: bool  # whether a station may have accepted this command's own plan
+
+
+class Rollout:
+    def __init__(self, local: SignedPlan) -> None:
+        self.plans = {local.digest: local}
+        """The operator's own plan, and every one of this site's that a station has been found to hold."""
+        self.stamps: dict[NodeId, PlanStamp] = {}
+        """Each station's last answer."""
+        self._site = local.site
+        self._downloads = Downloads()
+        self._ballots: dict[bytes, SignedBallot] = {}
+        self._votes: dict[bytes, dict[NodeId, bytes]] = {}  # who has taken a ballot, and what it had accepted
+
+    def answering(self) -> set[NodeId]:
+        return {node for node, stamp in self.stamps.items() if stamp.digest in self.plans}
+
+    def heads(self) -> list[SignedPlan]:
+        """The known plans that no other replaces, the newest first. More than one are rivals."""
+        known = sorted(self.plans.values(), key=lambda signed: -signed.version)
+        return [one for one in known if not any(descends_from(other.plan, one.plan) for other in known)]
+
+    def survey(self) -> Exchanges[None]:
+        """Ends when every station has answered and its plan has been fetched. It changes nothing."""
+        question = encode(
+            PlanStamp(self._site, NOBODY, 0, b"", "", is_reply=False)
+        )  # so nobody asks for ours
+        for _ in _repeats(SURVEY_S):
+            yield [question]
+            stamps = map(self.stamps.get, self.heads()[0].plan.existing(Kind.INDUCT, Kind.EJECT))
+            if all(stamp and (stamp.digest in self.plans or stamp.site != self._site) for stamp in stamps):
+                return
+
+    def agree(
+        self,
+        own: SignedPlan,
+        electorates: Sequence[Electorate],
+        key: Ed25519PrivateKey,
+        random: Random,
+        patience_s: float,
+    ) -> Exchanges[Agreement]:
+        """Finds the one plan that has this version. `own` is given to nobody, with its signature, before."""
+        repeats, proposer, proposed = iter(_repeats(patience_s)), random.randbytes(16), False
+        # With this stamp a station that is behind catches up, and one that is ahead says so.
+        stamp = encode(stamp_of(self.heads()[0], NOBODY, is_reply=False))
+
+        def released() -> SignedPlan | None:
+            return next((signed for signed in self.heads() if signed.version >= own.version), None)
+
+        def canvass(ballot: PlanBallot) -> Exchanges[list[SignedBallot] | None]:
+            """What its voters had accepted, once they are enough. None if it has lost, or time is up."""
+            signed = SignedBallot.sign(ballot, key)
+            self._ballots[signed.digest] = signed
+            while not (released() or self._highest(own.version) > ballot):
+                if next(repeats, None) is None:
+                    break
+                yield [stamp, encode(Canvass(signed.digest))]
+                votes = self._votes.get(signed.digest, {})
+                votes = {node: held for node, held in votes.items() if not held or held in self._ballots}
+                if all(len(votes.keys() & set(voters)) >= needed for voters, needed in electorates):
+                    return [self._ballots[held] for held in votes.values() if held]
+            return None
+
+        while not released() and next(repeats, None) is not None:
+            number = self._highest(own.version).round + 1
+            if (found := (yield from canvass(PlanBallot(own.version, number, proposer)))) is not None:
+                body = max(signed.ballot for signed in found).body if found else own.body
+                proposed |= body == own.body
+                if (yield from canvass(PlanBallot(own.version, number, proposer, body))) is not None:
+                    return Agreement(SignedPlan.sign_body(body, key), proposed)
+            for _ in zip(range(random.randint(1, _BACKOFF_REPEATS_MAX)), repeats, strict=False):
+                yield [stamp]
+        return Agreement(released(), proposed)
+
+    def spread(self, signed: SignedPlan, patience_s: float) -> Exchanges[list[NodeId]]:
+        """Returns the stations that have answered before, and still don't run this plan or a later one."""
+        behind = sorted(filter(signed.plan.has, self.answering()))
+        self.plans[signed.digest] = signed
+        for _ in _repeats(patience_s):
+            yield [encode(stamp_of(signed, NOBODY, is_reply=False))]
+            if not (behind := [node for node in behind if not self.runs(node, signed)]):
+                break
+        return behind
+
+    def runs(self, station: NodeId, signed: SignedPlan) -> bool:
+        """Whether it has said that it holds this plan, or one that was made from it."""
+        held = self.plans.get(self.stamps[station].digest) if station in self.stamps else None
+        return held is not None and (held.digest == signed.digest or descends_from(held.plan, signed.plan))
+
+    def answer(self, datagram: bytes, reply: Callable[[bytes], object]) -> None:
+        if message := self._answer(decode(datagram)):
+            reply(encode(message))
+
+    def _answer(self, message: Message | None) -> Message | None:
+        match message:
+            case PlanStamp() if Kind.INDUCT <= message.node < NOBODY:
+                self.stamps[message.node] = message
+                if message.site == self._site and message.digest not in self.plans:
+                    return self._downloads.resume(message.digest)
+            case Vote():
+                self._votes.setdefault(message.promised, {})[message.node] = message.accepted
+                for digest in (message.promised, message.accepted):
+                    if digest and digest not in self._ballots:
+                        return self._downloads.resume(digest)
+            case FetchPiece() if message.digest in self.plans:
+                return piece_of(self.plans[message.digest], message)
+            case FetchPiece() if message.digest in self._ballots:
+                return cut(self._ballots[message.digest].data, message)
+            case Piece():
+                if not isinstance(outcome := self._downloads.add(message), bytes):
+                    return outcome
+                if ballot := SignedBallot.read(outcome, self._site):
+                    self._ballots[ballot.digest] = ballot
+                else:
+                    with suppress(BadInput):
+                        self.plans[message.digest] = SignedPlan.read(outcome, self._site)
+        return None
+
+    def _highest(self, version: int) -> PlanBallot:
+        ballots = (signed.ballot for signed in self._ballots.values() if signed.ballot.version == version)
+        return max(ballots, default=PlanBallot(version, 0, b""))
+
+
+def _repeats(seconds: float) -> range:
+    return range(max(1, ceil(seconds / REPEAT_S)))

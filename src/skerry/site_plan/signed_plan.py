@@ -1,0 +1,216 @@
+"""One version of a site's plan, and its signed form, which is what files, disks and links carry.
+
+A site's id is a hash of the public key that signs its plans. So a node that knows its site's id can check a
+plan from anybody, and needs no other secret or certificate to do so.
+"""
+
+import zlib
+from collections.abc import Hashable, Mapping
+from dataclasses import dataclass
+from enum import StrEnum
+from hashlib import blake2b
+from typing import Annotated, Any
+
+import numpy as np
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from msgspec import DecodeError, Meta, Struct, msgpack
+from numpy.typing import NDArray
+
+from skerry.model.api_tokens import ApiToken
+from skerry.model.equipment import Equipment
+from skerry.model.errors import BadInput
+from skerry.model.floor import Cell, Floor
+from skerry.model.node_names import Kind, NodeId, kind_of, number_of
+
+FORMAT = 1
+"""Of a signed plan. A field may be added without raising it, since readers skip what they don't know."""
+
+_MAGIC = b"skerry site plan\n"
+_KEY_BYTES = 32
+_SIGNATURE_BYTES = 64
+_BODY_AT = len(_MAGIC) + 1 + _KEY_BYTES + _SIGNATURE_BYTES
+
+
+class MemberStatus(StrEnum):
+    OPEN = "open"
+    CLOSED = "closed"  # an eject station that unloads what is on its way, but gets no new task
+    REMOVED = "removed"  # for good; the entry stays so that the name is never given out again
+
+
+class Member(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A node. Addresses are HOST:PORT as the operator wrote them, and empty for a link that it lacks."""
+
+    dock: str = ""
+    wire: str = ""
+    http: str = ""
+    cell: Cell | None = None  # a station's, for life
+    status: MemberStatus = MemberStatus.OPEN
+    public_key: bytes = b""
+    radio_key: bytes = b""  # wrapped for this node (see `link_keys`)
+
+    @property
+    def removed(self) -> bool:
+        return self.status is MemberStatus.REMOVED
+
+
+class RadioSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    channel: str  # a multicast or broadcast address, as HOST:PORT; the next port is used too
+    mtu: Annotated[int, Meta(ge=256, le=1472)] = 1200
+    kbit_s: Annotated[float, Meta(gt=0, le=1e9)] = 6000.0
+
+
+class Settings(Struct, frozen=True, kw_only=True):
+    radio: RadioSettings
+    handling_s: float
+    strategy: str
+    equipment: Equipment = Equipment()
+    # Those fields of each kind of node's rules that differ from their defaults.
+    robot: Mapping[str, Any] = {}
+    induct: Mapping[str, Any] = {}
+    eject: Mapping[str, Any] = {}
+
+
+class Layout(Struct, frozen=True, kw_only=True):
+    """The floor without its stations."""
+
+    width: int
+    height: int
+    cell_m: float
+    free: bytes  # one bit a cell
+    chargers: tuple[Cell, ...]
+
+    @classmethod
+    def of(cls, floor: Floor) -> "Layout":
+        free = cls.pack(floor.free)
+        return cls(
+            width=floor.width, height=floor.height, cell_m=floor.cell_m, free=free, chargers=floor.chargers
+        )
+
+    @staticmethod
+    def pack(free: NDArray[np.bool_]) -> bytes:
+        return np.packbits(free).tobytes()
+
+    def free_cells(self) -> NDArray[np.bool_]:
+        bits = np.unpackbits(np.frombuffer(self.free, np.uint8), count=self.width * self.height)
+        return bits.astype(bool).reshape(self.height, self.width)
+
+    def place(self, cell: Cell | None) -> str:
+        return "nowhere" if cell is None else f"x={cell % self.width}, y={cell // self.width}"
+
+
+class SitePlan(Struct, frozen=True, kw_only=True):
+    version: int
+    layout: Layout
+    nodes: Mapping[NodeId, Member]  # every node that the site has ever had, in the order of their ids
+    settings: Settings
+    tokens: Mapping[str, ApiToken] = {}  # by name
+    radio_key_id: bytes = b""
+    wrapper_key: bytes = b""  # the public key with which nodes unwrap the radio's key
+    induct_counts: tuple[int, ...] = ()  # how many induct stations had been named, in each version so far
+    draft_id: str = ""  # a hash of all that `site.toml` and the map say (see `change.id_of_draft`)
+    replaces: tuple[tuple[int, bytes], ...] = ()  # the `identity` of each recent plan that came before it
+    revoked: tuple[bytes, ...] = ()  # a hash of each token and node's key that the site has ever given up
+
+    def identity(self) -> tuple[int, bytes]:
+        """Its version, and a hash that tells it from any other plan of that version."""
+        parts = msgpack.encode((self.draft_id, self.radio_key_id, self.replaces))
+        return self.version, blake2b(parts, digest_size=8).digest()
+
+    def existing(self, *kinds: Kind) -> dict[NodeId, Member]:
+        return {n: member for n, member in self.nodes.items() if kind_of(n) in kinds and not member.removed}
+
+    def has(self, node: NodeId) -> bool:
+        return node in self.nodes and not self.nodes[node].removed
+
+    def hosts(self) -> dict[NodeId, str]:
+        """Each induct station's, as written, since a name may resolve differently on two nodes."""
+        return {node: member.wire.partition(":")[0] for node, member in self.existing(Kind.INDUCT).items()}
+
+    def inducts_as_old_as(self, station: NodeId) -> set[NodeId]:
+        """The existing induct stations that were in every version that had this one, itself included.
+
+        Stations are numbered in turn, so every such version had the names of the smallest one.
+        """
+        number = number_of(station)
+        named = min((count for count in self.induct_counts if count > number), default=number + 1)
+        return {node for node in self.existing(Kind.INDUCT) if number_of(node) < named}
+
+    def floor_key(self) -> Hashable:
+        """Equal for two plans that have the same floor."""
+        stations = ((node, m.cell, m.status) for node, m in self.nodes.items() if m.cell is not None)
+        return self.layout, tuple(stations)
+
+    def floor(self) -> Floor:
+        stations = {node: member.cell for node, member in self.nodes.items() if member.cell is not None}
+        return Floor(
+            self.layout.free_cells(),
+            [cell for node, cell in stations.items() if kind_of(node) is Kind.INDUCT],
+            [cell for node, cell in stations.items() if kind_of(node) is Kind.EJECT],
+            self.layout.cell_m,
+            chargers=self.layout.chargers,
+            removed=[node for node in stations if self.nodes[node].removed],
+            closed=[node for node in stations if self.nodes[node].status is MemberStatus.CLOSED],
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class SignedPlan:
+    """Its bytes are the magic line, the format, the public key, the signature, and the compressed plan."""
+
+    plan: SitePlan
+    site: str
+    digest: bytes
+    data: bytes
+
+    @property
+    def version(self) -> int:
+        return self.plan.version
+
+    @property
+    def body(self) -> bytes:
+        """The compressed plan. Without the signature, no node would run it."""
+        return self.data[_BODY_AT:]
+
+    @classmethod
+    def sign(cls, plan: SitePlan, key: Ed25519PrivateKey) -> "SignedPlan":
+        return cls.sign_body(zlib.compress(msgpack.encode(plan), 9), key)
+
+    @classmethod
+    def sign_body(cls, body: bytes, key: Ed25519PrivateKey) -> "SignedPlan":
+        """The same body always gives the same bytes, whoever signs it."""
+        head = _MAGIC + bytes([FORMAT])
+        return cls.read(head + key.public_key().public_bytes_raw() + key.sign(head + body) + body)
+
+    @classmethod
+    def read(cls, data: bytes, site: str | None = None) -> "SignedPlan":
+        """Nothing is decompressed or parsed before the site and the signature have been checked."""
+        key_at, body_at = len(_MAGIC) + 1, _BODY_AT
+        if not data.startswith(_MAGIC) or len(data) < body_at:
+            raise BadInput("not a site plan: expected the site.plan that `skerry init` wrote")
+        if data[key_at - 1] != FORMAT:
+            raise BadInput(f"has format {data[key_at - 1]}, and this Skerry reads {FORMAT}: upgrade Skerry")
+        signer, signature = data[key_at:][:_KEY_BYTES], data[body_at - _SIGNATURE_BYTES : body_at]
+        if site not in (None, site_of(signer)):
+            raise BadInput(f"is a plan of site {site_of(signer)}, not of {site}: use that site's site.plan")
+        try:
+            Ed25519PublicKey.from_public_bytes(signer).verify(signature, data[:key_at] + data[body_at:])
+        except InvalidSignature:
+            raise BadInput("fails its signature, so it is damaged or forged: copy site.plan again") from None
+        return cls(read_body(data[body_at:]), site_of(signer), digest_of(data), data)
+
+
+def read_body(body: bytes) -> SitePlan:
+    """Only for bytes whose signature has been checked."""
+    try:
+        return msgpack.decode(zlib.decompress(body), type=SitePlan)
+    except (DecodeError, zlib.error) as error:
+        raise BadInput(f"is signed, but this Skerry can't read it ({error}): upgrade Skerry") from None
+
+
+def site_of(public_key: bytes) -> str:
+    return blake2b(public_key, digest_size=12, person=b"site id").hexdigest()
+
+
+def digest_of(data: bytes) -> bytes:
+    return blake2b(data, digest_size=16, person=b"plan digest").digest()

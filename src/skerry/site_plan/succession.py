@@ -1,0 +1,254 @@
+"""How one version of a plan follows from others.
+
+There are two invariants. A name means one node for ever: a later plan holds every name of an earlier one, a
+removed node stays removed, and a station stays on its cell. And a revocation is for good: a token or a node's
+key that has left the plan is listed in every later one, and never comes back. The operator's command checks
+both before it signs, and each node checks them again against its own plan, which may be one that the command
+never saw. A station also requires that the new plan names its own among those that it replaces.
+"""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from hashlib import blake2b
+from types import MappingProxyType
+from typing import NamedTuple
+
+from msgspec import msgpack, to_builtins
+from msgspec.structs import replace
+
+from skerry.model.api_tokens import ApiToken
+from skerry.model.errors import BadInput
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of, number_of
+from skerry.site_plan.signed_plan import Layout, Member, MemberStatus, Settings, SitePlan
+
+_VERSIONS_NAMED = 32  # a plan names those that it replaces this far back
+
+
+class Draft(NamedTuple):
+    """What an operator wants the site to be. It holds only the nodes that are to exist."""
+
+    layout: Layout
+    nodes: Mapping[NodeId, Member]
+    settings: Settings
+    tokens: Mapping[str, ApiToken] = MappingProxyType({})
+    new_radio_key: bool = False  # even if no node's leaving calls for one
+    edited_from: str = ""  # the `draft_id` of the plan that the operator began with
+
+
+def draft_of(plan: SitePlan) -> Draft:
+    """The draft that changes nothing."""
+    nodes = {node: replace(member, radio_key=b"") for node, member in plan.existing(*Kind).items()}
+    return Draft(plan.layout, nodes, plan.settings, plan.tokens, edited_from=plan.draft_id)
+
+
+def with_new_radio_key(plan: SitePlan, revoked: Collection[NodeId]) -> Draft:
+    draft = draft_of(plan)
+    nodes = {node: member for node, member in draft.nodes.items() if node not in revoked}
+    return draft._replace(nodes=nodes, new_radio_key=True)
+
+
+def id_of_draft(draft: Draft) -> str:
+    """It leaves the version and the radio's key out, so that a change of that key makes no draft stale."""
+    parts = (draft.layout, sorted(draft.nodes.items()), draft.settings, dict(draft.tokens))
+    return blake2b(msgpack.encode(parts, order="deterministic"), digest_size=8).hexdigest()
+
+
+def successor(draft: Draft, earlier: Sequence[SitePlan]) -> SitePlan:
+    """The plan that follows all of `earlier`. There are several if parts of the site hold different ones."""
+    known: dict[NodeId, Member] = {}
+    for plan in sorted(earlier, key=lambda plan: plan.version):
+        known |= plan.nodes
+    nodes = {
+        node: draft.nodes.get(node) or Member(cell=known[node].cell, status=MemberStatus.REMOVED)
+        for node in sorted({*known, *draft.nodes})
+    }
+    version = 1 + max((plan.version for plan in earlier), default=0)
+    new = SitePlan(version=version, layout=draft.layout, nodes=nodes, settings=draft.settings)
+    new = replace(new, tokens=dict(draft.tokens), radio_key_id=_radio_key_id(draft, new, earlier))
+    new = replace(new, induct_counts=_induct_counts(new, earlier), draft_id=id_of_draft(draft))
+    new = replace(new, replaces=_replaced(new, earlier), revoked=_revoked(new, earlier))
+    for old in earlier:
+        check_succession(old, new)
+    _check_stations(new)
+    return new
+
+
+def check_succession(old: SitePlan, new: SitePlan) -> None:
+    """Raises unless every name and cell of the old plan means the same in the new one, and all that the old
+    one revoked stays revoked."""
+    was, now = ((plan.layout.width, plan.layout.height, plan.layout.cell_m) for plan in (old, new))
+    if was != now:
+        raise BadInput(
+            "floor: the map was {} by {} cells of {} m, and is now {} by {} of {} m. ".format(*was, *now)
+            + "Nodes name places by their cells, so keep the size and mark unused floor as shelving"
+        )
+    for node, before in old.nodes.items():
+        name, after = name_of(node), new.nodes.get(node)
+        if after is None:
+            raise BadInput(f"nodes.{name}: version {old.version} has it, and version {new.version} never did")
+        if after.removed:
+            continue
+        if before.removed:
+            raise BadInput(
+                f"nodes.{name}: it was removed, and a name is never used again. "
+                f"Call the new node {_next_name(new, kind_of(node))}"
+            )
+        if before.cell != after.cell:
+            raise BadInput(
+                f"nodes.{name}.at: it stands at {old.layout.place(before.cell)}, not at "
+                f"{new.layout.place(after.cell)}, and saved tasks rely on that. To move a station, "
+                f"add {_next_name(new, kind_of(node))} in the new place and remove {name}"
+            )
+    revoked, credentials = set(new.revoked), _credentials(new)
+    for revived in sorted(revoked & credentials.keys()):
+        raise BadInput(f"{credentials[revived]}: it was revoked, and that is for good. Make a new one")
+    if not revoked >= {*old.revoked, *_credentials(old).keys() - credentials.keys()}:
+        raise BadInput(f"version {new.version} was made without the tokens and keys of version {old.version}")
+
+
+def check_acceptable(node: NodeId, old: SitePlan, new: SitePlan) -> None:
+    """Raises unless this node, which holds the old plan, may take the new one.
+
+    A robot takes a plan that doesn't name its own, since no command can ask a robot which plan it holds.
+    """
+    if new.version <= old.version:
+        raise BadInput(f"is version {new.version}, no newer than {old.version}")
+    check_succession(old, new)
+    if kind_of(node) is not Kind.ROBOT and not descends_from(new, old):
+        raise BadInput(f"version {new.version} was made from another plan than this version {old.version}")
+
+
+def descends_from(later: SitePlan, earlier: SitePlan) -> bool:
+    """True also if `earlier` is from before the oldest plan that `later` names."""
+    oldest = min((version for version, _ in later.replaces), default=later.version)
+    return earlier.version < oldest or earlier.identity() in later.replaces
+
+
+def needs_restart(node: NodeId, old: SitePlan, new: SitePlan) -> bool:
+    """Whether a node can't adopt a plan in place, because its sockets or its strategy must be made anew."""
+
+    def fixed_for_a_run(plan: SitePlan) -> tuple[object, ...]:
+        member, settings = plan.nodes[node], plan.settings
+        on_air = (settings.radio.channel, settings.radio.mtu, settings.strategy)
+        return member.dock, member.wire, member.http, kind_of(node) is Kind.EJECT or on_air
+
+    return fixed_for_a_run(old) != fixed_for_a_run(new)
+
+
+def describe(old: SitePlan, new: SitePlan) -> list[str]:
+    """Each difference as a line for the operator. Empty if only the version differs."""
+    places = [*_node_changes(old, new), *_floor_changes(old.layout, new.layout)]
+    return [*places, *_setting_changes(old, new), *_key_changes(old, new)]
+
+
+def _replaced(new: SitePlan, earlier: Sequence[SitePlan]) -> tuple[tuple[int, bytes], ...]:
+    named = {identity for plan in earlier for identity in (*plan.replaces, plan.identity())}
+    return tuple(sorted(identity for identity in named if identity[0] >= new.version - _VERSIONS_NAMED))
+
+
+def _revoked(new: SitePlan, earlier: Sequence[SitePlan]) -> tuple[bytes, ...]:
+    dropped = {hashed for plan in earlier for hashed in _credentials(plan)} - _credentials(new).keys()
+    return tuple(sorted(dropped.union(*(plan.revoked for plan in earlier))))
+
+
+def _credentials(plan: SitePlan) -> dict[bytes, str]:
+    """A hash of each token and of each node's key, with its place in `site.toml`."""
+    places = {token.sha256.encode(): f"tokens.{name}" for name, token in plan.tokens.items()}
+    for node, member in plan.existing(*Kind).items():
+        places[member.public_key] = f"nodes.{name_of(node)}.public_key"
+    return {blake2b(value, digest_size=8).digest(): place for value, place in places.items() if value}
+
+
+def _induct_counts(new: SitePlan, earlier: Sequence[SitePlan]) -> tuple[int, ...]:
+    named = sum(kind_of(node) is Kind.INDUCT for node in new.nodes)
+    return tuple(sorted({named}.union(*(plan.induct_counts for plan in earlier))))
+
+
+def _radio_key_id(draft: Draft, new: SitePlan, earlier: Sequence[SitePlan]) -> bytes:
+    """The radio keeps its key unless a node's key that could unwrap it is no longer the site's."""
+
+    def holders(plan: SitePlan) -> set[bytes]:
+        return {member.public_key for member in plan.existing(Kind.ROBOT, Kind.INDUCT).values()}
+
+    if earlier and not draft.new_radio_key:
+        newest = max(earlier, key=lambda plan: plan.version)
+        if all(holders(old) <= holders(new) for old in earlier if old.radio_key_id == newest.radio_key_id):
+            return newest.radio_key_id
+    # The holders go in too, since two plans that were made apart can have the same version.
+    return blake2b(new.version.to_bytes(8) + b"".join(sorted(holders(new))), digest_size=16).digest()
+
+
+def _key_changes(old: SitePlan, new: SitePlan) -> Iterator[str]:
+    for node, member in new.existing(*Kind).items():
+        if old.has(node) and old.nodes[node].public_key != member.public_key:
+            yield f"change {name_of(node)}'s key: its key file must have the new one first"
+    if old.radio_key_id != new.radio_key_id:
+        yield "change the radio's key"
+    for name in sorted({*old.tokens, *new.tokens}):
+        if name not in new.tokens:
+            yield f"revoke the API token {name}"
+        elif old.tokens.get(name) != (token := new.tokens[name]):
+            yield f"{'change' if name in old.tokens else 'add'} the API token {name}, which may {token.role}"
+
+
+def _check_stations(plan: SitePlan) -> None:
+    for kind in (Kind.INDUCT, Kind.EJECT):
+        if not plan.existing(kind):
+            raise BadInput(f"nodes: expected at least one {kind.name.lower()} station")
+        for number, node in enumerate(node for node in plan.nodes if kind_of(node) is kind):
+            if number_of(node) != number:
+                expected = name_of(kind + number)
+                raise BadInput(f"nodes.{name_of(node)}: stations are numbered in turn, so call it {expected}")
+    floor = plan.floor()
+    places = {floor.cell_of(station): name_of(station) for station in (*floor.induct_ids, *floor.eject_ids)}
+    for cell, what in (places | dict.fromkeys(floor.chargers, "the charger")).items():
+        if not (floor.free.flat[cell] and floor.reachable[cell]):
+            raise BadInput(
+                f"floor: {what} at {plan.layout.place(cell)} can't be reached from "
+                f"{name_of(floor.induct_ids[0])}. Leave a way open, or remove it"
+            )
+
+
+def _next_name(plan: SitePlan, kind: Kind) -> str:
+    return name_of(1 + max(node for node in plan.nodes if kind_of(node) is kind))
+
+
+def _node_changes(old: SitePlan, new: SitePlan) -> Iterator[str]:
+    for node, after in new.nodes.items():
+        name, before = name_of(node), old.nodes.get(node)
+        if after.removed:
+            if before is None or not before.removed:
+                yield f"remove {name}, for good"
+        elif before is None:
+            yield f"add {name}" + ("" if after.cell is None else f" at {new.layout.place(after.cell)}")
+        else:
+            if before.status is not after.status:
+                yield f"{'close' if after.status is MemberStatus.CLOSED else 'reopen'} {name}"
+            for link in ("dock", "wire", "http"):
+                if (was := getattr(before, link)) != (now := getattr(after, link)):
+                    yield f"move {name}'s {link} address from {was} to {now}"
+
+
+def _floor_changes(old: Layout, new: Layout) -> Iterator[str]:
+    was, now = old.free_cells(), new.free_cells()
+    for verb, cells in (("close", was & ~now), ("open", now & ~was)):
+        ys, xs = cells.nonzero()
+        if xs.size:
+            yield f"{verb} {xs.size} cells within x={xs.min()} to {xs.max()}, y={ys.min()} to {ys.max()}"
+    for verb, some, others in (("add a", new, old), ("remove the", old, new)):
+        for cell in sorted({*some.chargers} - {*others.chargers}):
+            yield f"{verb} charger at {new.place(cell)}"
+
+
+def _setting_changes(old: SitePlan, new: SitePlan) -> Iterator[str]:
+    was, now = (dict(_flattened(to_builtins(plan.settings), "")) for plan in (old, new))
+    for key in sorted({*was, *now}):
+        if was.get(key) != now.get(key):
+            yield f"set {key} from {was.get(key, 'its default')} to {now.get(key, 'its default')}"
+
+
+def _flattened(value: object, key: str) -> Iterator[tuple[str, object]]:
+    if isinstance(value, dict):
+        for inner, item in value.items():
+            yield from _flattened(item, f"{key}.{inner}".lstrip("."))
+    elif value is not None:
+        yield key, value

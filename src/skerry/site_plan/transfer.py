@@ -1,0 +1,115 @@
+"""The datagrams by which a plan travels, and the assembly of one from its pieces.
+
+They are not authenticated, because the two ends may share no key yet. They need not be: a plan is believed
+only for its signature. A ballot (`plan_vote.py`) is signed too, and travels in the same pieces.
+"""
+
+from msgspec import DecodeError, Struct, msgpack
+
+from skerry import __version__
+from skerry.model.node_names import NodeId
+from skerry.site_plan.signed_plan import SignedPlan, digest_of
+
+MARK = b"\xff\xffplan"
+
+_PIECE_BYTES_MAX = 1024
+_PIECE_OVERHEAD_BYTES = 48
+_PIECES_MAX = 4096
+_DOWNLOADS_MAX = 4
+
+
+class PlanStamp(Struct, frozen=True, array_like=True, tag=1):
+    """Says which plan its sender holds."""
+
+    site: str
+    node: NodeId  # NOBODY for an operator's command
+    version: int
+    digest: bytes
+    release: str
+    is_reply: bool
+
+
+class FetchPiece(Struct, frozen=True, array_like=True, tag=2):
+    digest: bytes
+    index: int
+
+
+class Piece(Struct, frozen=True, array_like=True, tag=3):
+    digest: bytes
+    index: int
+    count: int
+    data: bytes
+
+
+class Canvass(Struct, frozen=True, array_like=True, tag=4):
+    """Asks an induct station to fetch this ballot, and to say how it has voted."""
+
+    digest: bytes
+
+
+class Vote(Struct, frozen=True, array_like=True, tag=5):
+    """The digests of the two ballots that a station has on its disk, or empty bytes."""
+
+    node: NodeId
+    promised: bytes
+    accepted: bytes
+
+
+Message = PlanStamp | FetchPiece | Piece | Canvass | Vote
+
+_DECODER: msgpack.Decoder[Message] = msgpack.Decoder(Message)
+
+
+class Downloads:
+    """Plans that are being fetched, by their digests. Pieces may come in any order, and over any link."""
+
+    def __init__(self) -> None:
+        self._pieces: dict[bytes, dict[int, bytes]] = {}
+
+    def resume(self, digest: bytes) -> FetchPiece:
+        """Begins a download if need be, and asks for the first piece that it lacks."""
+        if digest not in self._pieces and len(self._pieces) >= _DOWNLOADS_MAX:
+            del self._pieces[min(self._pieces, key=lambda other: len(self._pieces[other]))]
+        pieces = self._pieces.setdefault(digest, {})
+        return FetchPiece(digest, next(index for index in range(len(pieces) + 1) if index not in pieces))
+
+    def add(self, piece: Piece) -> FetchPiece | bytes | None:
+        """The next request, or the whole plan, or None for a piece that is of no use."""
+        pieces = self._pieces.get(piece.digest)
+        if pieces is None or piece.index in pieces or not 0 <= piece.index < piece.count <= _PIECES_MAX:
+            return None
+        pieces[piece.index] = piece.data
+        if (fetch := self.resume(piece.digest)).index < piece.count:
+            return fetch
+        del self._pieces[piece.digest]
+        data = b"".join(pieces[index] for index in range(piece.count))
+        return data if digest_of(data) == piece.digest else None
+
+
+def stamp_of(signed: SignedPlan, node: NodeId, *, is_reply: bool) -> PlanStamp:
+    return PlanStamp(signed.site, node, signed.version, signed.digest, __version__, is_reply)
+
+
+def piece_of(signed: SignedPlan, fetch: FetchPiece) -> Piece | None:
+    """Every holder of a plan cuts it alike, into pieces that fit its radio."""
+    size = min(_PIECE_BYTES_MAX, signed.plan.settings.radio.mtu - _PIECE_OVERHEAD_BYTES)
+    return cut(signed.data, fetch, size) if fetch.digest == signed.digest else None
+
+
+def cut(data: bytes, fetch: FetchPiece, size: int = _PIECE_BYTES_MAX) -> Piece | None:
+    """The piece that was asked for. The caller has checked that the digest is that of `data`."""
+    count = -(-len(data) // size)
+    if not 0 <= fetch.index < count:
+        return None
+    return Piece(fetch.digest, fetch.index, count, data[fetch.index * size :][:size])
+
+
+def encode(message: Message) -> bytes:
+    return MARK + msgpack.encode(message)
+
+
+def decode(datagram: bytes) -> Message | None:
+    try:
+        return _DECODER.decode(datagram[len(MARK) :]) if datagram.startswith(MARK) else None
+    except (DecodeError, UnicodeDecodeError, RecursionError):
+        return None

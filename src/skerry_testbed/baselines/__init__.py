@@ -1,0 +1,1 @@
+"""The two strategies against which the default is measured."""

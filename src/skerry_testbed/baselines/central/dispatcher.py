@@ -1,0 +1,168 @@
+"""The dispatcher: keeps every node's latest report, plans afresh each PLAN_S, and sends the changed errands.
+
+Like node logic it is pure, so both drivers run it. It is told nothing of faults or of the load to come.
+"""
+
+from collections.abc import Sequence
+from math import inf
+
+import numpy as np
+
+from skerry.model.equipment import Equipment
+from skerry.model.floor import Cell, Floor
+from skerry.model.node_names import Kind, NodeId, number_of
+from skerry.model.ports import Docking, Link
+from skerry.model.strategy import Availability
+from skerry.model.travel_times import TravelTimes
+from skerry_testbed.baselines.central.charging import ChargingPolicy
+from skerry_testbed.baselines.central.demand import Demand, Floats
+from skerry_testbed.baselines.central.matching import Charge, ChargerOptions, Matcher, Queue, Robots, Turn
+from skerry_testbed.baselines.central.node_strategy import (
+    BEAT_S,
+    CentralRobotReport,
+    CentralStationReport,
+    Errand,
+    decode_report,
+    encode,
+)
+
+PLAN_S = 1.0
+ROBOT_SILENCE_S = 1.5 * BEAT_S
+STATION_SILENCE_S = 20.0
+"""A station that restarts within this long finds its robots still there."""
+
+_TURNING_BACK_S = 2.0
+"""A robot that is fetching a parcel has driven on since its report, and would have to come back. Without
+this allowance, one between two old parcels can be sent to and fro for ever."""
+
+_AT_CHARGER = (Docking.ON_CHARGER, Docking.WAITING_FOR_CHARGER)
+_TOP_RATE = 0.5  # parcels a second at one station: more than a dock can load
+
+
+class Dispatcher:
+    def __init__(
+        self, floor: Floor, handling_s: float, line: Link, equipment: Equipment | None = None
+    ) -> None:
+        equipment = equipment or Equipment()
+        self._floor = floor
+        self._line = line
+        self._demand = Demand(len(floor.inducts), _TOP_RATE)
+        self._matcher = Matcher(self._demand.rates, handling_s + equipment.swap_s)
+        self._travel = TravelTimes(floor, equipment)
+        self._battery = battery = equipment.battery
+        self._charging = ChargingPolicy(floor, self._travel, battery, handling_s) if battery else None
+        self._robots: dict[NodeId, tuple[CentralRobotReport, float]] = {}
+        self._stations: dict[int, tuple[CentralStationReport, float]] = {}
+        self._errands: dict[NodeId, Errand] = {}
+        self._arrivals = np.zeros(len(floor.inducts))
+        self._planned_at = -inf
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        """Takes the nodes' reports, plans if it is time to, and says when to wake next."""
+        for frame in frames:
+            report = decode_report(frame)
+            if isinstance(report, CentralRobotReport):
+                self._robots[report.robot] = report, now
+                self._errands[report.robot] = report.errand
+            else:
+                self._stations[number_of(report.induct)] = report, now
+                self._arrivals[number_of(report.induct)] += report.arrivals
+        if now >= self._planned_at + PLAN_S:
+            self._demand.observe(self._arrivals, min(now - self._planned_at, 10 * PLAN_S))
+            self._arrivals[:] = 0
+            self._planned_at = now
+            self._plan(now)
+        return self._planned_at + PLAN_S
+
+    def _plan(self, now: float) -> None:
+        availabilities = {
+            robot: report.availability
+            for robot, (report, heard_at) in self._robots.items()
+            if now - heard_at < ROBOT_SILENCE_S
+            and (report.availability.available or self._may_charge(report.availability))
+        }
+        if not availabilities:
+            return
+        cells = [availability.free_cell for availability in availabilities.values()]
+        speeds_m_s = np.array([availability.speed_m_s for availability in availabilities.values()])
+        goals = [self._errands[robot].induct for robot in availabilities]
+        robots = Robots(
+            free_in_s=np.array([availability.free_in_s for availability in availabilities.values()]),
+            drive_s=self._travel.to_inducts_s(cells, speeds_m_s[:, None]),
+            goals=np.array([-1 if goal is None else goal - Kind.INDUCT for goal in goals]),
+        )
+        fetching = np.array([self._errands[robot].task_key is not None for robot in availabilities]) & (
+            robots.free_in_s == 0
+        )
+        elsewhere = robots.goals[:, None] != np.arange(len(self._floor.inducts))
+        robots.drive_s[fetching[:, None] & elsewhere] += _TURNING_BACK_S
+        queues = [self._queue(station, now) for station in range(len(self._floor.inducts))]
+        charger_cells, chargers = self._chargers(availabilities, speeds_m_s)
+        plan = self._matcher.match(robots, queues, self._demand.beliefs(), chargers)
+        for robot, choice in zip(availabilities, plan, strict=True):
+            errand = (
+                Errand(charger=charger_cells[choice.charger])
+                if isinstance(choice, Charge)
+                else self._errand(choice)
+            )
+            if errand != self._errands[robot]:
+                self._errands[robot] = errand
+                self._line.send(robot, encode(errand))
+
+    def _may_charge(self, availability: Availability) -> bool:
+        """A drained robot takes no parcel, but its battery runs down like any other."""
+        return self._charging is not None and availability.charge > 0 and not availability.free_in_s
+
+    def _chargers(
+        self, availabilities: dict[NodeId, Availability], speeds_m_s: Floats
+    ) -> tuple[list[Cell], ChargerOptions | None]:
+        """The chargers' cells and their terms, but for those that a silent or flat robot stands on."""
+        if self._charging is None or self._battery is None:
+            return [], None
+        known = {robot: report.availability for robot, (report, _) in self._robots.items()}
+        self._charging.observe(
+            np.array([availability.charge for availability in known.values() if availability.charge > 0])
+        )
+        blocked = {
+            o.cell for robot, o in known.items() if robot not in availabilities and o.docking in _AT_CHARGER
+        }
+        numbers = [number for number, cell in enumerate(self._floor.chargers) if cell not in blocked]
+        cells = [self._floor.chargers[number] for number in numbers]
+        columns: dict[Cell | None, int] = {cell: column for column, cell in enumerate(cells)}
+        held = np.array(
+            [
+                columns.get(o.cell, -1) if o.docking is Docking.ON_CHARGER else -1
+                for o in availabilities.values()
+            ]
+        )
+        charges = np.array(
+            [o.charge - self._battery.used(o.free_in_s) for o in availabilities.values()]
+        ).clip(min=0)
+        too_low = self._charging.too_low(charges, speeds_m_s, held >= 0)
+        free_cells = [availability.free_cell for availability in availabilities.values()]
+        return cells, ChargerOptions(
+            drive_s=self._travel.to_chargers_s(free_cells, speeds_m_s[:, None])[:, numbers],
+            plug_s=self._battery.plug_s * (held[:, None] != np.arange(len(cells))),
+            goals=np.array([columns.get(self._errands[robot].charger, -1) for robot in availabilities]),
+            worth_a_second=self._charging.worth_a_second(charges, too_low, held >= 0),
+            may_fetch=~too_low
+            & np.array([availability.available for availability in availabilities.values()]),
+        )
+
+    def _errand(self, turn: Turn | None) -> Errand:
+        if turn is None:
+            return Errand()
+        task_keys = self._stations[turn.station][0].task_keys
+        return Errand(
+            Kind.INDUCT + turn.station, task_keys[turn.place] if turn.place < len(task_keys) else None
+        )
+
+    def _queue(self, station: int, now: float) -> Queue | None:
+        if station not in self._stations:
+            return None
+        report, heard_at = self._stations[station]
+        since_s = now - heard_at
+        if since_s > STATION_SILENCE_S:
+            return None
+        busy_s = [max(0.0, busy_s - since_s) for busy_s in report.busy_s]
+        return Queue([waited_s + since_s for waited_s in report.waited_s], busy_s)

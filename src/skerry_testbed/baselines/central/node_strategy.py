@@ -1,0 +1,175 @@
+"""The nodes' ends of the link to the dispatcher. They decide nothing: they report, and robots obey.
+
+Every report is complete and is repeated each BEAT_S, so silence means that a node has crashed or paused,
+and neither end has anything to catch up on afterwards. The link is perfect, so frames are not sealed.
+"""
+
+from collections.abc import Sequence
+from math import inf
+
+from msgspec import Struct, msgpack
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.ports import NodeContext, Radio
+from skerry.model.strategy import Availability
+
+BEAT_S = 0.6
+"""A little longer than the time between a moving vehicle's reports, which then do for beats."""
+
+MOST_PARCELS = 48
+"""How many of a station's waiting parcels the dispatcher is told of."""
+
+
+class Errand(Struct, frozen=True, array_like=True):
+    induct: NodeId | None = None
+    task_key: int | None = None  # if the robot's turn is for a parcel that is already waiting
+    charger: Cell | None = None
+
+
+class CentralRobotReport(Struct, frozen=True, array_like=True, tag=0):
+    robot: NodeId
+    availability: Availability
+    errand: Errand
+
+
+class CentralStationReport(Struct, frozen=True, array_like=True, tag=1):
+    induct: NodeId
+    arrivals: int  # since the last report
+    task_keys: list[int]  # in the order in which they will go
+    waited_s: list[float]  # for each lot
+    busy_s: list[float]  # until each berth is free, the soonest first
+
+
+encode = msgpack.Encoder().encode
+decode_report = msgpack.Decoder(CentralRobotReport | CentralStationReport).decode
+_decode_errand = msgpack.Decoder(Errand).decode
+
+
+class _NoDockSync:
+    def dock_sync(self, now: float) -> bytes:
+        return b""
+
+    def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
+        """The dispatcher knows it already."""
+
+
+class CentralBidder(_NoDockSync):
+    def __init__(self, context: NodeContext, radio: Radio) -> None:
+        self._errand = Errand()
+        self._me = context.me
+        self._recorder = context.recorder
+        self._radio = radio
+        self._availability: Availability | None = None
+        self._report_at = inf
+
+    @property
+    def goal(self) -> NodeId | None:
+        return self._errand.induct
+
+    @property
+    def charger(self) -> Cell | None:
+        return self._errand.charger
+
+    def on_plan(self, now: float) -> None:
+        """The dispatcher has no plan: it knows the whole world."""
+
+    def on_availability(self, availability: Availability, now: float) -> None:
+        self._availability = availability
+        self._report_at = now
+
+    def report(self, packed: bytes, now: float) -> None:
+        """This strategy carries no status reports."""
+
+    def on_silent_dock(self, induct: NodeId, now: float) -> None:
+        """The dispatcher hears the station's silence too, and decides how long to wait."""
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        if frames:
+            self._take(_decode_errand(frames[-1]))
+        if self._availability is not None and now >= self._report_at:
+            self._radio.send(encode(CentralRobotReport(self._me, self._availability, self._errand)))
+            self._report_at = now + BEAT_S
+        return self._report_at
+
+    def _take(self, errand: Errand) -> None:
+        """The robot names itself for its lot, or faults that aim at claimants would spare this strategy."""
+        if errand.task_key != self._errand.task_key:
+            for task_key, claimant in ((self._errand.task_key, NOBODY), (errand.task_key, self._me)):
+                if task_key is not None:
+                    self._recorder.view(task_key, claimant)
+        self._errand = errand
+
+
+class _Parcel(Struct):
+    task_key: int
+    rank_s: float
+    awarded_to: NodeId | None = None
+
+
+class CentralAuctioneer(_NoDockSync):
+    def __init__(self, context: NodeContext, radio: Radio) -> None:
+        self._context = context
+        self._radio = radio
+        self._parcels: dict[str, _Parcel] = {}
+        self._last_task_key = 0
+        self._arrivals = 0
+        self._busy_until = [-inf] * context.equipment.berths
+        self._report_at = inf
+
+    def open(self, epoch: int, now: float) -> None:
+        self._last_task_key = self._context.me << 47 | (epoch & 0x7FFF) << 32
+        self._report_at = now
+
+    def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
+        if old := self._parcels.get(task):
+            task_key = old.task_key
+            self.close(task, now)
+        else:
+            task_key = self._last_task_key = self._last_task_key + 1
+            self._context.recorder.task_key(task_key, task)
+        self._parcels[task] = _Parcel(task_key, rank_s)
+        self._arrivals += fresh
+        self._report_at = now
+
+    def close(self, task: str, now: float) -> None:
+        if parcel := self._parcels.pop(task, None):
+            self._report_at = now
+            if parcel.awarded_to is not None:
+                self._context.recorder.view(parcel.task_key, NOBODY)
+
+    def claimant(self, task: str) -> NodeId | None:
+        return self._parcels[task].awarded_to if task in self._parcels else None
+
+    def take_reports(self) -> list[bytes]:
+        return []
+
+    def on_plan(self, now: float) -> None:
+        """The dispatcher has no plan: it knows the whole world."""
+
+    def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
+        waiting = self._waiting()
+        if not ready or not waiting:
+            return None
+        parcel = self._parcels[waiting[0]]
+        parcel.awarded_to = ready[0]
+        self._context.recorder.view(parcel.task_key, ready[0])
+        free_at = now + self._context.handling_s + self._context.equipment.swap_s
+        self._busy_until = [*self._busy_until[1:], free_at]
+        return waiting[0], ready[0]
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        if now >= self._report_at:
+            parcels = [self._parcels[task] for task in self._waiting()[:MOST_PARCELS]]
+            task_keys, waited_s = [p.task_key for p in parcels], [max(0.0, now - p.rank_s) for p in parcels]
+            busy_s = [max(0.0, until - now) for until in self._busy_until]
+            self._radio.send(
+                encode(CentralStationReport(self._context.me, self._arrivals, task_keys, waited_s, busy_s))
+            )
+            self._arrivals = 0
+            self._report_at = now + BEAT_S
+        return self._report_at
+
+    def _waiting(self) -> list[str]:
+        tasks = (task for task, parcel in self._parcels.items() if parcel.awarded_to is None)
+        return sorted(tasks, key=lambda task: self._parcels[task].rank_s)

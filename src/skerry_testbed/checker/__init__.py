@@ -1,0 +1,26 @@
+"""The checker: did a run keep the six promises of docs/promises.md, and what were its figures?
+
+It sees the recorded history and nothing else. `indexed_history` sorts that into parcels, outages, islands and
+tracks; one module for each promise then looks for a counter-example, and says how much it looked at.
+"""
+
+from skerry_testbed.checker.evidence.indexed_history import Evidence
+from skerry_testbed.checker.findings import Finding, Judgement, Violation
+from skerry_testbed.checker.promises import agreement, lease, one_pickup, open_refusal, saved
+from skerry_testbed.history import History
+
+__all__ = ["Evidence", "Finding", "Judgement", "Violation", "judge"]
+
+
+def judge(run: History | Evidence) -> Judgement:
+    evidence = run if isinstance(run, Evidence) else Evidence(run)
+    return Judgement(
+        [
+            saved.check(evidence),
+            one_pickup.check(evidence),
+            agreement.check_steady(evidence),
+            agreement.check_merged(evidence),
+            lease.check(evidence),
+            open_refusal.check(evidence),
+        ]
+    )

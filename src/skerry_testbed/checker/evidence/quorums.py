@@ -1,0 +1,206 @@
+"""When a ledger could not commit anything, by what the world did to its replicas (docs/ledger.md).
+
+A replica is *out* while it is stopped, off the wire or short of a working disk, and after a start until it
+has had a moment with a recovery quorum. A retirement makes no quorum smaller. Other stations matter only to a
+ledger whose members are too few to prove anything by themselves. That waits for every station in service,
+and if too few are left to commit, for an operator to accept the loss as well.
+
+Which stations hold a ledger is the stations' own word, but they can't buy an excuse with it: unless the
+site's plan has changed, a ledger that has had time to grow to its planned size is judged as if it had.
+"""
+
+import math
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import cache, cached_property
+from itertools import pairwise
+
+from skerry.model.node_names import NodeId, name_of
+from skerry_testbed.checker.evidence.indexed_history import Evidence
+from skerry_testbed.checker.intervals import Span, gaps, union
+from skerry_testbed.history import events
+
+Generation = tuple[float, list[tuple[NodeId, ...]]]
+"""From when a ledger was on which stations: two groups of them while it moved."""
+
+_CATCH_UP_S = 3.0
+_GROWING_S = 10.0
+_RETIRING_S = 5.0  # from an operator's request until the replicas know of it
+_LOSSES_THAT_MAY_STOP_IT = 3
+_ENOUGH_REPLICAS = 5
+_HOSTS_KEPT_APART = 3  # with fewer hosts, replicas share them
+
+# By the number of replicas. These are written down a second time on purpose: the checker trusts no node.
+TO_COMMIT = {1: 1, 2: 2, 3: 2, 4: 3, 5: 4, 6: 4}
+TO_RECOVER = {1: 1, 2: 2, 3: 3, 4: 4, 5: 4, 6: 5}
+DISKS_BORNE = {1: 0, 2: 1, 3: 1, 4: 2, 5: 2, 6: 2}
+
+
+class Quorums:
+    def __init__(self, evidence: Evidence, induct: NodeId) -> None:
+        self._outages = evidence.outages
+        self._own = induct
+        mirrors_of = evidence.setup.mirrors_of if evidence.setup else {}
+        self._stations = list(mirrors_of)
+        self._all_planned = [{station, *mirrors} for station, mirrors in mirrors_of.items()]
+        # From when the site's induct stations were which, each with its host.
+        self._plans = evidence.plans or [(0.0, {station: name_of(station) for station in self._stations})]
+        self._planned = (induct, *mirrors_of.get(induct, ()))
+        self._retired_s = {node: event.t + _RETIRING_S for node, event in evidence.retired.items()}
+        self._written_off_s = {
+            event.node: event.t + _RETIRING_S
+            for event in evidence.history.of(events.Retire)
+            if event.accept_loss
+        }
+        self._generations: list[Generation] = [
+            (-math.inf, [self._planned]),
+            *evidence.replicas.get(induct, ()),
+        ]
+        if not evidence.replanned:
+            self._generations = list(self._grown(self._generations))
+        self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
+        self._catching_up = cache(self._find_catching_up)
+        self.nodes = tuple(
+            dict.fromkeys(
+                node for _, generation in self._generations for group in generation for node in group
+            )
+        )
+
+    def unable_to_save(self) -> list[Span]:
+        """The station takes a task if it is in service itself, and enough of its mirrors are."""
+        own = self._own
+        drains = [outage.span for outage in self._outages.of(own) if outage.kind == "drain"]
+        return union([*self._out(own, own), *drains, *self._unable_to_commit(own), *self._damaged()])
+
+    def split_spans(self) -> list[Span]:
+        """When partitions and cut wires certainly parted the station from a commit quorum."""
+
+        def parted(node: NodeId) -> list[Span]:
+            outages = (*self._outages.of(node), *self._outages.of(self._own))
+            cuts = [outage.span for outage in outages if outage.kind == "wire_cut" and node != self._own]
+            return [*cuts, *self._outages.apart(node, [self._own])]
+
+        def short(t: float, away: set[NodeId]) -> bool:
+            groups = [group for group in self._groups_at(t) if self._granted(t).isdisjoint(group)]
+            return any(len(set(group) - away) < TO_COMMIT[len(group)] for group in groups)
+
+        changes = [*(t for t, _ in self._generations), *self._granted_s.values()]
+        return _when(short, {node: parted(node) for node in self.nodes}, changes)
+
+    def _unable_to_commit(self, viewer: NodeId) -> list[Span]:
+        return self._too_few(TO_COMMIT, lambda node: self._out(node, viewer))
+
+    def _out(self, replica: NodeId, viewer: NodeId) -> list[Span]:
+        retired = self._retired_s.get(replica, math.inf) - _RETIRING_S, math.inf
+        return [*self._outages.away(replica, [viewer]), *self._catching_up(replica), retired]
+
+    def _find_catching_up(self, replica: NodeId) -> list[Span]:
+        def away(node: NodeId) -> list[Span]:
+            return self._outages.away(node, [replica])
+
+        hindered = [*self._outages.away(replica), *self._too_few(TO_RECOVER, away)]
+        restarts = [outage.end for outage in self._outages.of(replica) if outage.kind == "crash"]
+        return [self._founding, *((start, _first_chance(hindered, start)) for start in restarts)]
+
+    @cached_property
+    def _founding(self) -> Span:
+        """A station with a new disk can't tell a new ledger from one that it has forgotten, so it waits
+        until all the others in the plan have answered. One may be silent if any earlier ledger had five
+        replicas: if the stations of the first plan that had this one are on five hosts."""
+        own = self._own
+        absences = {node: self._outages.away(node, [own]) for _, hosts in self._plans for node in hosts}
+        first = next((hosts for _, hosts in self._plans if own in hosts), {})
+
+        def hindered(t: float, away: set[NodeId]) -> bool:
+            hosts = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
+            as_old = [host for station, host in hosts.items() if station in first]
+            replicas = len(as_old) if len(set(as_old)) < _HOSTS_KEPT_APART else len(set(as_old))
+            silent = (away & hosts.keys()) - self._granted(t - _RETIRING_S)
+            return (
+                own in away
+                or (bool(first) and own not in hosts)
+                or len(silent) > (replicas >= _ENOUGH_REPLICAS)
+            )
+
+        changes = [*(since for since, _ in self._plans), *(t + _RETIRING_S for t in self._granted_s.values())]
+        return 0.0, _first_chance(_when(hindered, absences, changes), 0.0)
+
+    def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
+        def short(t: float, gone: set[NodeId]) -> bool:
+            groups, retired = self._groups_at(t), self._retired(t)
+            reached = all(len(set(group) - gone - retired) >= sizes[len(group)] for group in groups)
+            if reached and not (sizes is TO_RECOVER and self._outgrown(groups[0], gone)):
+                return False
+            missed = {node for node in retired if self._written_off_s.get(node, math.inf) > t}
+            stranded = any(len(set(group) - missed) < TO_COMMIT[len(group)] for group in groups)
+            return stranded or bool(gone - retired)
+
+        changes = [
+            *(t for t, _ in self._generations),
+            *self._retired_s.values(),
+            *self._written_off_s.values(),
+        ]
+        return _when(short, {node: out(node) for node in {*self.nodes, *self._stations}}, changes)
+
+    def _outgrown(self, replicas: tuple[NodeId, ...], gone: set[NodeId]) -> bool:
+        """They bear fewer lost disks than the plan's ledgers do, or are scattered over those."""
+        size, present = len(self._planned), set(replicas) - gone
+        together = max((len(present & planned) for planned in self._all_planned), default=size)
+        return DISKS_BORNE[len(replicas)] < DISKS_BORNE[size] or together < TO_COMMIT[size]
+
+    def _grown(self, generations: list[Generation]) -> Iterator[Generation]:
+        """Adds the planned stations to any generation that stayed too small while they could be reached."""
+        for (since, groups), (until, _) in pairwise([*generations, (math.inf, [])]):
+            yield since, groups
+            planned = [node for node in self._planned if node not in self._retired_s]
+            if len(groups[0]) < len(planned):
+                grown = tuple(dict.fromkeys((*groups[0], *planned)))[: len(self._planned)]
+                away = [span for node in grown for span in self._outages.away(node, grown)]
+                chances = (a + _GROWING_S for a, b in gaps(away, since, until) if b - a > _GROWING_S)
+                if (grown_s := next(chances, None)) is not None:
+                    yield grown_s, [grown]
+
+    def _retired(self, t: float) -> set[NodeId]:
+        return {node for node, since in self._retired_s.items() if since <= t}
+
+    def _granted(self, t: float) -> set[NodeId]:
+        """Those whose retirement had been granted by then, and not merely asked for."""
+        return {node for node, since in self._granted_s.items() if since <= t}
+
+    def _damaged(self) -> list[Span]:
+        """Once too many disks are lost at one time, a ledger may stay shut until an operator comes."""
+
+        def too_many(t: float, lost: set[NodeId]) -> bool:
+            lost = lost & {node for group in self._groups_at(t) for node in group}
+            if len(self._planned) <= _LOSSES_THAT_MAY_STOP_IT:
+                return self._own in lost and len(lost) > 1
+            return len(lost) >= _LOSSES_THAT_MAY_STOP_IT
+
+        losses = {node: self._disk_lost(node) for node in self.nodes}
+        return [(start, math.inf) for start, _ in _when(too_many, losses, (t for t, _ in self._generations))]
+
+    def _disk_lost(self, replica: NodeId) -> list[Span]:
+        """From each loss until the replica has had the chance to catch up, and from its retirement on."""
+        losses = [outage.span for outage in self._outages.of(replica) if outage.disk != "kept"]
+        catching_up = [
+            span for span in self._catching_up(replica) if any(span[0] == end for _, end in losses)
+        ]
+        return [*losses, *catching_up, (self._retired_s.get(replica, math.inf) - _RETIRING_S, math.inf)]
+
+    def _groups_at(self, t: float) -> list[tuple[NodeId, ...]]:
+        return next(groups for since, groups in reversed(self._generations) if since <= t)
+
+
+def _first_chance(hindered: list[Span], start: float) -> float:
+    return next((a + _CATCH_UP_S for a, b in gaps(hindered, start) if b - a >= _CATCH_UP_S), math.inf)
+
+
+def _when(
+    holds: Callable[[float, set[NodeId]], bool], spans: Mapping[NodeId, list[Span]], changes: Iterable[float]
+) -> list[Span]:
+    """The times at which something holds of the set of nodes that are then within one of their spans."""
+    edges = {-math.inf, math.inf, *changes, *(t for its in spans.values() for span in its for t in span)}
+    return union(
+        (start, end)
+        for start, end in pairwise(sorted(edges))
+        if holds(start, {node for node, its in spans.items() if any(a <= start < b for a, b in its)})
+    )

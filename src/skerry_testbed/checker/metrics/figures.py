@@ -1,0 +1,170 @@
+"""The figures of docs/promises.md. They cover the tasks that were submitted from `warmup_s` on.
+
+A percentile is the nearest rank, a value that some parcel really had, so infinite waits need no special case.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from statistics import fmean
+from typing import Self
+
+from msgspec import Struct
+
+from skerry.model.node_names import NodeId, name_of
+from skerry.model.tasks import State
+from skerry_testbed.checker.evidence.indexed_history import Evidence
+from skerry_testbed.checker.metrics.allocation import ParcelMetrics
+from skerry_testbed.checker.metrics.batteries import BatteryFigures, battery_figures
+from skerry_testbed.checker.metrics.merges import Churn, Merge, churn, merges
+from skerry_testbed.checker.metrics.resource_cost import share
+from skerry_testbed.history.events import Driven, Drop
+
+
+class Spread(Struct, frozen=True):
+    count: int
+    infinite: int = 0
+    p50: float | None = None
+    p99: float | None = None
+    max: float | None = None
+
+    @classmethod
+    def of(cls, values: Iterable[float | None]) -> Self:
+        ranked = sorted(value for value in values if value is not None)
+        if not ranked:
+            return cls(0)
+        p50, p99 = (ranked[-(-percent * len(ranked) // 100) - 1] for percent in (50, 99))
+        return cls(len(ranked), ranked.count(math.inf), p50, p99, ranked[-1])
+
+
+class ServiceFigures(Struct, frozen=True):
+    """The figures that come from parcels' fares alone, so that several runs' parcels can be pooled."""
+
+    belt_wait_s: Spread
+    worst_station: str | None
+    worst_station_p99_s: float | None
+    dock_bound_s: Spread
+    allocation_s: Spread
+    allocation_in_small_groups_s: Spread
+    claimant_changes_a_task: float | None
+    settled_changes_in_5_s: float | None
+    claims_kept: float | None
+    submission_to_delivery_s: Spread
+    allocation_by_radio_s: Spread = Spread(0)  # without the parcels that went straight to a robot at the dock
+
+    @classmethod
+    def of(cls, parcel_metrics: Sequence[ParcelMetrics]) -> Self:
+        stations = by_station(parcel_metrics)
+        worst = max(stations, key=lambda induct: stations[induct].p99 or 0.0, default=None)
+        return cls(
+            belt_wait_s=Spread.of(metrics.belt_wait_s for metrics in parcel_metrics),
+            worst_station=None if worst is None else name_of(worst),
+            worst_station_p99_s=None if worst is None else stations[worst].p99,
+            dock_bound_s=Spread.of(metrics.dock_bound_s for metrics in parcel_metrics),
+            allocation_s=Spread.of(
+                metrics.allocation_s for metrics in parcel_metrics if not metrics.small_group
+            ),
+            allocation_in_small_groups_s=Spread.of(
+                metrics.allocation_s for metrics in parcel_metrics if metrics.small_group
+            ),
+            claimant_changes_a_task=_mean(metrics.changes for metrics in parcel_metrics),
+            settled_changes_in_5_s=_mean(metrics.settled_changes for metrics in parcel_metrics),
+            claims_kept=_mean(metrics.kept for metrics in parcel_metrics),
+            submission_to_delivery_s=Spread.of(metrics.delivery_s for metrics in parcel_metrics),
+            allocation_by_radio_s=Spread.of(
+                metrics.allocation_s
+                for metrics in parcel_metrics
+                if not (metrics.small_group or metrics.unheard)
+            ),
+        )
+
+
+class Flow(Struct, frozen=True):
+    submitted: int
+    saved: int
+    refusals: int
+    refusals_by_status: dict[str, int]
+    delivered: int  # of the saved, as the world saw it
+    undeliverables: int
+    undeliverables_by_reason: dict[str, int]
+    cancelled: int
+    missed_cutoffs: int
+    share_saved: float | None
+    share_delivered: float | None
+    deliveries_an_hour: float | None  # drops at eject stations between warm-up and duration
+    driven_empty_m: float
+    driven_loaded_m: float
+
+
+class Figures(Struct, frozen=True):
+    service: ServiceFigures
+    flow: Flow
+    churn: Churn
+    merges: list[Merge]
+    merge_time_s: float | None  # the longest
+    batteries: BatteryFigures | None = None
+
+
+def measured(evidence: Evidence) -> tuple[float, float]:
+    """The stretch over which rates are taken."""
+    end = min(evidence.start.duration_s, evidence.end)
+    return min(evidence.start.warmup_s, end), end
+
+
+def figures(evidence: Evidence, parcel_metrics: Sequence[ParcelMetrics]) -> Figures:
+    service = ServiceFigures.of(
+        [metrics for metrics in parcel_metrics if metrics.t >= evidence.start.warmup_s]
+    )
+    ended = merges(evidence)
+    longest = max((merge.merge_s for merge in ended), default=None)
+    span = measured(evidence)
+    return Figures(
+        service, _flow(evidence), churn(evidence, *span), ended, longest, battery_figures(evidence, *span)
+    )
+
+
+def by_station(parcel_metrics: Iterable[ParcelMetrics]) -> dict[NodeId, Spread]:
+    waits: defaultdict[NodeId, list[float]] = defaultdict(list)
+    for metrics in parcel_metrics:
+        waits[metrics.induct].append(metrics.belt_wait_s)
+    return {induct: Spread.of(waits[induct]) for induct in sorted(waits)}
+
+
+def _flow(evidence: Evidence) -> Flow:
+    start, end = measured(evidence)
+    parcels = [p for p in evidence.parcels.values() if p.submit and p.submit.t >= evidence.start.warmup_s]
+    saved = [parcel for parcel in parcels if parcel.ack]
+    delivered = sum(parcel.delivery is not None for parcel in saved)
+    refusals = Counter(str(parcel.refuse.status) for parcel in parcels if parcel.refuse)
+    outcomes = [parcel.outcomes[-1] for parcel in parcels if parcel.outcomes]
+    reasons = Counter(read.reason or "none" for read in outcomes if read.state == State.UNDELIVERABLE)
+    missed = 0
+    for parcel in saved:
+        if parcel.submit and parcel.submit.cutoff_s is not None:
+            last = parcel.outcomes[-1].state if parcel.outcomes else None
+            lost = math.inf if last == State.UNDELIVERABLE else evidence.end
+            done = parcel.delivery.t if parcel.delivery else lost
+            missed += last != State.CANCELLED and done > parcel.submit.t + parcel.submit.cutoff_s
+    drops = sum(drop.at is not None and start <= drop.t < end for drop in evidence.history.of(Drop))
+    driven = [(metres, share(metres, start, math.inf)) for metres in evidence.history.of(Driven)]
+    return Flow(
+        submitted=len(parcels),
+        saved=len(saved),
+        refusals=refusals.total(),
+        refusals_by_status=dict(refusals),
+        delivered=delivered,
+        undeliverables=reasons.total(),
+        undeliverables_by_reason=dict(reasons),
+        cancelled=sum(read.state == State.CANCELLED for read in outcomes),
+        missed_cutoffs=missed,
+        share_saved=len(saved) / len(parcels) if parcels else None,
+        share_delivered=delivered / len(saved) if saved else None,
+        deliveries_an_hour=3600 * drops / (end - start) if end > start else None,
+        driven_empty_m=sum(metres.empty_m * part for metres, part in driven),
+        driven_loaded_m=sum(metres.loaded_m * part for metres, part in driven),
+    )
+
+
+def _mean(values: Iterable[float | None]) -> float | None:
+    known = [value for value in values if value is not None]
+    return fmean(known) if known else None

@@ -1,0 +1,1 @@
+"""One check for each promise. Each looks for a counter-example."""

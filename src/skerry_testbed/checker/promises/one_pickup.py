@@ -1,0 +1,61 @@
+"""Promise 2: one handover, against a one-time token, and only to the robot that the station's view names.
+
+That a repeated request gets the same token shows here only as the absence of a second handover.
+"""
+
+from skerry.model.node_names import NOBODY, NodeId, name_of
+from skerry_testbed.checker.evidence.indexed_history import Evidence
+from skerry_testbed.checker.evidence.parcels import Parcel
+from skerry_testbed.checker.evidence.view_tracks import claimant_name
+from skerry_testbed.checker.findings import Finding
+from skerry_testbed.history.events import Handover
+
+
+def check(evidence: Evidence) -> Finding:
+    finding = Finding(2, "One pickup", {"handovers": 0, "held against the station's view": 0})
+    spent: dict[str, Handover] = {}
+    for handover in evidence.history.of(Handover):
+        finding.judged["handovers"] += 1
+        t, task, robot = handover.t, handover.task, name_of(handover.robot)
+        parcel = evidence.parcels[task]
+        if (first := parcel.handovers[0]) is not handover:
+            finding.add(
+                "twice", t, task, f"handed to {name_of(first.robot)} at {first.t:.3f} s, and to {robot}"
+            )
+        elif not handover.token:
+            finding.add("token", t, task, f"handed to {robot} without a token")
+        elif (other := spent.setdefault(handover.token, handover)) is not handover:
+            finding.add("token", t, task, f"handed to {robot} against the token of {other.task}")
+        if parcel.induct is not None and any(a <= t <= b for a, b in evidence.unwitnessed(parcel.induct)):
+            finding.not_judged = evidence.lost_views
+            continue
+        finding.judged["held against the station's view"] += 1
+        named = _named(evidence, parcel, t)
+        if handover.robot not in named:
+            finding.add(
+                "unnamed", t, task, f"handed to {robot}; the station named {claimant_name(named[-1])}"
+            )
+    for parcel in evidence.parcels.values():
+        carriers = [handover.robot for handover in parcel.handovers]
+        for drop in parcel.drops:
+            if drop.robot in carriers:
+                carriers.remove(drop.robot)
+            else:
+                story = f"dropped by {name_of(drop.robot)}, which had not been handed it"
+                finding.add("no handover", drop.t, parcel.task, story)
+    return finding
+
+
+def _named(evidence: Evidence, parcel: Parcel, t: float) -> list[NodeId]:
+    """Everyone whom the station named at that instant: on virtual time, a whole step takes none."""
+    if parcel.induct is not None:
+        # A station may be killed between asking its belt and the belt's answer.
+        crashes = [o.start for o in evidence.outages.during(parcel.induct, t, t) if o.kind == "crash"]
+        t = min([t, *crashes])
+    named = [NOBODY]
+    for changed, claimant in evidence.station_views(parcel):
+        if changed < t - evidence.clock_error_s:
+            named = [claimant]
+        elif changed <= t + evidence.clock_error_s:
+            named.append(claimant)
+    return named

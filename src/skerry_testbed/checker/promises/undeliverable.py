@@ -1,0 +1,172 @@
+"""When may a station give a parcel up? Only with one of these excuses, each shown by the world's own record.
+
+The history shows when an outcome was read, not when it was decided. The client also records when the station
+last told it that the task was open, so the decision lies between the two, and the excuse must hold there.
+How long a station has to wait is what the run's `Start` says that it was configured with.
+
+    on the belt      its eject station is gone, a station was retired, or no robot runs
+    carried          something held it up for longer than its station had to wait, or its battery ran low
+    unconfirmed      its eject station is gone, or lost what it knew, or died together with the carrier
+
+A ledger that can't commit is no excuse for anything: its parcels have to wait.
+"""
+
+import math
+
+from skerry.model.equipment import Equipment
+from skerry.model.floor import Floor
+from skerry.model.node_names import NodeId
+from skerry.model.travel_times import TravelTimes
+from skerry_testbed.checker.evidence.indexed_history import Evidence
+from skerry_testbed.checker.evidence.outages import STOPS, Outage
+from skerry_testbed.checker.evidence.parcels import Parcel
+from skerry_testbed.checker.evidence.quorums import TO_COMMIT, Quorums
+from skerry_testbed.checker.intervals import covered_s, gaps, union
+from skerry_testbed.history.events import Handover, OutcomeRead, Positions, Retire, Submit
+
+_READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
+_NOTICE_S = 5.0  # for a station to hear that another is back
+_MOMENT_S = 2.0  # for a step at a dock, and for a robot to speak to a station that has just started
+_BLINK_S = 1.0  # a station that is back for no longer may not have been heard
+_RESERVE = 0.03  # of a battery: with more than this beyond the drive to a charger, a robot can wait
+
+
+class UndeliverableCauses:
+    """For one reading of one parcel as undeliverable."""
+
+    def __init__(self, evidence: Evidence, parcel: Parcel, submit: Submit, read: OutcomeRead) -> None:
+        self._evidence = evidence
+        self._outages = evidence.outages
+        self._parcel = parcel
+        self._submit = submit
+        self._quorums = Quorums(evidence, submit.induct)
+        self._patience_s = evidence.start.give_up_s - _MOMENT_S - evidence.clock_error_s
+        unseen_s = _READING_S if read.unseen_s is None else read.unseen_s
+        self._since = max(submit.t, read.t - unseen_s - evidence.clock_error_s)
+        self._by = read.t + evidence.clock_error_s
+        handover = parcel.handover
+        self.handover = handover if handover and handover.t <= self._by else None
+
+    def stranded(self) -> bool:
+        """Nobody could fetch it, or it had nowhere to go."""
+        by = min(self._by, self._parcel.divert.t) if self._parcel.divert else self._by
+        if self._lacks_a_station(by):
+            return True
+        node_indices = self._evidence.node_indices
+        robots = node_indices.nodes[: node_indices.robots].tolist()
+        return bool(robots) and all(
+            any(outage.kind in (*STOPS, "drain", "flat") for outage in self._outages.during(robot, by, by))
+            for robot in robots
+        )
+
+    def held_up(self, handover: Handover) -> bool:
+        """By its carrier, its eject station or an e-stop."""
+        start, by = handover.t, self._by
+        if self._lacks_a_station(by):
+            return True
+        eject = self._submit.eject
+        delays = [
+            *self._evidence.freezes,
+            *self._outages.away(handover.robot, [eject]),
+            *self._outages.away(eject),
+        ]
+        # Whatever stopped takes a moment to get going again.
+        held_s = covered_s(((since, until + _MOMENT_S) for since, until in delays), start, by)
+        needed_s = max(self._evidence.start.grace_s, self._patience_s - self._longest_trip_s())
+        return by - start >= self._patience_s and (held_s >= needed_s or self._battery_ran_low())
+
+    def evidence_lost(self) -> bool:
+        if self._eject_gone(self._by) or self._beyond_the_bound():
+            return True
+        if not (handover := self.handover):
+            return False
+        start = handover.t - self._evidence.clock_error_s
+        outages = self._outages.during(self._submit.eject, start, self._by)
+        failing = [outage for outage in outages if outage.kind == "failing_disk"]
+        return any(
+            crash.disk != "kept"
+            or any(disk.start <= crash.start for disk in failing)
+            or (self._unloading(handover.robot, crash.start) and self._unheard(handover.robot, crash))
+            for crash in outages
+            if crash.kind == "crash" and crash.start >= start
+        )
+
+    def _lacks_a_station(self, by: float) -> bool:
+        ends = {self._submit.induct, self._submit.eject}
+        return not ends.isdisjoint(self._retired(by)) or self._eject_gone(by)
+
+    def _eject_gone(self, by: float) -> bool:
+        """Away for all of a working ledger's patience, when the outcome may have been decided."""
+        induct = self._submit.induct
+        # It is gone only for whoever decides: the induct station, or once that is retired, a mirror.
+        inherited = induct in self._retired(by)
+        sequencers = self._quorums.nodes if inherited else [induct]
+        working = gaps([] if inherited else self._quorums.split_spans())
+        return any(
+            covered_s(working, since, min(until, by)) >= self._patience_s
+            and until >= min(self._since, by) - _NOTICE_S
+            for since, until in union(self._outages.away(self._submit.eject, sequencers), _BLINK_S)
+        )
+
+    def _battery_ran_low(self) -> bool:
+        """The carrier used the reject lane with little more charge than it needed to reach a charger."""
+        evidence, floor, drops = self._evidence, self._evidence.floor, self._parcel.drops
+        stated = evidence.setup and evidence.setup.scenario.get("battery")
+        if not (floor and stated and drops and drops[0].at is None and drops[0].t <= self._by):
+            return False
+        eject, travel = floor.cell_of(self._submit.eject), self._travel(floor)
+        drives_s = (min(travel.to_chargers_s(eject, speed), default=0.0) for speed in evidence.speeds_m_s)
+        needed_s = max(drives_s, default=0.0) + stated["idle_share"] * stated["plug_s"]
+        return bool(drops[0].charge <= needed_s / stated["run_s"] + _RESERVE)
+
+    def _travel(self, floor: Floor) -> TravelTimes:
+        start = self._evidence.start
+        return TravelTimes(floor, Equipment(accel_m_s2=start.accel_m_s2, turn_s=start.turn_s))
+
+    def _longest_trip_s(self) -> float:
+        """For the slowest robot, with its loading. Infinite, if the history doesn't say."""
+        evidence, floor = self._evidence, self._evidence.floor
+        if not floor or not evidence.speeds_m_s:
+            return math.inf
+        start, eject, travel = evidence.start, floor.cell_of(self._submit.eject), self._travel(floor)
+        # A faster robot needs longer to speed up, so either may be the later one. Either may have to turn
+        # back.
+        drive_s = max(travel.induct_s(eject, self._submit.induct, speed) for speed in evidence.speeds_m_s)
+        return drive_s + start.turn_s + start.handling_s
+
+    def _beyond_the_bound(self) -> bool:
+        """Retired stations have taken their disks with them: the owner, and the rest of a commit quorum."""
+        retired = self._retired(self._by)
+        if (own := retired.get(self._submit.induct)) is None:
+            return False
+        return sum(mirror in retired for mirror in own.mirrors) >= max(TO_COMMIT[len(own.mirrors) + 1] - 1, 1)
+
+    def _unloading(self, carrier: NodeId, t: float) -> bool:
+        """Whether the eject station may just then have been taking this parcel.
+
+        It can't take a parcel and write that down in one step. If it dies between them, no disk says which.
+        """
+        parcel, floor = self._parcel, self._evidence.floor
+        if parcel.drops and parcel.drops[0].t <= t:
+            return parcel.drops[0].t > t - _MOMENT_S and parcel.delivery is not None
+        stops = [outage for outage in self._outages.during(carrier, t, t) if outage.kind in STOPS]
+        before = [seen for seen in self._evidence.history.of(Positions) if t - _MOMENT_S <= seen.t <= t]
+        if not floor or not before or any(stop.start < t - _MOMENT_S for stop in stops):
+            return False
+        # Positions come once a second, so the carrier may have driven the last few cells since.
+        reach = math.ceil((t - before[-1].t) * max(self._evidence.speeds_m_s, default=0) / floor.cell_m)
+        steps = floor.field(floor.cell_of(self._submit.eject))
+        robots, cells, _ = before[-1].arrays()
+        return bool((steps[cells[robots == carrier]] <= reach).any())
+
+    def _unheard(self, carrier: NodeId, crash: Outage) -> bool:
+        """A carrier that lives is evidence: it vouches for the drop, or it still has the parcel."""
+        heard_by = crash.end + _MOMENT_S
+        for since, until in union(o.span for o in self._outages.of(self._submit.eject) if o.kind in STOPS):
+            if crash.end <= since < heard_by:  # the rest of its moment to listen is still to come
+                heard_by += until - since
+        stops = self._outages.during(carrier, crash.start - _MOMENT_S, min(heard_by, self._by))
+        return any(stop.kind in (*STOPS, "flat") for stop in stops)
+
+    def _retired(self, by: float) -> dict[NodeId, Retire]:
+        return {node: event for node, event in self._evidence.retired.items() if event.t <= by}

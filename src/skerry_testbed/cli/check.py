@@ -1,0 +1,42 @@
+"""The commands that read a recorded run."""
+
+import os
+import sys
+from pathlib import Path
+
+import click
+
+from skerry_testbed.history import read_history
+from skerry_testbed.history.json_lines import lines
+from skerry_testbed.report import conclude
+from skerry_testbed.report.compare import compare as compare_runs
+
+_RUN = click.Path(exists=True, file_okay=False, path_type=Path)
+
+
+@click.command()
+@click.argument("run", metavar="DIR", type=_RUN)
+def check(run: Path) -> None:
+    """Judge a recorded run against the promises, and write its reports anew."""
+    sys.exit(conclude(run))
+
+
+@click.command()
+@click.argument("runs", metavar="DIR...", nargs=-1, required=True, type=_RUN)
+@click.option("--out", required=True, type=click.Path(file_okay=False, path_type=Path), metavar="DIR")
+def compare(runs: tuple[Path, ...], out: Path) -> None:
+    """Lay runs side by side, pooling the parcels of those that differ only in their seed."""
+    sys.exit(compare_runs(runs, out))
+
+
+@click.command()
+@click.argument("run", metavar="DIR", type=_RUN)
+@click.option("--task", help="Only what is about this task.")
+def history(run: Path, task: str | None) -> None:
+    """Print a run's history as JSON lines, in time order."""
+    try:
+        sys.stdout.buffer.writelines(lines(read_history(run), task))
+        sys.stdout.flush()
+    except BrokenPipeError:
+        # The reader (`head`, say) has had enough. Python would complain again as it flushes at exit.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())

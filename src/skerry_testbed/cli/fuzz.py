@@ -1,0 +1,76 @@
+"""`skerry fuzz`."""
+
+import os
+import shutil
+import sys
+from pathlib import Path
+
+import click
+
+from skerry.model.errors import BadInput
+from skerry.strategies import DEFAULT
+from skerry_testbed.baselines.central import STRATEGY as CENTRAL
+from skerry_testbed.baselines.central import any_strategy
+from skerry_testbed.fuzz import CampaignTotals, Trial, campaign, run_trial
+from skerry_testbed.history.files import FOLDER
+
+_PROGRESS_EVERY = 100
+
+
+@click.command()
+@click.option("--seeds", type=click.IntRange(min=1), default=200, show_default=True, help="How many to run.")
+@click.option("--first", type=int, default=0, show_default=True, help="The first of them.")
+@click.option("--jobs", type=click.IntRange(min=1), help="Processes; by default one for each core.")
+@click.option("--strategy", default=DEFAULT, show_default=True, help="Or cbba, central, or a plugin's name.")
+@click.option("--seed", type=int, help="Replay this seed alone, and keep its history.")
+@click.option("--out", type=click.Path(path_type=Path), help="Where to keep it; by default runs/fuzz-SEED.")
+@click.option("--fixed-site", is_flag=True, help="Leave out the operator who changes the site.")
+@click.option("--no-late-copies", is_flag=True, help="Deliver no request after its client gave it up.")
+def fuzz(
+    seeds: int,
+    first: int,
+    jobs: int | None,
+    strategy: str,
+    seed: int | None,
+    out: Path | None,
+    fixed_site: bool,
+    no_late_copies: bool,
+) -> None:
+    """Run random small floors, loads and faults on virtual time, and judge each against the promises."""
+    chosen, tally = any_strategy(strategy), CampaignTotals()
+    fixed_site |= chosen is CENTRAL  # plans travel by radio, which a dispatcher's fleet doesn't have
+    flag = " --fixed-site" * fixed_site + " --no-late-copies" * no_late_copies
+    if seed is None:
+        if out:
+            raise BadInput("--out: expected only with --seed")
+        for trial in campaign(
+            range(first, first + seeds),
+            strategy,
+            jobs or os.cpu_count() or 1,
+            not fixed_site,
+            not no_late_copies,
+        ):
+            tally.add(trial)
+            if trial.failures:
+                click.echo(f"FAILED seed {trial.seed}: {trial.failures[0].story}")
+                click.echo(f"    replay: skerry fuzz --seed {trial.seed} --strategy {strategy}{flag}")
+            if tally.trials % _PROGRESS_EVERY == 0:
+                click.echo(f"{tally.trials:,} of {seeds:,} seeds, {len(tally.failed)} failed", err=True)
+        click.echo("\n".join(tally.lines()))
+    else:
+        out = out or Path(f"runs/fuzz-{seed}")
+        shutil.rmtree(out / FOLDER, ignore_errors=True)
+        try:
+            trial = run_trial(seed, chosen, out, not fixed_site, not no_late_copies)
+        except OSError as error:
+            raise BadInput(f"--out {out}: expected a folder that can be written: {error}") from None
+        tally.add(trial)
+        _show_replay(trial, tally, out)
+    sys.exit(1 if tally.failed else 0)
+
+
+def _show_replay(trial: Trial, tally: CampaignTotals, out: Path) -> None:
+    click.echo("\n".join(tally.lines()))
+    for failure in trial.failures:
+        click.echo(f"FAILED: {failure.story}")
+    click.echo(f"To read what happened: skerry history {out}")

@@ -1,0 +1,201 @@
+"""What a world server does because there are other machines: it joins them, and notices who is away.
+
+A machine that is out of contact may be dead, paused or only cut off, and nobody can tell which. So each
+world server merely treats its nodes as absent, in its own copy of the world and off the record. What really
+happened is settled by the machine itself when it is back (a gap in its own heartbeat was a pause), or else by
+`history_merge`.
+
+Sending every entry to every machine at once would cost the square of their number. So an entry goes at once
+only to those that act on it and, if it must outlive this machine, to two *backups*. All others get it with
+the next heartbeat, which is timed to arrive just before they next work out the links.
+"""
+
+import math
+import time
+from collections.abc import Callable, Iterator
+
+from msgspec.structs import replace
+
+from skerry.model.errors import RunFailed
+from skerry.model.node_names import NodeId
+from skerry_testbed.cluster.event_log import (
+    HEARTBEAT_S,
+    SILENT_S,
+    Entry,
+    EventLog,
+    Heartbeat,
+    NodeAssignment,
+    Synced,
+    author,
+)
+from skerry_testbed.cluster.fault_ownership import own_serial
+from skerry_testbed.cluster.log_replication import LogReplicator
+from skerry_testbed.history.events import Event, Submit
+from skerry_testbed.machine.child_process import await_data
+from skerry_testbed.machine.run_context import RunContext
+from skerry_testbed.machine.shared_memory import PAUSE_S
+from skerry_testbed.world.physical_events import (
+    Admitted,
+    Diverted,
+    FaultChange,
+    LoadingBegan,
+    Trip,
+    UnloadingBegan,
+)
+from skerry_testbed.world.scenario import DiskFate
+
+JOIN_S = 600.0
+
+_SETTLE_S = 1.0  # before a run's first moment, or a newcomer's: time enough to have heard every peer
+_CLOCK_EVERY_S = 5.0
+_BACKUPS = 2
+_HEARTBEAT_LEAD_S = 0.03  # before each tick of the links
+
+Waiter = Callable[[str], None]
+
+
+class ClusterMembership(LogReplicator):
+    def __init__(self, run_context: RunContext, on_dock: Callable[[NodeId, bytes], None]) -> None:
+        super().__init__(run_context, on_dock)
+        self.rank = run_context.machines.place
+        """How many of the machines that are in contact come before this one."""
+        self.disk: DiskFate = "kept"
+        self.lost_at: float | None = None
+        """When its last incarnation ended, if it has rejoined."""
+        self._absent: dict[int, FaultChange] = {}
+        self.heartbeat_due_s = -math.inf
+        self._backups = run_context.machines.peers[:_BACKUPS]
+        self._urgent: set[int] = set()
+        self._clock_s = self._hailed_at = self._grace_s = -math.inf
+        self._error_s = 0.0
+        self._turned_at = math.inf
+
+    def find_run(self, wait_for: Waiter) -> None:
+        for _ in self._rounds(wait_for):
+            if run_id := self.proposed_run():
+                self._shared_memory.run_id[0] = run_id
+                self.disk = "kept" if self._run_context.clear(keep_run=run_id) else "empty"
+                self.open(EventLog(self._run_context.folder))
+                return
+
+    def join(self, wait_for: Waiter) -> list[Entry]:
+        """Waits for the run's start or, if that is past, until it has the event log. Returns all of them."""
+        self.ready = True
+        shared_memory, since = self._shared_memory, time.monotonic()
+        for _ in self._rounds(wait_for):
+            if math.isnan(shared_memory.origin[0]):
+                shared_memory.origin[0], shared_memory.start_unix[0] = self.proposed_origin()
+            elif (now := time.monotonic()) >= max(
+                shared_memory.origin[0], since + _SETTLE_S
+            ) and self.caught_up():
+                break
+        assert self._event_log
+        entries = self.news()
+        incarnations = [
+            t
+            for stream, t in self._event_log.last_heartbeat.items()
+            if author(stream) == self._machines.place
+        ]
+        self.lost_at = max(incarnations) + SILENT_S if incarnations else None
+        now -= shared_memory.origin[0]
+        self._grace_s = now + _SETTLE_S if self.lost_at is None else -math.inf
+        self.write(Heartbeat(now))
+        self.write(NodeAssignment(now, self._run_context.mine))
+        return entries
+
+    def publish(self, entry: Entry) -> None:
+        """Writes it, and notes which machines are to have it at the next `push_urgent`."""
+        self.write(entry)
+        home = self._run_context.home
+        match entry:
+            case Trip():
+                # A station must know at once that a robot has left it, or it would load the robot.
+                if (station := self._run_context.fleet_setup.floor.station_at(entry.origin)) is not None:
+                    self._urgent.add(home[station])
+            case LoadingBegan() | UnloadingBegan():
+                self._urgent.update((home[entry.robot], *self._backups))
+            case Submit():  # before its parcel is seen on a belt and taken for an outside client's
+                self._urgent.update(self._machines.peers)
+            case Admitted() | Diverted() | Event() | Synced():
+                self._urgent.update(self._backups)
+            case _:
+                self._urgent.update(self._machines.peers)
+
+    def push_urgent(self) -> None:
+        if self._urgent:
+            self.push(self._urgent - {self._machines.place})
+            self._urgent.clear()
+
+    def idle(self) -> None:
+        self.listen()
+        if time.monotonic() >= self._hailed_at + HEARTBEAT_S:
+            self._hailed_at = time.monotonic()
+            self.announcement()
+
+    def leave(self) -> None:
+        """Stays a moment, for peers that have missed our last words."""
+        until = time.monotonic() + 3 * HEARTBEAT_S
+        while time.monotonic() < until:
+            await_data(self.fileno(), HEARTBEAT_S)
+            self.idle()
+        self.announcement()
+        assert self._event_log
+        self._event_log.save()
+
+    def paused_since(self) -> float | None:
+        """Call it first in each turn. A pause excuses the nodes, so it takes two witnesses: a world server
+        may merely have been busy or waiting for the disk, but the emulator does neither."""
+        shared_memory, last, now = self._shared_memory, self._turned_at, time.monotonic()
+        self._turned_at = now
+        if now - last > PAUSE_S and (
+            now - shared_memory.turned_at[0] > PAUSE_S / 2 or shared_memory.woke_at[0] > last
+        ):
+            return float(last - shared_memory.origin[0] + SILENT_S)
+        return None
+
+    def news(self) -> list[Entry]:
+        self.listen()
+        return super().news()
+
+    def absences(self, now: float) -> Iterator[FaultChange]:
+        """Hits for this machine's own copy of the world, as others lose and regain contact."""
+        # Machines don't all start at the same microsecond.
+        present = (
+            range(self._machines.count)
+            if now < self._grace_s
+            else self._shared_memory.in_contact(self._machines.place)
+        )
+        self.rank = present.index(self._machines.place)
+        self._backups = [*present[self.rank + 1 :], *present[: self.rank]][:_BACKUPS]
+        for machine in self._machines.peers:
+            if machine in present and machine in self._absent:
+                yield replace(self._absent.pop(machine), t=now, on=False)
+            elif machine not in present and machine not in self._absent:
+                nodes = tuple(node for node, home in self._run_context.home.items() if home == machine)
+                self._absent[machine] = FaultChange(now, own_serial(), "pause", nodes, endless=True)
+                yield self._absent[machine]
+
+    def heartbeat(self, now: float, groups: int) -> float | None:
+        """Call it at `heartbeat_due_s`. Now and then it returns the most by which the true clock has been
+        off."""
+        self.heartbeat_due_s = now - (now + _HEARTBEAT_LEAD_S) % HEARTBEAT_S + HEARTBEAT_S
+        self.write(Heartbeat(now))
+        self.announcement(groups)
+        self._error_s = max(self._error_s, self.follow_clock())
+        if now < self._clock_s:
+            return None
+        error_s, self._error_s, self._clock_s = self._error_s, 0.0, now + _CLOCK_EVERY_S
+        return error_s
+
+    def _rounds(self, wait_for: Waiter) -> Iterator[None]:
+        deadline = time.monotonic() + JOIN_S
+        while time.monotonic() < deadline:
+            self.idle()
+            yield
+            unheard = ", ".join(map(str, self.unheard()))
+            wait_for(f"machine {unheard}" if unheard else "the other machines")
+            await_data(self.fileno(), 0.005 if self.ready else HEARTBEAT_S)
+        raise RunFailed(
+            f"no run to join after {JOIN_S:g} s; not heard: machine {unheard or 'none'}. All machines need "
+            "the same version of Skerry, --machines, key, scenario, seed and strategy"
+        )

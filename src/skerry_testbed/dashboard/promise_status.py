@@ -1,0 +1,74 @@
+"""The promises' status, from the same checker that judges the finished run.
+
+Judging takes longer as the history grows, so the referee rests between rounds for many times as long as the
+last one took. It starts a round only when it is asked for the status.
+"""
+
+import threading
+import time
+from pathlib import Path
+
+from msgspec import Struct
+
+from skerry.model.errors import BadInput
+from skerry_testbed.checker import judge
+from skerry_testbed.history import read_history
+
+_REST = 10
+_LEAST_REST_S = 3.0
+_MOST_LIVE_BYTES = 1 << 29
+
+
+class PromiseStatus(Struct, frozen=True):
+    promise: int
+    title: str
+    status: str
+    judged: dict[str, int]
+    broken_at: float | None
+    example: str
+
+
+class PromiseReport(Struct, frozen=True):
+    until: float | None = None
+    promises: tuple[PromiseStatus, ...] = ()
+    note: str = ""
+
+
+class PromiseMonitor:
+    def __init__(self, run: Path) -> None:
+        self._run = run
+        self._ruling = PromiseReport(note="judging")
+        self._next_at = 0.0
+
+    def ruling(self, until: float | None) -> PromiseReport:
+        """The latest one. `until` is None for a finished run, which is judged once."""
+        if time.monotonic() >= self._next_at:
+            self._next_at = float("inf")
+            threading.Thread(target=self._judge, args=(until,), daemon=True).start()
+        return self._ruling
+
+    def _judge(self, until: float | None) -> None:
+        began = time.monotonic()
+        try:
+            if until is not None and self._views_bytes() > _MOST_LIVE_BYTES:
+                self._ruling = PromiseReport(
+                    self._ruling.until, self._ruling.promises, "the rest when the run ends"
+                )
+                return
+            findings = judge(read_history(self._run, until)).findings
+        except (BadInput, OSError) as error:
+            self._ruling = PromiseReport(note=str(error))
+        else:
+            firsts = [next(iter(finding.violations), None) for finding in findings]
+            promises = (
+                PromiseStatus(
+                    f.promise, f.title, f.status, f.judged, first.t if first else None, str(first or "")
+                )
+                for f, first in zip(findings, firsts, strict=True)
+            )
+            self._ruling = PromiseReport(until, tuple(promises))
+        if until is not None:
+            self._next_at = time.monotonic() + max(_LEAST_REST_S, _REST * (time.monotonic() - began))
+
+    def _views_bytes(self) -> int:
+        return sum(path.stat().st_size for path in self._run.rglob("*.views"))

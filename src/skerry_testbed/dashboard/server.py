@@ -1,0 +1,146 @@
+"""The page's source for an emulated run. Looking needs no token; the buttons pass the visitor's on."""
+
+import asyncio
+import math
+import socket
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import aiohttp
+from aiohttp import web
+
+from skerry.console.page_model import FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
+from skerry.console.server import page_application, problem, run
+from skerry.model.node_names import Kind, name_of
+from skerry_testbed.dashboard import parcel_trace
+from skerry_testbed.dashboard.history_tail import Tail
+from skerry_testbed.dashboard.playback import TREND_S, WINDOW_S, Playback
+from skerry_testbed.dashboard.promise_status import PromiseMonitor, PromiseReport
+from skerry_testbed.dashboard.stations import Stations
+
+_READ_EVERY_S = 0.05
+_KEEP_S = 3600.0
+_SETTLE_S = 2.0  # by then every process has recorded what happened
+
+
+def serve(
+    folder: Path, listener: socket.socket, endpoints: Path | None = None, *, whole: bool = True
+) -> None:
+    """Until SIGINT or SIGTERM. With a fleet's endpoints.json it is live, and without, a replay.
+
+    `whole` is false for the folder of one machine among several, from which no promise can be judged.
+    """
+    run(application(RunView(folder, endpoints, whole)), listener)
+
+
+def application(window: "RunView") -> web.Application:
+    app = page_application(window)
+    app.cleanup_ctx.append(window.lifetime)
+    app.router.add_post("/api/{order:faults|bursts}", window.command)
+    app.router.add_delete(r"/api/{order:faults/-?\d+}", window.command)
+    return app
+
+
+class RunView:
+    _session: aiohttp.ClientSession
+    _stations: Stations
+
+    def __init__(self, run: Path, endpoints: Path | None = None, whole: bool = True) -> None:
+        self._endpoints = endpoints
+        self._live = endpoints is not None
+        self._whole = whole
+        self._tail = Tail(run)
+        self._playback = Playback()
+        self._promise_monitor = PromiseMonitor(run)
+        self._read_at = self._pruned_at = -math.inf
+
+    async def lifetime(self, _: web.Application) -> AsyncIterator[None]:
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2.0)) as self._session:
+            self._stations = Stations(self._endpoints, self._session)
+            yield
+
+    def layout(self) -> FloorView:
+        playback = self._caught_up()
+        assert playback.setup and playback.start
+        return FloorView(
+            mode="live" if self._live else "replay",
+            name=playback.setup.name,
+            strategy=playback.setup.strategy,
+            rows=playback.setup.rows,
+            queue=playback.start.queue,
+            robots=[name_of(robot) for robot in range(playback.setup.robots)],
+            inducts={name_of(Kind.INDUCT + number): cell for number, cell in enumerate(playback.inducts)},
+            ejects={name_of(Kind.EJECT + number): cell for number, cell in enumerate(playback.ejects)},
+            chargers=playback.setup.cells("C"),
+            window_s=WINDOW_S,
+            trend_s=TREND_S,
+        )
+
+    def latest_t(self) -> float:
+        return self._caught_up().stills[-1].t
+
+    def frame(self, t: float) -> Frame:
+        return self._caught_up().frame(t)
+
+    async def status(self, t: float) -> PageStatus:
+        playback = self._caught_up()
+        if not self._live:
+            ruling = self._promise_monitor.ruling(
+                None if playback.ended else playback.stills[-1].t - _SETTLE_S
+            )
+        elif not self._whole:
+            ruling = PromiseReport(note="judged when the machines' histories are gathered")
+        else:
+            ruling = self._promise_monitor.ruling(max(0.0, playback.stills[-1].t - _SETTLE_S))
+        asking = self._live and math.isinf(t)
+        troubles = await self._stations.troubles() if asking else parcel_trace.troubles(playback, t)
+        troubles += parcel_trace.near_cutoff(
+            playback, min(t, playback.stills[-1].t), {trouble.id for trouble in troubles}
+        )
+        silent = self._stations.silent if asking else []
+        return PageStatus(
+            ruling=ruling, troubles=troubles, silent=silent, marks=list(playback.marks.values())
+        )
+
+    async def search(self, text: str, t: float, limit: int) -> list[ParcelState]:
+        return parcel_trace.search(self._caught_up(), text, t, limit)
+
+    async def story(self, task: str, t: float) -> ParcelTrace | None:
+        playback = self._caught_up()
+        if not (parcel := playback.parcels.get(task)):
+            return None
+        claims = await asyncio.to_thread(self._tail.claims, task)
+        standing = parcel_trace.standing(playback, parcel, t, claims)
+        if self._live and math.isinf(t) and standing.induct:
+            standing = await self._stations.read(standing.induct, task) or standing
+        return ParcelTrace(standing, parcel_trace.steps(playback, parcel, claims))
+
+    async def command(self, request: web.Request) -> web.Response:
+        endpoints = self._stations.endpoints
+        if not endpoints or not endpoints.control:
+            raise problem(web.HTTPConflict, "there is no emulated fleet running")
+        url = f"{endpoints.control}/v1/{request.match_info['order']}"
+        headers = {"Authorization": request.headers.get("Authorization", "")}
+        try:
+            async with self._session.request(
+                request.method, url, headers=headers, data=await request.read()
+            ) as told:
+                return web.Response(
+                    status=told.status, body=await told.read(), content_type=told.content_type
+                )
+        except (aiohttp.ClientError, TimeoutError):
+            raise problem(web.HTTPBadGateway, "the harness does not answer") from None
+
+    def _caught_up(self) -> Playback:
+        playback, now = self._playback, time.monotonic()
+        if now >= self._read_at + _READ_EVERY_S and not playback.ended:
+            self._read_at = now
+            playback.add(self._tail.news())
+        if not playback.stills or not playback.start:
+            raise NotYet("the run has not begun")
+        if self._live and now > self._pruned_at + _KEEP_S / 60:
+            self._pruned_at = now
+            for task in playback.forget_before(playback.stills[-1].t - _KEEP_S):
+                self._tail.forget(task)
+        return playback

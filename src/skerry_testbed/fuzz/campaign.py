@@ -1,0 +1,61 @@
+"""Many seeds on many cores, and the sums that show how much they reached."""
+
+import signal
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from multiprocessing import Pool
+
+from skerry_testbed.baselines.central import any_strategy
+from skerry_testbed.fuzz.trial import Trial, run_trial
+
+
+@dataclass
+class CampaignTotals:
+    trials: int = 0
+    failed: list[int] = field(default_factory=list)
+    virtual_s: float = 0.0
+    cpu_s: float = 0.0
+    reached: Counter[str] = field(default_factory=Counter)
+    reached_by: Counter[str] = field(default_factory=Counter)  # in how many seeds
+    judged: Counter[str] = field(default_factory=Counter)
+
+    def add(self, trial: Trial) -> None:
+        self.trials += 1
+        self.virtual_s += trial.virtual_s
+        self.cpu_s += trial.cpu_s
+        self.reached.update(trial.reached)
+        self.reached_by.update(trial.reached.keys())
+        self.judged.update(trial.judged)
+        if trial.failures:
+            self.failed.append(trial.seed)
+
+    def lines(self) -> Iterator[str]:
+        yield f"{'times':>12} {'seeds':>7}  path reached"
+        for path in sorted(self.reached):
+            yield f"{self.reached[path]:>12,} {self.reached_by[path]:>7,}  {path}"
+        yield f"\n{'judged':>20}  promise"
+        for what, count in self.judged.items():
+            yield f"{count:>20,}  {what}"
+        yield (
+            f"\n{self.trials - len(self.failed):,} of {self.trials:,} seeds passed:"
+            f" {self.virtual_s / 3600:.1f} virtual hours, {self.cpu_s / self.trials:.2f} s of CPU a seed"
+        )
+
+
+def campaign(
+    seeds: Sequence[int], strategy: str, jobs: int, site_changes: bool = False, late_copies: bool = False
+) -> Iterator[Trial]:
+    """Trials in the order in which they end."""
+    # Ctrl-C is the parent's to handle: it ends the pool.
+    with Pool(min(jobs, len(seeds)), signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool:
+        yield from pool.imap_unordered(partial(_run, strategy, site_changes, late_copies), seeds)
+
+
+def _run(strategy: str, site_changes: bool, late_copies: bool, seed: int) -> Trial:
+    try:
+        return run_trial(seed, any_strategy(strategy), site_changes=site_changes, late_copies=late_copies)
+    except Exception as error:
+        error.add_note(f"in fuzz seed {seed}")
+        raise

@@ -1,0 +1,154 @@
+"""Faults finer than a scenario can name.
+
+A *trap* is set for one port of one kind of node, and cuts the power at one of that port's next few effects,
+just before it or just after. Drawing the port first gives a belt or a chute, which act seldom, the same
+chance as a radio. A node that was trapped may be trapped again while it recovers.
+"""
+
+from collections import Counter
+from collections.abc import Container, Sequence
+from dataclasses import dataclass
+from functools import partial
+from random import Random
+from typing import Literal
+
+from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
+from skerry_testbed.fuzz.late_copies import LateCopies
+from skerry_testbed.fuzz.random_scenario import DISK_FATES, outage_s
+from skerry_testbed.history import events
+from skerry_testbed.sim import Failpoints, Simulation
+from skerry_testbed.sim.failpoints import Port, PowerCut
+from skerry_testbed.sim.timeline import ms_of
+from skerry_testbed.world.load_client import Request
+from skerry_testbed.world.physical_events import FaultChange
+from skerry_testbed.world.scenario import DiskFate, FaultSpec
+
+_TRAPS: tuple[tuple[Kind, Port], ...] = (
+    (Kind.ROBOT, "radio"),
+    (Kind.ROBOT, "dock"),
+    (Kind.ROBOT, "vehicle"),
+    (Kind.ROBOT, "disk"),
+    (Kind.INDUCT, "radio"),
+    (Kind.INDUCT, "dock"),
+    (Kind.INDUCT, "wire"),
+    (Kind.INDUCT, "client"),
+    *((Kind.INDUCT, "belt"),) * 2,
+    *((Kind.INDUCT, "disk"),) * 3,
+    (Kind.EJECT, "dock"),
+    (Kind.EJECT, "wire"),
+    (Kind.EJECT, "chute"),
+    (Kind.EJECT, "disk"),
+)
+
+
+@dataclass(slots=True)
+class _Trap:
+    nodes: Container[NodeId]
+    touches: int  # until it springs
+
+
+@dataclass(frozen=True, slots=True)
+class _Line:
+    loss: float = 0.0
+    repeats: float = 0.0
+    jitter_ms: int = 0
+    strays: float = 0.0  # the share that comes seconds late, as a replay would
+
+
+class Nemesis(Failpoints):
+    def __init__(self, dice: Random) -> None:
+        self.counts: Counter[str] = Counter()
+        self.late_copies: LateCopies | None = None
+        self._dice = dice
+        self._traps: dict[Port, list[_Trap]] = {}
+        self._failing: dict[NodeId, float] = {}  # the share of commits that fail
+        self._lines = {"dock": self._line(), "wire": self._line()}
+        self.report_lag_ms = dice.choice((0, 0, 3, 80))
+
+    def haunt(self, simulation: Simulation, bound: DiskLossLimit) -> None:
+        """Plans the mischief. Like a scenario's faults, none starts after the duration."""
+        self._simulation = simulation
+        self._bound = bound
+        dice, fleet_setup, after = self._dice, simulation.fleet_setup, simulation.timeline.after
+        duration_ms = ms_of(fleet_setup.scenario.duration_s)
+        nodes = {
+            Kind.ROBOT: fleet_setup.robots,
+            Kind.INDUCT: fleet_setup.inducts,
+            Kind.EJECT: fleet_setup.ejects,
+        }
+        for _ in range(dice.choice((0, 0, 1, 2, 4, 8))):
+            kind, port = dice.choice(_TRAPS)
+            after(dice.randrange(duration_ms), partial(self._set_trap, nodes[kind], port))
+        for number in range(dice.choice((0, 0, 0, 1, 3))):
+            node = dice.choice(nodes[dice.choice((Kind.ROBOT, Kind.INDUCT, Kind.INDUCT, Kind.EJECT))])
+            after(dice.randrange(duration_ms), partial(self._fail_disk, -1 - number, node))
+
+    def touch(self, node: NodeId, port: Port) -> None:
+        for trap in self._traps.get(port, ()):
+            if node in trap.nodes:
+                trap.touches -= 1
+                if not trap.touches:
+                    self._traps[port].remove(trap)
+                    self._spring(node, port)
+                    return
+
+    def delays_ms(self, port: Port) -> Sequence[int]:
+        line, dice = self._lines[port], self._dice
+        if dice.random() < line.loss:
+            return ()
+        return [
+            1 + int(dice.random() * (15_000 if dice.random() < line.strays else line.jitter_ms))
+            for _ in range(2 if dice.random() < line.repeats else 1)
+        ]
+
+    def requests_held(self) -> int:
+        return self.late_copies.held if self.late_copies else 0
+
+    def holds_back(self, request: Request) -> bool:
+        return self.late_copies is not None and self.late_copies.holds_back(request)
+
+    def commit(self, node: NodeId) -> Literal["written", "failed", "failed but written"]:
+        if node not in self._failing or self._dice.random() >= self._failing[node]:
+            return "written"
+        self.counts[f"failed commit: {kind_of(node).name.lower()}"] += 1
+        return "failed" if self._dice.random() < 0.5 else "failed but written"
+
+    def old_disk_s(self) -> float:
+        """Faults end within a minute, so a disk of a scenario's age would always be an empty one."""
+        dice = Random(self._simulation.timeline.ms)
+        return dice.uniform(0, dice.choice((0.1, 3, 30)))
+
+    def disk_after(self, node: NodeId, crash: FaultChange) -> DiskFate:
+        return self._bound.allow(node, crash.disk)
+
+    def _line(self) -> _Line:
+        choice = self._dice.choice
+        if choice((True, False)):
+            return _Line()
+        return _Line(choice((0, 0.02, 0.2)), choice((0, 0.2)), choice((0, 5, 100)), choice((0, 0.03)))
+
+    def _set_trap(self, nodes: Container[NodeId], port: Port) -> None:
+        self._traps.setdefault(port, []).append(_Trap(nodes, self._dice.randint(1, 6)))
+
+    def _spring(self, node: NodeId, port: Port) -> None:
+        dice, simulation = self._dice, self._simulation
+        if simulation.timeline.now > simulation.fleet_setup.scenario.duration_s:
+            return
+        self.counts[f"power cut at a port: {kind_of(node).name.lower()} {port}"] += 1
+        if dice.random() < 0.3:
+            self._set_trap((node,), dice.choice([port for kind, port in _TRAPS if kind is kind_of(node)]))
+        for_s = min(outage_s(dice), outage_s(dice))
+        raise PowerCut(FaultSpec(kind="crash", for_s=for_s, disk=dice.choice(DISK_FATES)))
+
+    def _fail_disk(self, number: int, node: NodeId) -> None:
+        write = self._simulation.writer.write
+        self._failing[node] = self._dice.choice((0.3, 1.0))
+        # A station that can't write a task or a receipt is out of service. A robot gets no such excuse.
+        write(events.Fault(number, "failing_disk", [] if kind_of(node) is Kind.ROBOT else [node]))
+
+        def mend() -> None:
+            self._failing.pop(node, None)
+            write(events.FaultEnd(number))
+
+        self._simulation.timeline.after(self._dice.randrange(15_000), mend)

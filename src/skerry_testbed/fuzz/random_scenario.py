@@ -1,0 +1,226 @@
+"""One seed's world: a scenario like any other, on a floor drawn for it.
+
+Each case uses only some kinds of fault, so that a kind has room to strike often and to meet itself. Floors
+are small and the nodes' patience is short, so that a minute of virtual time reaches what takes ten at a site.
+"""
+
+from dataclasses import dataclass
+from random import Random
+from typing import Literal
+
+from msgspec.structs import replace
+
+from skerry.model.errors import BadInput
+from skerry.model.floor import Floor, parse_floor
+from skerry_testbed.sim import ConfigOverrides
+from skerry_testbed.world.load_client import LoadClientConfig
+from skerry_testbed.world.scenario import (
+    BatterySpec,
+    BurstSpec,
+    ClocksSpec,
+    DiskFate,
+    FaultKind,
+    FaultSpec,
+    FleetSpec,
+    FloorSpec,
+    LoadSpec,
+    RadioSpec,
+    Scenario,
+    StationsSpec,
+    Target,
+    When,
+)
+
+SHORT_RETENTION_S = 30.0
+DISK_FATES: tuple[DiskFate, ...] = ("kept", "old", "empty")
+ABSENCES: tuple[FaultKind, ...] = ("crash", "pause", "wire_cut")
+
+_FAULTS: tuple[tuple[FaultKind, Target], ...] = (
+    ("crash", "robot"),
+    ("crash", "robot"),
+    ("crash", "induct"),
+    ("crash", "eject"),
+    ("pause", "robot"),
+    ("pause", "induct"),
+    ("pause", "eject"),
+    ("mute", "robot"),
+    ("mute", "induct"),
+    ("deaf", "robot"),
+    ("deaf", "induct"),
+    ("split", "robot"),
+    ("wire_cut", "induct"),
+    ("clock_jump", "robot"),
+    ("clock_jump", "induct"),
+    ("clock_jump", "eject"),
+    ("freeze", "robot"),
+)
+_ROBOT_WHENS: tuple[When, ...] = ("any", "claiming", "claiming", "carrying", "docked")
+_MACS: tuple[Literal["cap", "csma"], ...] = ("cap", "cap", "csma")
+_STATION_WHENS: tuple[When, ...] = ("any", "busiest")
+
+# The history states this patience, and the checker holds the stations to it.
+HASTY = ConfigOverrides(
+    robot={"eject_patience_s": 30.0},
+    induct={"overdue_s": 5.0, "grace_s": 10.0, "give_up_s": 28.0, "withhold_s": 12.0},
+    client=LoadClientConfig(read_every_s=2.0, retire_after_s=30.0, reread_every_s=5.0),
+)
+
+
+@dataclass(frozen=True)
+class Case:
+    scenario: Scenario
+    floor: Floor
+    config: ConfigOverrides
+    retires_rashly: bool  # the operator retires a station that is only away for a while
+
+    @property
+    def loses_a_station(self) -> bool:
+        return self.retires_rashly or _ends_an_induct(self.scenario)
+
+
+def draw_case(seed: int) -> Case:
+    dice = Random(f"case/{seed}")
+    floor = _floor(dice)
+    duration_s = dice.uniform(15, 40)
+    robots = dice.choice((1, 2, 3, 3, 4, 4, 5, 6, 8, 12))
+    slowest = dice.uniform(1.5, 3)
+    cutoff_s = dice.choice(((600, 1800), (0, 60)))
+    load = LoadSpec(
+        per_hour=dice.uniform(1, 3) * (robots + 2) * 3600 / duration_s,
+        induct_zipf=dice.choice((0, 0.5, 2)),
+        eject_zipf=dice.choice((0, 1)),
+        reshuffle_s=dice.choice((0, 10)),
+        cutoff_s=cutoff_s,
+    )
+    bursts = [
+        BurstSpec(at_s=dice.uniform(0, duration_s), tasks=dice.randint(2, robots + 4), cutoff_s=cutoff_s)
+        for _ in range(dice.choice((0, 0, 1, 2)))
+    ]
+    scenario = Scenario(
+        name=f"fuzz-{seed}",
+        seed=seed,
+        duration_s=duration_s,
+        drain_s=900,
+        floor=FloorSpec(map="drawn"),
+        fleet=FleetSpec(robots, (slowest, slowest * dice.choice((1, 1, 2))), dice.choice((0.2, 1, 1, 3))),
+        stations=StationsSpec(dice.choice((1, 2, 4, 16))),
+        radio=replace(_radio(dice), mac=Random(f"mac/{seed}").choice(_MACS)),
+        clocks=ClocksSpec(dice.choice((0, 30, 3600)), dice.choice((0, 500))),
+        load=(load,),
+        burst=tuple(bursts),
+        fault=_faults(dice, duration_s, robots, len(floor.inducts)),
+    )
+    rash = len(floor.inducts) > 1 and not _ends_an_induct(scenario) and dice.random() < 0.1
+    scenario, floor = _equipped(scenario, floor, Random(f"equipment/{seed}"))
+    # A station that runs on while no client can reach it could forget an outcome before anybody has read it.
+    unreachable = rash or any(
+        f.target == "induct" and f.kind in ("pause", "wire_cut") for f in scenario.fault
+    )
+    if not unreachable and Random(f"retention/{seed}").random() < 0.3:
+        scenario = replace(scenario, stations=replace(scenario.stations, retention_s=SHORT_RETENTION_S))
+    return Case(scenario, floor, HASTY, rash)
+
+
+def outage_s(dice: Random) -> float:
+    """From a blink, through the lease, to longer than anybody's patience."""
+    return dice.uniform(*dice.choice(((0.01, 0.5), (0.5, 5), (0.5, 5), (5, 15), (12, 25), (25, 70))))
+
+
+def _equipped(scenario: Scenario, floor: Floor, dice: Random) -> tuple[Scenario, Floor]:
+    """Half the cases get bodies, berths or batteries, from dice of their own so that nothing else changes."""
+    if dice.random() < 0.5:
+        return scenario, floor
+    scenario = replace(
+        scenario,
+        fleet=replace(scenario.fleet, accel_m_s2=dice.choice((0, 0.5, 2)), turn_s=dice.choice((0, 0.5, 1))),
+        stations=replace(scenario.stations, berths=dice.randint(1, 3), swap_s=dice.choice((0, 0.1, 1.4, 3))),
+    )
+    cells = [
+        cell for cell, reachable in enumerate(floor.reachable) if reachable and not floor.station_at(cell)
+    ]
+    if dice.random() < 0.5 or not cells:
+        return scenario, floor
+    # Some robots start too low to reach a charger, and some can't outlast a wait at a dead eject station.
+    battery = BatterySpec(
+        run_s=dice.choice((100, 300, 5400)),
+        idle_share=dice.choice((0, 0.2, 1)),
+        charge_s=dice.choice((5, 30)),
+        plug_s=dice.choice((0, 3)),
+        start=dice.choice(((0, 0.3), (0.2, 1))),
+    )
+    # Any robot may be the last that has not run flat, so none may be left without its radio for ever.
+    faults = tuple(
+        replace(f, for_s=60) if f.for_s is None and f.kind in ("mute", "deaf", "split") else f
+        for f in scenario.fault
+    )
+    chargers = sorted(dice.sample(cells, min(dice.randint(1, 3), len(cells))))
+    return replace(scenario, battery=battery, fault=faults), Floor(
+        floor.free, floor.inducts, floor.ejects, chargers=chargers
+    )
+
+
+def _ends_an_induct(scenario: Scenario) -> bool:
+    return any(f.for_s is None and f.kind in ABSENCES and f.target == "induct" for f in scenario.fault)
+
+
+def _floor(dice: Random) -> Floor:
+    inducts, ejects = dice.choice((1, 2, 3, 3, 4, 5, 6, 7)), dice.randint(1, 3)
+    width, height = dice.randint(6, 32), dice.randint(3, 12)
+    while True:
+        rows = [["."] * width for _ in range(height)]
+        for _ in range(dice.randint(0, 4)):
+            x, y = dice.randrange(width), dice.randrange(height)
+            across, down = dice.choice(((dice.randint(1, 8), 1), (1, dice.randint(1, 6))))
+            for row in rows[y : y + down]:
+                row[x : x + across] = "@" * len(row[x : x + across])
+        cells = dice.sample(range(width * height), inducts + ejects)
+        for cell, letter in zip(cells, "E" * inducts + "S" * ejects, strict=True):
+            rows[cell // width][cell % width] = letter
+        try:
+            header = f"type octile\nheight {height}\nwidth {width}\nmap\n"
+            return parse_floor(header + "\n".join(map("".join, rows)))
+        except BadInput:
+            continue  # shelving cut a station off
+
+
+def _radio(dice: Random) -> RadioSpec:
+    # No protocol can keep a deadline over a link that loses everything. The promises are made for 30%.
+    loss, edge_loss = dice.choice(((0, 0), (0.05, 0.3), (0.05, 0.3), (0.3, 0.3)))
+    return RadioSpec(
+        range_m=dice.choice((6, 10, 15, 15, 40)),
+        loss=loss,
+        edge_loss=edge_loss,
+        fade_share=dice.choice((0, 0.1, 0.1, 0.3)),
+        fade_s=dice.choice((0.5, 3, 3, 10)),
+        delay_ms=dice.choice((1, 2, 10)),
+        jitter_ms=dice.choice((0, 2, 30)),
+        mtu=dice.choice((400, 1200, 1200)),
+        kbit_s=dice.choice((1000, 6000, 6000)),
+    )
+
+
+def _faults(dice: Random, duration_s: float, robots: int, inducts: int) -> tuple[FaultSpec, ...]:
+    kinds = dice.sample(_FAULTS, dice.randint(1, 5))
+    # One robot must be left to fetch parcels, and a station that never returns needs a mirror to retire it.
+    expendable = {"robot": robots - 1, "induct": min(inducts - 1, 1), "eject": 1}
+    faults = []
+    for _ in range(dice.randint(0, 7)):
+        kind, target = dice.choice(kinds)
+        count = dice.randint(1, robots if target == "robot" else 3) if dice.random() < 0.4 else 1
+        endless = kind != "freeze" and count <= expendable[target] and dice.random() < 0.15
+        expendable[target] -= count if endless else 0
+        whens = _ROBOT_WHENS if target == "robot" else _STATION_WHENS
+        faults.append(
+            FaultSpec(
+                at_s=dice.uniform(0, duration_s),
+                kind=kind,
+                target=target,
+                count=count,
+                when="any" if kind in ("split", "freeze") else dice.choice(whens),
+                for_s=None if endless else dice.uniform(1, 30) if kind == "freeze" else outage_s(dice),
+                disk=dice.choice(DISK_FATES) if kind == "crash" else "kept",
+                every_s=0 if endless or dice.random() < 0.7 else dice.uniform(2, 15),
+                by_s=dice.choice((-1, 1)) * dice.choice((5, 3600, 1e7)) if kind == "clock_jump" else None,
+            )
+        )
+    return tuple(faults)

@@ -1,0 +1,84 @@
+"""What people do while a fleet runs: cancel and hurry tasks, drain nodes, and retire a station too soon."""
+
+from functools import partial
+
+from skerry.induct import InductNode
+from skerry.model.node_names import NodeId
+from skerry.model.tasks import TaskResponse
+from skerry.robot import RobotNode
+from skerry_testbed.fuzz.random_scenario import ABSENCES, Case
+from skerry_testbed.history import events
+from skerry_testbed.sim import Simulation
+from skerry_testbed.sim.timeline import ms_of
+from skerry_testbed.world.load import Arrival
+from skerry_testbed.world.scenario import FaultSpec
+
+
+class TaskOperator:
+    def __init__(self, simulation: Simulation, case: Case) -> None:
+        self._simulation = simulation
+        self._dice = dice = case.scenario.dice("operator")
+        self._drained: dict[NodeId, bool] = {}  # what is wanted of each node that ever was drained
+        self.hurried: set[str] = set()
+        fleet_setup, after = simulation.fleet_setup, simulation.timeline.after
+        cancels, hurries = dice.choice((0, 0, 0.1, 0.4)), dice.choice((0, 0, 0.3))
+        for arrival in simulation.load.arrivals:
+            for share, act in ((cancels, self._cancel), (hurries, self._hurry)):
+                if dice.random() < share:
+                    # Often within milliseconds, to race the saving and a robot that is already at the dock.
+                    delay_ms = dice.randint(1, dice.choice((8, 200, 15_000)))
+                    after(ms_of(arrival.at_s) + delay_ms, partial(act, arrival))
+        for node in dice.sample(fleet_setup.radios, dice.choice((0, 0, 1, 2))):
+            from_ms = dice.randrange(ms_of(fleet_setup.scenario.duration_s))
+            after(from_ms, partial(self._want, node, True))
+            after(from_ms + dice.randint(2, 20_000), partial(self._want, node, False))
+        if case.retires_rashly:
+            after(dice.randrange(ms_of(fleet_setup.scenario.duration_s)), self._retire_rashly)
+
+    def watch(self) -> None:
+        """Call it every second: a node may have been down when it was asked, or forgotten with its disk."""
+        for node in self._drained:
+            self._insist(node)
+
+    def _cancel(self, arrival: Arrival) -> None:
+        self._simulation.client.cancel(arrival, self._simulation.timeline.now)
+
+    def _hurry(self, arrival: Arrival) -> None:
+        priority = self._dice.randint(0, 9)
+        self.hurried.add(arrival.task)
+        if self._reachable(arrival.induct):
+            self._simulation.hosts[arrival.induct].call(
+                lambda station, now: station.prioritise(
+                    arrival.barcode, priority, now, _ignore, arrival.attempt
+                )
+            )
+
+    def _retire_rashly(self) -> None:
+        """The station comes back to find its tasks decided. One that was cut off never even stopped."""
+        simulation, dice = self._simulation, self._dice
+        induct = dice.choice(simulation.fleet_setup.inducts)
+        if simulation.physics.active_faults.running(induct):
+            simulation.strike(FaultSpec(kind=dice.choice(ABSENCES), for_s=dice.uniform(3, 45)), [induct])
+        simulation.client.retire(induct, simulation.timeline.now + dice.uniform(0, 3))
+
+    def _want(self, node: NodeId, drained: bool) -> None:
+        self._drained[node] = drained
+        self._simulation.writer.write(events.Drain(node, drained))
+        self._insist(node)
+
+    def _insist(self, node: NodeId) -> None:
+        host, drained = self._simulation.hosts[node], self._drained[node]
+        if not self._reachable(node):
+            return
+        if isinstance(host.node, RobotNode) and host.node.drained != drained:
+            host.call(lambda robot, now: robot.drain(drained, now))
+        elif isinstance(host.node, InductNode) and host.node.health(host.clock()).drained != drained:
+            host.call(lambda station, now: station.drain(drained, now, _ignore))
+
+    def _reachable(self, node: NodeId) -> bool:
+        active_faults = self._simulation.physics.active_faults
+        return active_faults.running(node) and active_faults.wired(node)
+
+
+def _ignore(answer: TaskResponse) -> None:
+    pass

@@ -1,0 +1,167 @@
+"""One seed, run and judged. It fails if a promise is broken, a node raises, or the run never drains."""
+
+import time
+import traceback
+from collections import Counter
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+from msgspec import Struct
+
+from skerry.model.node_names import kind_of, name_of
+from skerry.model.strategy import Strategy
+from skerry.model.tasks import StatusCode
+from skerry_testbed.checker import Violation, judge
+from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups, with_time_to_rebuild
+from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
+from skerry_testbed.fuzz.command_operator import CommandOperator, uses_commands
+from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
+from skerry_testbed.fuzz.late_copies import LateCopies
+from skerry_testbed.fuzz.nemesis import Nemesis
+from skerry_testbed.fuzz.random_scenario import draw_case
+from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
+from skerry_testbed.fuzz.task_operator import TaskOperator
+from skerry_testbed.fuzz.wire_split import plan_wire_split
+from skerry_testbed.history import FileWriter, History, MemoryWriter, events, read_history
+from skerry_testbed.sim import Simulation
+from skerry_testbed.sim.node_process import NodeFailed
+from skerry_testbed.world.fleet_setup import FleetSetup
+
+_KEPT = (1, 2, 6)
+"""The promises that hold while a site is changed. Nodes on different plans may have different views."""
+
+_LINGER_S = 5
+"""When the last fault ends, a task whose client was told "unknown" may yet turn out to have been saved."""
+
+
+class Failure(Struct, frozen=True):
+    clause: str  # a violation's, or "exception", or "stuck"
+    story: str
+
+
+class Trial(Struct, frozen=True):
+    seed: int
+    failures: list[Failure]
+    reached: dict[str, int]  # how often each path was taken
+    judged: dict[str, int]  # how much of each promise's matter the checker saw
+    virtual_s: float
+    cpu_s: float
+
+
+def run_trial(
+    seed: int,
+    strategy: Strategy,
+    out: Path | None = None,
+    site_changes: bool = False,
+    late_copies: bool = False,
+) -> Trial:
+    """With `out`, the history is kept in that folder, and an exception comes with its traceback.
+
+    With `site_changes`, half of the seeds also get an operator who changes the site, and some of the
+    others one who rebuilds it and restores backups. The rest are the same.
+    With `late_copies`, in half of the seeds some requests arrive long after their client gave them up.
+    """
+    started_s = time.process_time()
+    case = draw_case(seed)
+    if restoring := site_changes and restores_backups(case):
+        case = with_time_to_rebuild(case)
+    nemesis = Nemesis(case.scenario.dice("gremlins"))
+    writer = partial(FileWriter, out, "sim") if out else MemoryWriter
+    simulation = Simulation(FleetSetup(case.scenario, case.floor), strategy, writer, case.config, nemesis)
+    bound = DiskLossLimit(simulation, case)
+    nemesis.haunt(simulation, bound)
+    operator = TaskOperator(simulation, case)
+    reuse = BarcodeReuse(simulation, nemesis.counts)
+    nemesis.late_copies = late = (
+        LateCopies(simulation, operator, reuse, nemesis.counts) if late_copies else None
+    )
+    kind = CommandOperator if uses_commands(case) else SiteOperator
+    site_operator = kind(simulation, case, bound) if site_changes and changes_the_site(case) else None
+    if restoring:
+        site_operator = BackupOperator(simulation, case, bound)
+
+    if not site_operator:
+        plan_wire_split(simulation, case, nemesis.counts)
+
+    def watch(second: int) -> None:
+        bound.watch()
+        operator.watch()
+        if site_operator:
+            site_operator.watch(second)
+
+    reached, judged = nemesis.counts, {}
+    try:
+        drained = simulation.run(each_second=watch, linger_s=_LINGER_S)
+    except NodeFailed as error:
+        trace = "\n" + "".join(traceback.format_exception(error.__cause__)) if out else ""
+        failures = [Failure("exception", f"{error}{trace}")]
+    else:
+        kept = simulation.writer
+        history = kept.history() if isinstance(kept, MemoryWriter) else read_history(out or Path())
+        judgement = judge(history)
+        violations = judgement.violations
+        if site_operator:
+            judgement.findings[:] = [finding for finding in judgement.findings if finding.promise in _KEPT]
+            violations = list(_through_changes(judgement.violations, history, site_operator))
+            reached += site_operator.counts
+        failures = [Failure(violation.clause, str(violation)) for violation in violations]
+        failures += [Failure(*complaint) for complaint in site_operator.complaints] if site_operator else []
+        failures += [
+            Failure("stuck", f"{name_of(robot)} runs, but never got rid of its parcel")
+            for robot in simulation.physics.carriers()
+            if not drained
+        ]
+        failures += [
+            Failure("priority undone", f"{task}: a late copy replaced a priority that was acknowledged since")
+            for task in (late.undone if late else ())
+        ]
+        reached += history.counters + Counter(_seen_from_outside(history))
+        judged = {
+            f"{finding.promise} {finding.title}: {what}": count
+            for finding in judgement.findings
+            for what, count in finding.judged.items()
+        }
+    return Trial(
+        seed, failures, dict(reached), judged, simulation.timeline.now, time.process_time() - started_s
+    )
+
+
+def _through_changes(
+    violations: list[Violation], history: History, operator: SiteOperator
+) -> Iterator[Violation]:
+    """The checker knows no plans, so it objects to every 422. That is the answer for an eject station that a
+    plan lacks or has closed, provided that the parcel was then never picked up."""
+    bound_for = {submit.task: submit.eject for submit in history.of(events.Submit)}
+    invalid = {refuse.task for refuse in history.of(events.Refuse) if refuse.status == StatusCode.INVALID}
+    rightly = {task for task in invalid if operator.might_refuse(bound_for[task])}
+    rightly -= {handover.task for handover in history.of(events.Handover)}
+    return (found for found in violations if not (found.clause == "other answer" and found.task in rightly))
+
+
+def _seen_from_outside(history: History) -> Iterator[str]:
+    outcomes: dict[str, str] = {}
+    for event in history.events:
+        match event:
+            case events.Down():
+                disk = f", disk {event.disk}" if event.kind == "crash" else ""
+                yield f"down: {kind_of(event.node).name.lower()} {event.kind}{disk}"
+            case events.Fault() if event.kind not in ("crash", "pause"):
+                yield f"fault: {event.kind}"
+            case events.Refuse():
+                yield f"refused: {event.status}"
+            case events.Flat():
+                yield "world: flat battery"
+            case events.Redirected():
+                yield f"redirect: {event.status}"
+            case events.Drop(at=None):
+                yield "world: reject lane"
+            case events.Retire(accept_loss=True):
+                yield "operator: retire, accepting the loss"
+            case events.Retire() | events.Cancel() | events.Drain(on=True):
+                yield f"operator: {event.__struct_config__.tag}"
+            case events.OutcomeRead():
+                said = event.words
+                if (earlier := outcomes.get(event.task)) != said:
+                    yield f"outcome: {said}" + (f" after {earlier}" if earlier else "")
+                outcomes[event.task] = said

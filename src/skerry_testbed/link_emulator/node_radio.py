@@ -1,0 +1,117 @@
+"""A node's radio in a run, and the format of what it exchanges with the link emulator.
+
+Frames go to the emulator one to a datagram, and come back several to a datagram, on one of two sockets. The
+node's loop waits on the *urgent* socket, and reads the *background* one before each step.
+
+The emulator numbers the datagrams for each socket, and shows the latest number in shared memory, as a network
+card shows the head of its ring. So the driver knows when it has read them all, and spends no system call and
+no exception on learning that a socket is empty.
+"""
+
+import socket
+import struct
+from collections.abc import Sequence
+
+import msgspec
+
+from skerry.model.node_names import NodeId
+from skerry.runtime.drivers.interfaces import Napping
+from skerry.runtime.drivers.udp_link import DRAIN_LIMIT, UdpInbox, bind_udp
+from skerry_testbed.machine.run_context import LOOPBACK, RunContext
+
+SENT = struct.Struct("<HH?d")
+"""Comes before each frame: its sender's place, its length, whether it is urgent, and when it was sent."""
+
+DATAGRAM_BYTES = 65_000
+
+Datagram = tuple[int, bytes]
+"""A port on loopback, and what is to be sent there."""
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(tuple[int, list[bytes]]).decode
+
+
+def socket_number(place: int, *, urgent: bool) -> int:
+    """The index of one of a radio's two sockets in the shared memory's `radio_port` and `radio_serial`."""
+    return 2 * place + urgent
+
+
+class _Receiver(UdpInbox):
+    def __init__(self, run_context: RunContext, number: int) -> None:
+        super().__init__(bind_udp(LOOPBACK))
+        self._latest = run_context.shared_memory.radio_serial[number : number + 1]
+        self._serial = self._latest[0]
+        run_context.shared_memory.radio_port[number] = self._sock.getsockname()[1]
+
+    def drain(self) -> list[bytes]:
+        """Tries the socket at least once, so that a stray datagram can't keep it readable for ever."""
+        frames: list[bytes] = []
+        try:
+            self._serial, frames = _decode(self._sock.recv(DATAGRAM_BYTES))
+            left = DRAIN_LIMIT
+            while self._serial != self._latest[0] and (left := left - 1):
+                self._serial, more = _decode(self._sock.recv(DATAGRAM_BYTES))
+                frames += more
+        except (OSError, msgspec.DecodeError):
+            pass
+        return frames
+
+    def drain_if_sent(self) -> Sequence[bytes]:
+        return self.drain() if self._serial != self._latest[0] else ()
+
+
+class EmulatedRadio(_Receiver, Napping):
+    rest_s = 0.0  # the emulator already sends urgent datagrams no closer together than `RADIO_GAP_S`
+
+    def __init__(self, run_context: RunContext, node: NodeId) -> None:
+        self._place = place = run_context.fleet_setup.place[node]
+        super().__init__(run_context, socket_number(place, urgent=True))
+        self._background = _Receiver(run_context, socket_number(place, urgent=False))
+        self.mtu = run_context.fleet_setup.scenario.radio.mtu
+        self.kbit_s = run_context.fleet_setup.scenario.radio.kbit_s
+        self._clock = run_context.shared_memory.true_clock()
+        self._out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self._out.setblocking(False)
+        self._out.connect(run_context.emulator_address)
+
+    def send(self, frame: bytes, urgent: bool = True) -> None:
+        if len(frame) > self.mtu:
+            raise ValueError(f"a frame of {len(frame)} bytes, on a radio whose MTU is {self.mtu}")
+        try:
+            self._out.send(SENT.pack(self._place, len(frame), urgent, self._clock()) + frame)
+        except OSError:
+            return  # a loss like any other
+
+    def drain_background(self) -> Sequence[bytes]:
+        return self._background.drain_if_sent()
+
+
+class Downlink:
+    """The emulator's end: it packs frames for the radios' sockets. Only one process may do so for a radio."""
+
+    def __init__(self, run_context: RunContext) -> None:
+        self._ports, self._serials = (
+            run_context.shared_memory.radio_port,
+            run_context.shared_memory.radio_serial,
+        )
+        self._most = (DATAGRAM_BYTES - 16) // (run_context.fleet_setup.scenario.radio.mtu + 3)
+
+    def pack(self, number: int, frames: list[bytes], into: list[Datagram]) -> None:
+        """`number` is from `socket_number`."""
+        if len(frames) > self._most:
+            for first in range(0, len(frames), self._most):
+                self.pack(number, frames[first : first + self._most], into)
+        elif port := self._ports[number]:
+            self._serials[number] = serial = self._serials[number] + 1
+            into.append((port, _encode((serial, frames))))
+
+
+def send_all(sock: socket.socket, datagrams: list[Datagram]) -> int:
+    """Says how many of them the kernel refused."""
+    send, host, refused = sock.sendto, LOOPBACK[0], 0
+    for port, payload in datagrams:
+        try:
+            send(payload, (host, port))
+        except OSError:
+            refused += 1
+    return refused

@@ -1,0 +1,104 @@
+"""Radio frames between machines.
+
+A frame goes to each other machine on which some radio is linked to its sender. Packets cost more than bytes
+do, so frames are packed together. But a hop's delay adds up along a flood, so a datagram with an urgent frame
+in it leaves in the same tick. Background frames wait for one of those, or for the next keep-alive.
+
+The datagrams also tell machines whether they are in contact, and how their clocks differ. Each says when it
+left, and the shortest time that one in the other direction has lately seemed to take. The two shortest times
+add up to a round trip, and half their difference is the clocks' offset, to within half that round trip.
+"""
+
+import math
+import struct
+import time
+
+from skerry_testbed.machine.addresses import Port
+from skerry_testbed.machine.peer_transport import PAYLOAD_BYTES, PeerTransport
+from skerry_testbed.machine.run_context import RunContext
+from skerry_testbed.machine.shared_memory import CONTACT_S, PAUSE_S
+
+KEEPALIVE_S = 0.02
+
+_HEAD = struct.Struct("<ddQ??")  # sent at; shortest seeming trip to us; run; we serve; we hear you
+_RECORDS_BYTES = PAYLOAD_BYTES - _HEAD.size
+_WINDOW_S = 2.0
+
+
+class _Peer:
+    def __init__(self, machine: int) -> None:
+        self.machine = machine
+        self.records = bytearray()
+        self.send_at = self.heard_at = self._window_at = -math.inf
+        self._trips_s = [math.inf, math.inf]
+
+    @property
+    def trip_s(self) -> float:
+        return min(self._trips_s)
+
+    def hear(self, trip_s: float, now: float) -> None:
+        # After a silence the peer may have rebooted, and so have another clock.
+        if now - self.heard_at > _WINDOW_S:
+            self._trips_s = [math.inf, math.inf]
+        if now - self._window_at > _WINDOW_S:
+            self._window_at, self._trips_s = now, [math.inf, self._trips_s[0]]
+        self.heard_at = now
+        if trip_s < self._trips_s[0]:
+            self._trips_s[0] = trip_s
+
+
+class RadioForwarder:
+    def __init__(self, run_context: RunContext) -> None:
+        self._shared_memory = run_context.shared_memory
+        self._peers = {machine: _Peer(machine) for machine in run_context.machines.peers}
+        self._transport = PeerTransport(run_context.machines, Port.TRANSPORT, run_context.play)
+
+    def forward(self, record: bytes, machines: int, urgent: bool) -> None:
+        """`addresses` has one bit for each other machine that is to get this frame."""
+        while machines:
+            machine = machines.bit_length() - 1
+            machines ^= 1 << machine
+            peer = self._peers[machine]
+            if peer.records and len(peer.records) + len(record) > _RECORDS_BYTES:
+                self._send(peer)
+            peer.records += record
+            if urgent:
+                peer.send_at = -math.inf
+
+    def flush(self) -> None:
+        now, shared_memory = time.monotonic(), self._shared_memory
+        if now - shared_memory.turned_at[0] > PAUSE_S - CONTACT_S:
+            shared_memory.woke_at[0] = now
+        shared_memory.turned_at[0] = now
+        for peer in self._peers.values():
+            if now >= peer.send_at:
+                self._send(peer)
+
+    def receive(self) -> list[bytes]:
+        """Runs of records from the machines that are in this run with us."""
+        shared_memory, batches = self._shared_memory, []
+        for machine, payload in self._transport.drain():
+            sent_at, their_trip_s, run_id, serves, hears_us = _HEAD.unpack_from(payload)
+            peer, now = self._peers[machine], time.monotonic()
+            peer.hear(now - sent_at, now)
+            if hears_us and (round_trip_s := (trip_s := peer.trip_s) + their_trip_s) < CONTACT_S:
+                shared_memory.offset_s[machine] = (trip_s - their_trip_s) / 2
+                shared_memory.error_s[machine] = abs(round_trip_s) / 2
+                if serves and run_id == shared_memory.run_id[0]:
+                    shared_memory.heard_at[machine] = now
+                    if len(payload) > _HEAD.size:
+                        batches.append(payload[_HEAD.size :])
+        return batches
+
+    def _send(self, peer: _Peer) -> None:
+        now, shared_memory = time.monotonic(), self._shared_memory
+        peer.send_at = now + KEEPALIVE_S
+        head = _HEAD.pack(
+            now,
+            peer.trip_s,
+            shared_memory.run_id[0],
+            shared_memory.serving[0],
+            now - peer.heard_at < CONTACT_S,
+        )
+        self._transport.send(peer.machine, head + peer.records)
+        peer.records.clear()

@@ -1,0 +1,1 @@
+"""What all the processes of a run share on one machine."""

@@ -1,0 +1,138 @@
+"""What is settled on a machine before its first fork, so that every process inherits the same."""
+
+import hashlib
+import os
+import resource
+import secrets
+import shutil
+import socket
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from skerry.ledger.placement import planned_mirrors
+from skerry.model.errors import BadInput
+from skerry.model.node_names import NodeId
+from skerry.model.strategy import Strategy
+from skerry.runtime.drivers.udp_link import Address, bind_udp
+from skerry_testbed.history import FileWriter
+from skerry_testbed.machine.addresses import Machines, Port, deal, folder_of
+from skerry_testbed.machine.peer_transport import roomy
+from skerry_testbed.machine.shared_memory import SharedMemory
+from skerry_testbed.world.fleet_setup import FleetSetup
+
+LOOPBACK: Address = ("127.0.0.1", 0)
+
+_KEPT_WITHIN_A_RUN = ("history", "disks", "annals")
+
+
+class RunContext:
+    def __init__(
+        self, fleet_setup: FleetSetup, strategy: Strategy, machines: Machines, out: Path, *, endless: bool
+    ) -> None:
+        self.fleet_setup = fleet_setup
+        self.strategy = strategy
+        self.machines = machines
+        self.endless = endless  # `skerry up`
+        self.out = out
+        self.folder = out if machines.count == 1 else folder_of(out, machines.place)
+        self.logs = self.folder / "logs"
+        self.shared_memory = SharedMemory(len(fleet_setup.nodes), machines.count)
+
+        self.homes = deal(fleet_setup, machines.count)
+        self.home: dict[NodeId, int] = dict(zip(fleet_setup.nodes, self.homes.tolist(), strict=True))
+        self.mine = [node for node in fleet_setup.nodes if self.home[node] == machines.place]
+        # A run on one machine stands for a site whose stations have hosts of their own.
+        one_machine = len(set(self.home.values())) == 1
+        hosts = {induct: str(induct if one_machine else self.home[induct]) for induct in fleet_setup.inducts}
+        self.mirrors = planned_mirrors(hosts)
+        self.induct_config = fleet_setup.induct_config(hosts)
+        self.play = self._digest()
+
+        _allow_many_files()
+        self.world_server_address = f"\0skerry-{secrets.token_hex(8)}"
+        self.emulator_socket = roomy(bind_udp(LOOPBACK))
+        self.emulator_address: Address = self.emulator_socket.getsockname()
+        self.wire: dict[NodeId, Address] = {}
+        self.http: dict[NodeId, Address] = {}
+        self.wire_fds: dict[NodeId, int] = {}
+        self._held: list[socket.socket] = []
+        self._give_addresses()
+
+    @property
+    def central(self) -> bool:
+        return self.strategy.name == "central"
+
+    def writer(self, name: str) -> FileWriter:
+        return FileWriter(self.folder, name, self.shared_memory.true_clock())
+
+    def clear(self, keep_run: int | None = None) -> bool:
+        """Removes what an earlier run left in this machine's folder. True if it was that run, and is kept."""
+        stamp = self.folder / "run-id"
+        kept = keep_run is not None and stamp.exists() and stamp.read_text() == str(keep_run)
+        if not kept:
+            for name in _KEPT_WITHIN_A_RUN:
+                shutil.rmtree(self.folder / name, ignore_errors=True)
+        if keep_run is not None:
+            with stamp.open("w") as file:
+                file.write(str(keep_run))
+                file.flush()
+                os.fsync(file.fileno())
+            # The world server writes this anew from the event log.
+            for path in (self.folder / "history").glob("annals.*"):
+                path.unlink()
+        return kept
+
+    def url(self, induct: NodeId) -> str:
+        return "http://{}:{}".format(*self.http[induct])
+
+    def _digest(self) -> bytes:
+        fleet_setup = self.fleet_setup
+        scenario = msgspec.to_builtins(fleet_setup.scenario)
+        del scenario["floor"]["map"]  # the path may differ between machines; the floor may not
+        scenario["replay"] = list(fleet_setup.replayed.values())
+        floor = (fleet_setup.floor.free.tobytes(), fleet_setup.floor.inducts, fleet_setup.floor.ejects)
+        package = Path(__file__).parents[1]
+        code = (
+            [path.read_bytes() for path in sorted(package.rglob("*.py"))] if self.machines.count > 1 else []
+        )
+        play = (code, scenario, floor, self.strategy.name, self.machines.count, self.endless)
+        return hashlib.sha256(msgspec.msgpack.encode(play)).digest()
+
+    def _give_addresses(self) -> None:
+        """This machine's ports are held for the whole run, so a station finds its own free on restart."""
+        machines, offsets = self.machines, [int(Port.STATIONS)] * self.machines.count
+        for station in (*self.fleet_setup.inducts, *self.fleet_setup.ejects):
+            home = self.home[station]
+            host, wire_port = _, http_port = machines.address(home, offsets[home])
+            if home == machines.place:
+                sock = bind_udp(machines.own(offsets[home]))
+                wire_port = sock.getsockname()[1]
+                self.wire_fds[station] = sock.fileno()
+                self._held.append(sock)
+                if station in self.fleet_setup.inducts:
+                    self._held.append(bind_tcp(machines.own(offsets[home])))
+                    http_port = self._held[-1].getsockname()[1]
+            self.wire[station] = host, wire_port
+            if station in self.fleet_setup.inducts:
+                self.http[station] = host, http_port
+            offsets[home] += 1
+
+
+def bind_tcp(address: Address) -> socket.socket:
+    """Bound but not listening: the port is ours, and until somebody listens on it connections are refused."""
+    sock = socket.socket()
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    try:
+        sock.bind(address)
+    except OSError as error:
+        sock.close()
+        raise BadInput(f"can't listen on TCP {address[0]}:{address[1]}: {error.strerror}") from None
+    return sock
+
+
+def _allow_many_files() -> None:
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))

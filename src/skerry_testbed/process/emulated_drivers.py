@@ -1,0 +1,164 @@
+"""The emulated hardware as a node sees it: the hub's ports, and nothing of the world but what they tell."""
+
+import socket
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Generic, TypeVar
+
+import msgspec
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Label, VehicleState
+from skerry.runtime.drivers.udp_link import DRAIN_LIMIT
+from skerry_testbed.history import NodeRecorder, Writer
+from skerry_testbed.machine.child_process import Orphaned
+from skerry_testbed.machine.run_context import RunContext
+from skerry_testbed.process import world_rpc
+
+T = TypeVar("T")
+
+_NEWS_BYTES = 2048
+_SCAN_BYTES = 1 << 20
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_news = msgspec.msgpack.Decoder(VehicleState | bytes).decode
+
+
+class WorldClient:
+    """A connection to the world server, which loses and reorders nothing."""
+
+    def __init__(self, run_context: RunContext, node: NodeId, *, listens: bool, ready: bool = True) -> None:
+        """Unless it is `ready`, the world server knows nothing of it until `say_hello`."""
+        self._hello = world_rpc.Connect(node, listens)
+        self._sock = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        try:
+            self._sock.connect(run_context.world_server_address)
+        except ConnectionError:
+            raise Orphaned from None
+        self.reports: list[VehicleState] = []
+        self.messages: list[bytes] = []
+        if ready:
+            self.say_hello()
+
+    def say_hello(self) -> None:
+        self.tell(self._hello)
+
+    def fileno(self) -> int:
+        return self._sock.fileno()
+
+    def tell(self, call: world_rpc.Call) -> None:
+        try:
+            self._sock.send(_encode(call))
+        except ConnectionError:
+            raise Orphaned from None
+
+    def wait(self, most_bytes: int = _NEWS_BYTES, flags: int = 0) -> bytes:
+        try:
+            if answer := self._sock.recv(most_bytes, flags):
+                return answer
+        except ConnectionError:  # a reset, not an end, if the world server left with a call unread
+            pass
+        raise Orphaned
+
+    def listen(self) -> None:
+        with suppress(BlockingIOError):
+            for _ in range(DRAIN_LIMIT):
+                news = _decode_news(self.wait(flags=socket.MSG_DONTWAIT))
+                if isinstance(news, bytes):
+                    self.messages.append(news)
+                else:
+                    self.reports.append(news)
+
+
+class _WorldInbox(Generic[T]):
+    def __init__(self, world_client: WorldClient, news: list[T], *, listens: bool = True) -> None:
+        self._world_client = world_client
+        self._news = news
+        self._listens = listens
+
+    def fileno(self) -> int:
+        return self._world_client.fileno()
+
+    def drain(self) -> Sequence[T]:
+        if self._listens:
+            self._world_client.listen()
+        news = self._news.copy()
+        self._news.clear()
+        return news
+
+
+class EmulatedVehicle(_WorldInbox[VehicleState]):
+    def __init__(self, world_client: WorldClient) -> None:
+        super().__init__(world_client, world_client.reports)
+
+    def drive(self, goal: Cell) -> None:
+        self._world_client.tell(world_rpc.Drive(int(goal)))
+
+    def reject(self, task: str) -> None:
+        self._world_client.tell(world_rpc.Reject(task))
+
+
+class EmulatedDock(_WorldInbox[bytes]):
+    """On a robot it shares the vehicle's world client, and takes what the vehicle's drain has just read."""
+
+    def __init__(self, world_client: WorldClient, *, alone: bool) -> None:
+        super().__init__(world_client, world_client.messages, listens=alone)
+
+    def send(self, to: NodeId, message: bytes) -> None:
+        self._world_client.tell(world_rpc.DockSend(to, message))
+
+
+class Conveyor:
+    """An induct station's belt, or an eject station's chute."""
+
+    def __init__(self, world_client: WorldClient) -> None:
+        self._world_client = world_client
+
+    def admit(self, label: Label) -> None:
+        self._ask(world_rpc.AdmitParcel(label))
+
+    def divert(self, task: str) -> None:
+        self._ask(world_rpc.DivertParcel(task))
+
+    def scan(self) -> Sequence[Label]:
+        self._world_client.tell(world_rpc.Scan())
+        return msgspec.msgpack.decode(self._world_client.wait(_SCAN_BYTES), type=list[Label])
+
+    def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
+        return self._ask(world_rpc.HandOver(task, robot, token))
+
+    def take(self, task: str, robot: NodeId) -> bool:
+        return self._ask(world_rpc.Take(task, robot))
+
+    def _ask(self, call: world_rpc.Call) -> bool:
+        self._world_client.tell(call)
+        return bool(msgspec.msgpack.decode(self._world_client.wait()))
+
+
+class RobotRecorder(NodeRecorder):
+    """Also shows whether the robot's view names the robot, for faults that aim at claimants."""
+
+    def __init__(self, writer: Writer, node: NodeId, claiming: "memoryview[bool]") -> None:
+        super().__init__(writer, node)
+        self._claiming = claiming
+        self._claimed: set[int] = set()
+
+    def view(self, task_key: int, claimant: NodeId) -> None:
+        self._writer.view(self._node, task_key, claimant)
+        if claimant == self._node:
+            self._claimed.add(task_key)
+            self._claiming[self._node] = True
+        elif task_key in self._claimed:
+            self._claimed.remove(task_key)
+            self._claiming[self._node] = bool(self._claimed)
+
+
+class InductRecorder(NodeRecorder):
+    def __init__(self, writer: Writer, node: NodeId, tell: Callable[[world_rpc.Call], None]) -> None:
+        super().__init__(writer, node)
+        self._tell = tell
+
+    def task_key(self, task_key: int, task: str) -> None:
+        self._tell(world_rpc.NameTask(task_key, task, self._writer.clock()))
+        super().task_key(task_key, task)

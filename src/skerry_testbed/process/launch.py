@@ -1,0 +1,69 @@
+"""`skerry run` and `skerry up`, from the scenario to the folder that is to be judged."""
+
+import shutil
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from skerry.model.errors import BadInput
+from skerry.model.strategy import Strategy
+from skerry_testbed.machine.addresses import Machines
+from skerry_testbed.machine.run_context import RunContext
+from skerry_testbed.process.supervisor import Supervisor
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.load import Load
+from skerry_testbed.world.scenario import Scenario
+
+
+def launch(
+    scenario: Scenario,
+    strategy: Strategy,
+    machines: Machines,
+    out: Path,
+    *,
+    endless: bool = False,
+    drain_s: float | None = None,
+) -> bool:
+    """Runs this machine's share. True if the whole run's history is now under `out`."""
+    if endless:
+        scenario = replace(scenario, load=(), burst=(), replay=(), fault=(), warmup_s=0)
+    fleet_setup = FleetSetup(scenario, scenario.read_floor())
+    load = Load(fleet_setup)
+    run_context = RunContext(fleet_setup, strategy, machines, out, endless=endless)
+    if run_context.central and machines.count > 1:
+        raise BadInput("--strategy central: a dispatcher that knows everything runs on one machine only")
+    if scenario.radio.mac == "csma" and machines.count > 1:
+        raise BadInput(
+            'radio.mac = "csma": senders give way to each other within microseconds, so shared air runs on '
+            'one machine only. Use one machine, `skerry sim`, or mac = "cap"'
+        )
+    if machines.count > 1 and (scenario.battery or scenario.stations.swap_s):
+        raise BadInput(
+            "[battery] and stations.swap_s run on one machine only:"
+            " the line for a berth or a charger is not shared between machines"
+        )
+    _tidy(run_context)
+    supervisor = Supervisor(run_context)
+    try:
+        supervisor.start(load)
+        # Not before the forks: see `supervisor`.
+        from skerry_testbed.process.coordinator import conduct
+
+        return conduct(run_context, load, supervisor, drain_s)
+    finally:
+        supervisor.stop()
+
+
+def _tidy(run_context: RunContext) -> None:
+    try:
+        run_context.logs.mkdir(parents=True, exist_ok=True)
+        for name in ("endpoints.json", "report.json", "report.html", "record.msgpack"):
+            (run_context.out / name).unlink(missing_ok=True)
+        for path in run_context.logs.glob("*.traceback"):
+            path.unlink()
+        if run_context.machines.count == 1:
+            run_context.clear()
+            shutil.rmtree(run_context.logs)
+            run_context.logs.mkdir()
+    except OSError as error:
+        raise BadInput(f"--out: {error.filename}: {error.strerror}") from None

@@ -1,0 +1,112 @@
+"""Carries the client's requests to the stations, over real HTTP. Each goes at once, whatever others do."""
+
+import asyncio
+from datetime import UTC, datetime
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from skerry.model.errors import RunFailed
+from skerry.model.node_names import id_of, name_of
+from skerry.model.tasks import (
+    STAMP_HEADER,
+    STATION_HEADER,
+    State,
+    StatusCode,
+    TaskRequest,
+    TaskResponse,
+    TaskStatus,
+)
+from skerry_testbed.machine.run_context import RunContext
+from skerry_testbed.world.load_client import ANSWER_S, LoadClient, Request
+
+_CONNECTIONS_A_STATION = 128
+_IDLE_S = 0.05
+
+
+class _Task(msgspec.Struct):
+    id: str
+    induct: str
+    eject: str
+    state: State
+    reason: str | None = None
+
+
+class HttpSender:
+    def __init__(self, run_context: RunContext, client: LoadClient) -> None:
+        self._run_context = run_context
+        self._client = client
+        self._now = run_context.shared_memory.true_clock()
+        self._stirred = asyncio.Event()
+
+    def wake_up(self) -> None:
+        """The client may have something new to send."""
+        self._stirred.set()
+
+    async def serve(self) -> None:
+        async with (
+            aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(limit=0, limit_per_host=_CONNECTIONS_A_STATION),
+                headers={"Authorization": f"Bearer {self._run_context.machines.token}"},
+                timeout=aiohttp.ClientTimeout(total=ANSWER_S),
+            ) as session,
+            asyncio.TaskGroup() as errands,
+        ):
+            loop = asyncio.get_running_loop()
+            while True:
+                for request in self._client.due(self._now()):
+                    errands.create_task(self._carry(session, request))
+                self._stirred.clear()
+                timer = loop.call_later(min(self._client.next_s - self._now(), _IDLE_S), self.wake_up)
+                await self._stirred.wait()
+                timer.cancel()
+
+    async def _carry(self, session: aiohttp.ClientSession, request: Request) -> None:
+        answer, retry_after, stamp = None, True, None
+        method, path, body = self._form(request)
+        headers = {STATION_HEADER: name_of(request.to), STAMP_HEADER: request.stamp}
+        try:
+            url = URL(self._run_context.url(request.to) + path, encoded=True)
+            async with session.request(method, url, json=body, headers=headers) as response:
+                data = await response.read()
+        except (aiohttp.ClientError, TimeoutError, OSError):
+            pass
+        else:
+            retry_after = response.status != StatusCode.FULL or "Retry-After" in response.headers
+            answer, stamp = _answer(request, response.status, data), response.headers.get(STAMP_HEADER)
+        self._client.on_answer(request, answer, self._now(), retry_after, stamp)
+        if answer and answer.code is StatusCode.STALE:
+            self.wake_up()
+
+    def _form(self, request: Request) -> tuple[str, str, dict[str, object] | None]:
+        arrival, induct = request.arrival, name_of(request.induct)
+        if arrival is None:
+            return "POST", f"/v1/nodes/{induct}/retire?accept_loss={str(request.accept_loss).lower()}", None
+        if request.verb == "submit":
+            cutoff = datetime.fromtimestamp(
+                self._run_context.shared_memory.start_unix[0] + arrival.at_s + arrival.cutoff_s, UTC
+            )
+            body = {"id": arrival.barcode, "eject": name_of(arrival.eject), "cutoff": cutoff.isoformat()}
+            return "POST", "/v1/tasks", {**body, "attempt": arrival.attempt}
+        path, which = f"/v1/tasks/{quote(arrival.barcode, safe='')}", f"?attempt={arrival.attempt}"
+        if request.verb == "cancel":
+            return "POST", f"{path}/cancel{which}", None
+        if request.verb == "redirect":
+            return "POST", f"{path}/redirect{which}", {"eject": name_of(request.eject)}
+        return "GET", f"{path}{which}&induct={induct}", None
+
+
+def _answer(request: Request, status: int, data: bytes) -> TaskResponse:
+    try:
+        code = StatusCode(status)
+    except ValueError:
+        raise RunFailed(
+            f"{name_of(request.to)} answered {status} to a {request.verb}: {data[:200]!r}"
+        ) from None
+    if request.arrival is None or code not in (StatusCode.OK, StatusCode.SAVED):
+        return TaskResponse(code)
+    task = msgspec.json.decode(data, type=_Task)
+    task_request = TaskRequest(task.id, id_of(task.eject))
+    return TaskResponse(code, TaskStatus(task_request, id_of(task.induct), task.state, reason=task.reason))

@@ -1,0 +1,78 @@
+"""Once a minute each node notes what it holds: every table's size, its heap, its memory and its disk.
+
+No table has to be declared, so none can be forgotten. The fork server's heap is frozen, so the garbage
+collector lists just the objects made since the fork; of those that are of our own classes, every container is
+counted. Whatever else grows, in a library or a module, shows in the heap's blocks. docs/bounds.md has the
+limits.
+"""
+
+import gc
+import os
+import signal
+import sys
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable
+from functools import cache
+from pathlib import Path
+from types import FunctionType
+from typing import Any
+
+from skerry.model.node_names import NodeId
+from skerry_testbed.history import Writer, events
+from skerry_testbed.process.resource_usage import weigh
+
+EVERY_S = 60.0
+
+_CONTAINERS = frozenset({dict, defaultdict, Counter, set, frozenset, list, deque, tuple, bytearray})
+_GROWING = _CONTAINERS - {tuple, frozenset}
+
+
+def sample_memory_regularly(node: NodeId, writer: Writer, disk: Path, turn: float) -> None:
+    """On a timer's signal, so that no node's loop knows of it, and at its own `turn`, from 0 to 1."""
+    inherited = sys.getallocatedblocks()
+
+    def sample_memory(*_: object) -> None:
+        sizes, weight = tables(gc.get_objects()), weigh(os.getpid())
+        blocks = sys.getallocatedblocks() - inherited
+        disk_bytes = sum(entry.stat().st_size for entry in os.scandir(disk))
+        writer.write(events.MemorySample(node, sizes, blocks, weight.private_mb, weight.pss_mb, disk_bytes))
+
+    signal.signal(signal.SIGALRM, sample_memory)
+    signal.siginterrupt(signal.SIGALRM, False)
+    signal.setitimer(signal.ITIMER_REAL, 1 + turn * EVERY_S, EVERY_S)
+
+
+def tables(objects: Iterable[Any]) -> dict[str, int]:
+    """Entries by "module.Class.attribute", over all instances, with those of the containers inside."""
+    sizes: dict[str, int] = {}
+    for owner in objects:
+        kind: type = type(owner)
+        for attribute, name in _attributes(kind):
+            if type(table := getattr(owner, attribute, None)) in _CONTAINERS and table:
+                sizes[name] = sizes.get(name, 0) + _entries(table)
+    return sizes
+
+
+def _entries(table: Any) -> int:
+    values = table.values() if isinstance(table, dict) else table
+    if type(next(iter(values), None)) not in _GROWING:
+        return len(table)
+    return sum(_entries(inner) or 1 if type(inner) in _GROWING else 1 for inner in values)
+
+
+@cache
+def _attributes(kind: type) -> tuple[tuple[str, str], ...]:
+    """The names that its `__init__` uses. `vars` would do, but it slows an object down for good."""
+    found: dict[str, str] = {}
+    for base in kind.__mro__:
+        if (
+            str(base.__module__).startswith("skerry.")
+            and type(init := vars(base).get("__init__")) is FunctionType
+        ):
+            owner = f"{base.__module__.split('.')[1]}.{base.__name__}"
+            found |= {
+                name: f"{owner}.{name.lstrip('_')}"
+                for name in init.__code__.co_names
+                if not isinstance(getattr(kind, name, None), property)
+            }
+    return tuple(found.items())

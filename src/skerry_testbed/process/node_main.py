@@ -1,0 +1,156 @@
+"""One incarnation of a node, from its fork: emulated hardware is plugged into the code that a site deploys.
+
+A node opens its disk and sockets, says hello, and waits for the world server's leave. So a whole fleet can be
+made ready first, and begin together at the run's second 0.
+"""
+
+import socket
+import time
+from functools import cached_property
+from random import Random, SystemRandom
+from typing import NoReturn
+
+from skerry.model.api_tokens import ApiToken, Role
+from skerry.model.node_names import Kind, kind_of, name_of
+from skerry.model.ports import NodeContext, Recorder
+from skerry.runtime.drivers.udp_link import UdpLink
+from skerry.runtime.eject_process import run_eject
+from skerry.runtime.logs import log_as
+from skerry.runtime.robot_process import run_robot
+from skerry_testbed.history import NodeRecorder, events
+from skerry_testbed.link_emulator.node_radio import EmulatedRadio
+from skerry_testbed.machine.run_context import RunContext, bind_tcp
+from skerry_testbed.process.emulated_drivers import (
+    Conveyor,
+    EmulatedDock,
+    EmulatedVehicle,
+    InductRecorder,
+    RobotRecorder,
+    WorldClient,
+)
+from skerry_testbed.process.fork_server import Spawn
+from skerry_testbed.process.memory_sampler import sample_memory_regularly
+from skerry_testbed.process.rollback_disk import RollbackDisk
+
+_UPTIME_S = 1000.0
+_BACKLOG = 1024
+
+
+def live(run_context: RunContext, spawn: Spawn) -> NoReturn:
+    incarnation = _Incarnation(run_context, spawn)
+    if kind_of(spawn.node) is Kind.ROBOT:
+        incarnation.as_robot()
+    if kind_of(spawn.node) is Kind.INDUCT:
+        incarnation.as_induct()
+    incarnation.as_eject()
+
+
+class _Incarnation:
+    def __init__(self, run_context: RunContext, spawn: Spawn) -> None:
+        self._run_context = run_context
+        self._node = spawn.node
+        self._place = run_context.fleet_setup.place[spawn.node]
+        name = name_of(spawn.node)
+        log_as(name, "WARNING")
+        self._writer = run_context.writer(name)
+        if self._node < Kind.EJECT:
+            self._writer.create_files()
+        self._disk = RollbackDisk(
+            run_context.folder / "disks" / name, self._writer.clock, spawn.disk, spawn.crashed_at
+        )
+        run_context.shared_memory.claiming[self._place] = False
+        self._world_client = WorldClient(run_context, spawn.node, listens=True, ready=False)
+
+        rate, monotonic = run_context.fleet_setup.clocks[spawn.node].rate, time.monotonic
+        zero = monotonic() - Random().uniform(0, _UPTIME_S)
+        self._clock = lambda: (monotonic() - zero) * rate
+
+    def as_robot(self) -> NoReturn:
+        radio = EmulatedRadio(self._run_context, self._node)
+        world_client = self._world_client
+        self._await_leave()
+        run_robot(
+            self._context(
+                RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming), Random()
+            ),
+            self._run_context.strategy,
+            radio=radio,
+            dock=EmulatedDock(world_client, alone=False),
+            vehicle=EmulatedVehicle(world_client),
+            disk=self._disk,
+            clock=self._clock,
+        )
+
+    def as_induct(self) -> NoReturn:
+        # Only the induct stations' fork server has loaded the web framework.
+        from skerry.runtime.induct_process import Api, run_induct
+
+        run_context, node = self._run_context, self._node
+        listener = bind_tcp((run_context.machines.listen, run_context.http[node][1]))
+        listener.listen(_BACKLOG)
+        radio, belt = EmulatedRadio(run_context, node), WorldClient(run_context, node, listens=False)
+        dock = EmulatedDock(self._world_client, alone=True)
+        unplugged, place = run_context.shared_memory.unplugged, self._place
+        run_induct(
+            self._context(InductRecorder(self._writer, node, belt.tell), SystemRandom()),
+            run_context.strategy,
+            run_context.induct_config,
+            Api(listener, {"operator": ApiToken.of(run_context.machines.token, Role.OPERATE)}),
+            radio=radio,
+            belt=Conveyor(belt),
+            dock=dock,
+            wire=self._wire,
+            disk=self._disk,
+            clock=self._clock,
+            plugged=lambda: not unplugged[place],
+            before_start=self._await_leave,
+        )
+
+    def as_eject(self) -> NoReturn:
+        chute = Conveyor(WorldClient(self._run_context, self._node, listens=False))
+        dock = EmulatedDock(self._world_client, alone=True)
+        self._await_leave()
+        recorder = NodeRecorder(self._writer, self._node)
+        run_eject(
+            self._context(recorder, SystemRandom()),
+            self._run_context.fleet_setup.eject_config(self._run_context.induct_config.hosts),
+            chute=chute,
+            dock=dock,
+            wire=self._wire,
+            disk=self._disk,
+            clock=self._clock,
+        )
+
+    def _await_leave(self) -> None:
+        self._world_client.say_hello()
+        self._world_client.wait()
+        self._writer.write(events.Incarnation(self._node))
+        turn = self._place / len(self._run_context.fleet_setup.nodes)
+        sample_memory_regularly(self._node, self._writer, self._disk.home, turn)
+        # A station's socket outlives a crash, to keep its port. What came for the dead is lost.
+        while self._node in self._run_context.wire_fds and self._wire.drain():
+            pass
+
+    @cached_property
+    def _wire(self) -> UdpLink:
+        return UdpLink(socket.socket(fileno=self._run_context.wire_fds[self._node]), self._run_context.wire)
+
+    def _context(self, recorder: Recorder, random: Random) -> NodeContext:
+        fleet_setup, jump_s, place = (
+            self._run_context.fleet_setup,
+            self._run_context.shared_memory.jump_s,
+            self._place,
+        )
+        true, error = self._writer.clock, fleet_setup.clocks[self._node]
+        start_unix = self._run_context.shared_memory.start_unix  # known only once the run begins
+        return NodeContext(
+            me=self._node,
+            floor=fleet_setup.floor,
+            handling_s=fleet_setup.scenario.fleet.handling_s,
+            site_key=self._run_context.machines.key("site"),
+            random=random,
+            wall=lambda: start_unix[0] + error.skew_s + error.rate * true() + jump_s[place],
+            recorder=recorder,
+            equipment=fleet_setup.equipment,
+            robots=fleet_setup.robots,
+        )

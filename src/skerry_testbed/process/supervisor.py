@@ -1,0 +1,142 @@
+"""Starts and ends the processes of one machine, other than the nodes.
+
+The order of the imports matters, which is why some are not at the top: the fork server of robots and eject
+stations is forked before SciPy or any web framework has been loaded, and the induct stations' loads only its
+own.
+"""
+
+import importlib
+import os
+import select
+import signal
+import socket
+import time
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from skerry_testbed.machine.child_process import exit_reason, fork_helper
+from skerry_testbed.machine.run_context import RunContext, bind_tcp
+from skerry_testbed.process.fork_server import ForkServer
+from skerry_testbed.process.node_main import live
+from skerry_testbed.world.load import Load
+
+_SHUTDOWN_S = 20.0
+_LIVE = "live"
+
+
+class Supervisor:
+    def __init__(self, run_context: RunContext) -> None:
+        self._run_context = run_context
+        self.kinds = {os.getpid(): "harness"}
+        self._names: dict[int, str] = {}
+        self.world_server, self._world_servers_end = socket.socketpair()
+        self.live_port = 0
+
+    def start(self, load: Load) -> None:
+        run_context = self._run_context
+        nurseries = {inducts: self._start_fork_server(inducts) for inducts in (False, True)}
+        if run_context.central:
+            from skerry_testbed.link_emulator.central_link import dispatch
+
+            self._start(
+                "dispatcher",
+                "dispatcher",
+                partial(dispatch, run_context),
+                [run_context.emulator_socket.fileno()],
+            )
+        else:
+            self._start_emulator()
+        from skerry_testbed.process.world_server import WorldServer
+
+        theirs = [self._world_servers_end, *nurseries.values()]
+        self._start(
+            "keeper",
+            "world",
+            lambda: WorldServer(run_context, load, self._world_servers_end, nurseries).serve(),
+            [sock.fileno() for sock in theirs],
+        )
+        for sock in theirs:
+            sock.close()
+        self._start_live_floor()
+
+    def failed_child(self, within_s: float = 0.0) -> str | None:
+        """What has become of a process that should be running. Nurseries just leave when the world server
+        has."""
+        deadline = time.monotonic() + within_s
+        while True:
+            for name, exit_code in self._reap():
+                if exit_code and name != _LIVE:  # it only watches, so the run goes on without it
+                    return exit_reason(name, self._run_context.logs, exit_code).removeprefix(
+                        "keeper failed: "
+                    )
+            if time.monotonic() >= deadline:
+                return None
+            time.sleep(0.01)
+
+    def stop(self) -> None:
+        """The world server leaves when its channel closes, then the nurseries, once they have buried the
+        nodes."""
+        self.world_server.close()
+        deadline = time.monotonic() + (_SHUTDOWN_S if self._run_context.shared_memory.serving[0] else 0)
+        while (
+            any(self.kinds[pid] in ("world", "harness") for pid in self._names)
+            and time.monotonic() < deadline
+        ):
+            time.sleep(0.01)
+            self._reap()
+        for pid in self._names:
+            os.kill(pid, signal.SIGKILL)
+        while self._names:
+            os.waitpid(self._names.popitem()[0], 0)
+
+    def _reap(self) -> list[tuple[str, int]]:
+        ends = [os.waitpid(pid, os.WNOHANG) for pid in self._names]
+        return [(self._names.pop(pid), os.waitstatus_to_exitcode(status)) for pid, status in ends if pid]
+
+    def _start(self, name: str, kind: str, body: Callable[[], object], keep: Iterable[int]) -> None:
+        pid = fork_helper(name, self._run_context.logs, body, keep)
+        self._names[pid], self.kinds[pid] = name, kind
+
+    def _start_fork_server(self, inducts: bool) -> socket.socket:
+        run_context = self._run_context
+        ours, theirs = socket.socketpair()
+
+        def nurse() -> None:
+            if inducts:
+                importlib.import_module("skerry.runtime.induct_process")
+            ForkServer(run_context, theirs, partial(live, run_context)).serve()
+
+        self._start(
+            "inducts" if inducts else "nodes",
+            "harness",
+            nurse,
+            [theirs.fileno(), *run_context.wire_fds.values()],
+        )
+        theirs.close()
+        return ours
+
+    def _start_live_floor(self) -> None:
+        run_context = self._run_context
+
+        def watch() -> None:
+            os.nice(10)
+            select.select([listener], [], [])  # it loads nothing until somebody looks
+            from skerry_testbed.dashboard import serve
+
+            serve(
+                run_context.folder,
+                listener,
+                run_context.out / "endpoints.json",
+                whole=run_context.machines.count == 1,
+            )
+
+        with bind_tcp((run_context.machines.listen, 0)) as listener:
+            listener.listen()
+            self.live_port = listener.getsockname()[1]
+            self._start(_LIVE, _LIVE, watch, [listener.fileno()])
+
+    def _start_emulator(self) -> None:
+        from skerry_testbed.link_emulator.processes import emulator_processes
+
+        for name, body, keep in emulator_processes(self._run_context):
+            self._start(name, "emulator", body, [sock.fileno() for sock in keep])

@@ -1,0 +1,119 @@
+"""The world server's end of the nodes' world clients. It has a descriptor of its own, readable when any of
+them is."""
+
+import os
+import select
+import socket
+import struct
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from skerry.model.node_names import NodeId
+from skerry_testbed.process.world_rpc import Call, Connect
+
+_CALL_BYTES = 4096
+_CREDENTIALS = struct.Struct("iII")
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Call).decode
+
+
+class RpcServer:
+    """`serve` answers a call, or returns None if the caller expects no answer."""
+
+    def __init__(
+        self, address: str, serve: Callable[[NodeId, Call], object], on_hello: Callable[[NodeId], None]
+    ) -> None:
+        self._serve = serve
+        self._on_hello = on_hello
+        self._door = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+        self._door.bind(address)
+        self._door.listen(socket.SOMAXCONN)
+        self._epoll = select.epoll()
+        self._epoll.register(self._door, select.EPOLLIN)
+        self._socks: dict[int, socket.socket] = {}
+        self._callers: dict[int, NodeId] = {}
+        self._fds: defaultdict[NodeId, set[int]] = defaultdict(set)
+        self._waiting: dict[NodeId, socket.socket] = {}
+        self._listening: dict[NodeId, socket.socket] = {}
+
+    def fileno(self) -> int:
+        return self._epoll.fileno()
+
+    @property
+    def waiting(self) -> int:
+        return len(self._waiting)
+
+    def attend(self) -> None:
+        for fd, _ in self._epoll.poll(0):
+            if fd == self._door.fileno():
+                self._accept()
+            elif fd in self._socks:
+                self._read(fd)
+
+    def hear_out(self, node: NodeId) -> None:
+        """Serves all that a node has said. Once it has stopped, nothing that it did can then come later."""
+        for fd in list(self._fds[node]):
+            while fd in self._socks and self._read(fd):
+                pass
+
+    def release(self, node: NodeId) -> bool:
+        """Gives a node that has said hello its leave to start."""
+        if node not in self._waiting:
+            return False
+        self._listening[node] = self._waiting.pop(node)
+        self.tell(node, True)
+        return True
+
+    def tell(self, node: NodeId, news: object) -> None:
+        if sock := self._listening.get(node):
+            with suppress(OSError):
+                sock.send(_encode(news))
+
+    def _accept(self) -> None:
+        with suppress(BlockingIOError):
+            while True:
+                sock, _ = self._door.accept()
+                credentials = sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
+                if _CREDENTIALS.unpack(credentials)[1] != os.geteuid():
+                    sock.close()
+                    continue
+                sock.setblocking(False)
+                self._socks[sock.fileno()] = sock
+                self._epoll.register(sock, select.EPOLLIN)
+
+    def _read(self, fd: int) -> bool:
+        """One call. False if there was none."""
+        sock = self._socks[fd]
+        try:
+            data = sock.recv(_CALL_BYTES)
+        except BlockingIOError:
+            return False
+        except ConnectionResetError:
+            return True  # it died with news unread; what it said before that is still there
+        if not data:
+            self._hang_up(fd)
+            return False
+        call = _decode(data)
+        if isinstance(call, Connect):
+            self._callers[fd] = call.node
+            self._fds[call.node].add(fd)
+            if call.listens:
+                self._waiting[call.node] = sock
+                self._on_hello(call.node)
+        elif (answer := self._serve(self._callers[fd], call)) is not None:
+            with suppress(ConnectionError):
+                sock.send(_encode(answer))
+        return True
+
+    def _hang_up(self, fd: int) -> None:
+        sock = self._socks.pop(fd)
+        if (node := self._callers.pop(fd, None)) is not None:
+            self._fds[node].discard(fd)
+            for table in (self._waiting, self._listening):
+                if table.get(node) is sock:
+                    del table[node]
+        sock.close()

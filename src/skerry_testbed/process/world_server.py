@@ -1,0 +1,353 @@
+"""The world server: one machine's copy of the physics, behind its nodes' vehicle, dock, belt and chute.
+
+Whatever is decided here goes through `_publish`, and whatever any machine decided through `_learn`, so a lone
+machine and one of many differ only in whether there is a `ClusterMembership` to tell. A fact is on its way to
+other machines before the node that caused it has its answer.
+"""
+
+import math
+import select
+import signal
+import socket
+import time
+
+from msgspec.structs import replace
+
+from skerry.model.errors import RunFailed
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry_testbed.cluster import event_log_export
+from skerry_testbed.cluster.event_log import Entry, Mark, ShutdownStep, pack, unpack
+from skerry_testbed.cluster.fault_ownership import FaultOwnership, own_serial
+from skerry_testbed.cluster.membership import ClusterMembership
+from skerry_testbed.history import events
+from skerry_testbed.link_emulator import connectivity
+from skerry_testbed.machine.child_process import IpcStream, await_data, exit_reason
+from skerry_testbed.machine.run_context import RunContext
+from skerry_testbed.process import ipc, world_rpc
+from skerry_testbed.process.fault_injector import FaultInjector
+from skerry_testbed.process.fork_server import ChildStopped, Signal, Spawn
+from skerry_testbed.process.world_rpc_server import RpcServer
+from skerry_testbed.world.load import Load
+from skerry_testbed.world.physical_events import Admitted, Fact, FaultChange
+from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.radio_links import TICK_S, Links
+from skerry_testbed.world.world_recorder import WorldRecorder
+
+_BOOT_S = 300.0
+_FLEET_STATUS_S = 0.5
+_REPORT_GRID_S = 0.01  # vehicles' reports are sent together, up to this late and never early
+_RESTART_S = 5.0
+_WAKE_MARGIN_S = 0.1
+_FOR_COORDINATOR = (
+    events.Submit,
+    events.Ack,
+    events.Refuse,
+    events.OutcomeRead,
+    Admitted,
+    FaultChange,
+    ShutdownStep,
+)
+
+
+class WorldServer:
+    def __init__(
+        self,
+        run_context: RunContext,
+        load: Load,
+        coordinator: socket.socket,
+        nurseries: dict[bool, socket.socket],
+    ) -> None:
+        """`nurseries`: by whether it is the one for induct stations."""
+        machines = run_context.machines
+        self._run_context = run_context
+        self._shared_memory = run_context.shared_memory
+        self._mine = frozenset(run_context.mine)
+        self._now = run_context.shared_memory.true_clock()
+        self._coordinator: IpcStream[ipc.ToWorldServer] = IpcStream(coordinator, ipc.ToWorldServer)
+        self._nurseries = {
+            inducts: IpcStream[ChildStopped](sock, ChildStopped) for inducts, sock in nurseries.items()
+        }
+        self._physics = Physics(run_context.fleet_setup, self._decided, self._mine)
+        self._links = Links(run_context.fleet_setup)
+        self._fault_ownership = FaultOwnership(
+            self._physics, load, self._claims, machines.place, machines.count
+        )
+        self._board = RpcServer(run_context.world_server_address, self._serve, self._on_hello)
+        self._replaying = False
+        self._struck: set[NodeId] = set()
+        self._tick_s = self._fleet_status_s = 0.0
+
+        self._membership = ClusterMembership(run_context, self._pass_docked) if machines.count > 1 else None
+        if self._membership:
+            self._membership.find_run(self._wait_for)
+        self._fault_injector = FaultInjector(
+            run_context.mine, self._physics.active_faults, self._order, self._publish
+        )
+        writer = run_context.writer(event_log_export.NAME)
+        self._exporter = event_log_export.EventLogExporter(writer)
+        WorldRecorder(run_context.fleet_setup, writer).start(
+            run_context.strategy.name, "up" if run_context.endless else "run", run_context.induct_config
+        )
+        self._writer = run_context.writer(
+            f"{connectivity.NAME}-{self._membership.stream:08x}" if self._membership else connectivity.NAME
+        )
+        self._connectivity = connectivity.ConnectivityMonitor(
+            run_context, self._links, self._physics, self._writer
+        )
+
+    def serve(self) -> None:
+        """Until the coordinator goes."""
+        self._boot()
+        self._begin()
+        poll = select.poll()
+        sources = (self._board, self._coordinator, *self._nurseries.values(), self._membership)
+        for source in filter(None, sources):
+            poll.register(source.fileno(), select.POLLIN)
+        while True:
+            ready = {fd for fd, _ in poll.poll(max(0.0, 1000 * (self._due_s - self._now())))}
+            if self._membership:
+                self._meet_other_machines(self._membership, has_news=self._membership.fileno() in ready)
+            if self._board.fileno() in ready:
+                self._board.attend()
+            for fork_server in self._nurseries.values():
+                for stilled in fork_server.drain() if fork_server.fileno() in ready else ():
+                    self._on_stilled(stilled)
+            try:
+                for note in self._coordinator.drain() if self._coordinator.fileno() in ready else ():
+                    self._on_note(note)
+            except EOFError:
+                break
+            self._do_what_is_due()
+        for fork_server in self._nurseries.values():
+            fork_server.close()
+        if self._membership:
+            self._membership.leave()
+        self._connectivity.finish()
+
+    @property
+    def _due_s(self) -> float:
+        reports_s = math.ceil(min(self._physics.next_s, self._tick_s) / _REPORT_GRID_S) * _REPORT_GRID_S
+        heartbeat_s = self._membership.heartbeat_due_s if self._membership else math.inf
+        return min(self._tick_s, reports_s, self._fault_ownership.next_s, heartbeat_s)
+
+    # Starting.
+
+    def _boot(self) -> None:
+        deadline = time.monotonic() + _BOOT_S
+        while self._board.waiting < len(self._mine):
+            if time.monotonic() > deadline:
+                raise RunFailed(f"only {self._board.waiting} of {len(self._mine)} nodes have started")
+            self._wait_for(f"{len(self._mine) - self._board.waiting} nodes to start")
+            if self._membership:
+                self._membership.idle()
+            await_data(self._board.fileno(), 0.02)
+            self._board.attend()
+
+    def _wait_for(self, what: str) -> None:
+        self._coordinator.send(ipc.Waiting(what))
+        for fork_server in self._nurseries.values():
+            fork_server.flush()
+            for stilled in fork_server.drain():
+                if stilled.exit_code is not None:
+                    raise RunFailed(
+                        exit_reason(name_of(stilled.node), self._run_context.logs, stilled.exit_code)
+                    )
+
+    def _begin(self) -> None:
+        membership, mine = self._membership, self._run_context.mine
+        if membership:
+            self._replaying = True
+            for entry in membership.join(self._wait_for):
+                self._learn(entry)
+            self._replaying = False
+        else:
+            self._shared_memory.origin[0], self._shared_memory.start_unix[0] = time.monotonic(), time.time()
+        if membership and membership.lost_at is not None:
+            self._outage(
+                FaultChange(membership.lost_at, own_serial(), "crash", tuple(mine), disk=membership.disk)
+            )
+            for node in mine:
+                self._publish(events.Down(node, "crash", membership.disk, t=membership.lost_at))
+                if self._physics.active_faults.running(node):
+                    self._publish(events.Up(node, t=self._now()))
+        self._fault_injector.align(mine, self._now())
+        self._shared_memory.serving[0] = True
+        for node in self._run_context.mine:
+            self._on_hello(node)
+
+    def _on_hello(self, node: NodeId) -> None:
+        released = (
+            self._shared_memory.serving[0] and self._fault_injector.runs(node) and self._board.release(node)
+        )
+        if released and kind_of(node) is Kind.ROBOT:
+            self._board.tell(node, self._physics.state(node, self._now()))
+
+    # What happens.
+
+    def _decided(self, fact: Fact) -> None:
+        # A replay makes the physics decide again what the event log already hold.
+        if not self._replaying:
+            self._links.apply(fact)
+            self._note(fact)
+            if self._membership:
+                self._membership.publish(fact)
+
+    def _publish(self, entry: Entry) -> None:
+        if self._membership:
+            self._membership.publish(entry)
+        self._learn(entry)
+
+    def _learn(self, entry: Entry) -> None:
+        self._note(entry)
+        if not isinstance(entry, events.Event | Mark):
+            self._apply(entry)
+
+    def _note(self, entry: Entry) -> None:
+        self._exporter.write(entry)
+        if isinstance(entry, _FOR_COORDINATOR):
+            self._coordinator.queue(ipc.Logged(pack(entry)))
+
+    def _apply(self, fact: Fact) -> None:
+        self._links.apply(fact)
+        self._physics.apply(fact)
+        if isinstance(fact, FaultChange):
+            self._struck.update(self._mine.intersection(fact.nodes))
+            self._tick_s = 0.0
+
+    def _outage(self, change: FaultChange) -> None:
+        """This whole machine was down, from the hit's time until now: its robots stopped where they were."""
+        self._publish(change)
+        self._publish(replace(change, t=self._now(), on=False))
+
+    def _do_what_is_due(self) -> None:
+        now = self._now()
+        if now >= min(self._tick_s, self._fault_ownership.next_s):
+            for change in self._fault_ownership.due(now, first=not self._rank):
+                self._publish(change)
+        if self._struck:
+            self._enforce(now)
+        for robot, state in self._physics.reports(now):
+            self._board.tell(robot, state)
+        if now >= self._tick_s:
+            self._tick_s = now - now % TICK_S + TICK_S
+            self._connectivity.tick(now, self._rank)
+            self._coordinator.flush()
+            for fork_server in self._nurseries.values():
+                fork_server.flush()
+        if now >= self._fleet_status_s:
+            self._fleet_status_s = now + _FLEET_STATUS_S
+            running = len(self._run_context.fleet_setup.nodes) - len(self._physics.active_faults.down)
+            quiet = self._fault_ownership.over and not self._physics.carriers()
+            groups = self._connectivity.groups or (self._membership.groups() if self._membership else 0)
+            self._coordinator.send(ipc.FleetStatus(running, groups, quiet))
+        if self._membership:
+            self._membership.push_urgent()
+
+    def _enforce(self, now: float) -> None:
+        struck, self._struck = sorted(self._struck), set()
+        self._fault_injector.align(struck, now)
+        for node in struck:
+            place = self._run_context.fleet_setup.place[node]
+            self._shared_memory.unplugged[place] = not self._physics.active_faults.wired(node)
+            self._shared_memory.jump_s[place] = self._physics.active_faults.jump_s(node)
+            self._on_hello(node)
+
+    def _meet_other_machines(self, membership: ClusterMembership, *, has_news: bool) -> None:
+        if (since := membership.paused_since()) is not None:
+            for node in self._fault_injector.running():
+                self._publish(events.Down(node, "pause", t=since))
+                # The nodes woke when we did, and some of them will have had a processor first.
+                self._publish(events.Up(node, t=self._now() - _WAKE_MARGIN_S))
+            self._outage(FaultChange(since, own_serial(), "pause", tuple(self._run_context.mine)))
+        for entry in membership.news() if has_news else ():
+            self._learn(entry)
+        if (now := self._now()) >= membership.heartbeat_due_s:
+            for change in membership.absences(now):
+                self._apply(change)
+                self._writer.write(events.Apart(change.nodes, change.on))
+            if (error_s := membership.heartbeat(now, self._connectivity.groups)) is not None:
+                self._writer.write(events.Clock(0.0, error_s))
+        membership.pass_on_docked()
+
+    # Who calls.
+
+    def _serve(self, node: NodeId, call: world_rpc.Call) -> object:
+        physics, now = self._physics, self._now()
+        answer: object = None
+        match call:
+            case world_rpc.DockSend(to=to):
+                if physics.docked(min(node, to), max(node, to), now) and physics.active_faults.running(to):
+                    if self._membership and to not in self._mine:
+                        self._membership.dock(to, call.message)
+                    else:
+                        self._pass_docked(to, call.message)
+            case world_rpc.Drive():
+                physics.drive(node, call.goal, now)
+            case world_rpc.Reject():
+                physics.reject(node, call.task, now)
+            case world_rpc.AdmitParcel():
+                physics.admit(call.label, now)
+                answer = True
+            case world_rpc.DivertParcel():
+                physics.divert(node, call.task, now)
+                answer = True
+            case world_rpc.Scan():
+                answer = physics.scan(node)
+            case world_rpc.HandOver():
+                answer = physics.hand_over(node, call.task, call.robot, call.token, now)
+            case world_rpc.Take():
+                answer = physics.take(node, call.task, call.robot, now)
+            case world_rpc.NameTask() if self._membership:
+                self._membership.publish(events.TaskKey(node, call.task_key, call.task, t=call.t))
+        if self._membership and answer is not None:
+            self._membership.push_urgent()
+        return answer
+
+    def _pass_docked(self, to: NodeId, message: bytes) -> None:
+        # What a vehicle does is plain to its robot before any word of it can come.
+        for robot, state in self._physics.reports(self._now()):
+            self._board.tell(robot, state)
+        if self._physics.active_faults.running(to):
+            self._board.tell(to, message)
+
+    @property
+    def _rank(self) -> int:
+        return self._membership.rank if self._membership else 0
+
+    def _claims(self, robot: NodeId) -> bool:
+        if self._membership and robot not in self._mine:
+            return self._membership.claims(robot)
+        return bool(self._shared_memory.claiming[robot])
+
+    def _order(self, order: Spawn | Signal) -> None:
+        self._nurseries[kind_of(order.node) is Kind.INDUCT].send(order)
+
+    def _on_stilled(self, stilled: ChildStopped) -> None:
+        self._board.hear_out(stilled.node)
+        now = self._now()
+        if self._fault_injector.on_stilled(stilled, now):
+            self._on_hello(stilled.node)
+        elif self._run_context.endless and stilled.exit_code in (-signal.SIGKILL, -signal.SIGTERM):
+            # Somebody is trying out the fleet with `kill`. Do as a site's supervisor would.
+            self._publish(FaultChange(now, own_serial(), "crash", (stilled.node,), until_s=now + _RESTART_S))
+        else:
+            raise RunFailed(
+                exit_reason(name_of(stilled.node), self._run_context.logs, stilled.exit_code or 0)
+            )
+
+    def _on_note(self, note: ipc.ToWorldServer) -> None:
+        now = self._now()
+        if isinstance(note, ipc.Logged):
+            for entry, _ in unpack(note.entry):
+                self._publish(entry)
+            return
+        change: FaultChange | None
+        if isinstance(note, ipc.InjectFault):
+            change = self._fault_ownership.ask(note.fault, note.nodes, now)
+        else:
+            changes = (change for change in self._fault_ownership.in_force() if change.serial == note.serial)
+            change = next((replace(change, t=now, on=False) for change in changes), None)
+        if change:
+            self._publish(change)
+            self._enforce(now)
+        self._coordinator.send(ipc.FaultApplied(change))

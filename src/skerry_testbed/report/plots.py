@@ -1,0 +1,220 @@
+"""The report's plots. An infinite value is never left out: it is drawn on the plot's edge, in red."""
+
+import io
+import math
+from collections.abc import Iterable, Mapping, Sequence
+
+import matplotlib
+import numpy as np
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+from matplotlib.ticker import MaxNLocator, NullLocator
+
+from skerry.model.node_names import number_of
+from skerry_testbed.checker.metrics.figures import Spread, by_station
+from skerry_testbed.report.run_record import Record
+
+BLUE, ORANGE, GREEN, PURPLE, GREY, RED = "#2563b8", "#dd8418", "#1d9470", "#8456c0", "#7a8494", "#cf2e3c"
+SERIES = (BLUE, ORANGE, GREEN, PURPLE, "#0f9bb3", "#a8683a")
+
+_FAULT_COLOURS = {"split": ORANGE, "freeze": "#0f9bb3", "crash": RED, "pause": PURPLE, "wire_cut": GREEN}
+_WIDE, _HALF = (11.0, 3.6), (5.4, 3.4)
+_MANY_POINTS = 1500
+
+matplotlib.rcParams.update(
+    {
+        "font.size": 9.5,
+        "svg.hashsalt": "skerry",
+        "axes.spines.top": False,
+        "axes.spines.right": False,
+        "axes.edgecolor": "#aab2bf",
+        "axes.grid": True,
+        "axes.axisbelow": True,
+        "axes.titlelocation": "left",
+        "axes.titleweight": "bold",
+        "axes.titlesize": 11,
+        "grid.color": "#e9ecf1",
+        "legend.frameon": False,
+    }
+)
+
+
+def svg(figure: Figure) -> bytes:
+    out = io.BytesIO()
+    figure.savefig(out, format="svg", dpi=160, metadata={"Date": None, "Creator": None})
+    return out.getvalue()
+
+
+def belt_wait_over_time(record: Record) -> Figure:
+    lanes = list(dict.fromkeys(f"{strike.kind} {strike.target}".strip() for strike in record.faults))
+    figure = Figure((_WIDE[0], _WIDE[1] + 0.17 * len(lanes)), layout="constrained")
+    if lanes:
+        axes, below = figure.subplots(2, sharex=True, height_ratios=(_WIDE[1], 0.1 + 0.2 * len(lanes)))
+        _fault_lanes(record, lanes, axes, below)
+    else:
+        axes = below = figure.subplots()
+    t = np.array([metrics.t for metrics in record.parcel_metrics])
+    waits = np.array([metrics.belt_wait_s for metrics in record.parcel_metrics])
+    finite = np.isfinite(waits)
+    top = 1.1 * waits[finite].max(initial=1.0)
+    many = len(t) > _MANY_POINTS
+    axes.scatter(
+        t[finite], waits[finite], 5 if many else 14, BLUE, alpha=0.45, lw=0, label="a parcel", rasterized=many
+    )
+    if not finite.all():
+        label = f"refused or never picked up ({np.count_nonzero(~finite):,})"
+        axes.scatter(
+            t[~finite],
+            np.full(len(t), top)[~finite],
+            16,
+            RED,
+            marker="x",
+            lw=0.8,
+            label=label,
+            rasterized=many,
+        )
+    last = max(min(record.start.duration_s, record.end_s), 1.0)
+    if many:
+        edges = np.linspace(0, last, min(40, len(t) // 150) + 1)
+        bins = np.digitize(t, edges) - 1
+        p99 = [min(Spread.of(waits[bins == at].tolist()).p99 or 0.0, top) for at in range(len(edges) - 1)]
+        axes.stairs(p99, edges, baseline=None, color="#12294d", label="p99")
+    if record.start.warmup_s:
+        axes.axvspan(0, record.start.warmup_s, color=GREY, alpha=0.1, lw=0, label="warm-up")
+    axes.set(title="Belt wait", ylabel="seconds", xlim=(0, 1.01 * last), ylim=(-0.02 * top, 1.04 * top))
+    axes.legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=4, borderaxespad=0)
+    below.set_xlabel("submitted at (s)")
+    return figure
+
+
+def _fault_lanes(record: Record, lanes: list[str], above: Axes, axes: Axes) -> None:
+    for strike in record.faults:
+        colour, end = _FAULT_COLOURS.get(strike.kind, GREY), strike.end or record.end_s
+        lane = lanes.index(f"{strike.kind} {strike.target}".strip())
+        axes.barh(lane, end - strike.start, 0.6, strike.start, color=colour, alpha=0.35)
+        axes.plot(strike.start, lane, "|", color=colour, ms=8, mew=1.5)
+        if strike.kind in ("split", "freeze", "apart"):
+            above.axvspan(strike.start, end, color=colour, alpha=0.08, lw=0)
+    axes.set_yticks(range(len(lanes)), lanes, fontsize=8)
+    axes.set_ylim(len(lanes) - 0.5, -0.5)
+    axes.grid(visible=False, axis="y")
+
+
+def tails(title: str, series: Mapping[str, Iterable[float | None]]) -> Figure:
+    """The share of parcels that took longer than each time, on a scale that shows the tail."""
+    figure = Figure(_HALF, layout="constrained")
+    axes = figure.subplots()
+    ranked = {name: sorted(v for v in values if v is not None) for name, values in series.items()}
+    ranked = {name: values for name, values in ranked.items() if values}
+    longest = [max(filter(math.isfinite, values), default=0.0) for values in ranked.values()]
+    right = 1.05 * max([*longest, 0.1])
+    if longest and right > 8 * max(min(longest), 1.0):
+        axes.set_xscale("symlog", linthresh=1, linscale=0.4)
+        axes.xaxis.set_major_formatter("{x:g}")
+    for place, (name, values) in enumerate(ranked.items()):
+        bound = name == "dock bound"
+        x = np.minimum([0.0, *values], right)
+        longer = 100 * (1 - np.arange(len(x)) / len(values))
+        colour = GREY if bound else SERIES[place % len(SERIES)]
+        axes.step(x, longer, "--" if bound else "-", where="post", color=colour, label=name)
+        if never := values.count(math.inf):
+            axes.plot(right, 100 * never / len(values), "x", color=RED, clip_on=False)
+    fewest = 50 / max([100, *map(len, ranked.values())])
+    axes.set(title=title, xlabel="seconds", ylabel="share that took longer", yscale="log")
+    axes.set(xlim=(0, right), ylim=(fewest, 120))
+    axes.yaxis.set_major_formatter("{x:g}%")
+    axes.yaxis.set_minor_locator(NullLocator())
+    axes.axhline(1, color=GREY, lw=0.6)
+    axes.annotate("p99", (1.01, 1), xycoords=("axes fraction", "data"), color=GREY, va="center")
+    if ranked:
+        axes.legend()
+    return figure
+
+
+def stations(record: Record) -> Figure:
+    figure = Figure(_HALF, layout="constrained")
+    axes = figure.subplots()
+    spreads = by_station(record.measured_parcels)
+    places = [number_of(induct) for induct in spreads]
+    p99 = [spread.p99 or 0.0 for spread in spreads.values()]
+    top = _bars(axes, places, p99, BLUE, 0.8, "p99")
+    axes.plot(places, [min(s.p50 or 0.0, top) for s in spreads.values()], ".", color="#12294d", label="p50")
+    axes.set(title="Belt wait at each station", xlabel="induct station", ylabel="seconds")
+    axes.xaxis.set_major_locator(MaxNLocator(integer=True))
+    axes.legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=3, borderaxespad=0, columnspacing=0.8)
+    return figure
+
+
+def islands(record: Record) -> Figure:
+    figure = Figure(_HALF, layout="constrained")
+    axes = figure.subplots()
+    t = [sample.t for sample in record.islands]
+    outside = [sample.outside_largest for sample in record.islands]
+    axes.fill_between(
+        t, outside, step="post", color=ORANGE, alpha=0.5, lw=0, label="nodes outside the largest"
+    )
+    axes.step(
+        t, [sample.groups for sample in record.islands], where="post", color=BLUE, lw=0.7, label="groups"
+    )
+    axes.set(title="Islands", xlabel="seconds", xlim=(0, max(record.end_s, 1.0)), ylim=(0, None))
+    axes.yaxis.set_major_locator(MaxNLocator(integer=True))
+    axes.legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=2, borderaxespad=0, columnspacing=0.8)
+    return figure
+
+
+def batteries(record: Record) -> Figure:
+    figure = Figure((_WIDE[0], 2.6), layout="constrained")
+    axes = figure.subplots()
+    samples, robots = record.batteries, record.setup.robots
+    t = [sample.t for sample in samples]
+    charging = [sample.charging / robots for sample in samples]
+    axes.fill_between(t, charging, step="post", color=GREEN, alpha=0.4, lw=0, label="robots on chargers")
+    axes.plot(t, [sample.mean for sample in samples], color=BLUE, label="mean charge")
+    axes.plot(t, [sample.least for sample in samples], color=ORANGE, lw=0.8, label="least charge")
+    if samples[-1].flat:
+        axes.step(
+            t, [sample.flat / robots for sample in samples], where="post", color=RED, label="flat robots"
+        )
+    if record.start.warmup_s:
+        axes.axvspan(0, record.start.warmup_s, color=GREY, alpha=0.1, lw=0)
+    last = max(min(record.start.duration_s, record.end_s), 1.0)
+    axes.set(title="Batteries", xlabel="seconds", xlim=(0, 1.01 * last), ylim=(0, 1))
+    axes.yaxis.set_major_formatter("{x:.0%}")
+    axes.legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=4, borderaxespad=0)
+    return figure
+
+
+def pooled_bars(title: str, pooled: Mapping[str, float], seeds: Mapping[str, Sequence[float]]) -> Figure:
+    """A bar for each pool, and on it a dot for each of its runs."""
+    figure = Figure(_HALF, layout="constrained")
+    axes = figure.subplots()
+    colours = [GREY if name == "dock bound" else SERIES[at % len(SERIES)] for at, name in enumerate(pooled)]
+    dots = [(at, value) for at, name in enumerate(pooled) for value in seeds[name]]
+    top = _bars(axes, range(len(pooled)), list(pooled.values()), colours, 0.6, "", [v for _, v in dots])
+    axes.plot([at for at, _ in dots], [min(v, top) for _, v in dots], ".", color="#12294d", label="one run")
+    labels = [f"{name}\n{'infinite' if math.isinf(v) else f'{v:.3g} s'}" for name, v in pooled.items()]
+    axes.set_xticks(range(len(pooled)), labels)
+    axes.set(title=title, ylabel="seconds")
+    axes.grid(visible=False, axis="x")
+    axes.legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=2, borderaxespad=0)
+    return figure
+
+
+def _bars(
+    axes: Axes,
+    places: Sequence[int],
+    values: Sequence[float],
+    colour: str | Sequence[str],
+    width: float,
+    label: str,
+    also: Sequence[float] = (),
+) -> float:
+    """Gives the height at which the infinite are drawn."""
+    top = 1.15 * max([0.1, *filter(math.isfinite, [*values, *also])])
+    axes.bar(
+        places, [v if math.isfinite(v) else 0 for v in values], width, color=colour, alpha=0.7, label=label
+    )
+    if never := [place for place, value in zip(places, values, strict=True) if math.isinf(value)]:
+        axes.bar(never, top, width, color="none", edgecolor=RED, hatch="////", lw=0.5, label="infinite")
+    axes.set_ylim(0, 1.02 * top)
+    return top

@@ -1,0 +1,211 @@
+"""A record in words. The terminal and the page show the same tables."""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from skerry_testbed.checker.findings import Finding
+from skerry_testbed.checker.metrics.figures import Spread
+from skerry_testbed.checker.metrics.resource_cost import LAG_BUDGET_MS
+from skerry_testbed.report.run_record import Record
+
+Row = tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Table:
+    title: str
+    rows: list[Row]
+    heads: Row = ()
+
+
+def number(value: float | None, unit: str = "") -> str:
+    if value is None:
+        return "-"
+    if math.isinf(value):
+        return "infinite"
+    digits = 0 if abs(value) >= 100 or isinstance(value, int) else 1 if abs(value) >= 10 else 2
+    return f"{value:,.{digits}f} {unit}".rstrip()
+
+
+def percent(value: float | None) -> str:
+    """Rounded down, so that nearly all is never shown as all."""
+    return "-" if value is None else f"{math.floor(1000 * value + 1e-9) / 10:g}%"
+
+
+def title(record: Record) -> str:
+    setup = record.setup
+    time = {"sim": "virtual time", "run": "real processes", "up": "real processes"}.get(setup.driver, "")
+    return f"{setup.name}: {setup.robots:,} robots, {setup.strategy}, seed {setup.seed}, {time}".rstrip(", ")
+
+
+def warnings(record: Record) -> list[str]:
+    found = []
+    if record.cost.emulator_fell_behind:
+        found.append(
+            f"THE EMULATOR FELL BEHIND: its lag was {number(record.cost.emulator_lag_p99_ms, 'ms')} at p99"
+            f" (budget {LAG_BUDGET_MS:g} ms). The lag is in every figure below; none of it is subtracted."
+        )
+    if not record.drained:
+        found.append(
+            f"The run was cut short at {record.end_s:.0f} s. A parcel still waiting counts as infinite."
+        )
+    if short := [strike for strike in record.faults if strike.hit < strike.wanted]:
+        listed = ", ".join(f"{s.kind} at {s.start:.0f} s hit {s.hit} of {s.wanted}" for s in short[:6])
+        found.append(f"Too few nodes matched: {listed}{', and more' if len(short) > 6 else ''}.")
+    if record.machines > 1:
+        error = number(1000 * record.clock_error_s, "ms")
+        found.append(f"Recorded on {record.machines} machines, whose clocks agree to within {error}.")
+    return found
+
+
+def extent(finding: Finding) -> str:
+    """How much was judged, and what was not."""
+    judged = ", ".join(f"{count:,} {what}" for what, count in finding.judged.items())
+    return "; ".join(filter(None, [judged, finding.not_judged and f"not judged: {finding.not_judged}"]))
+
+
+def status(finding: Finding) -> str:
+    return f"BROKEN x {finding.broken:,}" if finding.broken else finding.status
+
+
+def tables(record: Record) -> list[Table]:
+    found = (
+        make(record) for make in (_times, _flow, _batteries, _auction, _merges, _contests, _cost, _kinds)
+    )
+    return [table for table in found if table.rows]
+
+
+def _times(record: Record) -> Table:
+    def row(name: str, spread: Spread) -> Row:
+        values = (number(value, "s") for value in (spread.p50, spread.p99, spread.max))
+        return name, *values, f"{spread.count:,}"
+
+    service = record.figures.service
+    rows = [row("Belt wait", service.belt_wait_s)]
+    if service.worst_station:
+        rows.append(
+            (
+                f"  at the worst station, {service.worst_station}",
+                "",
+                number(service.worst_station_p99_s, "s"),
+                "",
+                "",
+            )
+        )
+    rows += [row("Dock bound", service.dock_bound_s), row("Allocation", service.allocation_s)]
+    if 0 < service.allocation_by_radio_s.count < service.allocation_s.count:
+        rows.append(row("  of those that a robot heard of", service.allocation_by_radio_s))
+    if service.allocation_in_small_groups_s.count:
+        rows.append(row("  in groups of under 10 robots", service.allocation_in_small_groups_s))
+    rows.append(row("Submission to delivery", service.submission_to_delivery_s))
+    since = f", from {record.start.warmup_s:g} s on" if record.start.warmup_s else ""
+    return Table(f"Times{since}", rows, ("p50", "p99", "max", "tasks"))
+
+
+def _flow(record: Record) -> Table:
+    def split(total: int, parts: Mapping[str, int]) -> str:
+        listed = ", ".join(f"{name}: {count:,}" for name, count in parts.items())
+        return f"{total:,} ({listed})" if parts else "0"
+
+    flow = record.figures.flow
+    rows: list[Row] = [
+        ("Submitted", f"{flow.submitted:,}"),
+        ("Saved", f"{flow.saved:,} ({percent(flow.share_saved)})"),
+        ("Refused", split(flow.refusals, flow.refusals_by_status)),
+        ("Delivered", f"{flow.delivered:,} ({percent(flow.share_delivered)} of those saved)"),
+        ("Undeliverable", split(flow.undeliverables, flow.undeliverables_by_reason)),
+        *([("Cancelled", f"{flow.cancelled:,}")] if flow.cancelled else []),
+        ("Missed cutoffs", f"{flow.missed_cutoffs:,}"),
+        ("Deliveries an hour", number(flow.deliveries_an_hour)),
+        ("Driven empty; loaded", f"{flow.driven_empty_m:,.0f} m; {flow.driven_loaded_m:,.0f} m"),
+    ]
+    return Table("Parcels", rows)
+
+
+def _batteries(record: Record) -> Table:
+    if (found := record.figures.batteries) is None:
+        return Table("Batteries", [])
+    before, after = found.mean_charge_at_warmup, found.mean_charge_at_duration
+    rows: list[Row] = [
+        (
+            "Robots that ran flat",
+            f"{found.flat_robots:,} (least charge {percent(found.least_charge)})",
+        ),
+        ("On chargers, on average", f"{percent(found.share_on_chargers)} of the fleet"),
+        (f"Mean charge at {record.start.warmup_s:g} s", f"{before:.1%}"),
+        (
+            f"Mean charge at {record.start.duration_s:g} s",
+            f"{after:.1%} ({100 * (after - before):+.1f} points)",
+        ),
+    ]
+    return Table("Batteries", rows)
+
+
+def _auction(record: Record) -> Table:
+    service, churn = record.figures.service, record.figures.churn
+    rows: list[Row] = [
+        ("Changes of claimant a task", number(service.claimant_changes_a_task)),
+        ("  once settled, in its first 5 s", number(service.settled_changes_in_5_s)),
+        ("Claims kept", percent(service.claims_kept)),
+        ("Islands; merges a minute", f"{number(churn.islands_a_minute)}; {number(churn.merges_a_minute)}"),
+        ("Groups, on average", number(churn.mean_groups)),
+    ]
+    return Table("Claims and islands", rows)
+
+
+def _merges(record: Record) -> Table:
+    rows: list[Row] = [
+        (
+            f"at {merge.t:.0f} s, {f'{merge.nodes:,} nodes' if merge.joined else 'sides out of range'}",
+            number(merge.merge_s, "s"),
+            f"{merge.disputed_tasks:,}",
+            f"{merge.conflicting_claims:,} on {merge.conflicting_tasks:,} tasks",
+        )
+        for merge in record.figures.merges
+    ]
+    return Table("Splits that ended", rows, ("merge time", "tasks at odds", "conflicting claims"))
+
+
+def _contests(record: Record) -> Table:
+    rows: list[Row] = []
+    for merge in record.figures.merges:
+        if not (met := merge.contests) or not met.tasks:
+            continue
+        rows += [
+            (f"At {merge.t:.0f} s, tasks with rival claimants", f"{met.tasks:,}"),
+            ("  to the best, or within the margin", f"{met.to_the_best:,}"),
+            *((f"  {excuse}", f"{count:,}") for excuse, count in met.excused.items()),
+            ("  to a worse claim", f"{met.missed:,}" + "".join(f", as: {miss}" for miss in met.misses[:1])),
+            ("  worst excess over the best", number(met.worst_excess_s, "s")),
+            ("  bids that positions disprove", f"{met.false_bids:,}"),
+        ]
+    return Table("Who won when claims met", rows)
+
+
+def _cost(record: Record) -> Table:
+    cost = record.cost
+    rows: list[Row] = []
+    if cost.cores is not None:
+        rows.append(("Cores, all processes", number(cost.cores)))
+    if cost.robot_tx_bytes_s is not None:
+        arriving = cost.frames_heard + cost.frames_lost_to_airtime
+        lost = cost.frames_lost_to_airtime / max(arriving, 1)
+        rows.append(("A robot sends, payload", number(cost.robot_tx_bytes_s, "bytes/s")))
+        rows.append(("A robot sends, on the air", number(cost.robot_air_bytes_s, "bytes/s")))
+        label = "Frames lost to the airtime cap, or in collisions"
+        rows.append((label, f"{cost.frames_lost_to_airtime:,} ({lost:.2%})"))
+        if cost.frames_dropped_unsent:
+            rows.append(("Frames dropped by a sender's queue", f"{cost.frames_dropped_unsent:,}"))
+    if cost.emulator_lag_p99_ms is not None:
+        lags = (number(ms, "ms") for ms in (cost.emulator_lag_p99_ms, cost.emulator_lag_max_ms))
+        rows.append(("Emulator lag p99; max", "; ".join(lags)))
+    return Table("Cost", rows)
+
+
+def _kinds(record: Record) -> Table:
+    rows: list[Row] = [
+        (name, f"{kind.processes:,}", number(kind.cores), number(kind.pss_mb_each, "MB"))
+        for name, kind in record.cost.by_kind.items()
+    ]
+    return Table("By kind of process", rows, ("processes", "cores", "PSS each"))

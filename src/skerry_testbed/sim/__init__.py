@@ -1,0 +1,12 @@
+"""The virtual-time driver: a whole site's node logic in one process. One seed gives one history.
+
+    history = simulate(read_scenario(path), strategy)
+
+A `simulation` joins the world to one `node_process` for each node. Hosts sleep on a `timeline` of whole
+milliseconds, and their nodes act through `ports`. Nothing here reads a real clock or iterates over a set.
+"""
+
+from skerry_testbed.sim.failpoints import Failpoints
+from skerry_testbed.sim.simulation import ConfigOverrides, Simulation, simulate
+
+__all__ = ["ConfigOverrides", "Failpoints", "Simulation", "simulate"]

@@ -1,0 +1,55 @@
+"""A disk in memory, which remembers enough of its past to come back old."""
+
+from collections import deque
+from collections.abc import Mapping
+
+from skerry.model.node_names import NodeId
+from skerry.model.ports import DiskError
+from skerry_testbed.sim.failpoints import Failpoints
+from skerry_testbed.sim.timeline import Timeline
+from skerry_testbed.world.scenario import OLD_DISK_S, DiskFate
+
+
+class MemoryDisk:
+    def __init__(self, node: NodeId, timeline: Timeline, failpoints: Failpoints) -> None:
+        self._node = node
+        self._timeline = timeline
+        self._failpoints = failpoints
+        self._table: dict[str, bytes] = {}
+        self._undo: deque[tuple[float, str, bytes | None]] = deque()
+
+    def load(self) -> Mapping[str, bytes]:
+        # A real disk doesn't remember the order of writing either.
+        return dict(sorted(self._table.items()))
+
+    def commit(self, changes: Mapping[str, bytes | None]) -> None:
+        self._failpoints.touch(self._node, "disk")
+        fate = self._failpoints.commit(self._node)
+        if fate != "failed":
+            self._write(changes)
+        self._failpoints.touch(self._node, "disk")
+        if fate != "written":
+            raise DiskError("the disk is failing")
+
+    def copy(self, node: NodeId) -> "MemoryDisk":
+        """For this node's machine."""
+        twin = MemoryDisk(node, self._timeline, self._failpoints)
+        twin._table, twin._undo = dict(self._table), deque(self._undo)
+        return twin
+
+    def suffer(self, fate: DiskFate) -> None:
+        """Called at the crash."""
+        if fate == "empty":
+            self._write(dict.fromkeys(self._table))
+        elif fate == "old":
+            since_s = self._timeline.now - self._failpoints.old_disk_s()
+            self._write({key: value for at_s, key, value in reversed(self._undo) if at_s >= since_s})
+
+    def _write(self, changes: Mapping[str, bytes | None]) -> None:
+        now = self._timeline.now
+        while self._undo and self._undo[0][0] < now - OLD_DISK_S:
+            self._undo.popleft()
+        for key, value in changes.items():
+            self._undo.append((now, key, self._table.pop(key, None)))
+            if value is not None:
+                self._table[key] = value

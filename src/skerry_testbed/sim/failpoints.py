@@ -1,0 +1,49 @@
+"""Mischief below the level of a scenario's faults. This class makes none; the fuzzer's makes plenty."""
+
+from collections.abc import Sequence
+from typing import Literal
+
+from skerry.model.node_names import NodeId
+from skerry_testbed.world.load_client import Request
+from skerry_testbed.world.physical_events import FaultChange
+from skerry_testbed.world.scenario import OLD_DISK_S, DiskFate, FaultSpec
+
+Port = Literal["radio", "dock", "wire", "vehicle", "belt", "chute", "disk", "client"]
+
+
+class PowerCut(BaseException):
+    """Ends a node's incarnation in the middle of a call. It is no `Exception`, so that no handler can outlive
+    it."""
+
+    def __init__(self, fault: FaultSpec) -> None:
+        self.fault = fault
+
+
+class Failpoints:
+    report_lag_ms = 0
+    """How much later than the world a robot learns of its vehicle's state."""
+
+    def requests_held(self) -> int:
+        """A run goes on until they have arrived."""
+        return 0
+
+    def holds_back(self, request: Request) -> bool:
+        """True: the request does not arrive before its client has given it up."""
+        return False
+
+    def touch(self, node: NodeId, port: Port) -> None:
+        """Called before and after each effect that a node has on the world. May raise `PowerCut`."""
+
+    def delays_ms(self, port: Port) -> Sequence[int]:
+        """For a dock or wire message, one delay for each copy that arrives."""
+        return (1,)
+
+    def commit(self, node: NodeId) -> Literal["written", "failed", "failed but written"]:
+        return "written"
+
+    def old_disk_s(self) -> float:
+        """How far back a disk goes that comes back old now."""
+        return OLD_DISK_S
+
+    def disk_after(self, node: NodeId, crash: FaultChange) -> DiskFate:
+        return crash.disk

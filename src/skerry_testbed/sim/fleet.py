@@ -1,0 +1,211 @@
+"""Builds each incarnation of each node on its host, and stops and starts hosts as the faults say."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from functools import cache, lru_cache, partial
+from types import SimpleNamespace
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from skerry.eject import EjectConfig, EjectNode
+from skerry.induct import InductConfig, InductNode
+from skerry.ledger.placement import planned_mirrors
+from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.ports import Disk, NodeContext
+from skerry.model.strategy import Strategy
+from skerry.robot import RobotConfig, RobotNode
+from skerry_testbed.baselines.central import STRATEGY as CENTRAL
+from skerry_testbed.baselines.central import Dispatcher
+from skerry_testbed.history import Writer, events
+from skerry_testbed.sim.disk import MemoryDisk
+from skerry_testbed.sim.failpoints import Failpoints, Port
+from skerry_testbed.sim.http import START_UNIX_S
+from skerry_testbed.sim.network import Network
+from skerry_testbed.sim.node_process import Host, Steps
+from skerry_testbed.sim.ports import SimHardware, SimLink, SimRadio, SimRecorder
+from skerry_testbed.sim.timeline import Timeline
+from skerry_testbed.world.load_client import LoadClientConfig
+from skerry_testbed.world.physical_events import FaultChange
+from skerry_testbed.world.physics import Physics
+
+_LATEST_CLOCK_START_S = 1e6
+
+
+class ConfigOverrides(Struct, frozen=True, kw_only=True):
+    """Settings that are to differ from their defaults, by the field names of each node's rules."""
+
+    robot: Mapping[str, Any] = {}
+    induct: Mapping[str, Any] = {}
+    eject: Mapping[str, Any] = {}
+    client: LoadClientConfig = LoadClientConfig()
+
+
+@dataclass(frozen=True, slots=True)
+class Parts:
+    """What one incarnation of a node is built from."""
+
+    context: NodeContext
+    disk: Disk
+    dock: SimLink
+    wire: SimLink
+    radio: SimRadio | None
+    induct_config: InductConfig
+    eject_config: EjectConfig
+
+
+class SimFleet:
+    def __init__(
+        self,
+        physics: Physics,
+        network: Network,
+        timeline: Timeline,
+        writer: Writer,
+        strategy: Strategy,
+        config: ConfigOverrides,
+        failpoints: Failpoints,
+    ) -> None:
+        self._fleet_setup = fleet_setup = physics.fleet_setup
+        self._physics = physics
+        self._network = network
+        self._timeline = timeline
+        self._writer = writer
+        self._strategy = strategy
+        self._failpoints = failpoints
+        hosts = {induct: str(induct) for induct in fleet_setup.inducts}
+        self.mirrors = planned_mirrors(hosts)
+        self._robot_config = RobotConfig(**config.robot)
+        self.induct_config = replace(fleet_setup.induct_config(hosts), **config.induct)
+        self._eject_config = replace(fleet_setup.eject_config(hosts), **config.eject)
+        self._site_key = fleet_setup.scenario.dice("site key").randbytes(32)
+        self.disks = {node: MemoryDisk(node, timeline, failpoints) for node in fleet_setup.nodes}
+        self._memo: Any = cache(lru_cache(maxsize=256))  # one memory for each function, whoever asks
+        self._incarnations = dict.fromkeys(fleet_setup.nodes, 0)
+        self.install: Callable[[Parts], Parts] | None = None  # set by a `Deployment`
+        self._machineries: dict[NodeId, SimHardware] = {}
+        self._witnesses: dict[NodeId, SimRecorder] = {}
+        self._dispatcher = self._start_dispatcher() if strategy.name == CENTRAL.name else None
+
+    def boot(self, node: NodeId) -> None:
+        self._incarnations[node] += 1
+        dice = self._fleet_setup.scenario.dice(f"life/{node}/{self._incarnations[node]}")
+        self._witnesses[node] = witness = SimRecorder(node, self._writer)
+        fleet_setup = self._fleet_setup
+        context = NodeContext(
+            node,
+            fleet_setup.floor,
+            fleet_setup.scenario.fleet.handling_s,
+            self._site_key,
+            dice,
+            self._wall(node),
+            witness,
+            self._memo,
+            fleet_setup.equipment,
+            robots=fleet_setup.robots,
+        )
+        self._network.hosts[node].boot(partial(self._build, context), dice.uniform(0, _LATEST_CLOCK_START_S))
+
+    def stop(self, change: FaultChange) -> None:
+        for node in change.nodes:
+            host = self._network.hosts[node]
+            if change.kind == "pause":
+                host.paused = True
+                self._writer.write(events.Down(node, "pause"))
+            else:
+                fate = self._failpoints.disk_after(node, change)
+                host.crash()
+                self.disks[node].suffer(fate)
+                self._writer.write(events.Down(node, "crash", fate))
+
+    def start(self, change: FaultChange) -> None:
+        for node in change.nodes:
+            self._writer.write(events.Up(node))
+            if change.kind == "pause":
+                self._network.hosts[node].resume()
+            else:
+                self.boot(node)
+
+    def claiming(self, robot: NodeId) -> bool:
+        """Under the dispatcher too: a robot names itself for the waiting parcel that it is matched to."""
+        return robot in self._witnesses[robot].claimants.values()
+
+    def split_off(self, node: NodeId) -> Host:
+        """Moves a node's running incarnation to a host of its own, with its disk, but unrecorded and
+        powerless."""
+        self._machineries[node].attached = False
+        self._witnesses[node].mute()
+        self.disks[node] = self.disks[node].copy(node)
+        return self._network.hosts[node].split_off()
+
+    def _build(self, context: NodeContext) -> Steps:
+        me = context.me
+        parts = Parts(
+            context,
+            self.disks[me],
+            SimLink(me, "dock", self._failpoints, self._network.dock),
+            SimLink(me, "wire", self._failpoints, self._network.wire),
+            None if kind_of(me) is Kind.EJECT else self._radio(me),
+            self.induct_config,
+            self._eject_config,
+        )
+        if self.install:
+            parts = self.install(parts)
+        context, disk, dock, wire = parts.context, parts.disk, parts.dock, parts.wire
+        if parts.radio is None:
+            return EjectNode(context, self._hardware(me, "chute"), dock, wire, disk, parts.eject_config)
+        if kind_of(me) is Kind.INDUCT:
+            auctioneer = self._strategy.auctioneer(context, parts.radio)
+            return InductNode(
+                context, auctioneer, self._hardware(me, "belt"), dock, wire, disk, parts.induct_config
+            )
+        bidder = self._strategy.bidder(context, parts.radio)
+        return RobotNode(context, bidder, self._hardware(me, "vehicle"), dock, disk, self._robot_config)
+
+    def _hardware(self, node: NodeId, port: Port) -> SimHardware:
+        self._machineries[node] = SimHardware(node, port, self._physics, self._timeline, self._failpoints)
+        return self._machineries[node]
+
+    def _radio(self, node: NodeId) -> SimRadio:
+        network, dispatcher, spec = self._network, self._dispatcher, self._fleet_setup.scenario.radio
+        nap = network.hosts[node].nap
+        if dispatcher is None:
+            return SimRadio(node, spec.mtu, spec.kbit_s, self._failpoints, network.broadcast, nap)
+        return SimRadio(
+            node,
+            spec.mtu,
+            spec.kbit_s,
+            self._failpoints,
+            lambda _, frame, __: network.beam(dispatcher, frame),
+            nap,
+        )
+
+    def _wall(self, node: NodeId) -> Callable[[], float]:
+        clock, active_faults, timeline = (
+            self._fleet_setup.clocks[node],
+            self._physics.active_faults,
+            self._timeline,
+        )
+        return lambda: START_UNIX_S + clock.skew_s + clock.rate * timeline.now + active_faults.jump_s(node)
+
+    def _start_dispatcher(self) -> Host:
+        network, active_faults = self._network, self._physics.active_faults
+
+        def send(to: NodeId, frame: bytes) -> None:
+            if active_faults.running(to):
+                network.beam(network.hosts[to], frame)
+
+        host = Host("the dispatcher", 1.0, self._timeline, network.wakes, lambda cut: None)
+        line = SimpleNamespace(send=send)
+        fleet_setup = self._fleet_setup
+        host.boot(
+            partial(
+                Dispatcher,
+                fleet_setup.floor,
+                fleet_setup.scenario.fleet.handling_s,
+                line,
+                fleet_setup.equipment,
+            ),
+            0.0,
+        )
+        return host

@@ -1,0 +1,77 @@
+"""What HTTP is to a real run: carries one request of the client's to a station, and the answer back."""
+
+from functools import partial
+
+from skerry.induct import InductNode
+from skerry.model.requests import Reply
+from skerry.model.tasks import TaskRequest, TaskResponse
+from skerry_testbed.sim.failpoints import Failpoints
+from skerry_testbed.sim.node_process import Host
+from skerry_testbed.sim.timeline import Timeline, ms_of
+from skerry_testbed.world.active_faults import ActiveFaults
+from skerry_testbed.world.load_client import ANSWER_S, LoadClient, Request
+
+START_UNIX_S = 1_800_000_000.0
+"""The true wall clock at the start of every simulation."""
+
+
+class SimHttp:
+    def __init__(
+        self,
+        request: Request,
+        client: LoadClient,
+        host: Host,
+        health: ActiveFaults,
+        timeline: Timeline,
+        failpoints: Failpoints,
+    ) -> None:
+        self._request = request
+        self._client = client
+        self._host = host
+        self._health = health
+        self._timeline = timeline
+        self._failpoints = failpoints
+        self._replied = False
+        self._over = False
+
+    def start(self) -> None:
+        if self._host.node is None or not self._health.wired(self._request.to):
+            self._timeline.after(1, self._end)
+        else:
+            self._timeline.after(ms_of(ANSWER_S), self._end)
+            if not self._failpoints.holds_back(self._request):
+                self._host.call(self._ask)
+
+    def _ask(self, station: InductNode, now: float) -> None:
+        deliver(self._request, partial(self._reply, station), station, now)
+
+    def _reply(self, station: InductNode, answer: TaskResponse) -> None:
+        if self._replied:
+            raise ValueError(f"a second answer to {self._request}")
+        self._replied = True
+        self._failpoints.touch(self._request.to, "client")
+        if self._health.wired(self._request.to):
+            self._timeline.after(1, partial(self._end, answer, station.stamps.latest))
+        self._failpoints.touch(self._request.to, "client")
+
+    def _end(self, answer: TaskResponse | None = None, stamp: str | None = None) -> None:
+        if not self._over:
+            self._over = True
+            self._client.on_answer(self._request, answer, self._timeline.now, stamp=stamp)
+
+
+def deliver(request: Request, reply: Reply, station: InductNode, now: float) -> None:
+    arrival, stamp = request.arrival, request.stamp
+    if arrival is None:
+        station.retire(request.induct, now, reply, request.accept_loss, stamp)
+    elif request.verb == "submit":
+        cutoff = START_UNIX_S + arrival.at_s + arrival.cutoff_s
+        station.submit(
+            TaskRequest(arrival.barcode, arrival.eject, cutoff, attempt=arrival.attempt), now, reply, stamp
+        )
+    elif request.verb == "read":
+        station.read(request.induct, arrival.barcode, now, reply, arrival.attempt)
+    elif request.verb == "redirect":
+        station.redirect(arrival.barcode, request.eject, now, reply, arrival.attempt, stamp)
+    else:
+        station.cancel(arrival.barcode, now, reply, arrival.attempt, stamp)

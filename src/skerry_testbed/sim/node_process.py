@@ -1,0 +1,153 @@
+"""The stand-in for one node's process: its clock, its socket buffers, and the loop that steps it.
+
+It steps a node as the real loop does: when the node asked to be woken, after any other call, and when an
+urgent frame comes, unless the last step with such frames was less than `RADIO_GAP_S` ago. Background frames
+wait for the next step. What comes for a paused node waits in its buffers; what comes for a crashed one is
+lost.
+"""
+
+import traceback
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, Protocol
+
+from skerry.model.errors import RunFailed
+from skerry.model.ports import RADIO_GAP_S
+from skerry_testbed.sim.failpoints import PowerCut
+from skerry_testbed.sim.timeline import NEVER_MS, Agenda, Timeline, ms_of
+
+_GAP_MS = round(RADIO_GAP_S * 1000)
+_BUFFER_MESSAGES = 2000
+_NO_FRAMES: Sequence[bytes] = ()
+
+Errand = Callable[[Any, float], object]
+"""A call on a node, given the node and the time on its clock."""
+
+
+class Steps(Protocol):
+    def step(self, now: float, frames: Sequence[bytes]) -> float: ...
+
+
+class NodeFailed(RunFailed):
+    """A node's logic raised an exception, which is this one's cause."""
+
+
+class Host:
+    __slots__ = (
+        "_backlog", "_on_power_cut", "_origin_s", "_rate", "_timeline", "_wake_s", "_wakes",
+        "background", "inbox", "name", "node", "on_exit", "paused", "rest_ms", "timer_ms", "twin",
+    )  # fmt: skip
+
+    def __init__(
+        self,
+        name: str,
+        rate: float,
+        timeline: Timeline,
+        wakes: "Agenda[Host]",
+        on_power_cut: Callable[[PowerCut], None],
+    ) -> None:
+        self.name = name
+        self.node: Steps | None = None
+        self.paused = False
+        self.inbox: list[bytes] = []
+        self.background: list[bytes] = []
+        self.rest_ms = 0  # frames don't wake it before this
+        self.timer_ms = NEVER_MS
+        self.twin: Host | None = None  # a second copy of the node, which hears the same frames
+        self.on_exit: Callable[[Exception], PowerCut | None] | None = None  # may make a crash of an exception
+        self._rate = rate
+        self._origin_s = 0.0
+        self._wake_s: float | None = None  # what `timer_ms` was worked out from
+        self._timeline = timeline
+        self._wakes = wakes
+        self._on_power_cut = on_power_cut
+        self._backlog: list[Errand] = []
+
+    def boot(self, build: Callable[[], Steps], clock_s: float) -> None:
+        """Starts a new incarnation, whose monotonic clock reads `clock_s`."""
+        self.crash()
+        self._origin_s = clock_s - self._timeline.now * self._rate
+        try:
+            self.node = build()
+        except (PowerCut, Exception) as error:
+            self._fail(error)
+        self.step()
+
+    def split_off(self) -> "Host":
+        """Another host, on which this one's node goes on running."""
+        self.twin = twin = Host(
+            f"{self.name}'s old copy", self._rate, self._timeline, self._wakes, lambda _: twin.crash()
+        )
+        twin.node, twin._origin_s, self.node = self.node, self._origin_s, None
+        twin.step()
+        return twin
+
+    def clock(self) -> float:
+        return self._origin_s + self._timeline.now * self._rate
+
+    def crash(self) -> None:
+        self.node = self._wake_s = None
+        self.timer_ms = NEVER_MS
+        self.inbox.clear()
+        self.background.clear()
+        self._backlog.clear()
+
+    def resume(self) -> None:
+        self.paused = False
+        backlog, self._backlog = self._backlog, []
+        for errand in backlog:
+            self.call(errand)
+        self.step()
+
+    def call(self, errand: Errand) -> None:
+        if self.paused:
+            if len(self._backlog) < _BUFFER_MESSAGES:
+                self._backlog.append(errand)
+        elif self.node:
+            try:
+                errand(self.node, self.clock())
+            except (PowerCut, Exception) as error:
+                self._fail(error)
+            self.step()
+
+    def nap(self, seconds: float) -> None:
+        self.rest_ms = self._timeline.ms + round(seconds * 1000)
+
+    def step(self) -> None:
+        node = self.node
+        if node is None or self.paused:
+            return
+        timeline = self._timeline
+        ms = timeline.ms
+        frames = _NO_FRAMES
+        if self.inbox and self.rest_ms <= ms:
+            frames, self.inbox = self.inbox, []
+            self.rest_ms = ms + _GAP_MS
+        if background := self.background:
+            background += frames
+            frames, self.background = background, []
+        if self.twin and frames:
+            self.twin.inbox += frames
+            self.twin.step()
+        try:
+            wake_s = node.step(self._origin_s + timeline.now * self._rate, frames)
+        except (PowerCut, Exception) as error:
+            self._fail(error)
+            return
+        # Most steps leave the timer as it was.
+        if wake_s != self._wake_s or self.timer_ms <= ms:
+            self._wake_s = wake_s
+            timer_ms = ms_of((wake_s - self._origin_s) / self._rate)
+            self.timer_ms = timer_ms = timer_ms if timer_ms > ms else ms + 1
+            if timer_ms != NEVER_MS:
+                self._wakes[timer_ms].append(self)
+
+    def _fail(self, error: PowerCut | Exception) -> None:
+        if cut := error if isinstance(error, PowerCut) else self.on_exit and self.on_exit(error):
+            self._on_power_cut(cut)
+            return
+        where = traceback.extract_tb(error.__traceback__)[-1]
+        place = "/".join(Path(where.filename).parts[-2:])
+        raise NodeFailed(
+            f"{self.name} failed at {self._timeline.now:.3f} s, in {place}:{where.lineno}: {error!r}"
+        ) from error

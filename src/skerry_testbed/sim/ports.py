@@ -1,0 +1,118 @@
+"""The hub's ports, filled by the world. Each effect gives the failpoints a chance to cut the power."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.ports import Label
+from skerry_testbed.history import MemoryWriter, Writer
+from skerry_testbed.sim.failpoints import Failpoints, Port
+from skerry_testbed.sim.timeline import Timeline
+from skerry_testbed.world.physics import Physics
+
+
+@dataclass(frozen=True, slots=True)
+class SimRadio:
+    me: NodeId
+    mtu: int
+    kbit_s: float
+    failpoints: Failpoints
+    carry: Callable[[NodeId, bytes, bool], None]
+    nap: Callable[[float], None]
+
+    def send(self, frame: bytes, urgent: bool = True) -> None:
+        self.failpoints.touch(self.me, "radio")
+        self.carry(self.me, frame, urgent)
+
+
+@dataclass(frozen=True, slots=True)
+class SimLink:
+    me: NodeId
+    port: Port
+    failpoints: Failpoints
+    carry: Callable[[NodeId, NodeId, bytes], None]
+
+    def send(self, to: NodeId, message: bytes) -> None:
+        self.failpoints.touch(self.me, self.port)
+        self.carry(self.me, to, message)
+        self.failpoints.touch(self.me, self.port)
+
+
+class SimHardware:
+    """A robot's vehicle, an induct station's belt or an eject station's chute."""
+
+    def __init__(
+        self, me: NodeId, port: Port, physics: Physics, timeline: Timeline, failpoints: Failpoints
+    ) -> None:
+        self.attached = True  # to the node's computer; if not, parcels still come, but no vehicle is served
+        self._me = me
+        self._physics = physics
+        self._timeline = timeline
+        self._touch = partial(failpoints.touch, me, port)
+
+    def drive(self, goal: Cell) -> None:
+        self._act(partial(self._physics.drive, self._me, goal))
+
+    def reject(self, task: str) -> None:
+        self._act(partial(self._physics.reject, self._me, task))
+
+    def admit(self, label: Label) -> None:
+        self._act(partial(self._physics.admit, label), moves=False)
+
+    def divert(self, task: str) -> None:
+        self._act(partial(self._physics.divert, self._me, task), moves=False)
+
+    def scan(self) -> Sequence[Label]:
+        return self._physics.scan(self._me)
+
+    def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
+        return self._act(partial(self._physics.hand_over, self._me, task, robot, token))
+
+    def take(self, task: str, robot: NodeId) -> bool:
+        return self._act(partial(self._physics.take, self._me, task, robot))
+
+    def _act(self, effect: Callable[[float], bool | None], *, moves: bool = True) -> bool:
+        if moves and not self.attached:
+            return False
+        self._touch()
+        done = effect(self._timeline.now)
+        self._touch()
+        return bool(done)
+
+
+class SimRecorder:
+    """The recorder for one incarnation of a node. It also keeps the view, by which faults find who is
+    claiming."""
+
+    def __init__(self, me: NodeId, writer: Writer) -> None:
+        self.claimants: dict[int, NodeId] = {}
+        self._me = me
+        self._recorder = writer.recorder(me)
+        self._view = writer.view
+        self._count = writer.count
+
+    def mute(self) -> None:
+        """From now on only its counters are recorded, since a history has one view for each node."""
+        self._recorder = (unread := MemoryWriter(float)).recorder(self._me)
+        self._view = unread.view
+
+    def view(self, task_key: int, claimant: NodeId) -> None:
+        self._view(self._me, task_key, claimant)
+        if claimant == NOBODY:
+            self.claimants.pop(task_key, None)
+        else:
+            self.claimants[task_key] = claimant
+
+    def task_key(self, task_key: int, task: str) -> None:
+        self._recorder.task_key(task_key, task)
+
+    def bid(self, task_key: int, cost_s: float | None, *, halted: bool) -> None:
+        self._recorder.bid(task_key, cost_s, halted=halted)
+
+    def event(self, ev: str, **fields: object) -> None:
+        self._recorder.event(ev, **fields)
+
+    def count(self, counter: str, by: int = 1) -> None:
+        self._count(counter, by)

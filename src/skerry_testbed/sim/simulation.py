@@ -1,0 +1,198 @@
+"""One run on virtual time.
+
+Each millisecond that has anything to do goes: faults, vehicle reports, dock and wire messages and the link
+tick, the client, then radio frames and timers. Nodes take no time to think and disks none to write.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from skerry.model.floor import Floor
+from skerry.model.node_names import NodeId
+from skerry.model.ports import VehicleState
+from skerry.model.strategy import Strategy
+from skerry_testbed.history import History, MemoryWriter, Writer, events
+from skerry_testbed.sim.failpoints import Failpoints, PowerCut
+from skerry_testbed.sim.fleet import ConfigOverrides, SimFleet
+from skerry_testbed.sim.http import SimHttp
+from skerry_testbed.sim.network import Network
+from skerry_testbed.sim.timeline import Timeline, ms_of
+from skerry_testbed.world.fault_schedule import FaultSchedule
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.load import Load
+from skerry_testbed.world.load_client import LoadClient, drained
+from skerry_testbed.world.physical_events import Fact, FaultChange
+from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.radio_links import TICK_S, Links
+from skerry_testbed.world.scenario import FaultSpec, Scenario
+from skerry_testbed.world.world_recorder import WorldRecorder
+
+__all__ = ["ConfigOverrides", "Simulation", "simulate"]
+
+_AMOUNTS_EVERY_S = 5
+
+
+class Simulation:
+    def __init__(
+        self,
+        fleet_setup: FleetSetup,
+        strategy: Strategy,
+        writer: Callable[[Callable[[], float]], Writer],
+        config: ConfigOverrides | None = None,
+        failpoints: Failpoints | None = None,
+    ) -> None:
+        """`writer` makes the history's writer from the true clock."""
+        config = config or ConfigOverrides()
+        self.fleet_setup = fleet_setup
+        self.timeline = Timeline()
+        self.writer = writer(self.timeline.clock)
+        self.load = Load(fleet_setup)
+        self.physics = Physics(fleet_setup, self._tell)
+        self._failpoints = failpoints or Failpoints()
+        self._strategy = strategy
+        self._world_recorder = WorldRecorder(fleet_setup, self.writer)
+        self._faults = FaultSchedule(fleet_setup, self.load)
+        self._links = Links(fleet_setup)
+        self._network = Network(self.physics, self.timeline, self._failpoints, self._cut_power)
+        self.hosts = self._network.hosts
+        self.fleet = SimFleet(
+            self.physics, self._network, self.timeline, self.writer, strategy, config, self._failpoints
+        )
+        self.client = LoadClient(self.load, self.fleet.mirrors, self.writer, config.client)
+
+    def run(
+        self,
+        drain_s: float | None = None,
+        each_second: Callable[[int], None] | None = None,
+        linger_s: int = 0,
+    ) -> bool:
+        """Says whether the run drained, and stayed so for `linger_s`. `drain_s` overrides the scenario's."""
+        scenario, timeline = self.fleet_setup.scenario, self.timeline
+        end_s = scenario.duration_s + (scenario.drain_s if drain_s is None else drain_s)
+        self.start()
+        done, second, idle_s = False, 0, 0
+        while not done and timeline.now < end_s:
+            second += 1
+            self.run_until(min(second, end_s))
+            self._world_recorder.positions(self.physics, timeline.now)
+            if second % _AMOUNTS_EVERY_S == 0:
+                self._record_amounts()
+            if each_second:
+                each_second(second)
+            idle = drained(timeline.now, self.client, self._faults, self.physics)
+            idle_s = (
+                idle_s + 1 if idle and not (self._failpoints.requests_held() or self._network.far_side) else 0
+            )
+            done = idle_s > linger_s
+        self.client.read_all(timeline.now)
+        while not self.client.finished:
+            self.run_until(timeline.now + TICK_S)
+        if second % _AMOUNTS_EVERY_S:
+            self._record_amounts()
+        self.writer.write(events.End(drained=done or drain_s is None or drain_s >= scenario.drain_s))
+        return done
+
+    def start(self) -> None:
+        self._world_recorder.start(self._strategy.name, "sim", self.fleet.induct_config)
+        self._world_recorder.batteries(self.physics, 0.0)
+        self._tick()
+        for node in self.fleet_setup.nodes:
+            self.fleet.boot(node)
+
+    def run_until(self, until_s: float) -> None:
+        timeline, physics, faults, client = self.timeline, self.physics, self._faults, self.client
+        calls, run_network, until_ms = timeline.calls, self._network.run, ms_of(until_s)
+        while timeline.ms < until_ms:
+            fault_s, report_s, request_s = faults.next_s, physics.next_s, client.next_s
+            ms = timeline.advance(ms_of(min(until_s, fault_s, report_s, request_s)))
+            now = timeline.now
+            if fault_s <= now:
+                for change in faults.due(now, physics, self.fleet.claiming):
+                    self._suffer(change)
+            if report_s <= now:
+                for robot, state in physics.reports(now):
+                    self._report(robot, state)
+            for call in calls.pop(ms, ()):
+                call()
+            if request_s <= now:
+                for request in client.due(now):
+                    SimHttp(
+                        request,
+                        client,
+                        self.hosts[request.to],
+                        physics.active_faults,
+                        timeline,
+                        self._failpoints,
+                    ).start()
+            run_network(ms)
+
+    def strike(self, fault: FaultSpec, nodes: list[NodeId]) -> None:
+        """A fault that is not in the scenario, now, on nodes that are running."""
+        self._suffer(self._faults.strike(fault, nodes, self.timeline.now))
+
+    def split_wire(self, side: list[NodeId], for_s: float) -> None:
+        """Parts these stations from the others. Clients and docks are not affected. One split at a time."""
+        others = [node for node in (*self.fleet_setup.inducts, *self.fleet_setup.ejects) if node not in side]
+
+        def set_split(on: bool) -> None:
+            self._network.far_side = frozenset(side if on else ())
+            self.writer.write(events.Apart(side, on, others))
+
+        set_split(True)
+        self.timeline.after(ms_of(for_s), partial(set_split, False))
+
+    def _report(self, robot: NodeId, state: VehicleState) -> None:
+        deliver = partial(self.hosts[robot].call, lambda node, now: node.on_vehicle(state, now))
+        if self._failpoints.report_lag_ms:
+            self.timeline.after(self._failpoints.report_lag_ms, deliver)
+        else:
+            deliver()
+
+    def _cut_power(self, node: NodeId, cut: PowerCut) -> None:
+        self.strike(cut.fault, [node])
+
+    def _suffer(self, change: FaultChange) -> None:
+        self._tell(change)
+        self.physics.apply(change)
+        self.client.apply(change)
+        stops_nodes = change.kind in ("crash", "pause")
+        if stops_nodes and change.on:
+            self.fleet.stop(change)
+        self._relink()
+        if stops_nodes and not change.on:
+            self.fleet.start(change)
+
+    def _tell(self, fact: Fact) -> None:
+        self._links.apply(fact)
+        self._world_recorder.fact(fact)
+
+    def _tick(self) -> None:
+        self._relink()
+        self.timeline.after(ms_of(TICK_S), self._tick)
+
+    def _relink(self) -> None:
+        mesh = self._links.at(self.timeline.now)
+        self._network.air.tune(mesh)
+        self._world_recorder.groups(mesh)
+
+    def _record_amounts(self) -> None:
+        self._world_recorder.driven(self.physics, self.timeline.now)
+        self._world_recorder.batteries(self.physics, self.timeline.now)
+        self.writer.write(self._network.traffic())
+
+
+def simulate(
+    scenario: Scenario,
+    strategy: Strategy,
+    drain_s: float | None = None,
+    *,
+    floor: Floor | None = None,
+    config: ConfigOverrides | None = None,
+) -> History:
+    """Runs a scenario and gives its history, with no files. `floor` stands in for the scenario's map."""
+    simulation = Simulation(
+        FleetSetup(scenario, floor or scenario.read_floor()), strategy, MemoryWriter, config
+    )
+    simulation.run(drain_s)
+    assert isinstance(simulation.writer, MemoryWriter)
+    return simulation.writer.history()

@@ -1,0 +1,126 @@
+"""The fault schedule: when each fault strikes, whom it hits, and when it ends.
+
+Each strike shuffles all nodes of its target by the seed alone and takes the first that match. So two runs
+of one seed hit the same nodes wherever their states allow it, whatever the driver or the strategy.
+"""
+
+import heapq
+import math
+from collections.abc import Callable, Iterator
+
+import numpy as np
+from msgspec.structs import replace
+
+from skerry.model.node_names import Kind, NodeId
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.load import Load
+from skerry_testbed.world.physical_events import FaultChange
+from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.scenario import FaultSpec, target_of
+
+Claiming = Callable[[NodeId], bool]
+"""Whether a robot claims a task. Only the driver can know, from the views that are recorded."""
+
+
+class FaultSchedule:
+    def __init__(self, fleet_setup: FleetSetup, load: Load) -> None:
+        self._fleet_setup = fleet_setup
+        self._load = load
+        self._scenario = fleet_setup.scenario
+        self._serial = 0
+        self._strikes = [  # when, which fault, and how often it has struck before
+            (fault.at_s, number, 0)
+            for number, fault in enumerate(self._scenario.fault)
+            if fault.at_s <= self._scenario.duration_s
+        ]
+        heapq.heapify(self._strikes)
+        self._ends: list[tuple[float, int, FaultChange]] = []
+
+    @property
+    def next_s(self) -> float:
+        return min((heap[0][0] for heap in (self._strikes, self._ends) if heap), default=math.inf)
+
+    @property
+    def over(self) -> bool:
+        """Every fault with an end has ended."""
+        return not self._strikes and not self._ends
+
+    def due(self, now: float, physics: Physics, claiming: Claiming) -> Iterator[FaultChange]:
+        """Apply each hit to `physics` before taking the next, whose victims depend on it."""
+        while (next_s := self.next_s) <= now:
+            if self._ends and self._ends[0][0] == next_s:
+                yield replace(heapq.heappop(self._ends)[2], t=now, on=False)
+                continue
+            at_s, number, struck = heapq.heappop(self._strikes)
+            fault = self._scenario.fault[number]
+            again_s = fault.at_s + (struck + 1) * fault.every_s
+            until_s = math.inf if fault.until_s is None else fault.until_s
+            if fault.every_s and again_s <= min(until_s, self._scenario.duration_s):
+                heapq.heappush(self._strikes, (again_s, number, struck + 1))
+            if fault.kind == "split":
+                nodes, short = self._island(fault.count, physics, now)
+            else:
+                line = self._line_up(fault, f"{number}/{struck}", at_s)
+                nodes = [node for node in line if _matches(fault, node, physics, claiming, now)][
+                    : fault.count
+                ]
+                short = 0 if fault.kind == "freeze" else fault.count - len(nodes)
+            yield self.strike(fault, nodes, now, short, since_s=at_s)
+
+    def strike(
+        self, fault: FaultSpec, nodes: list[NodeId], now: float, short: int = 0, since_s: float | None = None
+    ) -> FaultChange:
+        """Starts a fault on these nodes, and schedules its end. A driver may add its own this way."""
+        endless = fault.for_s is None
+        change = FaultChange(
+            now, self._serial, fault.kind, tuple(nodes), True, endless, fault.disk, fault.by_s or 0.0, short
+        )
+        self._serial += 1
+        if fault.for_s is not None:
+            change = replace(change, until_s=(now if since_s is None else since_s) + fault.for_s)
+            heapq.heappush(self._ends, (change.until_s, change.serial, change))
+        return change
+
+    def _line_up(self, fault: FaultSpec, strike: str, at_s: float) -> list[NodeId]:
+        if fault.kind == "freeze":
+            return []
+        fleet_setup, kind = self._fleet_setup, Kind[target_of(fault).upper()]
+        if fault.when == "busiest":
+            return self._load.busiest(kind, at_s)
+        nodes = {
+            Kind.ROBOT: fleet_setup.robots,
+            Kind.INDUCT: fleet_setup.inducts,
+            Kind.EJECT: fleet_setup.ejects,
+        }[kind]
+        return self._scenario.dice(f"victims/{strike}").sample(nodes, len(nodes))
+
+    def _island(self, count: int, physics: Physics, now: float) -> tuple[list[NodeId], int]:
+        """Robots that are down don't count, but like stations they belong to the side on which they stand."""
+        fleet_setup, active_faults = self._fleet_setup, physics.active_faults
+        xs = physics.motion.positions(now)[0][0]
+        robots = [robot for robot in np.argsort(xs, kind="stable").tolist() if active_faults.running(robot)][
+            :count
+        ]
+        edge = xs[robots[-1]] if robots else -math.inf
+        down = [
+            robot for robot in fleet_setup.robots if not active_faults.running(robot) and xs[robot] < edge
+        ]
+        stations = [
+            induct
+            for induct in fleet_setup.inducts
+            if fleet_setup.floor.xy(fleet_setup.floor.cell_of(induct))[0] < edge
+        ]
+        return sorted(robots + down + stations), count - len(robots)
+
+
+def _matches(fault: FaultSpec, node: NodeId, physics: Physics, claiming: Claiming, now: float) -> bool:
+    if not physics.active_faults.running(node):
+        return False
+    match fault.when:
+        case "claiming":
+            return claiming(node)
+        case "carrying":
+            return physics.parcels.deck(node) is not None
+        case "docked":
+            return physics.handling(node, now)
+    return True

@@ -1,0 +1,68 @@
+"""Who is in a run: the nodes, where each robot starts, its speed and charge, and how wrong each clock is."""
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from skerry.eject import EjectConfig
+from skerry.induct import InductConfig
+from skerry.ledger.placement import Hosts
+from skerry.model.floor import Cell, Floor
+from skerry.model.node_names import Kind, NodeId
+from skerry.model.travel_times import TravelTimes
+from skerry_testbed.world.csv_arrivals import read_arrivals
+from skerry_testbed.world.scenario import Scenario
+
+
+class NodeClock(Struct, frozen=True):
+    """At true time t, the wall clock reads `start + skew_s + rate * t`, plus any jumps in force."""
+
+    skew_s: float
+    rate: float
+
+
+class FleetSetup:
+    def __init__(self, scenario: Scenario, floor: Floor) -> None:
+        self.scenario = scenario
+        self.floor = floor
+        self.equipment = scenario.equipment()
+        TravelTimes(floor, self.equipment).prepare()
+        self.robots = range(scenario.fleet.robots)
+        self.inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
+        self.ejects = range(Kind.EJECT, Kind.EJECT + len(floor.ejects))
+        self.radios: tuple[NodeId, ...] = (*self.robots, *self.inducts)
+        self.nodes: tuple[NodeId, ...] = (*self.radios, *self.ejects)
+        self.place = {node: place for place, node in enumerate(self.nodes)}
+        """Each node's place in `nodes`, and so in `radios`: the index of every array in the world."""
+
+        self.replayed = {spec: read_arrivals(spec, floor, scenario.duration_s) for spec in scenario.replay}
+        """Read here, so that a bad file is refused before a run has touched its folder."""
+
+        self.start_cells = self._draw_cells()
+        dice = scenario.dice("speeds")
+        self.speeds_m_s = [dice.uniform(*scenario.fleet.speed_m_s) for _ in self.robots]
+        dice, first = scenario.dice("charges"), scenario.battery.start if scenario.battery else (1.0, 1.0)
+        self.first_charges = [dice.uniform(*first) for _ in self.robots]
+        dice, clocks = scenario.dice("clocks"), scenario.clocks
+        self.clocks = {
+            node: NodeClock(
+                dice.uniform(-1, 1) * clocks.skew_s, 1 + dice.uniform(-1, 1) * clocks.drift_ppm / 1e6
+            )
+            for node in self.nodes
+        }
+
+    def induct_config(self, hosts: Hosts) -> InductConfig:
+        stations = self.scenario.stations
+        return InductConfig(hosts=hosts, queue=stations.queue, retention_s=stations.retention_s)
+
+    def eject_config(self, hosts: Hosts) -> EjectConfig:
+        config = EjectConfig(hosts=hosts)
+        return replace(
+            config, retention_s=min(config.retention_s, self.scenario.stations.retention_s * 2 / 3)
+        )
+
+    def _draw_cells(self) -> list[Cell]:
+        # A free cell that shelving walls in is no place to start from.
+        cells: list[Cell] = np.flatnonzero(self.floor.reachable).tolist()
+        dice, robots = self.scenario.dice("cells"), len(self.robots)
+        return dice.sample(cells, robots) if robots <= len(cells) else dice.choices(cells, k=robots)

@@ -1,0 +1,325 @@
+"""The load's client, and the operator who retires dead stations, as one pure state machine.
+
+It says which requests to send; the driver carries each to a station and calls `on_answer` exactly once for
+it, with None if the connection failed or nothing came within `ANSWER_S`. A task goes through:
+
+    submitting   the same request, again and again for up to 30 s, while there is no answer or a 503
+    reading      every few seconds until it has an outcome: at its station or, if that is silent, a mirror
+    last reading once the run has drained, to test that the outcome was final
+
+A task whose submission was never answered may have been saved all the same, so it is read too.
+Each request has its station's last stamp, and a write that gets 412 is sent again at once.
+"""
+
+import heapq
+import itertools
+import math
+from dataclasses import dataclass
+from typing import Literal, Self
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from skerry.ledger.placement import Mirrors
+from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.tasks import NO_STAMP, OUTCOMES, StatusCode, TaskResponse, TaskStatus
+from skerry_testbed.history import Writer, events
+from skerry_testbed.world.fault_schedule import FaultSchedule
+from skerry_testbed.world.load import Arrival, Load
+from skerry_testbed.world.physical_events import FaultChange
+from skerry_testbed.world.physics import Physics
+
+ANSWER_S = 3.0
+REPEAT_FOR_S = 30.0
+_REPEAT_GAP_S = 0.25
+_STALE_TRIES = 8  # in a row, after which a 412 counts as a 503
+_GOLDEN_RATIO = (5**0.5 - 1) / 2  # its multiples spread any number of stations evenly over a period
+_LAST_READINGS_S = 1000  # a second, so that the end of a big run is no flood
+
+
+class LoadClientConfig(Struct, frozen=True, kw_only=True):
+    read_every_s: float = 5.0
+    read_together: bool = (
+        False  # all of a station's open tasks at one instant, so that it wakes once for them
+    )
+    retire_after_s: float = 300.0
+    reread_every_s: float = math.inf  # how often a task that has its outcome is read again
+    retention_s: float = 1800.0  # stations may forget a finished task after this, so it isn't asked for
+
+    def within(self, retention_s: float) -> Self:
+        """Where stations forget sooner, the last reading finds fewer tasks, so each is read again in time."""
+        if retention_s >= self.retention_s:
+            return self
+        return replace(
+            self, retention_s=retention_s, reread_every_s=min(self.reread_every_s, 0.45 * retention_s)
+        )
+
+
+class Request(Struct, frozen=True):
+    verb: Literal["submit", "read", "cancel", "redirect", "retire"]
+    to: NodeId  # the station to ask
+    induct: NodeId  # the station whose task it is, or which is to be retired
+    arrival: Arrival | None = None  # None for "retire"
+    last: bool = False
+    eject: NodeId = NOBODY  # for "redirect"
+    stamp: str = NO_STAMP
+    stale_tries: int = 0
+    accept_loss: bool = False  # for "retire"
+
+
+@dataclass(slots=True)
+class _Task:
+    open_s: float  # it had no outcome yet at this time
+    saved: bool = False  # acknowledged, or seen in a ledger
+    acked: bool = False
+    answered: bool = False
+    told: tuple[str, str | None] | None = None  # the state and reason last recorded
+    finished_s: float = math.inf
+    reported_by_robot: TaskStatus | None = None  # what a mirror said in this reading, short of an outcome
+
+
+class LoadClient:
+    def __init__(
+        self, load: Load, mirrors: Mirrors, writer: Writer, config: LoadClientConfig | None = None
+    ) -> None:
+        self._mirrors = mirrors
+        self._write = writer.write
+        self._config = (config or LoadClientConfig()).within(load.scenario.stations.retention_s)
+        self._arrivals = list(load.arrivals)
+        self._tasks: dict[str, _Task] = {}
+        self._unsettled = {arrival.task for arrival in load.arrivals}
+        self._retire_s: dict[NodeId, float] = {}
+        self._retiring: set[tuple[NodeId, bool]] = set()  # whom it has asked to retire, and with what flag
+        self._gone_for_good: set[NodeId] = set()
+        self._stamps: dict[NodeId, str] = {}
+        self._last_readings: int | None = None  # how many are still out
+        self._task_request = itertools.count()
+        self._agenda: list[tuple[float, int, Request]] = []
+        for arrival in load.arrivals:
+            self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
+
+    @property
+    def next_s(self) -> float:
+        return self._agenda[0][0] if self._agenda else math.inf
+
+    @property
+    def settled(self) -> bool:
+        """Every task has been submitted, and every saved one has an outcome."""
+        return not self._unsettled
+
+    @property
+    def finished(self) -> bool:
+        """The last reading is over."""
+        return self._last_readings == 0
+
+    def due(self, now: float) -> list[Request]:
+        requests = []
+        while self._agenda and self._agenda[0][0] <= now:
+            request = heapq.heappop(self._agenda)[2]
+            if request.verb == "retire" and now < self._retire_s.get(request.induct, math.inf):
+                continue
+            requests.append(replace(request, stamp=self._stamps.get(request.to, NO_STAMP)))
+            if (arrival := request.arrival) and arrival.task not in self._tasks:
+                self._tasks[arrival.task] = _Task(now)
+                self._write(events.Submit(arrival.task, arrival.induct, arrival.eject, arrival.cutoff_s))
+            elif request.verb == "retire" and (request.induct, request.accept_loss) not in self._retiring:
+                self._retiring.add((request.induct, request.accept_loss))
+                self._write(events.Retire(request.induct, self._mirrors[request.induct], request.accept_loss))
+        return requests
+
+    def apply(self, change: FaultChange, *, presumed: bool = False) -> None:
+        """A fault is `presumed` if it is only inferred from silence, which may be that of a cut."""
+        if change.endless and change.kind in ("crash", "pause", "wire_cut"):
+            for node in change.nodes:
+                if not change.on:
+                    self._retire_s.pop(node, None)  # it has come back after all
+                    self._gone_for_good.discard(node)
+                else:
+                    self.retire(node, change.t + self._config.retire_after_s, gone_for_good=not presumed)
+
+    def retire(self, node: NodeId, at_s: float, *, gone_for_good: bool = False) -> None:
+        """From then on, asks an induct station's mirrors in turn until one has retired it.
+
+        If they refuse, it accepts the loss, but only of a station that it knows to be gone for good.
+        """
+        if gone_for_good:
+            self._gone_for_good.add(node)
+        if mirrors := self._mirrors.get(node):
+            self._retire_s.setdefault(node, at_s)
+            self._plan(at_s, Request("retire", mirrors[0], node))
+
+    def add(self, arrival: Arrival) -> None:
+        """A task that is not in the load."""
+        self._arrivals.append(arrival)
+        self._unsettled.add(arrival.task)
+        self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
+
+    def adopt(self, arrival: Arrival, now: float, *, acked: bool, saved: bool) -> None:
+        """Follows a task that somebody else submitted."""
+        self._arrivals.append(arrival)
+        self._tasks[arrival.task] = _Task(arrival.at_s, saved, acked)
+        self._plan(now, Request("read", arrival.induct, arrival.induct, arrival))
+
+    def cancel(self, arrival: Arrival, now: float) -> None:
+        """Asks once for a task that has been submitted to be cancelled."""
+        if arrival.task in self._tasks and self._last_readings is None:
+            self._write(events.Cancel(arrival.task))
+            self._plan(now, Request("cancel", arrival.induct, arrival.induct, arrival))
+
+    def redirect(self, arrival: Arrival, eject: NodeId, now: float) -> None:
+        """Asks once for a task that has been submitted to be sent to another eject station."""
+        if arrival.task in self._tasks and self._last_readings is None:
+            self._write(events.Redirect(arrival.task, eject))
+            self._plan(now, Request("redirect", arrival.induct, arrival.induct, arrival, eject=eject))
+
+    def answered(self, arrival: Arrival) -> bool:
+        """Whether it has stopped repeating a task's submission, so that the barcode may be used again."""
+        return arrival.task in self._tasks and self._tasks[arrival.task].answered
+
+    def saved(self, arrival: Arrival) -> bool:
+        return arrival.task in self._tasks and self._tasks[arrival.task].saved
+
+    def read_all(self, now: float) -> None:
+        """Drops whatever else it meant to do, and starts the last reading."""
+        self._agenda.clear()
+        arrivals = [
+            arrival
+            for arrival in self._arrivals
+            if (task := self._tasks.get(arrival.task)) and task.saved and self._retained(task, now)
+        ]
+        for number, arrival in enumerate(arrivals):
+            request = Request("read", arrival.induct, arrival.induct, arrival, last=True)
+            self._plan(now + number / _LAST_READINGS_S, request)
+        self._last_readings = len(arrivals)
+
+    def on_answer(
+        self,
+        request: Request,
+        answer: TaskResponse | None,
+        now: float,
+        retry_after: bool = True,
+        stamp: str | None = None,
+    ) -> None:
+        """`retry_after`: whether a 429 came with its header."""
+        if stamp is not None:
+            self._stamps[request.to] = stamp
+        if answer and answer.code is StatusCode.STALE:
+            if request.stale_tries < _STALE_TRIES:
+                self._plan(now, replace(request, stale_tries=request.stale_tries + 1))
+                return
+            answer = TaskResponse(StatusCode.UNAVAILABLE)
+        request = replace(request, stale_tries=0)
+        if request.verb == "retire" and answer is not None and answer.code is StatusCode.OK:
+            self._write(events.Retired(request.induct))
+        if request.arrival is None:
+            if answer is None or answer.code is not StatusCode.OK:
+                mirrors = self._mirrors[request.induct]
+                refused = answer is not None and answer.code is StatusCode.CONFLICT
+                accept_loss = (refused or request.accept_loss) and request.induct in self._gone_for_good
+                if accept_loss and not request.accept_loss:
+                    self._plan(now, replace(request, accept_loss=True))
+                else:
+                    to = mirrors[mirrors.index(request.to) - 1]
+                    self._plan(now + 1.0, replace(request, to=to, accept_loss=accept_loss))
+        elif request.verb == "submit":
+            self._submitted(request, request.arrival, answer, now, retry_after)
+        elif request.verb == "read":
+            self._read(request, request.arrival, answer, now)
+        elif request.verb == "redirect":
+            status = answer.code if answer else 0
+            self._write(events.Redirected(request.arrival.task, request.eject, int(status)))
+        elif answer and answer.code is StatusCode.OK and answer.status:
+            self._learn(request.arrival.task, answer.status, now)
+
+    def _submitted(
+        self, request: Request, arrival: Arrival, answer: TaskResponse | None, now: float, retry_after: bool
+    ) -> None:
+        task = self._tasks[arrival.task]
+        code = answer.code if answer else 0
+        unknown = code in (0, StatusCode.UNAVAILABLE)
+        if unknown and now + _REPEAT_GAP_S <= arrival.at_s + REPEAT_FOR_S:
+            self._plan(now + _REPEAT_GAP_S, request)
+            return
+        task.answered = True
+        if code in (StatusCode.SAVED, StatusCode.OK):
+            task.saved = task.acked = True
+            self._write(events.Ack(arrival.task))
+        else:
+            self._write(events.Refuse(arrival.task, int(code), retry_after))
+            if not task.saved:
+                self._unsettled.discard(arrival.task)
+        if task.saved or unknown:
+            self._plan(self._next_reading_s(request.induct, now), replace(request, verb="read"))
+
+    def _read(self, request: Request, arrival: Arrival, answer: TaskResponse | None, now: float) -> None:
+        task = self._tasks[arrival.task]
+        status = answer.status if answer and answer.code is StatusCode.OK else None
+        at_home = request.to == request.induct
+        if at_home:
+            task.reported_by_robot = None
+        if at_home and status and status.state not in OUTCOMES:
+            task.open_s = max(task.open_s, now - ANSWER_S)  # the request is no older than that
+        if at_home and answer and answer.code is StatusCode.NOT_FOUND:
+            if task.acked and self._retained(task, now):
+                self._tell(arrival.task, "missing", None, now, request.last)
+        elif status and (at_home or status.state in OUTCOMES):
+            self._learn(arrival.task, status, now, request.last)
+        else:
+            # A mirror may lag, or the ledger may have moved away from it.
+            task.reported_by_robot = status or task.reported_by_robot
+            sources = (request.induct, *self._mirrors[request.induct])
+            if request.to != sources[-1]:
+                self._plan(now, replace(request, to=sources[sources.index(request.to) + 1]))
+                return
+            if task.reported_by_robot and request.last:
+                self._learn(arrival.task, task.reported_by_robot, now, request.last)
+        if request.last and self._last_readings:
+            self._last_readings -= 1
+        elif self._retained(task, now):
+            final = task.finished_s <= now and task.told != ("undeliverable", "unconfirmed")
+            at_s = now + self._config.reread_every_s if final else self._next_reading_s(request.induct, now)
+            self._plan(at_s, replace(request, to=request.induct))
+
+    def _next_reading_s(self, induct: NodeId, now: float) -> float:
+        """Never later than `read_every_s` from now."""
+        every_s = self._config.read_every_s
+        if not self._config.read_together:
+            return now + every_s
+        return now + every_s - (now - induct * _GOLDEN_RATIO * every_s) % every_s
+
+    def _learn(self, name: str, status: TaskStatus, now: float, last: bool = False) -> None:
+        task = self._tasks[name]
+        task.saved = True
+        if status.state in OUTCOMES:
+            task.finished_s = min(task.finished_s, now)
+            self._unsettled.discard(name)
+        elif task.finished_s > now:
+            self._unsettled.add(name)
+        if last or task.finished_s <= now:
+            self._tell(name, status.state.value, status.reason, now, last, status.task_request.eject)
+
+    def _tell(
+        self, name: str, state: str, reason: str | None, now: float, last: bool, eject: NodeId | None = None
+    ) -> None:
+        task = self._tasks[name]
+        if last or task.told != (state, reason):
+            task.told = state, reason
+            self._write(events.OutcomeRead(name, state, reason, round(now - task.open_s, 3), eject))
+
+    def _retained(self, task: _Task, now: float) -> bool:
+        # The client learns of an outcome later than the station does, hence the margin.
+        return now < task.finished_s + self._config.retention_s / 2
+
+    def _plan(self, at_s: float, request: Request) -> None:
+        if at_s < math.inf and (request.last or self._last_readings is None):
+            heapq.heappush(self._agenda, (at_s, next(self._task_request), request))
+
+
+def drained(now: float, client: LoadClient, faults: FaultSchedule, physics: Physics) -> bool:
+    """The rule by which a run ends before `drain_s` is up."""
+    return (
+        now >= physics.fleet_setup.scenario.duration_s
+        and client.settled
+        and faults.over
+        and not physics.carriers()
+    )

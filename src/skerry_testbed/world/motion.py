@@ -1,0 +1,142 @@
+"""Where the robots are: a function of each one's last trip and the time, so nothing has to tick.
+
+Between two cells a robot counts as being on the nearer one. It is kept twice: as lists, to ask about one
+robot, and as arrays, to ask about all. The arrays hold each robot's current phase, and are brought up to date
+when they are read.
+"""
+
+import math
+from bisect import bisect_right
+from itertools import accumulate
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import NodeId
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.kinematics import Phase, phases_of
+from skerry_testbed.world.physical_events import Trip
+from skerry_testbed.world.routes import reverse, route, route_with_fewest_turns, strides
+
+_ROUNDING_STEPS = 1e-6
+
+
+class Motion:
+    def __init__(self, fleet_setup: FleetSetup) -> None:
+        self._fleet_setup = fleet_setup
+        self._strides = strides(fleet_setup.floor)
+        self._width = fleet_setup.floor.width
+        self._accel = fleet_setup.equipment.accel_m_s2 / fleet_setup.floor.cell_m
+        self._turn_s = fleet_setup.equipment.turn_s
+        self.trips = [Trip(0.0, robot, cell) for robot, cell in enumerate(fleet_setup.start_cells)]
+        self.ways = [[cell] for cell in fleet_setup.start_cells]
+        self.ends_s = [0.0] * len(self.trips)
+        """When each robot comes to a stand."""
+        self._phases = [phases_of(trip, 0.0, 0.0) for trip in self.trips]
+        self._changes_s = [[0.0]] * len(self.trips)  # when each phase but the first starts
+        self._last_cells = np.array(fleet_setup.start_cells, np.int32)
+        self._starts_s = np.zeros(len(self.trips))  # infinite for a trip that is halted
+        self._rows = np.arange(len(self.trips))
+        # Each way ends with its last cell twice, so that there is always a next cell.
+        self._ways = np.repeat(np.array(fleet_setup.start_cells, np.int32)[:, None], 2, axis=1)
+        self._terms = np.zeros((5, len(self.trips)))  # a phase's start, done, speed, accel and end
+
+    def apply(self, trip: Trip) -> None:
+        robot, steps = trip.robot, len(trip.moves)
+        way = list(accumulate(map(self._strides.__getitem__, trip.moves), initial=trip.origin))
+        self.trips[robot] = trip
+        self.ways[robot] = way
+        self._phases[robot] = phases = phases_of(trip, self._accel, self._turn_s)
+        self._changes_s[robot] = [phase.start_s for phase in phases[1:]]
+        self.ends_s[robot] = phases[-1].start_s
+        self._last_cells[robot] = way[-1]
+        self._starts_s[robot] = trip.t if trip.steps_s or not steps else math.inf
+        if steps + 2 > self._ways.shape[1]:
+            self._ways = np.pad(self._ways, ((0, 0), (0, steps)))
+        self._ways[robot, : steps + 2] = [*way, way[-1]]
+        self._terms[4, robot] = -math.inf
+
+    def done(self, robot: NodeId, now: float) -> float:
+        """How many steps along its way it is."""
+        return self._phase(robot, now).done_at(now)
+
+    def cell(self, robot: NodeId, now: float) -> Cell:
+        return self.ways[robot][math.floor(self.done(robot, now) + 0.5)]
+
+    def moving(self, robot: NodeId, now: float) -> bool:
+        return self.trips[robot].t <= now < self.ends_s[robot]
+
+    def stands_on(self, robot: NodeId, now: float) -> Cell | None:
+        """None while it drives, and if an emergency stop caught it between two cells."""
+        done = self.done(robot, now)
+        return None if self.moving(robot, now) or done % 1 else self.ways[robot][int(done)]
+
+    def standing_on(self, cell: Cell, now: float) -> list[NodeId]:
+        """In the order of their numbers."""
+        # Only a robot at the end of its way, or one that is yet to set out, can be standing.
+        maybe = np.flatnonzero((self._last_cells == cell) | (self._starts_s > now)).tolist()
+        return [robot for robot in maybe if self.stands_on(robot, now) == cell]
+
+    def positions(self, now: float) -> tuple[NDArray[np.float64], NDArray[np.int32]]:
+        """Every robot's x and y, in cells (two rows), and its cell."""
+        start_s, done, speed, accel, end_s = self._terms
+        for robot in np.flatnonzero((now >= end_s) | (now < start_s)).tolist():
+            changes_s = self._changes_s[robot]
+            index = bisect_right(changes_s, now)
+            until_s = changes_s[index] if index < len(changes_s) else math.inf
+            self._terms[:, robot] = *self._phases[robot][index][:4], until_s
+        since_s = now - start_s
+        done = done + since_s * (speed + accel * since_s / 2)
+        behind = done.astype(np.intp)
+        part = done - behind
+        last, coming = self._ways[self._rows, behind], self._ways[self._rows, behind + 1]
+        start = np.array(np.divmod(last, self._width)[::-1])
+        end = np.array(np.divmod(coming, self._width)[::-1])
+        return start + (end - start) * part, np.where(part < 0.5, last, coming)
+
+    def stop_on(self, robot: NodeId, cell: Cell, now: float) -> Trip:
+        """The trip of a robot that is stopped at once, or pushed aside."""
+        return Trip(now, robot, cell, heading=self._phase(robot, now).heading)
+
+    def set_out(self, robot: NodeId, goal: Cell, now: float, free_s: float, *, frozen: bool) -> Trip:
+        """The trip from where it is to the goal. It starts at `free_s`, if that is later than now."""
+        floor, way = self._fleet_setup.floor, self.ways[robot]
+        steps_s = 0.0 if frozen else self._fleet_setup.speeds_m_s[robot] / floor.cell_m
+        if self._fleet_setup.equipment.has_body:
+            return self._set_out_with_body(robot, goal, now, free_s, steps_s)
+        whole, done = divmod(self.done(robot, now), 1)
+        behind = int(whole)
+        origin, moves = way[behind], route(floor, way[behind], goal)
+        if done:  # between two cells it can turn round
+            step, onward = self.trips[robot].moves[behind : behind + 1], route(floor, way[behind + 1], goal)
+            if len(onward) < len(moves):
+                moves = step + onward
+            else:
+                origin, moves, done = way[behind + 1], reverse(step) + moves, 1 - done
+        return Trip(max(now, free_s), robot, origin, moves, done, steps_s)
+
+    def _set_out_with_body(
+        self, robot: NodeId, goal: Cell, now: float, free_s: float, steps_s: float
+    ) -> Trip:
+        """It keeps its heading as far as the first cell at which it can stop, and finishes a turn that it
+        has begun. If the way from that cell goes straight on, the two make one leg."""
+        changes_s = self._changes_s[robot]
+        index = bisect_right(changes_s, now)
+        phase = self._phases[robot][index]
+        if steps_s and index < len(changes_s) and not (phase.speed or phase.accel):
+            free_s = max(free_s, changes_s[index])
+        done = phase.done_at(now)
+        rolling = phase.speed_at(now) if steps_s and free_s <= now and self._accel else 0.0
+        braking = rolling**2 / (2 * self._accel) if rolling else 0.0
+        behind, stop = math.floor(done + _ROUNDING_STEPS), math.ceil(done + braking - _ROUNDING_STEPS)
+        if stop <= behind:
+            done, rolling, stop = behind, 0.0, behind
+        way = self.ways[robot]
+        onward = route_with_fewest_turns(self._fleet_setup.floor, way[stop], goal, phase.heading)
+        moves = self.trips[robot].moves[behind:stop] + onward
+        done = max(done - behind, 0.0)
+        return Trip(max(now, free_s), robot, way[behind], moves, done, steps_s, phase.heading, rolling)
+
+    def _phase(self, robot: NodeId, now: float) -> Phase:
+        return self._phases[robot][bisect_right(self._changes_s[robot], now)]

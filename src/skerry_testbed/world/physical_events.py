@@ -1,0 +1,80 @@
+"""Everything that happens in the world, as plain records that can be sent to other processes and machines.
+
+Each fact has one author: the machine of the robot that drives, of the station whose belt moves, or of the
+fault schedule. Everyone else applies it. One author's facts must be applied in the order in which it made
+them; between authors the order doesn't matter, and nor does a repeat. `t` is the true time.
+"""
+
+import math
+
+from msgspec import Struct
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Label
+from skerry_testbed.world.scenario import DiskFate, FaultKind
+
+
+class _Fact(Struct, frozen=True, array_like=True, tag=True):
+    t: float
+
+
+class Trip(_Fact, frozen=True):
+    """A robot's position from now on: at `t`, which may lie ahead, it is `done` steps along its way."""
+
+    robot: NodeId
+    origin: Cell
+    moves: bytes = b""  # a step each: 0 north, 1 west, 2 east, 3 south
+    done: float = 0.0
+    steps_s: float = 0.0  # its top speed; 0: it stands still
+    heading: int = 0  # a move; it matters only to a vehicle with a body, as does
+    rolling_steps_s: float = 0.0  # its speed at `t`
+
+
+class RanFlat(_Fact, frozen=True):
+    """A robot's battery is empty, and its vehicle stops for good."""
+
+    robot: NodeId
+
+
+class Admitted(_Fact, frozen=True):
+    label: Label
+
+
+class Diverted(_Fact, frozen=True):
+    label: Label
+
+
+class LoadingBegan(_Fact, frozen=True):
+    """Loading starts."""
+
+    label: Label
+    robot: NodeId
+    token: str
+
+
+class UnloadingBegan(_Fact, frozen=True):
+    """Unloading starts, into the chute of the eject station `at` or into its reject lane."""
+
+    label: Label
+    robot: NodeId
+    at: NodeId
+    rejected: bool
+    charge: float = 1.0  # the robot's, if it uses the reject lane
+
+
+class FaultChange(_Fact, frozen=True):
+    """A fault starts (`on`) or ends. The two facts differ only in `t` and `on`."""
+
+    serial: int  # the schedule counts from 0; a driver that has faults of its own numbers them below 0
+    kind: FaultKind
+    nodes: tuple[NodeId, ...]  # of a split: the island
+    on: bool = True
+    endless: bool = False
+    disk: DiskFate = "kept"
+    by_s: float = 0.0
+    short: int = 0  # how many more nodes it would have hit, had more matched
+    until_s: float = math.inf  # so that another machine can end it, should its author be lost
+
+
+Fact = Trip | RanFlat | Admitted | Diverted | LoadingBegan | UnloadingBegan | FaultChange

@@ -1,0 +1,45 @@
+"""Fades: whether a link is down, as a function of the seed, the pair and the time, with no state.
+
+One long tape of outages and good spells, both of exponential length, is drawn from the seed. Every pair of
+radios reads that tape from a place of its own. So each link has exactly the scenario's statistics, any number
+of machines agree without a word, and asking about ten thousand links is one gather.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skerry_testbed.world.fleet_setup import FleetSetup
+
+TICK_S = 0.1
+"""Links change this often, and so the tape has one entry a tick."""
+
+_SHORTEST_TAPE_BITS, _LONGEST_TAPE_BITS = 16, 22
+
+
+class Fades:
+    def __init__(self, fleet_setup: FleetSetup) -> None:
+        radio, radios = fleet_setup.scenario.radio, len(fleet_setup.radios)
+        dice = np.random.default_rng(fleet_setup.scenario.dice("fades").getrandbits(64))
+        # Long enough that two links seldom read the same outage at the same time.
+        bits = min(max((radios * radios * 64).bit_length(), _SHORTEST_TAPE_BITS), _LONGEST_TAPE_BITS)
+        self._mask = np.uint64((1 << bits) - 1)
+        self._shift = np.uint64(64 - bits)
+        self._keys = dice.integers(0, 1 << 63, radios, dtype=np.uint64) * np.uint64(2) + np.uint64(1)
+        self._clear = np.ones(1 << bits, np.bool_)
+        if radio.fade_share:
+            self._clear = _tape(1 << bits, radio.fade_share, radio.fade_s / TICK_S, dice)
+
+    def clear(self, a: NDArray[np.intp], b: NDArray[np.intp], fade_time_s: float) -> NDArray[np.bool_]:
+        """For each pair of radios, by their places, whether it is not faded."""
+        tick = np.uint64(max(fade_time_s / TICK_S + 1e-6, 0))
+        places = ((self._keys[a] * self._keys[b] >> self._shift) + tick) & self._mask
+        clear: NDArray[np.bool_] = self._clear[places.view(np.int64)]
+        return clear
+
+
+def _tape(ticks: int, share: float, fade_ticks: float, dice: np.random.Generator) -> NDArray[np.bool_]:
+    """A link whose state is drawn anew at random instants has spells of exponential length."""
+    forgets = -np.expm1(-1 / (fade_ticks * (1 - share)))
+    lengths = dice.geometric(forgets, int(ticks * forgets * 1.2) + 64)
+    lengths = np.diff(np.minimum(lengths.cumsum(), ticks), prepend=0)
+    return np.resize(np.repeat(dice.random(lengths.size) >= share, lengths), ticks)

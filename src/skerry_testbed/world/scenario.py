@@ -1,0 +1,271 @@
+"""A scenario file, as typed records. scenarios/FORMAT.md gives each key's meaning."""
+
+import re
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+from random import Random
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from skerry.model.equipment import BatteryModel, Equipment
+from skerry.model.errors import BadInput
+from skerry.model.floor import Floor, read_floor
+from skerry.model.node_names import CAPACITY, Kind
+
+# Upper limits also keep out TOML's `inf` and `nan`.
+Amount = Annotated[float, Meta(ge=0, le=1e7)]
+Positive = Annotated[float, Meta(gt=0, le=1e7)]
+Share = Annotated[float, Meta(ge=0, le=1)]
+Zipf = Annotated[float, Meta(ge=0, le=10)]
+Count = Annotated[int, Meta(ge=1, le=1_000_000)]
+Copies = Annotated[int, Meta(ge=1, le=16)]
+
+FaultKind = Literal["crash", "pause", "mute", "deaf", "split", "wire_cut", "clock_jump", "freeze"]
+Target = Literal["robot", "induct", "eject"]
+When = Literal["any", "claiming", "carrying", "docked", "busiest"]
+DiskFate = Literal["kept", "old", "empty"]
+
+OLD_DISK_S = 60.0
+"""An old disk is as it was this long before the crash."""
+MOST_TASKS = 2_000_000
+SHORTEST_PERIOD_S = 0.1
+
+_TARGETS: dict[FaultKind, tuple[Target, ...]] = {
+    "mute": ("robot", "induct"),
+    "deaf": ("robot", "induct"),
+    "split": ("robot",),
+    "wire_cut": ("induct",),
+}
+
+
+class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class FloorSpec(_Table, frozen=True):
+    map: str = "hallbrook.map"
+    cell_m: Annotated[float, Meta(ge=0.1, le=100)] = 1.0
+    tile: tuple[Copies, Copies] = (1, 1)
+    inducts: Count | None = None
+    ejects: Count | None = None
+
+
+class FleetSpec(_Table, frozen=True):
+    robots: Annotated[int, Meta(ge=1, le=CAPACITY[Kind.ROBOT])] = 600
+    speed_m_s: tuple[Positive, Positive] = (1.5, 1.5)
+    handling_s: Amount = 3.0
+    accel_m_s2: Amount = 0.0
+    turn_s: Amount = 0.0
+
+
+class BatterySpec(BatteryModel, frozen=True, kw_only=True):
+    start: tuple[Share, Share] = (0.2, 1.0)
+
+
+class StationsSpec(_Table, frozen=True):
+    queue: Count = 16
+    retention_s: Positive = 3600
+    berths: Annotated[int, Meta(ge=1, le=64)] = 1
+    swap_s: Amount = 0.0
+
+
+class RadioSpec(_Table, frozen=True):
+    range_m: Positive = 15.0
+    shelf_cost_m: Amount = 5.0
+    loss: Share = 0.05
+    edge_loss: Share = 0.30
+    fade_share: Annotated[float, Meta(ge=0, lt=1)] = 0.10
+    fade_s: Annotated[float, Meta(ge=0.01, le=1e7)] = 3.0
+    delay_ms: Amount = 2.0
+    jitter_ms: Amount = 2.0
+    mtu: Annotated[int, Meta(ge=128, le=60_000)] = 1200
+    kbit_s: Positive = 6000
+    mac: Literal["cap", "csma"] = "cap"
+
+
+class ClocksSpec(_Table, frozen=True):
+    skew_s: Amount = 0.0
+    drift_ppm: Annotated[float, Meta(ge=0, le=100_000)] = 0
+
+
+class Mix(_Table, frozen=True, kw_only=True):
+    """Where tasks come from and go to: the keys that a load and a burst share."""
+
+    induct_zipf: Zipf = 0.0
+    eject_zipf: Zipf = 0.0
+    cutoff_s: tuple[Amount, Amount] = (600, 1800)
+    reach_m: Amount = 0
+
+
+class LoadSpec(Mix, frozen=True):
+    from_s: Amount = 0
+    to_s: Amount | None = None
+    per_hour: Amount = 12000
+    reshuffle_s: Amount = 0
+
+
+class BurstSpec(Mix, frozen=True):
+    at_s: Amount = 10
+    tasks: Count = 300
+
+
+class ReplaySpec(_Table, frozen=True):
+    csv: str
+    from_s: Amount = 0
+    cutoff_s: Amount = 1800
+
+
+class FaultSpec(_Table, frozen=True):
+    at_s: Amount = 60
+    kind: FaultKind = "crash"
+    target: Target = "robot"
+    count: Count = 1
+    when: When = "any"
+    for_s: Positive | None = None
+    disk: DiskFate = "kept"
+    every_s: Amount = 0
+    until_s: Amount | None = None
+    by_s: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None
+
+
+class Scenario(_Table, frozen=True):
+    name: str = "example"
+    seed: int = 1
+    duration_s: Positive = 900
+    warmup_s: Amount = 0
+    drain_s: Amount = 900
+    floor: FloorSpec = FloorSpec()
+    fleet: FleetSpec = FleetSpec()
+    battery: BatterySpec | None = None
+    stations: StationsSpec = StationsSpec()
+    radio: RadioSpec = RadioSpec()
+    clocks: ClocksSpec = ClocksSpec()
+    load: tuple[LoadSpec, ...] = ()
+    burst: tuple[BurstSpec, ...] = ()
+    replay: tuple[ReplaySpec, ...] = ()
+    fault: tuple[FaultSpec, ...] = ()
+
+    def read_floor(self) -> Floor:
+        spec = self.floor
+        floor = read_floor(Path(spec.map), spec.cell_m, spec.tile, spec.inducts or 0, spec.ejects or 0)
+        if self.battery and not floor.chargers:
+            raise BadInput(f"{spec.map}: has no chargers: expected at least one 'C', or no [battery] table")
+        return floor
+
+    def equipment(self) -> Equipment:
+        """What the nodes are told. The range of the first charges is no part of a data sheet."""
+        fleet, stations, spec = self.fleet, self.stations, self.battery
+        battery = spec and BatteryModel(**{key: getattr(spec, key) for key in BatteryModel.__struct_fields__})
+        return Equipment(
+            accel_m_s2=fleet.accel_m_s2,
+            turn_s=fleet.turn_s,
+            berths=stations.berths,
+            swap_s=stations.swap_s,
+            battery=battery,
+        )
+
+    def dice(self, purpose: str) -> Random:
+        """A random stream for each purpose, so that drawing more for one changes no other."""
+        return Random(f"{self.seed}/{purpose}")
+
+    def end_of(self, load: LoadSpec) -> float:
+        return self.duration_s if load.to_s is None else min(load.to_s, self.duration_s)
+
+
+def read_scenario(path: Path, seed: int | None = None) -> Scenario:
+    """The files' paths come back absolute, so the record can travel to other processes."""
+    try:
+        text = path.read_text(encoding="utf-8")
+    except (OSError, UnicodeDecodeError) as error:
+        raise BadInput(f"{path}: can't read the scenario: {error}") from None
+    scenario = parse_scenario(text, str(path))
+    floor = msgspec.structs.replace(scenario.floor, map=str((path.parent / scenario.floor.map).absolute()))
+    replay = tuple(
+        msgspec.structs.replace(spec, csv=str((path.parent / spec.csv).absolute()))
+        for spec in scenario.replay
+    )
+    seed = scenario.seed if seed is None else seed
+    return msgspec.structs.replace(scenario, floor=floor, replay=replay, seed=seed)
+
+
+def parse_scenario(text: str, source: str = "scenario") -> Scenario:
+    try:
+        scenario = msgspec.convert(tomllib.loads(text), Scenario)
+    except tomllib.TOMLDecodeError as error:
+        raise BadInput(f"{source}: expected TOML: {error}") from None
+    except msgspec.ValidationError as error:
+        raise BadInput(f"{source}: {_explain(str(error))}") from None
+    for key, expected in _contradictions(scenario):
+        raise BadInput(f"{source}: {key}: expected {expected}")
+    return scenario
+
+
+def _explain(complaint: str) -> str:
+    """Puts the key first, and adds the choices that msgspec's message leaves out."""
+    what, _, where = complaint.partition(" - at `$.")
+    key = where.rstrip("`")
+    schema: msgspec.inspect.Type = msgspec.inspect.type_info(Scenario)
+    for name in re.findall(r"[a-z_]+", key):
+        assert isinstance(schema, msgspec.inspect.StructType)
+        schema = next(field.type for field in schema.fields if field.name == name)
+        if isinstance(schema, msgspec.inspect.VarTupleType):
+            schema = schema.item_type
+        elif isinstance(schema, msgspec.inspect.UnionType):  # a key that may be left out
+            schema = schema.types[0]
+    if isinstance(schema, msgspec.inspect.StructType) and (odd := re.search("unknown field `(.*)`", what)):
+        known = ", ".join(field.name for field in schema.fields)
+        return f"{key + '.' if key else ''}{odd[1]}: unknown key: expected one of {known}"
+    if isinstance(schema, msgspec.inspect.LiteralType):
+        return f"{key}: expected one of {', '.join(map(str, schema.values))}"
+    return f"{key}: {what[0].lower()}{what[1:].replace('`', '').replace(' | null', '')}"
+
+
+def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
+    """Keys that are in range by themselves but make no sense together, each with what was expected."""
+    within_run = f"at most duration_s ({scenario.duration_s:g})"
+    period = f"0, or at least {SHORTEST_PERIOD_S}"
+    if scenario.warmup_s > scenario.duration_s:
+        yield "warmup_s", within_run
+    if scenario.fleet.speed_m_s[0] > scenario.fleet.speed_m_s[1]:
+        yield "fleet.speed_m_s", "[slowest, fastest]"
+    if scenario.battery and scenario.battery.start[0] > scenario.battery.start[1]:
+        yield "battery.start", "[least, most]"
+    for table, mixes in (("load", scenario.load), ("burst", scenario.burst)):
+        for n, mix in enumerate(mixes):
+            if mix.cutoff_s[0] > mix.cutoff_s[1]:
+                yield f"{table}[{n}].cutoff_s", "[soonest, latest]"
+    for n, load in enumerate(scenario.load):
+        if load.to_s is not None and load.to_s < load.from_s:
+            yield f"load[{n}].to_s", f"at least from_s ({load.from_s:g})"
+        if 0 < load.reshuffle_s < SHORTEST_PERIOD_S:
+            yield f"load[{n}].reshuffle_s", period
+        if load.per_hour * (scenario.end_of(load) - load.from_s) / 3600 > MOST_TASKS:
+            yield f"load[{n}].per_hour", f"at most {MOST_TASKS:,} tasks in all"
+    for n, fault in enumerate(scenario.fault):
+        if 0 < fault.every_s < SHORTEST_PERIOD_S:
+            yield f"fault[{n}].every_s", period
+        for key, expected in _misfits(fault):
+            yield f"fault[{n}].{key}", expected
+
+
+def _misfits(fault: FaultSpec) -> Iterator[tuple[str, str]]:
+    targets = _TARGETS.get(fault.kind, ())
+    # A wire cut can only mean an induct station, so its target may be left at the default.
+    if targets and target_of(fault) not in targets:
+        yield "target", f"{' or '.join(targets)} for a {fault.kind}"
+    whens = ("any", "claiming", "carrying", "docked") if target_of(fault) == "robot" else ("any", "busiest")
+    if fault.when not in whens:
+        yield "when", f"one of {', '.join(whens)} for the target {target_of(fault)}"
+    if fault.kind in ("split", "freeze") and fault.when != "any":
+        yield "when", f"any for a {fault.kind}"
+    if fault.kind != "crash" and fault.disk != "kept":
+        yield "disk", "only with a crash"
+    if (fault.kind == "clock_jump") != (fault.by_s is not None):
+        yield "by_s", "seconds with a clock_jump, and only there"
+
+
+def target_of(fault: FaultSpec) -> Target:
+    return "induct" if fault.kind == "wire_cut" and fault.target == "robot" else fault.target

@@ -1,0 +1,140 @@
+"""What the world writes into the history. Each fact is recorded by its author only."""
+
+import math
+from statistics import fmean
+
+import msgspec
+import numpy as np
+
+from skerry.induct import InductConfig
+from skerry.ledger.placement import planned_mirrors
+from skerry.model.node_names import Kind, kind_of
+from skerry.model.ports import LEASE_S, Docking
+from skerry_testbed.history import Writer, events
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.physical_events import (
+    Admitted,
+    Diverted,
+    Fact,
+    FaultChange,
+    LoadingBegan,
+    RanFlat,
+    UnloadingBegan,
+)
+from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.radio_links import Mesh
+
+
+class FactRecorder:
+    """Events bear the writer's time, so a driver calls it as things happen."""
+
+    def __init__(self, writer: Writer) -> None:
+        self._write = writer.write
+        self._freezes = 0
+
+    def fact(self, fact: Fact) -> None:
+        match fact:
+            case Admitted(label=label):
+                self._write(events.Admit(label.task, label.induct, label.eject))
+            case Diverted(label=label):
+                self._write(events.Divert(label.task, label.induct))
+            case LoadingBegan():
+                self._write(events.Handover(fact.label.task, fact.robot, fact.token))
+            case UnloadingBegan():
+                at = None if fact.rejected else fact.at
+                self._write(events.Drop(fact.label.task, fact.robot, at, fact.charge))
+            case RanFlat():
+                self._write(events.Flat(fact.robot))
+            case FaultChange():
+                self._change(fact)
+
+    def _change(self, change: FaultChange) -> None:
+        """`Down` and `Up` are the driver's to record: it alone knows when a node stopped and started."""
+        counted = [node for node in change.nodes if change.kind != "split" or kind_of(node) is Kind.ROBOT]
+        wanted = len(counted) + change.short
+        self._write(
+            events.Fault(change.serial, change.kind, change.nodes, wanted)
+            if change.on
+            else events.FaultEnd(change.serial)
+        )
+        if change.kind == "freeze":
+            self._freezes += 1 if change.on else -1
+            if self._freezes == int(change.on):
+                self._write(events.Freeze(change.on))
+
+
+class WorldRecorder(FactRecorder):
+    """The facts, and what else there is to say of the floor."""
+
+    def __init__(self, fleet_setup: FleetSetup, writer: Writer) -> None:
+        super().__init__(writer)
+        self._fleet_setup = fleet_setup
+        self._radios = np.array(fleet_setup.radios)
+        self._groups = b""
+        self.group_count = 0
+        """How many groups it last recorded."""
+        self._driven = (0.0, 0.0, 0.0)
+
+    def start(self, strategy: str, driver: str, config: InductConfig) -> None:
+        scenario, floor = self._fleet_setup.scenario, self._fleet_setup.floor
+        fleet = scenario.fleet
+        self._write(
+            events.Start(
+                scenario.warmup_s,
+                scenario.duration_s,
+                LEASE_S,
+                fleet.handling_s,
+                config.queue,
+                config.retention_s,
+                config.give_up_s,
+                config.grace_s,
+                berths=scenario.stations.berths,
+                swap_s=scenario.stations.swap_s,
+                accel_m_s2=fleet.accel_m_s2,
+                turn_s=fleet.turn_s,
+            )
+        )
+        self._write(
+            events.Setup(
+                scenario.name,
+                scenario.seed,
+                strategy,
+                driver,
+                fleet.robots,
+                events.rows_of(floor),
+                floor.cell_m,
+                radio=strategy != "central",
+                scenario=_portable(msgspec.to_builtins(scenario)),
+                mirrors_of=dict(planned_mirrors(config.hosts)),
+            )
+        )
+
+    def groups(self, mesh: Mesh, t: float = math.nan) -> None:
+        """Records them if they have changed."""
+        groups = mesh.groups()
+        if groups.tobytes() != self._groups:
+            self._groups = groups.tobytes()
+            self.group_count = int(np.count_nonzero(groups == np.arange(groups.size)))
+            self._write(events.Groups.labelled(self._radios[mesh.running], groups[mesh.running], t))
+
+    def positions(self, physics: Physics, now: float) -> None:
+        robots = self._fleet_setup.robots
+        loaded = [physics.parcels.deck(robot) is not None for robot in robots]
+        self._write(events.Positions.of(robots, physics.motion.positions(now)[1], loaded))
+
+    def batteries(self, physics: Physics, now: float) -> None:
+        if charges := physics.charges(now):
+            charging = [physics.docking(robot) is Docking.ON_CHARGER for robot in self._fleet_setup.robots]
+            self._write(events.Battery(fmean(charges), min(charges), sum(charging), charges.count(0.0)))
+            self._write(events.Charges.of(charges, charging))
+
+    def driven(self, physics: Physics, now: float) -> None:
+        since_s, empty_m, loaded_m = self._driven
+        self._driven = now, physics.empty_m, physics.loaded_m
+        self._write(events.Driven(now - since_s, physics.empty_m - empty_m, physics.loaded_m - loaded_m))
+
+
+def _portable(scenario: dict[str, dict[str, str]]) -> dict[str, dict[str, str]]:
+    """A history must not depend on the folder in which the scenario lay."""
+    scenario["floor"]["map"] = scenario["floor"]["map"].rpartition("/")[2]
+    return scenario

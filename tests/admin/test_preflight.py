@@ -1,0 +1,79 @@
+"""What the one safety check refuses, and that accepting one risk accepts no other."""
+
+import pytest
+from msgspec.structs import replace
+
+from skerry.admin.preflight import review
+from skerry.model.node_names import id_of
+from skerry.site_plan import transfer
+from skerry.site_plan.rollout import Rollout
+from skerry.site_plan.succession import draft_of, with_new_radio_key
+from tests.site_plan.sites import signed
+
+SIX = {f"induct_{number}": number for number in range(6)}
+PLAN = signed(**SIX)
+ROTATION = with_new_radio_key(PLAN.plan, [])
+
+
+def reviewed(draft, answering, *accepted, task="", rival=None):
+    rollout = Rollout(PLAN)
+    for number in answering:
+        held = rival if rival and number == 0 else PLAN
+        rollout.plans[held.digest] = held
+        stamp = transfer.stamp_of(held, id_of(f"induct-{number}"), is_reply=True)
+        rollout.answer(transfer.encode(stamp), print)
+    return review(draft, rollout, lambda *_: task, accepted)
+
+
+def risks(*arguments, **more):
+    return [objection.risk for objection in reviewed(*arguments, **more).objections]
+
+
+def test_a_majority_suffices_and_a_minority_must_name_each_station_that_is_off():
+    assert risks(ROTATION, range(4)) == []
+    off = [f"off:induct-{number}" for number in (3, 4, 5)]
+    assert risks(ROTATION, range(3)) == risks(ROTATION, range(3), "site-stopped") == off
+    assert risks(ROTATION, range(3), *off[:2]) == off[2:]
+    found = reviewed(ROTATION, range(3), *off)
+    assert not found.objections and [needed for _, needed in found.electorates] == [3]
+
+
+@pytest.mark.parametrize("draft", [ROTATION, draft_of(PLAN.plan)])
+def test_a_command_that_reaches_nobody_is_refused_even_if_it_would_change_nothing(draft):
+    assert risks(draft, []) == ["site-stopped"]
+    assert risks(draft, [], "site-stopped") == []
+
+
+def test_a_parcel_may_be_stranded_only_on_the_robot_that_was_named():
+    draft = with_new_radio_key(PLAN.plan, [0, 1])
+    assert risks(draft, range(6), "stranded:robot-0", task="P") == ["stranded:robot-1"]
+
+
+def test_an_induct_station_leaves_only_by_being_retired_so_never_on_a_stopped_site():
+    draft = draft_of(signed(PLAN, **SIX | {"induct_5": False}).plan)._replace(edited_from=PLAN.plan.draft_id)
+    assert reviewed(draft, range(5)).to_retire == [id_of("induct-5")]
+    for answering in ([], range(6)):
+        assert risks(draft, answering, "site-stopped", "stranded:induct-5", "") == [""]
+
+
+def test_new_keys_for_so_many_stations_that_the_site_could_stop_are_refused():
+    def with_new_keys(many):
+        draft, nodes = draft_of(PLAN.plan), [id_of(f"induct-{number}") for number in range(many)]
+        changed = {node: replace(draft.nodes[node], public_key=node.to_bytes(32)) for node in nodes}
+        return draft._replace(nodes={**draft.nodes, **changed})
+
+    assert risks(with_new_keys(2), range(6)) == []
+    assert risks(with_new_keys(2), range(5)) == ["stop:induct-0", "stop:induct-1"]
+
+
+def test_no_station_is_restarted_while_one_that_it_may_need_is_silent():
+    draft, node = draft_of(PLAN.plan), id_of("induct-0")
+    draft = draft._replace(nodes={**draft.nodes, node: replace(draft.nodes[node], dock="induct-0:2")})
+    assert (risks(draft, range(6)), risks(draft, range(5))) == ([], ["stop:induct-0"])
+
+
+def test_rival_plans_are_joined_only_if_the_operator_says_so():
+    rival = signed(**SIX, robot_2=None)
+    assert risks(ROTATION, range(6), rival=rival) == ["rival-plans"]
+    joined = reviewed(ROTATION, range(6), "rival-plans", rival=rival).proposed
+    assert {PLAN.plan.identity(), rival.plan.identity()} == set(joined.replaces)

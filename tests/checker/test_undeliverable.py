@@ -1,0 +1,344 @@
+"""False stories in which a station gives a parcel up, each beside the nearest true one."""
+
+import pytest
+from msgspec.structs import replace
+
+from skerry.induct import InductConfig
+from skerry.model.node_names import NodeId, name_of
+from skerry_testbed.history.events import (
+    Apart,
+    Down,
+    Drop,
+    Event,
+    Fault,
+    FaultEnd,
+    Freeze,
+    Note,
+    OutcomeRead,
+    Positions,
+    Refuse,
+    Retire,
+    Retired,
+    Setup,
+    Start,
+    Submit,
+    Up,
+)
+from tests.checker.story import EJECT, FOUR_STATIONS, INDUCT, MIRRORS, STRANGER, Story
+
+FETCHABLE, UNCONFIRMED, HASTY = ({(1, clause)} for clause in ("fetchable", "unconfirmed", "hasty"))
+NEEDLESS = {(6, "needless 503")}
+Broken = set[tuple[int, str]]
+
+
+def given_up(reason: str, t: float = 900, unseen_s: float | None = None) -> OutcomeRead:
+    return OutcomeRead("a", "undeliverable", reason, unseen_s, t=t)
+
+
+def paused(node: NodeId, start: float, end: float) -> tuple[Event, Event]:
+    return Down(node, "pause", t=start), Up(node, t=end)
+
+
+def crashed(node: NodeId, start: float, end: float, disk: str = "kept") -> tuple[Event, Event]:
+    return Down(node, "crash", disk, t=start), Up(node, t=end)
+
+
+def apart(one: NodeId, other: NodeId, start: float = 10, end: float = 990) -> list[Event]:
+    return [Apart([other], on, [one], t=t) for on, t in ((True, start), (False, end))]
+
+
+def refused(*events: Event) -> Broken:
+    """The client tries from 100 s to 130 s."""
+    request = Submit("b", INDUCT, EJECT, t=100), Refuse("b", 503, t=130)
+    return Story(end=1000).add(FOUR_STATIONS, *request, *events).broken()
+
+
+def on_belt(*events: Event) -> Broken:
+    return Story(end=1000).saved().add(*events).broken()
+
+
+def carried(*events: Event) -> Broken:
+    """Robot 0 picks it up at 5 s."""
+    return Story(end=1000).picked_up().add(*events).broken()
+
+
+class TestGone:
+    def test_an_outage_long_ago_is_no_excuse(self) -> None:
+        assert on_belt(*paused(EJECT, 10, 30), given_up("eject_down")) == FETCHABLE
+        assert carried(*paused(EJECT, 10, 30), given_up("unconfirmed")) == UNCONFIRMED
+        assert not on_belt(*paused(EJECT, 870, 898), given_up("eject_down"))
+        assert not carried(*paused(EJECT, 870, 898), given_up("unconfirmed"))
+
+    def test_unless_the_client_has_not_been_told_anything_since(self) -> None:
+        assert not on_belt(*paused(EJECT, 10, 30), given_up("eject_down", unseen_s=870))
+        assert on_belt(*paused(EJECT, 10, 30), given_up("eject_down", unseen_s=860)) == FETCHABLE
+
+    def test_nor_is_one_that_has_only_just_begun(self) -> None:
+        assert on_belt(*paused(EJECT, 99.9, 121), given_up("eject_down", 100)) == FETCHABLE
+        assert on_belt(*paused(EJECT, 81, 121), given_up("eject_down", 100)) == FETCHABLE
+        assert not on_belt(*paused(EJECT, 79, 121), given_up("eject_down", 100))
+
+
+def test_a_partition_between_machines_is_an_excuse_while_it_lasts() -> None:
+    cut, healed = (Apart([*MIRRORS, EJECT], on, t=t) for on, t in ((True, 10), (False, 500)))
+    assert not on_belt(cut, healed, given_up("eject_down", 400))
+    assert on_belt(cut, healed, given_up("eject_down")) == FETCHABLE
+    assert not carried(cut, healed, given_up("carrier_lost"))
+    assert (
+        not Story().add(FOUR_STATIONS, cut, Submit("b", INDUCT, EJECT, t=20), Refuse("b", 503, t=50)).broken()
+    )
+
+
+class TestPartition:
+    """Four machines, each with one induct station."""
+
+    def test_503_needs_both_mirrors_out_of_reach(self) -> None:
+        assert refused(*apart(INDUCT, INDUCT + 3)) == NEEDLESS
+        assert refused(*apart(INDUCT + 1, INDUCT + 2)) == NEEDLESS
+        assert refused(*apart(INDUCT, INDUCT + 1)) == NEEDLESS
+        assert not refused(*apart(INDUCT, INDUCT + 1), *apart(INDUCT + 2, INDUCT))
+
+    def test_or_one_while_the_station_catches_up_or_the_other_is_retired(self) -> None:
+        cut = apart(INDUCT, INDUCT + 1, start=50)
+        assert not refused(*cut, *crashed(INDUCT, 55, 60))
+        assert refused(*cut, *crashed(INDUCT, 5, 10)) == NEEDLESS
+        assert not refused(*cut, Retire(INDUCT + 2, t=20))
+
+    def test_and_at_the_last_try(self) -> None:
+        for end, broken in ((101, NEEDLESS), (125, set())):
+            cuts = (event for mirror in (1, 2) for event in apart(INDUCT, INDUCT + mirror, end=end))
+            assert refused(*cuts) == broken
+
+    def test_an_eject_station_is_gone_only_for_those_who_miss_it(self) -> None:
+        assert on_belt(FOUR_STATIONS, *apart(INDUCT + 3, EJECT), given_up("eject_down")) == FETCHABLE
+        assert not on_belt(FOUR_STATIONS, *apart(INDUCT, EJECT), given_up("eject_down"))
+
+    def test_and_only_for_a_ledger_that_can_commit(self) -> None:
+        split = [event for far in (INDUCT + 1, INDUCT + 2) for event in apart(INDUCT, far, end=890)]
+        assert on_belt(FOUR_STATIONS, *split, *apart(INDUCT, EJECT), given_up("eject_down")) == FETCHABLE
+        assert not on_belt(FOUR_STATIONS, *split, *apart(INDUCT, EJECT), given_up("eject_down", 920))
+
+    def test_a_parcel_is_held_up_only_by_a_cut_between_those_who_handle_it(self) -> None:
+        assert carried(FOUR_STATIONS, *apart(INDUCT, INDUCT + 3), given_up("carrier_lost")) == HASTY
+        assert not carried(FOUR_STATIONS, *apart(EJECT, 0), given_up("carrier_lost"))
+
+
+class TestEvidenceLost:
+    def test_a_disk_that_was_lost_before_the_pickup_held_no_receipt(self) -> None:
+        assert carried(*crashed(EJECT, 2, 3, "empty"), given_up("unconfirmed")) == UNCONFIRMED
+        assert not carried(*crashed(EJECT, 6, 7, "empty"), given_up("unconfirmed"))
+
+    def test_a_failing_disk_loses_something_only_in_a_crash(self) -> None:
+        failing = Fault(1, "failing_disk", [EJECT], t=10), FaultEnd(1, t=15), given_up("unconfirmed")
+        assert carried(*failing) == UNCONFIRMED
+        assert carried(*failing, *crashed(EJECT, 6, 7)) == UNCONFIRMED
+        assert not carried(*failing, *crashed(EJECT, 14, 16))
+
+    def test_a_station_and_its_mirror_that_are_both_retired_are_beyond_the_bound(self) -> None:
+        own = Retire(INDUCT, [INDUCT + 1, INDUCT + 2], t=300), given_up("unconfirmed")
+        assert on_belt(*own) == UNCONFIRMED
+        assert on_belt(*own, Retire(INDUCT + 3, t=300)) == UNCONFIRMED
+        assert not on_belt(*own, Retire(INDUCT + 1, t=300))
+
+
+class TestCrashInTheActOfTaking:
+    """The eject station, on cell 9, crashes at 30 s and is back at 35 s with its disk."""
+
+    CARRIER_DIES = Down(0, "crash", t=30.5)
+
+    def story(self, *events: Event, cell: int = 9, seen_at: float = 29.5) -> Broken:
+        seen = Positions.of([0], [cell], [True])
+        seen.t = seen_at
+        setup = Setup("s", 1, "a", "sim", 3, ["E........S"], scenario={"fleet": {"speed_m_s": [1, 2]}}, t=0)
+        return carried(setup, seen, *crashed(EJECT, 30, 35), given_up("unconfirmed"), *events)
+
+    @pytest.mark.parametrize("drops", [(), (Drop("a", 0, EJECT, t=28.1),)])
+    def test_is_an_excuse_only_if_the_carrier_could_not_speak_either(self, drops: tuple[Drop, ...]) -> None:
+        assert not self.story(*drops, self.CARRIER_DIES)
+        assert self.story(*drops) == UNCONFIRMED
+        assert self.story(*drops, Down(0, "crash", t=40)) == UNCONFIRMED
+        assert self.story(*drops, Down(1, "crash", t=30.5)) == UNCONFIRMED
+
+    def test_a_station_that_is_paused_just_after_its_start_has_not_had_its_moment_to_listen(self) -> None:
+        assert not self.story(*paused(EJECT, 36, 41), Down(0, "crash", t=41.9))
+        assert self.story(*paused(EJECT, 36, 41), Down(0, "crash", t=42.1)) == UNCONFIRMED
+        assert self.story(*paused(EJECT, 37.1, 41), Down(0, "crash", t=38)) == UNCONFIRMED
+
+    def test_nor_has_one_that_crashes_again(self) -> None:
+        assert not self.story(*crashed(EJECT, 35.1, 50), Down(0, "crash", t=51.8))
+        assert self.story(*crashed(EJECT, 35.1, 50), Down(0, "crash", t=52.1)) == UNCONFIRMED
+
+    def test_the_carrier_must_have_been_there_before_the_crash(self) -> None:
+        assert self.story(seen_at=31.9) == UNCONFIRMED
+        assert self.story(Down(0, "crash", t=32), seen_at=31.9) == UNCONFIRMED
+        assert self.story(self.CARRIER_DIES, cell=7) == UNCONFIRMED
+        assert not self.story(self.CARRIER_DIES, cell=8)
+
+    def test_there_was_time_to_write_down_what_happened_earlier(self) -> None:
+        assert self.story(Down(0, "pause", t=25)) == UNCONFIRMED
+        assert self.story(Drop("a", 0, EJECT, t=25), self.CARRIER_DIES) == UNCONFIRMED
+
+
+class TestCarrierLost:
+    def test_not_if_nothing_held_it_up(self) -> None:
+        assert carried(given_up("carrier_lost", 6), Drop("a", 0, None, t=30)) == HASTY
+        assert carried(given_up("carrier_lost")) == HASTY
+        assert carried(given_up("carrier_lost"), *paused(0, 10, 12), *paused(1, 10, 800)) == HASTY
+
+    def test_nor_at_once(self) -> None:
+        assert carried(given_up("carrier_lost", 20), *paused(0, 6, 800)) == HASTY
+
+    @pytest.mark.parametrize(
+        "delay",
+        [
+            paused(0, 10, 800),
+            paused(EJECT, 10, 300),
+            (Freeze(True, t=10), Freeze(False, t=800)),
+        ],
+    )
+    def test_what_may_hold_it_up(self, delay: tuple[Event, ...]) -> None:
+        assert not carried(given_up("carrier_lost"), *delay)
+
+    def test_a_ledger_that_cannot_commit_is_no_excuse(self) -> None:
+        stalled = FOUR_STATIONS, *paused(INDUCT, 10, 800), *paused(MIRRORS[0], 10, 800)
+        assert carried(given_up("carrier_lost"), *stalled, Drop("a", 0, None, t=430)) == HASTY
+
+    @pytest.mark.parametrize(("charge", "broken"), [(0.079, set()), (0.081, HASTY)])
+    def test_a_battery_that_only_just_reaches_a_charger_is_one(self, charge: float, broken: Broken) -> None:
+        scenario = {"fleet": {"speed_m_s": [1, 2]}, "battery": {"run_s": 100, "idle_share": 0.2, "plug_s": 5}}
+        setup = Setup("s", 1, "a", "sim", 3, ["E....C...S"], scenario=scenario, t=0)
+        assert carried(setup, Drop("a", 0, None, charge, t=430), given_up("carrier_lost")) == broken
+
+    def test_a_second_counts_once_however_many_faults_share_it(self) -> None:
+        lost = FOUR_STATIONS, given_up("carrier_lost")
+        assert carried(*lost, *apart(0, EJECT, 10, 11.3), *apart(EJECT, 0, 10, 11.3)) == HASTY
+        assert carried(*lost, *paused(0, 10, 12.6), *paused(EJECT, 10, 12.6)) == HASTY
+
+    @pytest.mark.parametrize("station", [STRANGER, MIRRORS[0], INDUCT])
+    def test_no_one_induct_station_can_hold_it_up(self, station: NodeId) -> None:
+        assert carried(FOUR_STATIONS, given_up("carrier_lost"), *paused(station, 10, 800)) == HASTY
+
+    def test_nor_two_keepers_that_are_out_in_turn(self) -> None:
+        in_turn = *paused(INDUCT, 10, 300), *paused(MIRRORS[0], 300, 800)
+        assert carried(FOUR_STATIONS, given_up("carrier_lost"), *in_turn) == HASTY
+
+
+class TestCannotSave:
+    def test_not_for_a_stranger_or_one_mirror(self) -> None:
+        assert refused(*paused(STRANGER, 50, 900)) == NEEDLESS
+        assert refused(*crashed(MIRRORS[0], 50, 900), *crashed(STRANGER, 50, 900)) == NEEDLESS
+        assert not refused(*crashed(MIRRORS[0], 50, 900), *paused(MIRRORS[1], 50, 900))
+
+    def test_not_for_trouble_that_left_time_to_save_in(self) -> None:
+        assert refused(*crashed(INDUCT, 100, 105)) == NEEDLESS
+        assert refused(*paused(INDUCT, 120, 129)) == NEEDLESS
+        assert not refused(*crashed(INDUCT, 100, 129))
+
+    @pytest.mark.parametrize("restarted", [INDUCT, MIRRORS[1]])
+    def test_a_keeper_that_restarts_needs_both_of_the_others(self, restarted: NodeId) -> None:
+        assert not refused(*crashed(MIRRORS[0], 50, 900), *crashed(restarted, 60, 61))
+        assert refused(*crashed(MIRRORS[0], 50, 900), *crashed(restarted, 40, 41)) == NEEDLESS
+        retired = Retire(MIRRORS[0], t=80)
+        assert refused(*crashed(MIRRORS[0], 50, 900), *crashed(restarted, 60, 61), retired) == NEEDLESS
+
+    def test_a_ledger_is_lost_only_with_its_own_stations_disk_and_a_mirrors(self) -> None:
+        def losing(*nodes: NodeId) -> Broken:
+            return refused(*(event for node in nodes for event in crashed(node, 10, 12, "empty")))
+
+        assert not losing(INDUCT, MIRRORS[0])
+        assert losing(INDUCT, STRANGER) == losing(*MIRRORS) == NEEDLESS
+
+
+class TestFiveReplicas:
+    A, B, C, D, E = range(INDUCT + 1, INDUCT + 6)
+    SETUP = replace(FOUR_STATIONS, rows=["EEEEEES"], mirrors_of={INDUCT: (A, B, C, D)})
+
+    def refused(self, *events: Event) -> Broken:
+        request = Submit("b", INDUCT, EJECT, t=100), Refuse("b", 503, t=130)
+        return Story(end=1000).add(self.SETUP, *request, *events).broken()
+
+    def moved(self, t: float, *mirrors: NodeId) -> Note:
+        groups = [[name_of(node) for node in (INDUCT, *mirrors)]]
+        return Note(INDUCT, "replicas", {"induct": name_of(INDUCT), "groups": groups}, t=t)
+
+    def test_one_dead_station_excuses_nothing_whoever_restarts(self) -> None:
+        restarts = [event for node in (INDUCT, self.B, self.C, self.D) for event in crashed(node, 60, 61)]
+        assert self.refused(*crashed(self.A, 50, 900), *restarts) == NEEDLESS
+
+    def test_two_do_unless_one_was_replaced_or_written_off(self) -> None:
+        two = *crashed(self.A, 20, 900), *paused(self.B, 90, 900)
+        assert not self.refused(*two)
+        assert self.refused(*two, self.moved(50, self.B, self.C, self.D, self.E)) == NEEDLESS
+        written_off = [Retire(node, accept_loss=True, t=91) for node in (self.A, self.B)]
+        assert self.refused(*two, *written_off) == NEEDLESS
+        assert not self.refused(*two, Retire(self.A, t=91), Retire(self.B, t=91))
+
+    def test_of_six_replicas_two_excuse_nothing_until_the_station_restarts(self) -> None:
+        self.SETUP = replace(self.SETUP, mirrors_of={INDUCT: (self.A, self.B, self.C, self.D, self.E)})
+        two = *crashed(self.A, 85, 900), *paused(self.B, 90, 900)
+        assert self.refused(*two) == NEEDLESS
+        assert not self.refused(*two, *crashed(INDUCT, 95, 96))
+
+    def test_two_lost_disks_excuse_nothing(self) -> None:
+        assert self.refused(*crashed(INDUCT, 10, 12, "empty"), *crashed(self.A, 10, 12, "old")) == NEEDLESS
+
+    def test_three_excuse_a_refusal_only_if_none_had_caught_up(self) -> None:
+        def losing(gap_s: float) -> Broken:
+            times = ((self.A, 10), (self.B, 10 + gap_s), (self.C, 10 + 2 * gap_s))
+            return self.refused(*(event for node, t in times for event in crashed(node, t, t + 2, "empty")))
+
+        assert (losing(1), losing(20)) == (set(), NEEDLESS)
+
+    def test_a_retired_station_is_a_lost_disk_only_until_it_is_replaced(self) -> None:
+        moves = Retire(self.A, t=10), self.moved(20, self.B, self.C, self.D, self.E)
+        lost = *crashed(self.B, 50, 52, "empty"), *crashed(self.C, 50, 52, "empty")
+        assert not self.refused(moves[0], *lost)
+        assert self.refused(*moves, *lost) == NEEDLESS
+
+    def signed(self, t: float, hosts: str) -> Note:
+        """A letter for each induct station's host."""
+        named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}
+        return Note(INDUCT, "plan_signed", {"hosts": named}, t=t)
+
+    def test_a_new_ledger_may_wait_for_a_dead_station_only_if_an_old_one_could_have_fewer_than_five(
+        self,
+    ) -> None:
+        dead = crashed(self.A, 0, 900)
+        assert self.refused(*dead, self.signed(0, "abcdee")) == NEEDLESS
+        assert self.refused(*dead, self.signed(0, "aaabbb")) == NEEDLESS
+        assert not self.refused(*dead, self.signed(0, "abcddd"))
+        assert not self.refused(*dead, self.signed(0, "abcd"), self.signed(50, "abcdef"))
+
+    def test_it_waits_for_that_station_until_its_retirement_is_granted(self) -> None:
+        asked = *crashed(self.A, 0, 900), self.signed(0, "abcddd"), Retire(self.A, t=20)
+        assert not self.refused(*asked)
+        assert self.refused(*asked, Retired(self.A, t=22)) == NEEDLESS
+
+    def test_it_does_not_wait_for_stations_that_no_plan_has_yet(self) -> None:
+        unborn = *crashed(self.D, 0, 900), *crashed(self.E, 0, 900), self.moved(1, self.A, self.B, self.C)
+        assert self.refused(*unborn, self.signed(0, "abcd")) == NEEDLESS
+
+    def test_staying_on_too_few_stations_buys_no_excuse(self) -> None:
+        assert self.refused(self.moved(5, self.A), *crashed(self.A, 50, 900)) == NEEDLESS
+
+
+class TestShippedPatience:
+    """The parcel is picked up at 5 s, and the slowest robot would have it there within 13 s."""
+
+    SETUP = replace(FOUR_STATIONS, scenario={"fleet": {"speed_m_s": [0.4, 2]}})
+
+    def carried(self, *events: Event) -> Broken:
+        return Story(end=1000, shipped=True).picked_up().add(self.SETUP, *events).broken()
+
+    def test_is_what_a_history_that_states_none_is_held_to(self) -> None:
+        start, config = Start(0, 0, 0, 0, 0), InductConfig(hosts={})
+        assert (start.give_up_s, start.grace_s) == (config.give_up_s, config.grace_s)
+
+    def test_an_eject_station_is_gone_after_270_s(self) -> None:
+        assert self.carried(*paused(EJECT, 10, 900), given_up("unconfirmed", 260)) == UNCONFIRMED
+        assert not self.carried(*paused(EJECT, 10, 900), given_up("unconfirmed", 280))
+
+    def test_a_carrier_is_lost_only_if_it_could_not_arrive_in_that_time(self) -> None:
+        assert self.carried(*paused(0, 10, 900), given_up("carrier_lost", 260)) == HASTY
+        assert self.carried(*paused(0, 10, 200), given_up("carrier_lost", 280)) == HASTY
+        assert not self.carried(*paused(0, 10, 900), given_up("carrier_lost", 280))

@@ -1,0 +1,112 @@
+"""Who is flagged, and when, with scripted stations and a clock that the test moves."""
+
+from skerry.client.diagnosis import problems_of
+from skerry.client.records import Ledger, Station
+from skerry.client.status_poller import StatusPoller
+from skerry.client.transport import Reply
+
+
+class Hub:
+    """Stands in for the transport. `heard[station][node]` is when a report was made, and when it arrived."""
+
+    def __init__(self, robots=("robot-0", "robot-1")):
+        self.now = 0.0
+        self.robots = list(robots)
+        self.started = {"induct-0": 0.0, "induct-1": 0.0}
+        self.heard = {name: {} for name in self.started}
+        self.down, self.drained = set(), []
+        self.details = {}
+        self.survey = StatusPoller(self, lambda: self.now)
+
+    def each(self, call):
+        return {name: call(name) for name in self.started}
+
+    def ask(self, name, method, path, *_):
+        if name in self.down:
+            return Reply(0, {"detail": "no answer"})
+        heard, listening = self.heard[name], {"listening_s": self.now - self.started[name]}
+        if path == "/v1/station":
+            return Reply(200, {"name": name, "phase": "serving", "ready": True, "queue": 16})
+        if path == "/v1/ejects":
+            age_s = self.now - heard["eject-0"][1] if "eject-0" in heard else None
+            ejects = [{"name": "eject-0", "age_s": age_s, "queue": 0}] if name == "induct-0" else []
+            return Reply(200, listening | {"ejects": ejects})
+        version = str(len(self.robots))
+        if path == "/v1/floor":
+            floor = {"rows": ["..."], "cell_m": 1, "inducts": {}, "ejects": {"eject-0": {"x": 2, "y": 0}}}
+            floor |= {"closed": [], "chargers": [], "robots": self.robots, "strategy": "", "version": version}
+            return Reply(200, floor | {"queue": 16})
+        robots = [
+            {"name": robot, "age_s": self.now - came, "stamp": round(10 * made), "incarnation": 1}
+            | {"place": {"x": 1, "y": 0}, "activity": "driving", "loaded": False, "charge": 0.5}
+            | self.details.get(robot, {})
+            for robot, (made, came) in heard.items()
+            if robot.startswith("robot")
+        ]
+        rest = {"silent_after_s": 50, "floor_version": version, "robots": robots, "drained": self.drained}
+        return Reply(200, listening | rest)
+
+    def at(self, now, alive=()):
+        """The problems at that time, when these nodes have just been heard by induct-0."""
+        self.now = now
+        self.heard["induct-0"] |= dict.fromkeys(alive, (now, now))
+        self.survey.ask_all()
+        return [(problem.kind, problem.node) for problem in self.survey.status().problems]
+
+
+ALL = ("robot-0", "robot-1", "eject-0")
+
+
+def test_a_dead_robot_and_eject_station_are_flagged_though_a_last_report_arrives_late():
+    hub = Hub()
+    assert hub.at(100, ALL) == []
+    hub.heard["induct-1"]["robot-1"] = 105, 145
+    assert hub.at(149, ["robot-0"]) == []
+    assert hub.at(156, ["robot-0"]) == [("eject_silent", "eject-0"), ("robot_silent", "robot-1")]
+    assert hub.at(158, ALL) == []
+
+
+def test_nodes_that_were_never_heard_are_given_time_and_then_flagged():
+    hub = Hub()
+    assert hub.at(10, ["robot-0"]) == []
+    assert hub.at(51, ["robot-0"]) == [("eject_silent", "eject-0"), ("robot_silent", "robot-1")]
+    hub.robots.append("robot-2")
+    assert hub.at(200, ALL) == []
+    assert hub.at(251, ALL) == [("robot_silent", "robot-2")]
+
+
+def test_a_survey_that_is_cut_off_blames_the_stations_and_remembers_the_robots():
+    hub = Hub()
+    hub.at(100, ALL)
+    hub.down = {"induct-0", "induct-1"}
+    assert hub.at(400) == [("station_down", "induct-0"), ("station_down", "induct-1")]
+    assert [robot.age_s for robot in hub.survey.status().robots] == [300, 300]
+
+
+def test_an_eject_station_is_not_blamed_while_its_collectors_are_down():
+    hub = Hub(robots=[])
+    hub.at(100, ["eject-0"])
+    hub.down = {"induct-0"}
+    assert hub.at(400) == [("station_down", "induct-0")]
+    assert not hub.survey.status().ejects[0].watched
+
+
+def test_batteries_and_drained_robots():
+    hub = Hub(robots=[f"robot-{number}" for number in range(4)])
+    hub.details = {
+        "robot-0": {"charge": 0.02},
+        "robot-1": {"charge": 0.02, "activity": "charging"},
+        "robot-2": {"charge": 0.0, "activity": "flat"},
+    }
+    hub.drained = ["robot-3"]
+    assert hub.at(100, [*ALL, "robot-2"]) == [("robot_flat", "robot-2"), ("robot_low", "robot-0")]
+
+
+def test_a_retired_station_is_a_problem_only_while_tasks_may_be_missing_from_its_ledger():
+    def texts(has_gap):
+        ledgers = (Ledger("induct-1", ("induct-0",), has_gap),)
+        heir = Station(name="induct-0", phase="serving", ready=True, queue=16, ledgers=ledgers)
+        return [p.text for p in problems_of([heir, Station(name="induct-1", phase="retired")], [], [])]
+
+    assert texts(False) == []
+    assert [text.endswith("accept the loss at induct-0") for text in texts(True)] == [True]

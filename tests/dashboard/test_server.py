@@ -1,0 +1,93 @@
+"""What the page is told, without a browser."""
+
+import asyncio
+from pathlib import Path
+from typing import Any
+
+from aiohttp.test_utils import TestClient, TestServer
+
+from skerry_testbed.checker import judge
+from skerry_testbed.dashboard.history_tail import Tail
+from skerry_testbed.dashboard.playback import Playback
+from skerry_testbed.dashboard.server import RunView, application
+from skerry_testbed.history import FileWriter, read_history
+from skerry_testbed.history.events import Ack, Down, End, Groups, Note, OutcomeRead, Positions, Setup
+from tests.checker.story import INDUCT, Story
+
+
+def story() -> Story:
+    """Parcel a is delivered. Robot 1 crashes with parcel b, which turns overdue and then undeliverable."""
+    story = Story().add(Setup("tiny", 1, "auction", "sim", 3, ["E...", "...S"], t=0))
+    story.delivered("a").picked_up("b", t=2, robot=1).add(Down(1, "crash", t=7))
+    story.add(Groups.of([[2], [0, INDUCT]], t=7), Note(INDUCT, "overdue", {"task": "b"}, t=60))
+    for t in range(200):
+        positions = Positions.of([0, 1, 2], [0, min(t, 6), 2], [False, t > 5, False])
+        positions.t = t
+        story.add(positions)
+    return story.add(OutcomeRead("b", "undeliverable", "carrier_lost", t=100))
+
+
+def ask(run: Path, *paths: str) -> list[Any]:
+    async def answers() -> list[Any]:
+        async with TestClient(TestServer(application(RunView(run)))) as client:
+            return [await (await client.request(*path.split())).json(content_type=None) for path in paths]
+
+    return asyncio.run(answers())
+
+
+def test_a_frame_shows_its_own_time(tmp_path: Path) -> None:
+    early, late = (
+        a["frame"] for a in ask(story().save(tmp_path), "GET /api/frame?t=4.5", "GET /api/frame?t=20")
+    )
+    assert (early["t"], early["queues"], early["longest_wait_s"], early["delivered"]) == (4, [2], 3, 0)
+    assert (late["queues"], late["wait_p50_s"], late["delivered"]) == ([0], 4, 1)
+    assert (late["island_sizes"], late["islands"][1], late["down"]) == ([1, 1], -1, {"robot-1": "crash"})
+
+
+def test_a_parcel_in_trouble_is_listed_with_its_last_place(tmp_path: Path) -> None:
+    answers = ask(story().save(tmp_path), *(f"GET /api/status?t={t}" for t in (50, 70, 110)))
+    none, (overdue,), (lost,) = (answer["troubles"] for answer in answers)
+    assert not none
+    assert (overdue["overdue"], overdue["robot"], overdue["last_seen"]) == (True, "robot-1", {"x": 2, "y": 1})
+    assert (lost["state"], lost["reason"]) == ("undeliverable", "carrier_lost")
+
+
+def test_a_parcel_s_story(tmp_path: Path) -> None:
+    (told,) = ask(story().save(tmp_path), "GET /api/parcel?id=a&t=3")
+    assert told["standing"]["state"] == "claimed"
+    assert [step["text"] for step in told["steps"]] == [
+        "submitted to induct-0, for eject-0",
+        "claimed by robot-0",
+        "picked up by robot-0 after 4.0 s",
+        "dropped at eject-0",
+        "the client read: delivered",
+    ]
+
+
+def test_bad_requests_and_buttons_without_a_fleet(tmp_path: Path) -> None:
+    answers = ask(story().save(tmp_path), "GET /api/frame?t=x", "GET /api/parcel?id=z", "POST /api/faults")
+    assert [answer["status"] for answer in answers] == [422, 404, 409]
+
+
+def test_the_tail_gives_each_event_once(tmp_path: Path) -> None:
+    tail, writer = Tail(tmp_path), FileWriter(tmp_path, "client", lambda: 7.0)
+    writer.write(Ack("early"))
+    assert not tail.news()
+    Story().without(Groups, End).save(tmp_path)
+    assert len(tail.news()) == 2
+    writer.write(Ack("late"))
+    assert tail.news() == [Ack("late", t=7)]
+    assert not tail.news()
+
+
+def test_the_film_forgets_finished_parcels_but_not_their_count() -> None:
+    playback = Playback()
+    playback.add(story().history().events)
+    assert playback.forget_before(50) == ["a"]
+    assert (playback.frame(199).first, playback.frame(199).delivered) == (50, 1)
+
+
+def test_a_run_in_progress_is_judged_only_as_far_as_all_its_files_go(tmp_path: Path) -> None:
+    Story().delivered().without(End).view(20, [0], 0).add(Ack("a", t=30)).save(tmp_path)
+    assert judge(read_history(tmp_path, until=21)).kept
+    assert not judge(read_history(tmp_path)).kept

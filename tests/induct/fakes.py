@@ -1,0 +1,272 @@
+"""What stands in for hardware and for the auction in a `Hall`."""
+
+import math
+from collections.abc import Mapping, Sequence
+from functools import partial
+from typing import TYPE_CHECKING, Literal, NamedTuple
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import Kind, NodeId
+from skerry.model.ports import DiskError, Label, VehicleState
+from skerry.model.strategy import Availability
+from skerry.model.task_id import barcode_of
+from skerry.net import authenticated_channel
+from skerry.net.wire.messages import _DECODER
+from skerry.net.wire.replication import ReplicaMessage
+
+if TYPE_CHECKING:
+    from tests.induct.hall import Hall
+
+HOME = Kind.INDUCT + 0
+HANDLING_S = 3.0
+
+DiskFate = Literal["kept", "old", "empty"]
+Table = dict[str, bytes]
+
+
+class Point(NamedTuple):
+    """Somewhere that a fault can strike."""
+
+    node: NodeId
+    what: str  # "wire", "dock", or "before" or "after" and then "disk", "belt" or "chute"
+    to: NodeId | None = None
+    other_ledger: bool = False  # a message between the replicas of a ledger that is not `HOME`'s
+
+
+class PowerCut(BaseException):
+    def __init__(self, disk: DiskFate = "kept", for_s: float = 1.0) -> None:
+        self.disk, self.for_s = disk, for_s
+
+
+class FakeAuctioneer:
+    """The lowest rank goes to the robot that has waited longest."""
+
+    def __init__(self) -> None:
+        self._ranks: dict[str, float] = {}
+        self.reports: list[bytes] = []
+        self.named: dict[str, NodeId] = {}
+        self.offers: list[str] = []  # barcodes
+
+    @property
+    def ranks(self) -> dict[str, float]:
+        """By barcode."""
+        return {barcode_of(task): rank_s for task, rank_s in self._ranks.items()}
+
+    def open(self, epoch: int, now: float) -> None:
+        self.epoch = epoch
+
+    def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
+        self._ranks[task] = rank_s
+        self.named.pop(task, None)
+        self.offers.append(barcode_of(task))
+
+    def close(self, task: str, now: float) -> None:
+        self._ranks.pop(task, None)
+        self.named.pop(task, None)
+
+    def claimant(self, task: str) -> NodeId | None:
+        return self.named.get(task)
+
+    def take_reports(self) -> list[bytes]:
+        reports, self.reports = self.reports, []
+        return reports
+
+    def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
+        task = min(self._ranks, key=self._ranks.__getitem__)
+        self.named[task] = ready[0]
+        return task, ready[0]
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        return math.inf
+
+    def dock_sync(self, now: float) -> bytes:
+        return b"desk"
+
+    def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
+        assert dock_sync == b"bidder"
+
+
+class FakeBidder:
+    def __init__(self) -> None:
+        self.goal: NodeId | None = HOME
+        self.charger: Cell | None = None
+        self.availability: Availability | None = None
+        self.silent_docks: list[NodeId] = []
+
+    def on_availability(self, availability: Availability, now: float) -> None:
+        self.availability = availability
+
+    def report(self, packed: bytes, now: float) -> None:
+        self.reported = packed
+
+    def on_silent_dock(self, induct: NodeId, now: float) -> None:
+        self.silent_docks.append(induct)
+
+    def step(self, now: float, frames: Sequence[bytes]) -> float:
+        return math.inf
+
+    def dock_sync(self, now: float) -> bytes:
+        return b"bidder"
+
+    def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
+        assert dock_sync == b"desk"
+
+
+class FakeVehicle:
+    """It stays where it is for as long as the trip takes, and then is at its goal."""
+
+    def __init__(self, hall: "Hall", robot: NodeId) -> None:
+        self.hall, self.robot = hall, robot
+        self.cell = hall.floor.cell_of(HOME)
+        self.goal: Cell | None = None
+        self.deck: Label | None = None
+        self.busy_until = 0.0
+        self.speed_m_s = 2.0
+        self.halted = False  # only reported
+        self.rejected: Label | None = None
+        self.trips = 0
+
+    def drive(self, goal: Cell) -> None:
+        self.trips += 1
+        self.goal = None if goal == self.cell else goal
+        drive_s = int(self.hall.floor.field(goal)[self.cell]) / self.speed_m_s
+        self.hall.at(max(self.hall.now, self.busy_until) + drive_s, partial(self._arrive, self.trips))
+        self.hall.at(self.hall.now, self.report)
+
+    def stop(self) -> None:
+        self.trips += 1
+        self.goal = None
+
+    def reject(self, task: str) -> None:
+        if self.deck and self.deck.task == task:
+            self.hall.rejected.append(barcode_of(task))
+            self.handle(None, rejected=self.deck)
+
+    def handle(self, deck: Label | None, rejected: Label | None = None) -> None:
+        self.rejected = rejected
+        self.deck, self.busy_until = deck, self.hall.now + HANDLING_S
+        self.hall.at(self.hall.now, self.report)
+        self.hall.at(self.busy_until, self.report)
+
+    def stands_at(self, station: NodeId) -> bool:
+        here = self.goal is None and self.cell == self.hall.floor.cell_of(station)
+        return here and self.hall.now >= self.busy_until and self.hall.running(self.robot)
+
+    def report(self) -> None:
+        handling = self.hall.now < self.busy_until
+        state = VehicleState(
+            self.cell, self.goal, 0.0, self.speed_m_s, self.deck, handling, self.halted, self.rejected
+        )
+        if self.hall.running(self.robot):
+            self.hall.call(self.robot, lambda robot, now: robot.on_vehicle(state, now))
+
+    def _arrive(self, trip: int) -> None:
+        if trip == self.trips and self.goal is not None:
+            self.cell, self.goal = self.goal, None
+            self.report()
+
+
+class FakeHardware:
+    """One node's disk, belt, chute and recorder. They outlast its incarnations."""
+
+    def __init__(self, hall: "Hall", node: NodeId) -> None:
+        self.hall, self.node = hall, node
+        self.table: Table = {}
+        self.backup: Table = {}
+        self.failing: Literal["", "unwritten", "written"] = ""
+        self.commits = 0
+        self.parcels: dict[str, Label] = {}
+        self.busy_until = 0.0
+
+    @property
+    def belt(self) -> dict[str, Label]:
+        """By barcode."""
+        return {barcode_of(task): label for task, label in self.parcels.items()}
+
+    def load(self) -> Mapping[str, bytes]:
+        return dict(sorted(self.table.items()))
+
+    def commit(self, changes: Mapping[str, bytes | None]) -> None:
+        self._pass("before disk")
+        self.commits += 1
+        if self.failing != "unwritten":
+            self.table = {key: value for key, value in {**self.table, **changes}.items() if value is not None}
+        self._pass("after disk")
+        if self.failing:
+            raise DiskError
+
+    def admit(self, label: Label) -> None:
+        if all(task != label.task for _, task, _, _ in self.hall.handovers):
+            self.parcels[label.task] = label
+        self._pass("after belt")
+
+    def divert(self, task: str) -> None:
+        self.parcels.pop(task, None)
+        self._pass("after belt")
+
+    def scan(self) -> Sequence[Label]:
+        return list(self.parcels.values())
+
+    def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
+        hall, vehicle = self.hall, self.hall.vehicles[robot]
+        if hall.now < self.busy_until or not vehicle.stands_at(self.node) or vehicle.deck:
+            return False
+        self._pass("before belt")
+        assert task in self.parcels, f"{task} was handed over twice"
+        assert hall.auctioneers[self.node].claimant(task) == robot
+        hall.handovers.append((hall.now, task, robot, token))
+        self.busy_until = hall.now + HANDLING_S
+        vehicle.handle(self.parcels.pop(task))
+        self._pass("after belt")
+        return True
+
+    def take(self, task: str, robot: NodeId) -> bool:
+        vehicle = self.hall.vehicles[robot]
+        if self.hall.now < self.busy_until or not vehicle.stands_at(self.node):
+            return False
+        if not vehicle.deck or vehicle.deck.task != task:
+            return False
+        self._pass("before chute")
+        self.hall.delivered.append(barcode_of(task))
+        self.busy_until = self.hall.now + HANDLING_S
+        vehicle.handle(None)
+        self._pass("after chute")
+        return True
+
+    def count(self, counter: str, by: int = 1) -> None:
+        self.hall.counts[counter] += by
+
+    def bid(self, task_key: int, cost_s: float | None, *, halted: bool) -> None: ...
+
+    def event(self, ev: str, **fields: object) -> None: ...
+
+    def view(self, task_key: int, claimant: NodeId) -> None: ...
+
+    def task_key(self, task_key: int, task: str) -> None: ...
+
+    def _pass(self, what: str) -> None:
+        self.hall.fate(Point(self.node, what))
+
+
+def _is_about_another_ledger(packet: bytes) -> bool:
+    body = packet[authenticated_channel._HEADER.size : -authenticated_channel._TAG_BYTES]
+    message = _DECODER.decode(body) if body else None
+    return isinstance(message, ReplicaMessage) and message.owner != HOME
+
+
+class FakeLink:
+    def __init__(self, hall: "Hall", node: NodeId, name: str) -> None:
+        self.hall, self.node, self.name = hall, node, name
+
+    def send(self, to: NodeId, message: bytes) -> None:
+        hall = self.hall
+        hall.counts[f"sent on the {self.name}"] += 1
+        if self.name == "wire":
+            linked = not {self.node, to} & hall.cut and frozenset((self.node, to)) not in hall.parted
+        else:
+            robot, station = sorted((self.node, to))
+            linked = hall.vehicles[robot].cell == hall.floor.cell_of(station)
+        point = Point(self.node, self.name, to, self.name == "wire" and _is_about_another_ledger(message))
+        if linked and (delay_s := hall.fate(point)) < math.inf:
+            receive = partial(hall.call, to, lambda node, now: getattr(node, f"on_{self.name}")(message, now))
+            hall.at(hall.now + 0.001 + delay_s, receive)

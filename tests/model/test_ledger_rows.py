@@ -1,0 +1,111 @@
+"""The laws that let replicas exchange rows in any order, and the sizes that let rows fit the wire."""
+
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec import msgpack
+
+from skerry.ledger.state_transfer import in_batches
+from skerry.model.ledger_rows import (
+    INCARNATIONS_MAX,
+    CarrierStatus,
+    LedgerHeader,
+    OutcomeKind,
+    Priority,
+    Route,
+    Row,
+    RowOutcome,
+    ServiceMode,
+    ServiceState,
+    Terms,
+    join_permits,
+)
+from skerry.model.node_names import NOBODY, Kind
+from skerry.model.task_id import ID_CHARS
+from skerry.net.authenticated_channel import BODY_BYTES
+from skerry.net.wire.messages import SERVICE_STATES_A_MESSAGE, TASKS_A_MESSAGE, Report, ServiceStates
+from skerry.net.wire.replication import Ballot, DiskVersion, Purpose, Replicate, RowPage
+
+small = st.integers(0, 2)
+times = st.sampled_from([0.0, 1.0, 2.0])
+rows = st.builds(
+    Row,
+    st.just("p"),
+    st.just(Terms(Kind.EJECT)),
+    st.integers(1, 2),
+    st.just(b"salt"),
+    st.just(False),
+    st.builds(Priority, small, small),
+    st.booleans(),
+    st.sampled_from([NOBODY, 1, 2]),
+    st.sampled_from([0.0, 1.5]),
+    st.builds(CarrierStatus, small, st.booleans(), st.booleans()),
+    st.lists(st.tuples(st.integers(1, 7), small)).map(lambda pairs: join_permits((), tuple(pairs))),
+    st.booleans(),
+    st.builds(RowOutcome, st.sampled_from(OutcomeKind), small, times),
+    st.booleans(),
+    st.builds(Route, small, small),
+    small,
+    st.just(1.0),
+    times,
+)
+headers = st.builds(LedgerHeader, small, small, small, small, small, small)
+service_states = st.builds(ServiceState, st.just(1), small, st.sampled_from(ServiceMode))
+
+
+@given(st.one_of(*(st.tuples(entries, entries, entries) for entries in (rows, headers, service_states))))
+def test_join_is_commutative_associative_and_idempotent(three: tuple[Row, Row, Row]) -> None:
+    a, b, c = three
+    assert a.join(b) == b.join(a)
+    assert a.join(b).join(c) == a.join(b.join(c))
+    assert a.join(a) == a
+
+
+@given(rows)
+def test_a_row_is_the_same_after_the_wire(row: Row) -> None:
+    assert msgpack.decode(msgpack.encode(row), type=Row) == row
+
+
+def test_a_token_belongs_to_one_parcel_and_one_robot() -> None:
+    row, other = (Row("p", Terms(Kind.EJECT), 1, salt) for salt in (b"one", b"two"))
+    assert row.token(1) == row.token(1)
+    assert len({row.token(1), row.token(2), other.token(1)}) == 3
+
+
+def test_the_largest_messages_fit() -> None:
+    big, count, task, node = 2**62, 2**31, "x" * ID_CHARS, Kind.EJECT
+    cleared = ((big, count),) * INCARNATIONS_MAX
+    row = Row(
+        task,
+        Terms(node, 1e9, 9),
+        big,
+        bytes(16),
+        True,
+        Priority(count, 9),
+        True,
+        NOBODY,
+        1.1,
+        CarrierStatus(count),
+        cleared,
+        True,
+        RowOutcome(OutcomeKind.DELIVERED, big, 1e9),
+        True,
+        Route(count, node),
+        big,
+        1e9,
+        1e9,
+    )
+    header, ballot = LedgerHeader(count, big, count, count, count, big), Ballot(count, big)
+    version = DiskVersion(count, big)
+    seen = dict.fromkeys(range(node, node + 10), version)
+    smallest = Row("p", Terms(node), 1, b"")
+    batches = [batch for many in range(40) for batch in in_batches([row, *[smallest] * many, row, row, row])]
+    batch = max(batches, key=lambda batch: len(msgpack.encode(batch)))
+    for message in (
+        Replicate(node, ballot, Purpose.COMMITTED, version, header, batch, 0, (), seen),
+        Replicate(node, ballot, Purpose.REPLY, version, header, batch, big),
+        Replicate(node, ballot, Purpose.REQUEST, version, header, (), big, (task,)),
+        RowPage(node, ballot, True, header, (big, count), (big, count), batch),
+        Report(node, (task,) * TASKS_A_MESSAGE, ()),
+        ServiceStates(True, (ServiceState(node, count),) * SERVICE_STATES_A_MESSAGE),
+    ):
+        assert len(msgpack.encode(message)) <= BODY_BYTES

@@ -1,0 +1,101 @@
+from collections import Counter
+from random import Random
+
+from skerry.model.floor import parse_floor
+from skerry.model.ports import NodeContext
+from skerry.net.radio import Transceiver
+
+FLOOR = parse_floor("type octile\nheight 1\nwidth 2\nmap\nES")
+
+
+class End:
+    """A transceiver with its radio and its recorder."""
+
+    mtu = 200
+    kbit_s = 6000.0
+
+    def __init__(self, me: int, key: bytes = b"site", seed: int = 0) -> None:
+        self.sent: list[bytes] = []
+        self.counts: Counter[str] = Counter()
+        self.context = NodeContext(me, FLOOR, 3.0, key, Random(me + seed), lambda: 0.0, self)
+        self.link = Transceiver(self.context, self)
+
+    def send(self, frame: bytes, urgent: bool = True) -> None:
+        self.sent.append(frame)
+
+    def count(self, counter: str, by: int = 1) -> None:
+        self.counts[counter] += by
+
+    def hear(self, frames: list[bytes], now: float) -> list[tuple[int, bytes]]:
+        return [(sender, payload) for sender, payload, _ in self.link.receive(frames, now)]
+
+    def say(self, payload: bytes, now: float) -> bytes:
+        self.link.send(payload, now)
+        return self.sent[-1]
+
+
+def acquainted(now: float = 0.0, seed: int = 0) -> tuple[End, End]:
+    a, b = End(1, seed=seed), End(2, seed=seed)
+    b.hear([a.say(b"", now)], now)
+    a.hear(b.sent[-1:], now + 0.1)
+    b.hear(a.sent[-1:], now + 0.1)
+    return a, b
+
+
+def test_a_frame_is_heard_once_even_out_of_order() -> None:
+    a, b = acquainted()
+    first, second = a.say(b"one", 1.0), a.say(b"two", 1.0)
+    assert b.hear([second, first, second], 1.0) == [(1, b"two"), (1, b"one")]
+    for now in (1.5, 1.99, 2.0, 2.5, 60.0):
+        assert b.hear([first], now) == []
+    assert b.counts["radio_replayed"] + b.counts["radio_stale"] == 6
+
+
+def test_a_new_key_counts_from_the_next_frame_and_needs_no_new_greeting() -> None:
+    a, b = acquainted()
+    b.context.site_key = b"new"
+    assert b.hear([a.say(b"revoked", 1.0)], 1.0) == []
+    a.context.site_key = b"new"
+    assert b.hear([a.say(b"trusted", 1.0)], 1.0) == [(1, b"trusted")]
+
+
+def test_a_frame_that_waited_out_a_pause_is_stale() -> None:
+    a, b = acquainted()
+    assert b.hear([a.say(b"old", 1.0)], 16.0) == []
+
+
+def test_a_restarted_node_believes_no_recording() -> None:
+    a, b = acquainted()
+    recording = [*a.sent, *b.sent, a.say(b"claim", 1.0)]
+    restarted = End(2, seed=7)
+    assert restarted.hear(recording, 0.0) == []
+    a.hear([restarted.say(b"", 0.5)], 30.0)
+    assert restarted.hear([a.sent[-1], *recording, a.say(b"news", 30.0)], 0.5) == [(1, b"news")]
+
+
+def test_a_recording_from_an_earlier_incarnation_of_the_whole_fleet_moves_nothing() -> None:
+    a, b = acquainted()
+    recording = [*a.sent, *b.sent, a.say(b"claim", 500.0)]
+    _, reborn = acquainted(seed=7)
+    before = reborn.link.clock.at(5.0)
+    assert reborn.hear(recording * 2, 5.0) == []
+    assert reborn.link.clock.at(5.0) == before
+
+
+def test_the_clock_follows_the_latest_and_never_goes_back() -> None:
+    a, b = acquainted()
+    assert b.hear([a.say(b"", 500.0)], 1.0) == []
+    a.hear(b.sent[-1:], 500.0)
+    b.hear(a.sent[-1:], 1.0)
+    assert abs(b.link.clock.at(2.0) - a.link.clock.at(501.0)) < 0.002
+    before = a.link.clock.at(501.0)
+    a.hear([End(3).say(b"", 0.0)], 501.0)
+    assert a.link.clock.at(501.0) == before
+
+
+def test_forged_truncated_and_oversized_frames_are_counted() -> None:
+    a, b = acquainted()
+    frame = a.say(b"true", 1.0)
+    bad = [End(1, key=b"other").say(b"", 1.0), frame[:-1], b"", frame.replace(b"true", b"fake"), bytes(201)]
+    assert b.hear(bad, 1.0) == []
+    assert (b.counts["radio_forged"], b.counts["radio_oversized"]) == (4, 1)

@@ -1,0 +1,141 @@
+"""A site on loopback for tests: `skerry init`'s files, and each node started by its own command."""
+
+import json
+import os
+import random
+import subprocess
+import sys
+import time
+import tomllib
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+
+import httpx
+import tomli_w
+
+from skerry.admin.site_folder import SiteFolder
+
+ROOT = Path(__file__).parents[2]
+MAP = ROOT / "scenarios" / "bench.map"
+SKERRY = [sys.executable, "-m", "skerry"]
+ENV = os.environ | {"PYTHONPATH": str(ROOT / "src")}
+
+T = TypeVar("T")
+
+
+def eventually(look: Callable[[], T], within_s: float = 90.0) -> T:
+    """The limit only ends a test that has failed: no test here is about speed."""
+    deadline = time.monotonic() + within_s
+    while True:
+        try:
+            if seen := look():
+                return seen
+        except httpx.TransportError as error:
+            seen = error
+        assert time.monotonic() < deadline, f"still {seen!r} after {within_s} s"
+        time.sleep(0.05)
+
+
+def skerry(*arguments: object) -> subprocess.CompletedProcess[str]:
+    command = [*SKERRY, *map(str, arguments)]
+    return subprocess.run(command, env=ENV, capture_output=True, text=True, timeout=120, check=False)
+
+
+def own_address() -> tuple[str, int]:
+    """A loopback address to itself, and a port below those that the system hands out."""
+    dice = random.SystemRandom()
+    return "127." + ".".join(str(dice.randint(1, 254)) for _ in range(3)), dice.randint(10_000, 30_000)
+
+
+class Bench:
+    def __init__(self, folder: Path, inducts: int, ejects: int, robots: int, floor: Path = MAP) -> None:
+        self.folder = folder
+        self.host, port = own_address()
+        made = skerry(
+            *("init", floor, "--out", folder, "--host", self.host, "--port", port),
+            *("--inducts", inducts, "--ejects", ejects, "--robots", robots),
+        )
+        assert made.returncode == 0, made.stderr
+        endpoints = json.loads((folder / "endpoints.json").read_text())
+        self.urls: dict[str, str] = endpoints["inducts"]
+        self.token: str = endpoints["token"]
+        self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.http = httpx.Client(
+            headers={"Authorization": f"Bearer {self.token}"}, trust_env=False, timeout=30
+        )
+        with self.editing("site") as site:
+            site["handling_s"] = 0.3
+            self.names = list(site["nodes"])
+        for number in range(robots):
+            with self.editing(f"robot-{number}") as robot:
+                robot["vehicle"]["speed_m_s"] = 8.0
+
+    @contextmanager
+    def editing(self, name: str) -> Iterator[dict[str, Any]]:
+        path = self.folder / f"{name}.toml"
+        document = tomllib.loads(path.read_text())
+        yield document
+        path.write_text(tomli_w.dumps(document))
+        if name == "site" and not self.running:  # what `skerry plan apply` does for a site that is stopped
+            folder = SiteFolder(self.folder)
+            folder.save(folder.sign(folder.next_plan([folder.plan()]), None))
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            self.spawn(name, [*SKERRY, name.partition("-")[0], str(self.folder / f"{name}.toml")])
+
+    def spawn(self, name: str, command: list[str]) -> None:
+        with (self.folder / f"{name}.log").open("ab") as log:
+            self.running[name] = subprocess.Popen(command, env=ENV, stdout=log, stderr=log)
+
+    def kill(self, *names: str) -> None:
+        for name in names:
+            process = self.running.pop(name)
+            process.kill()
+            process.wait()
+
+    def log(self, name: str) -> str:
+        return (self.folder / f"{name}.log").read_text()
+
+    def await_ready(self) -> None:
+        for name in self.urls.keys() & self.running.keys():
+            eventually(lambda name=name: self.ask("GET", "/readyz", at=name).is_success)
+
+    def ask(self, method: str, path: str, at: str = "induct-0", **more: Any) -> httpx.Response:
+        self.check_alive()
+        return self.http.request(method, self.urls[at] + path, **more)
+
+    def insist(self, method: str, path: str, at: str = "induct-0", **more: Any) -> httpx.Response:
+        """As a client must: repeats while the answer is 503."""
+        return eventually(lambda: (r := self.ask(method, path, at, **more)).status_code != 503 and r)
+
+    def submit(self, task: str, eject: str = "eject-0", at: str = "induct-0", **more: Any) -> httpx.Response:
+        return self.insist("POST", "/v1/tasks", at, json={"id": task, "eject": eject, **more})
+
+    def await_state(self, task: str, *states: str, at: str = "induct-0") -> dict[str, Any]:
+        def look() -> dict[str, Any] | None:
+            body = self.ask("GET", f"/v1/tasks/{task}", at).json()
+            return body if body.get("state") in states else None
+
+        return eventually(look)
+
+    def check_alive(self) -> None:
+        for name, process in self.running.items():
+            assert process.poll() is None, f"{name} ended:\n{self.log(name)}"
+
+
+@contextmanager
+def bench(
+    folder: Path, *, inducts: int, ejects: int = 1, robots: int = 1, floor: Path = MAP
+) -> Iterator[Bench]:
+    site = Bench(folder / "site", inducts, ejects, robots, floor)
+    try:
+        yield site
+        site.check_alive()
+    finally:
+        site.kill(*site.running)
+        site.http.close()
+        for log in sorted(site.folder.glob("*.log")):
+            print(f"--- {log.name}\n{log.read_text()[-3000:]}")

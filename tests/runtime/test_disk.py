@@ -1,0 +1,136 @@
+import resource
+import signal
+import subprocess
+import sys
+from contextlib import closing
+from itertools import product
+from unittest.mock import Mock
+
+import pytest
+
+from skerry.model.errors import BadInput
+from skerry.model.node_names import Kind
+from skerry.model.ports import DiskError, Label
+from skerry.runtime.drivers import sqlite_disk as disk_module
+from skerry.runtime.drivers.sqlite_disk import SqliteDisk
+from skerry.runtime.drivers.transfer_stand import StandBelt
+from tests.runtime.bench import ENV
+
+
+def test_a_commit_survives_a_kill(tmp_path):
+    script = f"""
+import os, pathlib
+from skerry.runtime.drivers import sqlite_disk as disk_module
+from skerry.runtime.drivers.sqlite_disk import SqliteDisk
+disk = SqliteDisk(pathlib.Path({str(tmp_path / "d")!r}))
+disk.commit({{"a": b"1", "b": b"2"}})
+disk.commit({{"a": None, "b": b"3", "c": b""}})
+os.kill(os.getpid(), 9)
+"""
+    assert subprocess.run([sys.executable, "-c", script], env=ENV).returncode == -signal.SIGKILL
+    assert SqliteDisk(tmp_path / "d").load() == {"b": b"3", "c": b""}
+
+
+def test_commits_are_synced(tmp_path):
+    db = SqliteDisk(tmp_path / "d")._db
+    assert db.execute("PRAGMA journal_mode").fetchone() == ("wal",)
+    assert db.execute("PRAGMA synchronous").fetchone() == (2,)
+
+
+def test_a_full_disk_writes_nothing_and_recovers(tmp_path):
+    disk = SqliteDisk(tmp_path / "d")
+    disk.commit({"a": b"1"})
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (100_000, limits[1]))
+    try:
+        with pytest.raises(DiskError):
+            disk.commit({"a": b"2", "big": bytes(200_000)})
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert disk.load() == {"a": b"1"}
+    disk.commit({"a": b"3"})
+    assert disk.load() == {"a": b"3"}
+
+
+@pytest.mark.parametrize("offset", [0, 4096, 3 * 4096])
+def test_a_corrupt_file_is_set_aside_and_counts_as_empty(tmp_path, caplog, offset):
+    disk = SqliteDisk(tmp_path / "d")
+    disk.commit({f"key-{n}": bytes(100) for n in range(200)})
+    disk.close()
+    with (tmp_path / "d").open("r+b") as file:
+        file.seek(offset)
+        file.write(b"\xff" * 200)
+
+    assert SqliteDisk(tmp_path / "d").load() == {}
+    assert len(list(tmp_path.glob("d.corrupt-*[0-9]"))) == 1
+    assert [(record.levelname, record.message) for record in caplog.records] == [("ERROR", "disk_corrupt")]
+
+
+def test_a_changed_value_is_not_believed(tmp_path):
+    disk = SqliteDisk(tmp_path / "d")
+    disk.commit({"a": b"state=waiting"})
+    disk.close()
+    (tmp_path / "d").write_bytes((tmp_path / "d").read_bytes().replace(b"waiting", b"wanting"))
+    assert SqliteDisk(tmp_path / "d").load() == {}
+
+
+def test_two_nodes_cannot_share_a_disk(tmp_path):
+    SqliteDisk(tmp_path / "d").close()
+    first = SqliteDisk(tmp_path / "d")
+    with pytest.raises(BadInput, match="running already"):
+        SqliteDisk(tmp_path / "d")
+    first.close()
+
+
+def test_only_the_last_few_corrupt_files_are_kept(tmp_path):
+    for number in range(6):
+        (tmp_path / "d").write_bytes(bytes([number + 1]) * 5000)
+        SqliteDisk(tmp_path / "d").close()
+    assert [path.read_bytes()[0] for path in sorted(tmp_path.glob("d.corrupt-*[0-9]"))] == [4, 5, 6]
+
+
+def test_the_write_ahead_log_shrinks_again_after_a_large_commit(tmp_path):
+    disk = SqliteDisk(tmp_path / "d")
+    disk.commit({f"key-{n}": bytes(200) for n in range(20_000)})
+    disk.commit({"a": b"1"})
+    assert (tmp_path / "d-wal").stat().st_size <= 1_100_000
+
+
+def test_no_flipped_bit_in_the_header_or_the_schema_prevents_a_start(tmp_path, monkeypatch):
+    monkeypatch.setattr(disk_module, "_SETUP", disk_module._SETUP.replace("FULL", "OFF"))  # for speed
+    path, table = tmp_path / "d", {f"key-{n}": bytes(90) for n in range(60)}
+    with closing(SqliteDisk(path)) as disk:
+        disk.commit(table)
+    good = path.read_bytes()
+    for offset, bit in [*product(range(110), (0, 3)), *product(range(3950, 4096), (0, 7))]:
+        path.write_bytes(good[:offset] + bytes([good[offset] ^ 1 << bit]) + good[offset + 1 :])
+        with closing(SqliteDisk(path)) as disk:
+            assert disk.load() in (table, {}), (offset, bit)
+            disk.commit({"a": b"1"})
+
+
+class FillingDisk:
+    def __init__(self):
+        self.table, self.full = {}, False
+
+    def load(self):
+        return self.table
+
+    def commit(self, changes):
+        if self.full:
+            raise DiskError("database or disk is full")
+        self.table = {key: value for key, value in (self.table | changes).items() if value is not None}
+
+
+def test_on_a_full_disk_a_belt_takes_and_diverts_parcels_but_hands_none_over():
+    """The error used to reach the station's logic, which answered 500 and exited."""
+    belt = StandBelt(stand := Mock(), disk := FillingDisk())
+    kept, diverted = (Label(task, Kind.INDUCT, Kind.EJECT) for task in ("kept", "diverted"))
+    belt.admit(diverted)
+    disk.full = True
+    belt.admit(kept)
+    belt.divert(diverted.task)
+    assert (belt.hand_over(kept.task, 0, ""), stand.go.called, belt.scan()) == (False, False, [kept])
+    disk.full = False
+    belt.admit(later := Label("later", Kind.INDUCT, Kind.EJECT))
+    assert set(StandBelt(stand, disk).scan()) == {kept, later}

@@ -1,0 +1,130 @@
+"""The two loops, round a node that only takes notes."""
+
+import asyncio
+import socket
+import time
+
+import pytest
+
+from skerry.model.ports import RADIO_GAP_S
+from skerry.runtime.async_station import AsyncStation
+from skerry.runtime.drivers.interfaces import Napping
+from skerry.runtime.drivers.udp_link import UdpInbox
+from skerry.runtime.event_loop import Feed, run_loop
+
+
+class Enough(Exception):
+    pass
+
+
+class Link(UdpInbox, Napping):
+    rest_s = RADIO_GAP_S
+    background = ()
+
+    def drain_background(self):
+        frames, self.background = self.background, ()
+        return frames
+
+
+def link():
+    near, far = socket.socketpair(socket.AF_UNIX, socket.SOCK_DGRAM)
+    return Link(near), far
+
+
+def on_poll(node, radio, feeds):
+    run_loop(node, radio, feeds, time.monotonic)
+
+
+def on_asyncio(node, radio, feeds):
+    async def main():
+        async_station = AsyncStation(time.monotonic)
+        async_station.start(node, radio, feeds)
+        await async_station.failure
+
+    asyncio.run(main())
+
+
+both_loops = pytest.mark.parametrize("run", [on_poll, on_asyncio])
+
+
+@both_loops
+def test_frames_gather_for_the_gap_and_none_is_lost(run):
+    radio, air = link()
+    steps = []
+
+    class Echo:
+        def step(self, now, frames):
+            if frames:
+                steps.append((now, list(frames)))
+            if len(steps) == 5:
+                raise Enough
+            if frames or not steps:
+                air.send(b"a")
+                air.send(b"b")
+            return float("inf")
+
+    with pytest.raises(Enough):
+        run(Echo(), radio, [])
+    assert [frames for _, frames in steps] == [[b"a", b"b"]] * 5
+    assert steps[-1][0] - steps[0][0] >= 4 * RADIO_GAP_S * 0.999
+
+
+@both_loops
+def test_a_radio_that_fell_quiet_wakes_the_node_again(run):
+    radio, air = link()
+    air.send(b"first")
+
+    class Node:
+        speak_at = float("inf")
+
+        def step(self, now, frames):
+            if b"second" in frames:
+                raise Enough
+            if frames:
+                self.speak_at = now + 5 * RADIO_GAP_S
+            elif now >= self.speak_at:
+                self.speak_at = float("inf")
+                air.send(b"second")
+            return self.speak_at
+
+    with pytest.raises(Enough):
+        run(Node(), radio, [])
+
+
+@both_loops
+def test_every_message_is_followed_by_a_step(run):
+    (radio, _air), (dock, station) = link(), link()
+    station.send(b"hello")
+    heard = []
+
+    class Node:
+        def step(self, now, frames):
+            if heard:
+                raise Enough
+            return float("inf")
+
+    with pytest.raises(Enough):
+        run(Node(), radio, [Feed(dock, lambda message, now: heard.append(message))])
+    assert heard == [b"hello"]
+
+
+@both_loops
+def test_background_frames_come_with_the_next_step_whatever_causes_it(run):
+    radio, air = link()
+    steps = []
+
+    class Node:
+        def step(self, now, frames):
+            if frames:
+                steps.append(list(frames))
+            if len(steps) == 2:
+                raise Enough
+            radio.background = [b"background"]
+            if not steps:
+                return now + RADIO_GAP_S
+            air.send(b"urgent")
+            return float("inf")
+
+    with pytest.raises(Enough):
+        run(Node(), radio, [])
+    assert steps == [[b"background"], [b"background", b"urgent"]]

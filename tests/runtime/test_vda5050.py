@@ -1,0 +1,162 @@
+"""The pilot, told what a vehicle says, on explicit time."""
+
+import json
+
+import pytest
+
+from skerry.model.floor import parse_floor, read_floor
+from skerry.model.ports import Docking
+from skerry.runtime.config_files import Vda5050
+from skerry.runtime.drivers.chassis import Lift, Pose
+from skerry.runtime.drivers.vda5050 import Pilot
+from tests.runtime.bench import MAP
+
+FLOOR = read_floor(MAP)
+FAR = FLOOR.ejects[1]
+PICK = Lift("7", "pick", 0, "induct-0")
+IDLE = {
+    "orderId": "",
+    "nodeStates": [],
+    "edgeStates": [],
+    "actionStates": [],
+    "driving": False,
+    "operatingMode": "AUTOMATIC",
+    "safetyState": {"eStop": "NONE", "fieldViolation": False},
+    "errors": [],
+    "agvPosition": {"x": 0.0, "y": 0.0, "positionInitialized": True},
+}
+
+
+class Talk:
+    def __init__(self, floor=FLOOR, **more):
+        config = Vda5050(broker="b:1", manufacturer="m", serial_number="s", map_id="hall", **more)
+        self.sent = []
+        self.pilot = Pilot(floor, config, lambda topic, body: self.sent.append(body))
+
+    def turn(self, now, aim, **state):
+        self.pilot.on_message("state", json.dumps(IDLE | state).encode(), now)
+        self.pose = self.pilot.pursue(aim, now)
+        return self.sent.pop() if self.sent else None
+
+
+def test_an_order_names_the_corners_and_a_lost_one_is_repeated_under_its_id():
+    talk = Talk()
+    task_request = talk.turn(0, FAR)
+    places = [(node["nodePosition"]["x"], node["nodePosition"]["y"]) for node in task_request["nodes"]]
+    assert places == [(0, 0), (0, -4), (8, -4)]
+    assert talk.turn(0.5, FAR) is None
+    assert talk.turn(1.1, FAR) == task_request
+
+
+def test_a_new_goal_cancels_first_and_a_restarted_pilot_knows_its_own_order():
+    busy = {"orderId": Talk().turn(0, FAR)["orderId"], "nodeStates": [{}]}
+    talk = Talk()
+    assert talk.turn(1, FAR, **busy) is None
+    assert talk.turn(2, 4, **busy)["actions"][0]["actionType"] == "cancelOrder"
+    assert talk.turn(2.1, 4, orderId=busy["orderId"])["orderId"].startswith("to-4-")
+
+
+def test_it_is_not_standing_while_an_order_may_be_on_its_way():
+    talk = Talk()
+    talk.turn(0, FAR)
+    talk.turn(0.1, 0)
+    assert not talk.pose.done
+
+
+def test_a_failed_pick_is_tried_again_and_a_finished_one_is_not():
+    talk = Talk()
+    first = talk.turn(0, PICK)["orderId"]
+    second = talk.turn(2, PICK, orderId=first, actionStates=[{"actionId": first, "actionStatus": "FAILED"}])
+    assert second["orderId"] != first and second["nodes"][-1]["actions"][0]["actionType"] == "pick"
+    finished = [{"actionId": second["orderId"], "actionStatus": "FINISHED"}]
+    restarted = Talk()
+    assert restarted.turn(4, PICK, orderId=second["orderId"], actionStates=finished) is None
+    assert restarted.pose.done
+
+
+@pytest.mark.parametrize(
+    "state",
+    [
+        {"safetyState": {"eStop": "MANUAL", "fieldViolation": False}},
+        {"operatingMode": "MANUAL"},
+        {"paused": True},
+        {"errors": [{"errorType": "battery", "errorLevel": "FATAL"}]},
+        {"agvPosition": {"x": 1e300, "y": 0.0, "positionInitialized": True}},
+        {"agvPosition": {"x": 3.0, "y": -2.0, "positionInitialized": True}},
+    ],
+)
+def test_a_vehicle_that_cannot_drive_is_halted_and_gets_no_order(state):
+    talk = Talk()
+    talk.turn(0, None)
+    assert talk.turn(1, FAR, **state) is None
+    assert talk.pose == Pose(0, done=False, halted=True)
+
+
+def test_so_is_one_that_falls_silent_or_loses_its_connection():
+    talk = Talk()
+    talk.turn(0, None)
+    talk.pilot.on_message("state", b"\xff{", 1)
+    assert not talk.pilot.pursue(None, 1).halted
+    assert talk.pilot.pursue(None, 6).halted
+    talk.turn(7, None)
+    talk.pilot.on_message("connection", b'{"connectionState": "CONNECTIONBROKEN"}', 7)
+    assert talk.pilot.pursue(None, 7).halted
+
+
+ON_A_CHARGER = parse_floor("type octile\nheight 1\nwidth 4\nmap\nC.ES")
+
+
+def battery(percent, charging=False):
+    return {"batteryState": {"batteryCharge": percent, "charging": charging}}
+
+
+def action_in(body):
+    return body and body["actions"][0]["actionType"]
+
+
+@pytest.mark.parametrize(("percent", "charge"), [(100, 1.0), (55, 0.5), (10, 0.0), (3, 0.0), (1e9, 1.0)])
+def test_charge_is_the_share_that_is_left_of_what_it_can_drive_on(percent, charge):
+    talk = Talk(empty_percent=10)
+    assert talk.turn(0, None, **battery(percent)) is None
+    assert (talk.pose.charge, talk.pose.docking) == (charge, Docking.NONE)
+    assert talk.pilot.pursue(None, 60).charge == charge
+
+
+def test_on_a_charger_it_charges_until_it_is_full():
+    talk = Talk(ON_A_CHARGER)
+    start = talk.turn(0, 0, **battery(3))
+    assert (action_in(start), talk.pose.docking) == ("startCharging", Docking.ON_CHARGER)
+    running = [{"actionId": start["actions"][0]["actionId"], "actionStatus": "RUNNING"}]
+    assert talk.turn(9, None, actionStates=running, **battery(3)) is None
+    assert talk.turn(40, None, **battery(9, charging=True)) is None
+    assert talk.turn(900, None, **battery(99.5)) is None
+    assert talk.pose == Pose(0, True, False, 0.995, Docking.ON_CHARGER)
+
+
+def test_it_gets_no_order_until_it_has_stopped_charging_even_from_a_restarted_pilot():
+    talk = Talk(ON_A_CHARGER)
+    starting = [{"actionId": "startCharging-1", "actionStatus": "RUNNING"}]
+    assert talk.turn(0, 2, actionStates=starting, **battery(50)) is None
+    assert action_in(talk.turn(1, 2, **battery(50, charging=True))) == "stopCharging"
+    assert talk.turn(2, 2, **battery(50, charging=True)) is None
+    assert action_in(talk.turn(5, 2, **battery(50, charging=True))) == "stopCharging"
+    assert talk.turn(6, 2, **battery(50))["orderId"].startswith("to-2-")
+    assert (talk.sent, talk.pose.docking) == ([], Docking.NONE)
+
+
+def test_a_charger_that_gives_nothing_is_tried_again_and_then_counts_as_taken():
+    talk = Talk(ON_A_CHARGER)
+    assert [action_in(talk.turn(now, None, **battery(20))) for now in (0, 1, 29)] == [
+        "startCharging",
+        None,
+        "startCharging",
+    ]
+    assert talk.pose.docking is Docking.ON_CHARGER
+    talk.turn(30, None, **battery(20))
+    assert talk.pose.docking is Docking.WAITING_FOR_CHARGER
+
+
+def test_a_vehicle_that_stopped_for_want_of_charge_on_a_charger_charges_unless_a_person_has_it():
+    flat = {"errors": [{"errorType": "batteryLowError", "errorLevel": "FATAL"}], **battery(0.5)}
+    assert action_in(Talk(ON_A_CHARGER).turn(0, None, **flat)) == "startCharging"
+    assert Talk(ON_A_CHARGER).turn(0, None, operatingMode="MANUAL", **flat) is None

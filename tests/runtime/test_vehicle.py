@@ -1,0 +1,175 @@
+"""The carrier, a bench chassis and the interlock, on explicit time."""
+
+import itertools
+import random
+import signal
+import subprocess
+import sys
+from dataclasses import replace
+from unittest.mock import Mock
+
+import pytest
+from msgspec import Raw, msgpack
+
+from skerry.model.floor import read_floor
+from skerry.model.node_names import id_of
+from skerry.model.ports import Label, NodeContext
+from skerry.runtime.drivers.bench_chassis import BenchChassis
+from skerry.runtime.drivers.chassis import route
+from skerry.runtime.drivers.interlock import HOLD_S, Ask, Begun, Go, seal, unseal
+from skerry.runtime.drivers.sqlite_disk import SqliteDisk
+from skerry.runtime.drivers.transfer_stand import StandBelt
+from skerry.runtime.drivers.udp_link import bind_udp
+from skerry.runtime.drivers.vehicle import ChassisVehicle, VehicleDock
+from tests.runtime.bench import ENV, MAP
+
+FLOOR = read_floor(MAP)
+ROBOT, INDUCT, EJECT = id_of("robot-0"), id_of("induct-0"), id_of("eject-1")
+LABEL = Label("P", INDUCT, EJECT)
+LOAD = Ask(b"1", INDUCT, ROBOT, "P", loading=True)
+
+
+class Rig:
+    def __init__(self, memory):
+        self.now = 0.0
+        self.context = context = NodeContext(ROBOT, FLOOR, 1.0, b"key", random.Random(0), float, Mock())
+        chassis = BenchChassis(FLOOR, FLOOR.cell_of(INDUCT), 2.0, 1.0)
+        self.vehicle = ChassisVehicle(context, chassis, memory, Mock(), lambda: self.now)
+        self.run(0.1)
+
+    def run(self, seconds):
+        for _ in range(round(seconds * 10)):
+            for self.state in self.vehicle.drain():  # noqa: B020
+                pass
+            self.now += 0.1
+        return self.state
+
+    def load(self):
+        hold = self.vehicle.on_signal(LOAD).hold
+        assert self.vehicle.on_signal(Go(b"2", hold, LABEL)) == Begun(b"2")
+        return hold
+
+
+@pytest.fixture
+def memory(tmp_path):
+    return SqliteDisk(tmp_path / "memory")
+
+
+def test_routes_are_shortest_and_on_the_floor():
+    free = [cell for cell in range(FLOOR.free.size) if FLOOR.free.flat[cell]]
+    for start, goal in itertools.product(free, free):
+        cells = route(FLOOR, start, goal)
+        assert len(cells) == FLOOR.field(goal)[start] + 1
+        for (ax, ay), (bx, by) in itertools.pairwise(map(FLOOR.xy, cells)):
+            assert abs(ax - bx) + abs(ay - by) == 1 and FLOOR.free[by, bx]
+
+
+def test_it_loads_then_drives_then_unloads(memory):
+    rig = Rig(memory)
+    rig.load()
+    rig.vehicle.drive(FLOOR.cell_of(EJECT))
+    state = rig.run(0.9)
+    assert (state.deck, state.handling, state.cell, state.to_go_m) == (LABEL, True, FLOOR.cell_of(INDUCT), 12)
+    unload = Ask(b"3", EJECT, ROBOT, "P", loading=False)
+    assert rig.run(5).goal is not None and rig.vehicle.on_signal(unload).hold is None
+    assert rig.run(2).goal is None
+    assert rig.vehicle.on_signal(Ask(b"4", EJECT, ROBOT, "other", loading=False)).hold is None
+    rig.vehicle.on_signal(Go(b"5", rig.vehicle.on_signal(unload).hold, None))
+    assert (rig.run(0.1).deck, rig.state.handling, rig.run(1.5).handling) == (None, True, False)
+
+
+def test_a_held_vehicle_stands_until_the_hold_runs_out(memory):
+    rig = Rig(memory)
+    hold = rig.vehicle.on_signal(LOAD).hold
+    assert rig.vehicle.on_signal(LOAD).hold == hold
+    rig.vehicle.drive(FLOOR.cell_of(EJECT))
+    assert rig.run(HOLD_S - 0.1).cell == FLOOR.cell_of(INDUCT)
+    assert rig.run(2).cell != FLOOR.cell_of(INDUCT)
+    assert rig.vehicle.on_signal(Go(b"2", hold, LABEL)) is None
+
+
+def test_a_restart_keeps_the_parcel_and_finishes_the_lift(memory):
+    Rig(memory).load()
+    rig = Rig(memory)
+    assert (rig.state.deck, rig.state.handling, rig.run(1.5).handling) == (LABEL, True, False)
+    assert rig.vehicle.on_signal(LOAD).hold is None
+
+
+def test_a_recorded_go_loads_nothing(memory):
+    rig = Rig(memory)
+    rig.vehicle.on_signal(LOAD)
+    assert rig.vehicle.on_signal(Go(b"2", b"an old hold", LABEL)) is None
+    assert rig.run(1).deck is None
+
+
+def test_a_signal_needs_the_key():
+    station, robot, stranger = (
+        NodeContext(node, FLOOR, 1.0, key, random.Random(0), float, Mock())
+        for node, key in ((INDUCT, b"key"), (ROBOT, b"key"), (ROBOT, b"other"))
+    )
+    sealed = seal(LOAD, station, ROBOT)
+    assert unseal(sealed, robot) == (INDUCT, LOAD)
+    assert unseal(sealed, stranger) is None
+    assert all(unseal(sealed[:length], robot) is None for length in range(len(sealed)))
+
+
+def test_a_belt_hands_a_parcel_over_once_across_restarts(memory):
+    stand = Mock()
+    StandBelt(stand, memory).admit(LABEL)
+    belt = StandBelt(stand, memory)
+    stand.hold.return_value = None
+    assert not belt.hand_over("P", ROBOT, "token") and belt.scan() == [LABEL]
+    stand.hold.return_value = b"hold"
+    assert belt.hand_over("P", ROBOT, "token")
+
+    belt = StandBelt(stand, memory)
+    belt.admit(LABEL)
+    assert belt.scan() == [] and not belt.hand_over("P", ROBOT, "token")
+    stand.go.assert_called_once()
+
+
+def test_an_incarnation_that_ends_for_a_new_plan_first_takes_the_parcel_that_it_held_still_for(memory):
+    rig = Rig(memory)
+    with bind_udp(("127.0.0.1", 0)) as robot, bind_udp(("127.0.0.1", 0)) as station:
+        dock = VehicleDock(robot, rig.context, {INDUCT: station.getsockname()}, rig.vehicle, b"stamp")
+        hold = rig.vehicle.on_signal(LOAD).hold
+        station.sendto(
+            seal(Go(b"2", hold, LABEL), replace(rig.context, me=INDUCT), ROBOT), robot.getsockname()
+        )
+        dock.finish_transfer()
+    assert Rig(memory).state.deck == LABEL
+
+
+def test_sigterm_waits_for_a_transfer():
+    program = """if True:
+        import signal, time
+        from skerry.runtime.drivers import deferred_sigterm as termination
+        termination.install()
+        termination.defer(60)
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(0.1)
+        print("transferred", flush=True)
+        termination.defer(0)
+        time.sleep(60)
+    """
+    done = subprocess.run([sys.executable, "-c", program], env=ENV, capture_output=True, check=False)
+    assert (done.stdout, done.returncode) == (b"transferred\n", -signal.SIGTERM)
+
+
+def test_a_robot_whose_station_has_another_address_by_now_asks_the_others_for_their_plan(memory):
+    rig = Rig(memory)
+    with bind_udp(("127.0.0.1", 0)) as robot, bind_udp(("127.0.0.1", 0)) as other:
+        docks = {INDUCT: ("127.0.0.1", 9), EJECT: other.getsockname()}
+        dock = VehicleDock(robot, rig.context, docks, rig.vehicle, b"stamp")
+        for _ in range(60):
+            dock.send(INDUCT, b"ready")
+        other.settimeout(60)
+        assert other.recv(100) == b"stamp"
+
+
+def test_a_deeply_nested_signal_from_a_node_that_has_the_key_is_dropped():
+    station, robot = (
+        NodeContext(n, FLOOR, 1.0, b"key", random.Random(0), float, Mock()) for n in (INDUCT, ROBOT)
+    )
+    nested = [*msgpack.decode(msgpack.encode(LOAD)), Raw(b"\x91" * 1100 + b"\x00")]
+    assert unseal(seal(nested, station, ROBOT), robot) is None

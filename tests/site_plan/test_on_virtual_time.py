@@ -1,0 +1,198 @@
+"""Whole sites whose plans change, on virtual time. The fuzzer found most of these stories."""
+
+import pytest
+from msgspec.structs import replace
+
+from skerry.auction import STRATEGY
+from skerry.model.node_names import Kind, id_of, kind_of
+from skerry.model.tasks import StatusCode, TaskRequest
+from skerry.site_plan import Draft, Member, SignedPlan, successor
+from skerry.site_plan.signed_plan import Layout
+from skerry_testbed.fuzz.random_scenario import HASTY
+from skerry_testbed.history import MemoryWriter, events
+from skerry_testbed.sim import Simulation
+from skerry_testbed.sim.deployment import Deployment, Machine
+from skerry_testbed.world.scenario import FaultSpec
+from tests.site_plan.sites import KEY, SETTINGS
+from tests.world.floors import fleet_setup_of
+
+HOME, EJECT, OTHER_EJECT = id_of("induct-0"), id_of("eject-0"), id_of("eject-1")
+
+
+class Site:
+    """The world has every station on the map. Each plan leaves some out."""
+
+    def __init__(self, row, *without, toml="", config=HASTY):
+        self.simulation = Simulation(fleet_setup_of([row], toml, [(0, 0)]), STRATEGY, MemoryWriter, config)
+        self.plans = []
+        first, nodes = self.sign(*without), self.simulation.fleet_setup.nodes
+        self.machines = {node: Machine(first, f"host-{node}:1") for node in nodes}
+        self.deployment = Deployment(self.simulation, self.machines, lambda node, error: self._off_s(error))
+        self.simulation.start()
+        self.run(8)
+
+    def sign(self, *without):
+        fleet_setup, nodes = self.simulation.fleet_setup, {}
+        for node in set(fleet_setup.nodes) - set(map(id_of, without)):
+            nodes[node] = Member(dock=f"host-{node}:1")
+            if kind_of(node) is not Kind.ROBOT:
+                nodes[node] = replace(
+                    nodes[node], wire=nodes[node].dock, cell=fleet_setup.floor.cell_of(node)
+                )
+        draft = Draft(Layout.of(fleet_setup.floor), nodes, SETTINGS)
+        self.plans.append(SignedPlan.sign(successor(draft, [signed.plan for signed in self.plans]), KEY))
+        return self.plans[-1]
+
+    def apply(self, *without):
+        signed = self.sign(*without)
+        for node, machine in self.machines.items():
+            machine.plan_file = signed
+            if kind_of(node) is not Kind.ROBOT:
+                self.deployment.push(node, signed)
+
+    def replace_with_a_spare(self, node):
+        """Its disk is empty, and its plan file is the site's first."""
+        self.machines[node].plan_file = self.plans[0]
+        self.simulation.strike(FaultSpec(kind="crash", for_s=0.01, disk="empty"), [node])
+        self.run(0.011)
+
+    def run(self, seconds):
+        self.simulation.run_until(self.simulation.timeline.now + seconds)
+
+    def ask(self, call, at=HOME):
+        answers = []
+        self.simulation.hosts[at].call(lambda station, now: call(station, now, answers.append))
+        self.run(0.1 if answers else 3)
+        return answers[0] if answers else None
+
+    def submit(self, barcode, eject):
+        answer = self.ask(lambda station, now, reply: station.submit(TaskRequest(barcode, eject), now, reply))
+        return answer.code if answer else StatusCode.UNAVAILABLE
+
+    def read(self, barcode, at=HOME):
+        return self.ask(lambda station, now, reply: station.read(HOME, barcode, now, reply), at)
+
+    def _off_s(self, error):
+        return None if "removed" in str(error) else 1.0
+
+
+def test_a_spare_with_an_old_plan_does_not_call_a_saved_task_invalid():
+    site = Site("EEE..S.S", "eject-1")
+    site.apply()
+    site.run(5)
+    assert site.submit("P", OTHER_EJECT) is StatusCode.SAVED
+    site.replace_with_a_spare(HOME)
+    assert site.submit("P", OTHER_EJECT) in (StatusCode.OK, StatusCode.UNAVAILABLE)
+    site.run(5)
+    assert site.submit("P", OTHER_EJECT) is StatusCode.OK
+
+
+def test_a_spare_with_the_plan_of_when_it_stood_alone_does_not_start_a_new_ledger():
+    site = Site("E" + "." * 40 + "EE.S", "induct-1", "induct-2", toml="radio.range_m = 0.5")
+    site.apply()
+    site.run(30)
+    assert site.submit("OLD", EJECT) is StatusCode.SAVED
+    site.run(60)
+    site.replace_with_a_spare(HOME)
+    assert (answer := site.read("OLD")) is None or answer.code is not StatusCode.NOT_FOUND
+    site.run(10)
+    assert site.read("OLD").status.state == "delivered"
+
+
+@pytest.mark.parametrize("plan_file", [0, 1])
+def test_a_disk_from_when_the_station_stood_alone_is_not_believed(plan_file):
+    """After a power cut it starts before its mirrors, with the first plan file or with the newest."""
+    site = Site("E" + "." * 40 + "EE.S", "induct-1", "induct-2", toml="radio.range_m = 0.5")
+    simulation, backup = site.simulation, site.simulation.fleet.disks[HOME].copy(HOME)
+    site.apply()
+    site.run(30)
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+    site.run(60)
+    assert site.read("P").status.state == "delivered"
+    simulation.strike(FaultSpec(kind="crash", for_s=20), [HOME + 1, HOME + 2])
+    simulation.strike(FaultSpec(kind="crash", for_s=0.01), [HOME])
+    simulation.fleet.disks[HOME], site.machines[HOME].plan_file = backup, site.plans[plan_file]
+    site.run(0.011)
+    for _ in range(4):
+        assert site.submit("P", EJECT) is StatusCode.UNAVAILABLE
+    site.run(20)
+    assert site.submit("P", EJECT) is StatusCode.OK and site.read("P").status.state == "delivered"
+
+
+def test_a_site_of_two_that_comes_back_as_it_was_before_it_grew_waits_for_word_from_an_eject_station():
+    site = Site("EE" + "." * 40 + "EE.S", "induct-2", "induct-3", toml="radio.range_m = 0.5")
+    simulation, disks = site.simulation, site.simulation.fleet.disks
+    backups = {node: disks[node].copy(node) for node in (HOME, HOME + 1)}
+    site.apply()
+    site.run(30)
+    simulation.strike(FaultSpec(kind="crash"), [0])
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+    simulation.strike(FaultSpec(kind="crash", for_s=20), [HOME + 2, HOME + 3])
+    simulation.strike(FaultSpec(kind="crash", for_s=3), [EJECT])
+    simulation.strike(FaultSpec(kind="crash", for_s=0.01), list(backups))
+    for node, backup in backups.items():
+        disks[node], site.machines[node].plan_file = backup, site.plans[0]
+    site.run(0.011)
+    for _ in range(4):
+        assert site.submit("P", EJECT) is StatusCode.UNAVAILABLE
+    site.run(20)
+    assert site.submit("P", EJECT) is StatusCode.OK
+
+
+def test_stations_that_were_added_later_cannot_vouch_that_a_ledger_never_existed():
+    """Two grow to five. Before the new ones start, one of the two loses its disk and the other is silent."""
+    site = Site("EEEEE..S", "induct-2", "induct-3", "induct-4")
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+    site.run(60)
+    assert site.read("P").status.state == "delivered"
+    site.simulation.strike(FaultSpec(kind="crash", for_s=30), [HOME + 1])
+    site.simulation.strike(FaultSpec(kind="crash", for_s=1, disk="empty"), [HOME])
+    site.apply()
+    site.run(10)
+    assert (answer := site.read("P")) is None or answer.code is StatusCode.UNAVAILABLE
+    assert site.submit("P", EJECT) is StatusCode.UNAVAILABLE
+    site.run(40)
+    assert site.submit("P", EJECT) is StatusCode.OK and site.read("P").status.state == "delivered"
+
+
+def test_a_station_that_is_added_as_one_of_five_founds_its_ledger_while_another_is_silent():
+    site, newest = Site("EEEEE..S", "induct-2", "induct-3", "induct-4"), HOME + 4
+    site.simulation.strike(FaultSpec(kind="crash", for_s=60), [HOME + 1])
+    site.apply()
+    site.run(15)
+    answer = site.ask(lambda station, now, reply: station.submit(TaskRequest("P", EJECT), now, reply), newest)
+    assert answer.code is StatusCode.SAVED
+
+
+def test_a_lone_station_with_an_empty_disk_and_an_old_plan_copes_with_what_is_on_its_belt():
+    site = Site("E..S.S", "eject-1")
+    site.apply()
+    site.run(5)
+    site.simulation.strike(FaultSpec(kind="crash", for_s=30), [0, EJECT, OTHER_EJECT])
+    assert site.submit("P", OTHER_EJECT) is StatusCode.SAVED
+    site.replace_with_a_spare(HOME)
+    site.run(20)
+    assert site.read("P").status.state == "waiting"
+    site.run(40)
+    assert site.read("P").status.state == "delivered"
+
+
+def test_a_parcel_on_its_way_to_a_chute_that_is_removed_goes_to_anothers_reject_lane():
+    site = Site("E.S" + "." * 30 + "S")
+    assert site.submit("P", OTHER_EJECT) is StatusCode.SAVED
+    site.run(8)
+    assert site.read("P").status.state == "picked_up"
+    site.apply("eject-1")
+    site.run(90)
+    assert [drop.at for drop in site.simulation.writer.history().of(events.Drop)] == [None]
+    assert site.read("P").status.state == "undeliverable"
+
+
+def test_a_lost_parcel_of_a_removed_station_gets_its_outcome_in_the_usual_time():
+    site = Site("EEE" + "." * 20 + "S")
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+    site.run(5)
+    site.simulation.strike(FaultSpec(kind="crash"), [0])
+    site.apply("induct-0")
+    site.run(120)
+    assert site.read("P", at=HOME + 1).status.reason == "carrier_lost"
