@@ -32,4 +32,4 @@ bench: $(READY)
 
 # Needs uv. The output names no registry.
 requirements:
-	uv pip compile --quiet --universal --python-version 3.11 --extra dev --no-header --no-annotate pyproject.toml -o requirements.txt
+	uv pip compile --quiet --universal --python-version 3.11 --extra testbed --extra dev --no-header --no-annotate pyproject.toml -o requirements.txt

@@ -1,7 +1,7 @@
-"""The strategies that a site can run, by name. The all-knowing `central` lives with the test world.
+"""The strategies that a site can run, by name. The default is the auction.
 
-Another package adds one with an entry point in the group `skerry.strategies` (docs/research.md). It is
-imported only when it is asked for, so a broken plugin harms no run that doesn't use it.
+Another package adds one with an entry point in the group `skerry.strategies` (docs/research.md), as the test
+bed adds `cbba`. It is imported only when it is asked for, so a broken plugin harms no run without it.
 """
 
 from collections.abc import Mapping
@@ -10,11 +10,8 @@ from dataclasses import replace
 from skerry import auction
 from skerry.model.errors import BadInput
 from skerry.model.strategy import Strategy
-from skerry_testbed.baselines import cbba
 
-STRATEGIES: Mapping[str, Strategy] = {
-    strategy.name: strategy for strategy in (auction.STRATEGY, cbba.STRATEGY)
-}
+STRATEGIES: Mapping[str, Strategy] = {auction.STRATEGY.name: auction.STRATEGY}
 DEFAULT = auction.STRATEGY.name
 ENTRY_POINT_GROUP = "skerry.strategies"
 
@@ -35,5 +32,5 @@ def strategy_named(name: str, among: Mapping[str, Strategy] = STRATEGIES) -> Str
     except Exception as error:
         raise BadInput(f"strategy {name}: can't load {plugin.value}: {error!r}") from None
     if not isinstance(strategy, Strategy):
-        raise BadInput(f"strategy {name}: {plugin.value}: expected a skerry.hub.strategy.Strategy")
+        raise BadInput(f"strategy {name}: {plugin.value}: expected a skerry.model.strategy.Strategy")
     return replace(strategy, name=name)

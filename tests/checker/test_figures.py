@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 
 from skerry.model.node_names import NOBODY
-from skerry.strategies import STRATEGIES
+from skerry.strategies import strategy_named
 from skerry_testbed.checker import Evidence
 from skerry_testbed.checker.metrics.allocation import dock_bounds, parcel_metrics
 from skerry_testbed.checker.metrics.figures import Figures, Spread, figures
@@ -150,7 +150,7 @@ def hold_against_the_lines(history: History) -> None:
 
 def test_a_whole_run_s_figures_are_those_that_its_printed_history_gives() -> None:
     scenario = read_scenario(Path(__file__).parents[2] / "scenarios/small.toml")
-    hold_against_the_lines(simulate(scenario, STRATEGIES["cbba"], None))
+    hold_against_the_lines(simulate(scenario, strategy_named("cbba"), None))
 
 
 def test_a_parcel_that_no_robot_heard_of_is_also_counted_apart() -> None:

@@ -44,7 +44,7 @@ def test_the_example_strategy_plugs_in_by_name_and_keeps_the_promises(tmp_path: 
     ("name", "message"),
     [
         ("missing", "strategy missing: can't load no_such_module:STRATEGY"),
-        ("odd", "strategy odd: math:pi: expected a skerry.hub.strategy.Strategy"),
+        ("odd", "strategy odd: math:pi: expected a skerry.model.strategy.Strategy"),
         ("typo", "expected one of auction, cbba, central, missing, odd"),
     ],
 )
@@ -97,11 +97,11 @@ def test_a_wheel_has_the_scenarios_and_runs_the_demo(tmp_path: Path) -> None:
 
     assert re.fullmatch(r"skerry \d+\.\d+\.\d+\n", output("--version"))
     assert "other/shed" in output("scenarios")
-    for folder in ("scenarios", "console/static"):
-        shipped = {path.name for path in (installed / "skerry" / folder).rglob("*")}
-        assert shipped == {path.name for path in (ROOT / "src" / "skerry" / folder).rglob("*")}
+    for folder in ("skerry_testbed/scenarios", "skerry/console/static"):
+        shipped = {path.name for path in (installed / folder).rglob("*")}
+        assert shipped == {path.name for path in (ROOT / "src" / folder).rglob("*")}
     # The demo's scenario is cut to a few seconds: its full length is run by the fleet's own tests.
-    small = installed / "skerry" / "scenarios" / "small.toml"
+    small = installed / "skerry_testbed" / "scenarios" / "small.toml"
     small.write_text('duration_s = 2\nfloor = { map = "small.map" }\nfleet = { robots = 3 }\n')
     assert "No promise was broken" in output("demo")
     assert (away / "runs" / "demo" / "report.html").exists()

@@ -41,7 +41,9 @@ def parts_of(node: object) -> list[Any]:
     while unseen:
         part = unseen.pop()
         module = type(part).__module__
-        ours = module.startswith("skerry.") and not module.startswith("skerry_testbed.sim")
+        ours = module.startswith(("skerry.", "skerry_testbed.")) and not module.startswith(
+            "skerry_testbed.sim"
+        )
         if (
             id(part) not in parts
             and not isinstance(part, NodeContext)

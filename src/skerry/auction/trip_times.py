@@ -9,7 +9,7 @@ _FIRST_INDUCT = int(Kind.INDUCT)
 
 
 class Trips:
-    __slots__ = ("_drives_s", "_context", "cell", "free_in_s", "speed_m_s")
+    __slots__ = ("_context", "_drives_s", "cell", "free_in_s", "speed_m_s")
 
     def __init__(self, context: NodeContext, cell: Cell, free_in_s: float, speed_m_s: float) -> None:
         self.cell = cell

@@ -1,25 +1,22 @@
-"""The `skerry` command. Each subcommand lives in the module named below and is imported when it is used."""
+"""The `skerry` command. A subcommand is imported only when it is used.
+
+Those that a site needs live in the modules named below. Other packages, such as the test bed, add theirs
+with entry points in the group `skerry.commands`.
+"""
 
 import importlib
 import os
 import sys
+from typing import TYPE_CHECKING
 
 import click
 
 from skerry.model.errors import BadInput, RunFailed
 
+if TYPE_CHECKING:
+    from importlib.metadata import EntryPoints
+
 _COMMANDS = {
-    "demo": "demo",
-    "scenarios": "demo",
-    "run": "fleet",
-    "up": "fleet",
-    "gather": "fleet",
-    "sim": "sim",
-    "fuzz": "fuzz",
-    "check": "judge",
-    "history": "judge",
-    "compare": "judge",
-    "replay": "replay",
     "robot": "node",
     "induct": "node",
     "eject": "node",
@@ -29,26 +26,45 @@ _COMMANDS = {
     "keys": "keys",
     "token": "keys",
     "console": "console",
-    "submit": "client",
-    "status": "client",
-    "cancel": "client",
-    "redirect": "client",
-    "drain": "client",
-    "retire": "client",
+    "submit": "api_commands",
+    "status": "api_commands",
+    "cancel": "api_commands",
+    "redirect": "api_commands",
+    "drain": "api_commands",
+    "retire": "api_commands",
 }
 
 
 class _Commands(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
-        return list(_COMMANDS)
+        return sorted({*_plugins().names, *_COMMANDS})
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        if cmd_name not in _COMMANDS:
-            return None
-        command: click.Command = getattr(
-            importlib.import_module(f"skerry.cli.{_COMMANDS[cmd_name]}"), cmd_name
-        )
+        command: click.Command | None = None
+        if cmd_name in _COMMANDS:
+            command = getattr(importlib.import_module(f"skerry.cli.{_COMMANDS[cmd_name]}"), cmd_name)
+        elif cmd_name in (plugins := _plugins()).names:
+            try:
+                command = plugins[cmd_name].load()
+            except ImportError as error:
+                command = _unavailable(cmd_name, str(error))
         return command
+
+
+def _plugins() -> "EntryPoints":
+    from importlib.metadata import entry_points  # a node does not pay for this import
+
+    return entry_points(group="skerry.commands")
+
+
+def _unavailable(name: str, why: str) -> click.Command:
+    """Stands in for a command whose package can't be loaded, and says what it lacks."""
+
+    def refuse() -> None:
+        raise BadInput(f"{name}: {why}")
+
+    ignore_arguments = {"ignore_unknown_options": True, "allow_extra_args": True}
+    return click.Command(name, ignore_arguments, refuse, help=f"Not available: {why}")
 
 
 @click.group(cls=_Commands)

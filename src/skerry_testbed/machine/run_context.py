@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+import skerry
 from skerry.ledger.placement import planned_mirrors
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NodeId
@@ -93,10 +94,9 @@ class RunContext:
         del scenario["floor"]["map"]  # the path may differ between machines; the floor may not
         scenario["replay"] = list(fleet_setup.replayed.values())
         floor = (fleet_setup.floor.free.tobytes(), fleet_setup.floor.inducts, fleet_setup.floor.ejects)
-        package = Path(__file__).parents[1]
-        code = (
-            [path.read_bytes() for path in sorted(package.rglob("*.py"))] if self.machines.count > 1 else []
-        )
+        packages = (Path(skerry.__file__).parent, Path(__file__).parents[1])
+        files = [path for package in packages for path in sorted(package.rglob("*.py"))]
+        code = [path.read_bytes() for path in files] if self.machines.count > 1 else []
         play = (code, scenario, floor, self.strategy.name, self.machines.count, self.endless)
         return hashlib.sha256(msgspec.msgpack.encode(play)).digest()
 

@@ -66,7 +66,7 @@ def _attributes(kind: type) -> tuple[tuple[str, str], ...]:
     found: dict[str, str] = {}
     for base in kind.__mro__:
         if (
-            str(base.__module__).startswith("skerry.")
+            str(base.__module__).startswith(("skerry.", "skerry_testbed."))
             and type(init := vars(base).get("__init__")) is FunctionType
         ):
             owner = f"{base.__module__.split('.')[1]}.{base.__name__}"
