@@ -4,7 +4,7 @@ from itertools import pairwise
 
 import pytest
 
-from skerry.auction.config import BiddingConfig
+from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.consensus.leases import INTERVAL_S
 from skerry.model.ports import LEASE_S
 from tests.auction.rig import INDUCT, Rig

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from skerry.auction.config import BiddingConfig
+from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.consensus.claim import Claim, bid_key_of
 from skerry.auction.gossip.broadcast import Gossip
 from skerry.model.node_names import NOBODY, NodeId

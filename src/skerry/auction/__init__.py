@@ -2,7 +2,8 @@
 
 Each robot has a `bidder` and each induct station an `auctioneer`. Both keep a claim table (`consensus`) and
 exchange it by radio (`gossip`). A robot bids for the parcels that it could reach soonest (`bidding`), and
-with no parcel to fetch it drives to where the next one is likely to need it. docs/auction.md has it all.
+with no parcel to fetch it drives to where the next one is likely to need it (`rebalancing`).
+docs/auction.md describes the whole.
 """
 
 from functools import partial

@@ -1,9 +1,12 @@
 """An induct station's part in the auction: it lists its parcels, says what it expects, and relays.
 
-A parcel that finds a robot ready at a free dock is never listed: it is gone before the fleet could hear of
-it. Every other gets the lowest free slot, until it leaves. Only the station raises a slot's version. If it
-hears of a version that it didn't make, that is from before a restart, and it lists everything in a new epoch.
-If that keeps happening, there is a second live copy of the station, and it waits longer each time.
+To *list* a parcel is to put it into a *slot*, a numbered record of the claim table, where robots can bid for
+it. A parcel that finds a robot ready at a free dock is never listed: it is gone before the fleet could hear
+of it. Every other gets the lowest free slot, until it leaves.
+
+Only the station raises a slot's version. If it hears of a version that it didn't make, that is from before a
+restart. It then lists everything again in a new *epoch*, a number that outranks all its earlier records. If
+that keeps happening, there is a second live copy of the station, and it waits longer each time.
 
 A new epoch removes the fleet's claims on the old one, and the views of a fleet that has long stood still must
 not change. So a station that recovers late, in an emergency stop, opens when a robot can drive again or a
@@ -77,9 +80,9 @@ class DefaultAuctioneer:
         turn = (0.5 + context.me * _GOLDEN_RATIO % 1) * len(context.floor.induct_ids)
         self._listen_s = max(_LISTEN_S, turn / _OPENINGS_A_SECOND)
         self._opening = False
-        """The ledger is ready, and its epoch is to begin once the fleet stirs."""
+        """The ledger is ready, and its epoch is to begin once the fleet moves again."""
         self._deferring = False
-        """An opening or a new rank waits for the fleet to stir."""
+        """An opening or a new rank waits for the fleet to move again."""
         self._ledger_epoch = 0
         self._epoch = 0
         self._epoch_at = inf
@@ -224,36 +227,45 @@ class DefaultAuctioneer:
             self._resume(now)
         changes = self._table.take_changes()
         self._started = min(self._started, now)
-        if not self._opened:
-            self._list_at = self._epoch_at = inf
+        if self._opened:
+            self._hold_auction(changes, now, logical_now_s)
         else:
-            epoch = self._epoch
-            if self._epoch_at == inf and any(c.induct == self._me and self._is_foreign(c) for c in changes):
-                self._on_overtaken(now)
-            if now >= self._epoch_at:
-                self._begin_epoch(logical_now_s)
-            if self._epoch > LAST_COUNT - _SPARE_EPOCHS:
-                self._gossip.clock.catch_up(LAST_TIME_S - _LAST_SECONDS, now)
-            self._admission.observe(len(self._parcels), logical_now_s)
-            self._list_at = max(self._list_at, self._started + self._listen_s)
-            if now >= self._list_at or (self._holding_back and self._admission.allows(logical_now_s)):
-                self._list(now, logical_now_s)
-            if self._epoch != epoch or self._epoch_at != inf:
-                # An earlier incarnation's record of an awarded parcel may just have come or gone.
-                for task, parcel in self._parcels.items():
-                    if parcel.awarded is not None and parcel.listed is None:
-                        self._name_unlisted_winner(task, parcel, parcel.awarded)
-            if self._demand.is_due(logical_now_s):
-                self._advertise(now, logical_now_s)
-            # In a storm the first names may not have reached everyone yet.
-            if self._parcels and now >= self._reorder_at and not self._admission.is_storm(logical_now_s):
-                self._reorder_at = now + _REORDER_EVERY_S
-                for claim in list(
-                    self._standing_bids.reordered(self._demand.inbound(logical_now_s), logical_now_s)
-                ):
-                    self._gossip.publish(claim, logical_now_s)
+            self._list_at = self._epoch_at = inf
         # What is not urgent waits for the step that the next beacon brings.
         return min(self._list_at, self._gossip.send(now, logical_now_s))
+
+    def _hold_auction(self, changes: list[Claim], now: float, logical_now_s: float) -> None:
+        epoch = self._epoch
+        self._check_epoch(changes, now, logical_now_s)
+        self._admission.observe(len(self._parcels), logical_now_s)
+        self._list_at = max(self._list_at, self._started + self._listen_s)
+        if now >= self._list_at or (self._holding_back and self._admission.allows(logical_now_s)):
+            self._list(now, logical_now_s)
+        if self._epoch != epoch or self._epoch_at != inf:
+            # An earlier incarnation's record of an awarded parcel may just have come or gone.
+            for task, parcel in self._parcels.items():
+                if parcel.awarded is not None and parcel.listed is None:
+                    self._name_unlisted_winner(task, parcel, parcel.awarded)
+        if self._demand.is_due(logical_now_s):
+            self._advertise(now, logical_now_s)
+        self._reorder_claims(now, logical_now_s)
+
+    def _check_epoch(self, changes: list[Claim], now: float, logical_now_s: float) -> None:
+        """Moves to a new epoch if the fleet holds records in this station's name that it did not write."""
+        if self._epoch_at == inf and any(c.induct == self._me and self._is_foreign(c) for c in changes):
+            self._on_overtaken(now)
+        if now >= self._epoch_at:
+            self._begin_epoch(logical_now_s)
+        if self._epoch > LAST_COUNT - _SPARE_EPOCHS:
+            self._gossip.clock.catch_up(LAST_TIME_S - _LAST_SECONDS, now)
+
+    def _reorder_claims(self, now: float, logical_now_s: float) -> None:
+        # In a storm the first names may not have reached everyone yet.
+        if self._parcels and now >= self._reorder_at and not self._admission.is_storm(logical_now_s):
+            self._reorder_at = now + _REORDER_EVERY_S
+            inbound = self._demand.inbound(logical_now_s)
+            for claim in list(self._standing_bids.reordered(inbound, logical_now_s)):
+                self._gossip.publish(claim, logical_now_s)
 
     def _tied(self, tasks: list[str], logical_now_s: float) -> list[str]:
         """The first of `tasks`, and those that may overtake it. None overtakes one whose claimant has
@@ -384,5 +396,6 @@ class DefaultAuctioneer:
             parcel.unlisted_key = None
 
     def _write(self, claim: Claim, logical_now_s: float) -> None:
+        assert claim.slot <= len(self._slots), "slots are taken in order"
         self._slots[claim.slot : claim.slot + 1] = [claim]
         self._gossip.publish(claim, logical_now_s)

@@ -83,7 +83,7 @@ class DefaultBidder:
         ):
             self._review_s = 0.0
         elif availability.halted:
-            return  # it can fetch nothing anyway, and only a pickup may stir a fleet that stands still
+            return  # it can fetch nothing anyway, and only a pickup may change the claims of a halted fleet
         elif (availability.available, availability.docking) != (before.available, before.docking):
             self._review_s = 0.0
         self._availability, self._availability_at = availability, now

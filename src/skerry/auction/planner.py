@@ -6,6 +6,7 @@ In order of precedence, a robot
     2. goes to look at a station that has been out of touch for longer than its own parcel has waited;
     3. fetches the parcels in its bundle;
     4. goes where the rebalancer sends it: to a dock, or to a charger.
+A *review* makes this choice anew. Every few seconds a review also *looks round*: it weighs other stations.
 A robot that is bound for a charger makes no bids. The rebalancer calls it back when parcels need it.
 """
 
@@ -72,7 +73,7 @@ class Planner:
     def listen(self, availability: Availability, logical_now_s: float) -> None:
         """Takes the place of `review` just after a start, when the robot knows only its own battery. It stays
         on its charger, and leaves a dock if it could not finish what it might be given there."""
-        self._adverts.listening_since_s = logical_now_s
+        self._adverts.start_listening(logical_now_s)
         trips = self._follow(availability)
         self._charging.observe(availability, trips, self.goal, logical_now_s)
         if (held := self._charging.held) is not None:
@@ -81,26 +82,25 @@ class Planner:
             self._target = self._charging.soonest_charger(self._target, logical_now_s)
 
     def review(self, availability: Availability, age_s: float, logical_now_s: float) -> float:
-        """Decides anew, on an availability of this age. Returns the time of a bid that is not due yet."""
-        trips, charging = self._follow(availability), self._charging
-        if (
-            availability.drive
-            and self.goal is not None
-            and not availability.free_in_s
-            and not availability.halted
-        ):
-            cell, drive_s = availability.drive
-            if cell == self._context.floor.cell_of(self.goal):
-                trips = trips.delayed(0.0)
-                trips.correct(self.goal, max(_LEAST_DRIVE_S, drive_s - age_s))
-        charging.observe(availability, trips, self.goal, logical_now_s)
+        """Decides anew, from an availability that is `age_s` old. Returns when a waiting bid will be due."""
+        trips = self._corrected(self._follow(availability), availability, age_s)
+        self._charging.observe(availability, trips, self.goal, logical_now_s)
         looking = logical_now_s >= self._look_s and not availability.halted
         if looking:
             self._look_round(availability, trips, logical_now_s)
         if not availability.halted:  # a fleet that stands still must not change its claims
             self._silent = frozenset(self._adverts.unusable)
+        bid_s = self._choose_target(availability, trips, logical_now_s, looking=looking)
+        if self.goal is None or self._target == self._sought:
+            self._bundle.withdraw_all(logical_now_s)
+        self._advertise(trips, logical_now_s, halted=availability.halted)
+        return bid_s
 
-        bid_s = inf
+    def _choose_target(
+        self, availability: Availability, trips: Trips, logical_now_s: float, *, looking: bool
+    ) -> float:
+        """Goes through the order of precedence. Returns when a waiting bid will be due."""
+        charging = self._charging
         if charging.recharging:
             if looking or self.charger is None or charging.is_unusable(self._target):
                 self._target = charging.soonest_charger(self._target, logical_now_s)
@@ -110,24 +110,35 @@ class Planner:
             self._target = self._sought
         elif self.charger is None:
             bid_s = self._bundle.revise(trips, self._is_barred, logical_now_s, halted=availability.halted)
-            if claims := self._bundle.claims():
-                self._target = fetching = claims[0].induct
-                if looking and self._adverts.is_out_of_touch(
-                    fetching, logical_now_s - self._config.out_of_touch_s
-                ):
-                    # The parcel has probably left, so the claim must not keep the robot from a better call.
-                    self._rebalance(trips, logical_now_s, looking=True)
-                    if self._target != fetching:
-                        self._bundle.withdraw_all(logical_now_s)
-            else:
-                self._rebalance(trips, logical_now_s, looking=looking)
+            self._follow_bundle(trips, logical_now_s, looking=looking)
+            return bid_s
         elif not availability.halted:
             self._rebalance(trips, logical_now_s, looking=looking)
-            bid_s = logical_now_s if self.charger is None else inf
-        if self.goal is None or self._target == self._sought:
-            self._bundle.withdraw_all(logical_now_s)
-        self._advertise(trips, logical_now_s, halted=availability.halted)
-        return bid_s
+            if self.charger is None:  # it has been called off its charger, and may bid at once
+                return logical_now_s
+        return inf
+
+    def _follow_bundle(self, trips: Trips, logical_now_s: float, *, looking: bool) -> None:
+        """Heads for the bundle's first parcel, or where the rebalancer says if the bundle is empty."""
+        if not (claims := self._bundle.claims()):
+            self._rebalance(trips, logical_now_s, looking=looking)
+            return
+        self._target = fetching = claims[0].induct
+        if looking and self._adverts.is_out_of_touch(fetching, logical_now_s - self._config.out_of_touch_s):
+            # The parcel has probably left, so the claim must not keep the robot from a better call.
+            self._rebalance(trips, logical_now_s, looking=True)
+            if self._target != fetching:
+                self._bundle.withdraw_all(logical_now_s)
+
+    def _corrected(self, trips: Trips, availability: Availability, age_s: float) -> Trips:
+        """An empty vehicle that is driving to the goal knows its time of arrival better than an estimate."""
+        if not availability.drive or self.goal is None or availability.free_in_s or availability.halted:
+            return trips
+        cell, drive_s = availability.drive
+        if cell == self._context.floor.cell_of(self.goal):
+            trips = trips.delayed(0.0)
+            trips.correct(self.goal, max(_LEAST_DRIVE_S, drive_s - age_s))
+        return trips
 
     def _follow(self, availability: Availability) -> Trips:
         """Takes the robot's new place, and notices when it has taken a parcel or delivered one."""

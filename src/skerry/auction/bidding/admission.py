@@ -12,8 +12,8 @@ awake all the time. No rule here delays a pickup, since all leave the head of th
 
 from math import inf
 
+from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.bidding.damping import Damping
-from skerry.auction.config import BiddingConfig
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S
 from skerry.model.node_names import NOBODY, NodeId

@@ -9,9 +9,9 @@ keeps one lost parcel from setting off a cascade.
 from collections.abc import Callable, Sequence
 from math import inf
 
+from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.bidding.damping import Damping
 from skerry.auction.bidding.selection import Selection
-from skerry.auction.config import BiddingConfig
 from skerry.auction.consensus.claim import Claim, bid_key_of
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S, first_lease
@@ -135,6 +135,7 @@ class Bundle:
             self._legs.append(trips)
         for claim in held:
             self._withdraw(claim, logical_now_s)
+        assert len(self._claims) <= self._config.bundle
         self._stated_s = {key: self._stated_s[key] for key in self._claims}
         return again_s
 

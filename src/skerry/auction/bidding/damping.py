@@ -1,13 +1,15 @@
 """When a claim that stands may be outbid or given up for a better one.
 
 A group agrees on a parcel only while one name has reached all its members and no newer one has set out. So
-a claim is left alone when it is new, and all claims are while many are changing hands. A fleet that stands
-still must come to rest altogether, so a halted robot trades only in the first seconds after a calm has ended.
+a claim is left alone when it is new, and all claims are during a *storm*, when many are changing hands.
+
+A fleet under an emergency stop must come to rest altogether. So a halted robot trades claims only in the
+first seconds after a *calm* has ended, which is two seconds in which no claim changed hands.
 """
 
 import math
 
-from skerry.auction.config import BiddingConfig
+from skerry.auction.bidding.config import BiddingConfig
 
 _CHURN_FADE_S = 0.5
 _CALM_S = 2.0

@@ -1,6 +1,6 @@
 """Which parcel a robot should bid for next, and from when.
 
-A herd is avoided by knowing whose turn it is. The robots that are bound for a station are common knowledge,
+Robots take turns, or hundreds would bid for one parcel. All know which robots are bound for a station,
 so the k-th of them bids at once for the k-th unclaimed parcel. Everyone else waits, the dearer the longer,
 and mostly hears a better bid first. A claim is outbid only by a margin, and only when `damping` allows.
 
@@ -11,8 +11,8 @@ from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
+from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.bidding.damping import Damping
-from skerry.auction.config import BiddingConfig
 from skerry.auction.consensus.claim import TENTHS, Claim
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip import Publisher

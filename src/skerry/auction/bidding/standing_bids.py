@@ -12,7 +12,7 @@ The bid is the robot's own, so its lease runs from when the robot made the inten
 
 from collections.abc import Iterator, Sequence
 
-from skerry.auction.config import BiddingConfig
+from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, Claim, bid_key_of
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S, first_lease

@@ -99,7 +99,7 @@ class ClaimTable:
         """Returns the keys of the records that were new. In a storm this is most of what a node does.
 
         It ignores a claim that has lapsed, and whatever a node with another floor plan, or a captured one,
-        could use to wedge the others.
+        could use to block the others for good.
         """
         self.advance(logical_now_s)
         held_records, interval = self.store.by_key, self.heartbeats.interval
@@ -156,6 +156,7 @@ class ClaimTable:
         return not overdue and self.heartbeats.vouches_for(claim.robot, halted=claim.halted)
 
     def _put(self, key: bytes, claim: Claim, record: bytes, held: bytes, logical_now_s: float) -> None:
+        assert record > held or claim.robot == NOBODY, "a record only grows, unless its claim lapses"
         self.store.put(key, record, held, logical_now_s)
         self._changes.append(claim)
         induct, _, _, slot_version, _, _, robot, _, eject, _ = claim

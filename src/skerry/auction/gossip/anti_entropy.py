@@ -15,9 +15,9 @@ from itertools import islice
 from math import inf
 from random import Random
 
-from skerry.auction.config import GossipConfig
 from skerry.auction.consensus.records import SALTS, RecordStore
 from skerry.auction.gossip.codec import BUSY, REPLY, Message
+from skerry.auction.gossip.config import GossipConfig
 from skerry.auction.gossip.neighbours import FEW, Neighbours
 from skerry.model.node_names import NodeId
 

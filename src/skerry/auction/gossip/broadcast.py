@@ -6,14 +6,14 @@ repeats over weak links (`send_queue`) and by `anti_entropy`, for which every fr
 
 Everything else goes in *beacons*, which a node sends when it has been silent for a quarter of a second. They
 are background frames, which wake nobody: a node reads those that have gathered when it next wakes, at the
-latest to send its own. Waking is most of what a node costs, so a fleet with no news is nearly free.
+latest to send its own. Waking is most of what a node costs, so a fleet with no news is nearly free. For the
+same reason a node that records have woken then *naps*: it lets further frames gather for a few milliseconds.
 """
 
 from collections.abc import Callable, Iterable, Sequence
 from itertools import filterfalse
 from math import exp2, inf
 
-from skerry.auction.config import GossipConfig
 from skerry.auction.consensus.claim import Claim
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.records import RECORD_BYTES
@@ -21,6 +21,7 @@ from skerry.auction.gossip import AdvertStore, codec
 from skerry.auction.gossip.advert_queue import AdvertQueue
 from skerry.auction.gossip.anti_entropy import AntiEntropy
 from skerry.auction.gossip.codec import BUSY, QUIET, REPLY, Message
+from skerry.auction.gossip.config import GossipConfig
 from skerry.auction.gossip.neighbours import FEW, Neighbours
 from skerry.auction.gossip.send_queue import SendQueue
 from skerry.auction.gossip.status_relay import ReportRelay

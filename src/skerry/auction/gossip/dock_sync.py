@@ -1,4 +1,4 @@
-"""What a robot and a station tell each other over the dock link, so that a dead radio starves neither."""
+"""What a robot and a station tell each other over the dock link, so that both work with a dead radio."""
 
 import struct
 from collections.abc import Sequence
@@ -23,7 +23,7 @@ def write_dock_sync(
 
 
 def read_dock_sync(gossip: Gossip, dock_sync: bytes, now: float) -> tuple[NodeId, float] | None:
-    """Merges what the note says, and returns its writer and the logical time at which it was written."""
+    """Merges what the other end wrote, and returns its writer and the logical time at which it was written."""
     if (message := codec.decode(dock_sync[_HEAD.size :])) is None:
         return None
     writer, written_ms = _HEAD.unpack_from(dock_sync)

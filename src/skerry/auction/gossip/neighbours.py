@@ -1,4 +1,4 @@
-"""Who is in earshot, and what follows from that for how much this node has to say.
+"""Which nodes this one hears, and what follows from that for how much this node has to say.
 
 About twice a second a frame carries a *hello*: how many hops the sender is from an induct station, and one
 byte of the name of each *relay* that it hears. From the hellos a node works out three things.
@@ -15,7 +15,7 @@ byte of the name of each *relay* that it hears. From the hellos a node works out
 from random import Random
 from typing import NamedTuple
 
-from skerry.auction.config import GossipConfig
+from skerry.auction.gossip.config import GossipConfig
 from skerry.model.node_names import Kind, NodeId
 
 UNREACHABLE_HOPS = 24

@@ -1,4 +1,6 @@
-"""Adverts: what stations expect, and where robots are going. A node holds the newest from each source.
+"""Adverts are short announcements of what stations expect, and of where robots are going.
+
+A node holds the newest from each source. There are three kinds:
 
     StationDemand       a station's rate of arrivals, and its surplus: robots at the dock less parcels waiting
     RobotIntent         the dock or charger that a robot is bound for, and when it will be there
@@ -112,6 +114,7 @@ class Adverts:
         self.site_wide_s = max(_SITE_WIDE_S, len(floor.induct_ids) / _SITE_WIDE_ADVERTS_A_SECOND)
         """One of a station's adverts in each period of this length goes to the whole site."""
         self.listening_since_s = 0.0
+        """A robot takes no station for unheard because of a silence before this time."""
         self._inducts = floor.induct_ids
         self._random = random
         self._chargers = chargers_of(floor)
@@ -120,8 +123,11 @@ class Adverts:
         self._inbound: dict[Target, dict[NodeId, RobotIntent]] = {}
         self._nearest: Sequence[NodeId] = ()
         self._near: frozenset[NodeId] = frozenset()
-        self._listening_since_s = 0.0
+        self._first_heard_s = 0.0
         self._carrying = 0.0
+
+    def start_listening(self, logical_now_s: float) -> None:
+        self.listening_since_s = logical_now_s
 
     def inbound(self, target: Target) -> Mapping[NodeId, RobotIntent]:
         """All intents that name a dock or a charger. Some robots may have come and gone since."""
@@ -175,7 +181,7 @@ class Adverts:
     def merge(self, packed: bytes, logical_now_s: float) -> bool:
         """Takes any bytes. Says whether they are news that this node should pass on."""
         source = int.from_bytes(packed[:2])
-        self._listening_since_s = self._listening_since_s or logical_now_s
+        self._first_heard_s = self._first_heard_s or logical_now_s
         if packed <= self._packed.get(source, b""):
             return False
         size = len(packed)
@@ -188,7 +194,7 @@ class Adverts:
         return size == _UNUSABLE.size and self._merge_unusable(packed, logical_now_s)
 
     def refresher(self, logical_now_s: float) -> Sequence[bytes]:
-        """All that is known of one station, most often a near one, if stations are out of earshot."""
+        """All that is known of one station, most often a near one, if stations are out of radio reach."""
         if self._random.random() >= self._carrying:
             return ()
         induct = self._nearest[int(len(self._nearest) * self._random.random() ** 2)]
@@ -244,7 +250,7 @@ class Adverts:
             return True
         # Everyone wonders about a station that isn't heard, so everyone is told who has gone to look.
         # Silence counts only from when this node began to listen, or a new fleet would flood every intent.
-        heard_s = max(self.heard_s(target), self._listening_since_s)
+        heard_s = max(self.heard_s(target), self._first_heard_s)
         return target < FIRST_CHARGER and heard_s < logical_now_s - UNHEARD_PERIODS * self.site_wide_s
 
     def _matters(self, intent: RobotIntent, logical_now_s: float) -> bool:

@@ -90,7 +90,7 @@ class Rebalancer:
         demand = self._view.demand(induct)
         supply, lag_s = self._view.supply(demand, trips.speed_m_s, logical_now_s)
         trust = math.exp(-max(0.0, lag_s - _FRESH_S) / config.trust_s)
-        # Time that has passed is not discounted in full, or a station out of earshot would be neglected.
+        # Time that has passed is not discounted in full, or a station out of reach would be neglected.
         forgiven_s = min(config.forgiven_share * lag_s, _MOST_FORGIVEN_S)
         scale = math.exp(forgiven_s / config.horizon_s + trust * demand.log_weight)
         travel_cost = config.empty_travel_cost

@@ -1,0 +1,42 @@
+"""The settings of bidding. None depends on a floor or a load, and the journal says what each is worth."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, slots=True)
+class BiddingConfig:
+    bundle: int = 2
+    outbid_margin_s: float = 24.0
+    halted_margin_s: float = 6.0
+    margin_share: float = 0.1
+    """A claim is outbid only by the margin, or by this share of its cost if that is more. The margin is wide,
+    or robots would leave their own stations bare to save a neighbour's parcel a few seconds."""
+    aging: float = 0.3
+    """Each second that a parcel has waited is worth this many seconds of driving."""
+    list_with_bid: bool = True
+    """Whether a new parcel is listed with the bid of the next robot that is bound for its station."""
+    backoff: float = 0.04
+    """A bid waits for this many round trips of the radio for each second of its cost, so that the best bid is
+    mostly heard before the others are made."""
+    halted_wait: float = 10.0
+    halted_backoff: float = 4.0
+    """In a storm a halted robot waits this many round trips, and then backs off this many times as long."""
+    most_unclaimed: int = 8
+    """A station lists no more parcels while this many of its own have no claimant."""
+    backlog: int = 8
+    """A belt that stays this many parcels a berth deep lists new ones only once a heartbeat interval."""
+    patience_s: float = 0.05
+    """How long a parcel is left to the robots that are bound for its station."""
+    hold_down_s: float = 1.0
+    """How long a new claim is left in peace, so that a group hears one name at a time."""
+    churn_limit: float = 50.0
+    """No claim is traded while more than this many have changed hands in the last half second."""
+    stale_s: float = 4.0
+    """Only robots that are bound for a station bid for its parcels if it was last heard longer ago."""
+    tie_s: float = 1.0
+    """Parcels whose ranks are this near may leave in any order, so each goes with its own claimant."""
+    approach_s: float = 9.0
+    """This near to the dock, the station keeps the robots' claims in their order of arrival."""
+
+    def least_margin_s(self, *, halted: bool) -> float:
+        return self.halted_margin_s if halted else self.outbid_margin_s

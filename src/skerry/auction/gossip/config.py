@@ -1,0 +1,32 @@
+"""The settings of gossip. None depends on a floor or a load, and the journal says what each is worth."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, slots=True)
+class GossipConfig:
+    beacon_s: float = 0.25
+    quiet_beacon_s: float = 0.33
+    few_neighbours: int = 2
+    """A node with no more neighbours than this sends beacons twice as often."""
+    shared_relays: int = 2
+    """A link is weak unless its ends have this many relays in common."""
+    spare_relays: int = 5
+    least_relays: int = 3
+    """A relay goes quiet if it shares the first number of other relays with each neighbour, and a quiet node
+    relays again if it shares fewer than the second with any."""
+    repeats: int = 2
+    """How many times a record is repeated while the far end of a weak link has not shown that it has it."""
+    nap: float = 1.0
+    busy_nap: float = 0.3
+    """After records have woken it, a node leaves further ones waiting for about this many round trips: the
+    second for a relay that is getting one change after another, or is in a burst."""
+    burst_records: float = 8.0
+    """A node that has learnt this many records in about the last seventh of a second is in a *burst*."""
+    strong_link_patience: float = 3.0
+    """How many round trips a difference over a strong link is left to mend itself."""
+    airtime_share: float = 0.75
+    summary_share: float = 0.2
+    """Summaries take at most this much of a node's share of the air."""
+    advert_copies: int = 3
+    """An advert that has been heard again this many times is not passed on, except beside a weak link."""
