@@ -23,7 +23,7 @@ def write_dock_sync(
 
 
 def read_dock_sync(gossip: Gossip, dock_sync: bytes, now: float) -> tuple[NodeId, float] | None:
-    """Merges what the other end wrote, and returns its writer and the logical time at which it was written."""
+    """Merges what the other end wrote. Returns its writer, and the logical time at which it was written."""
     if (message := codec.decode(dock_sync[_HEAD.size :])) is None:
         return None
     writer, written_ms = _HEAD.unpack_from(dock_sync)
