@@ -1,6 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
 READY := .venv/.ready
+# Unlike pytest's `-n auto`, nproc counts only the cores that this process may use.
+WORKERS ?= $(shell OMP_THREAD_LIMIT=12 nproc)
 
 .PHONY: demo test test-full bench lint requirements
 
@@ -21,7 +23,7 @@ lint: $(READY)
 	$(BIN)/lint-imports
 
 test: lint
-	$(BIN)/pytest -q -n auto --maxprocesses 8 -m "not full"
+	$(BIN)/pytest -q -n $(WORKERS) -m "not full"
 
 test-full: $(READY)
 	$(BIN)/pytest -q -m full
