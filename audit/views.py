@@ -176,7 +176,7 @@ def _check_leases(truth: Truth, verdict: Verdict, task: str, changes: list[Chang
             if expiry_s < back_s:
                 spells = [spell for spell in _spells(changes, robot, back_s) if spell[2] > crash.from_s]
                 expect_lapsed("5 lease", robot, spells, expiry_s)
-            # One bit renews all of a robot's claims, so a new incarnation could renew some that it knows nothing of.
+            # One bit renews all of a robot's claims, so a new incarnation could renew some unawares.
             elif not any(back_s < t <= expiry_s and node == named == robot for t, node, named in changes):
                 spells = [s for s in _spells(changes, robot, truth.end_s) if s[1] < crash.from_s < s[2]]
                 expect_lapsed("5 a restart renews no forgotten claim", robot, spells, expiry_s)

@@ -199,8 +199,9 @@ def main() -> None:
             print(f"{mac:4} {load.name:9} sim      {simulated(fleet_setup, load)}", flush=True)
             for shards, senders in product(options.shards if mac == "cap" else [1], options.senders):
                 with tempfile.TemporaryDirectory() as folder:
+                    figures = real(fleet_setup, load, shards, senders, Path(folder))
                     print(
-                        f"{'':14} {shards} x {senders}    {real(fleet_setup, load, shards, senders, Path(folder))}",
+                        f"{'':14} {shards} x {senders}    {figures}",
                         flush=True,
                     )
 

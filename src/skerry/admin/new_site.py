@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 from msgspec import to_builtins
 
-from skerry.admin.plan_draft import LETTERS, LINKS, cell_at
+from skerry.admin.plan_draft import LETTERS, LINKS
 from skerry.admin.site_folder import SiteFolder, write_file, write_toml
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.errors import BadInput
@@ -86,7 +86,7 @@ def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | No
     if node - kind >= CAPACITY[kind]:
         raise BadInput(f"the site has used all {CAPACITY[kind]} names for {kind.name.lower()}s")
     with blaming(site.floor.map, "--at"):
-        cell, (x, y) = cell_at(floor, *at), at
+        cell, (x, y) = floor.cell_at(*at), at
         vacant = cell not in floor.chargers and all(
             table.get("at") != [x, y] for table in site.nodes.values()
         )

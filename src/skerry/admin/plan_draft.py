@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from skerry.model.api_tokens import ApiToken
 from skerry.model.errors import BadInput
-from skerry.model.floor import Cell, Floor, read_floor
+from skerry.model.floor import Floor, read_floor
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.runtime.config_files import NodeTable, Positive, SiteFile, address_of, blaming, convert, read_file
 from skerry.runtime.resolved_config import config_of
@@ -67,7 +67,7 @@ def _member(kind: Kind, table: NodeTable, floor: Floor) -> Member:
         address_of(getattr(table, link))
     cell = None
     if table.at is not None:
-        cell = cell_at(floor, *table.at)
+        cell = floor.cell_at(*table.at)
         station = floor.station_at(cell)
         if station is None or kind_of(station) is not kind:
             raise BadInput(
@@ -76,14 +76,6 @@ def _member(kind: Kind, table: NodeTable, floor: Floor) -> Member:
             )
     status = MemberStatus.CLOSED if table.closed else MemberStatus.OPEN
     return Member(dock=table.dock, wire=table.wire or "", http=table.http or "", cell=cell, status=status)
-
-
-def cell_at(floor: Floor, x: int, y: int) -> Cell:
-    if not (0 <= x < floor.width and 0 <= y < floor.height):
-        raise BadInput(
-            f"[{x}, {y}]: expected x from 0 to {floor.width - 1} and y from 0 to {floor.height - 1}"
-        )
-    return y * floor.width + x
 
 
 def _check_nothing_is_shared(nodes: dict[NodeId, Member]) -> None:
@@ -111,7 +103,7 @@ def _check_every_letter_is_named(nodes: dict[NodeId, Member], floor: Floor, map_
 def _layout(floor: Floor, closed: tuple[tuple[int, int, int, int], ...]) -> Layout:
     free = floor.free.copy()
     for x1, y1, x2, y2 in closed:
-        cell_at(floor, x1, y1), cell_at(floor, x2, y2)
+        floor.cell_at(x1, y1), floor.cell_at(x2, y2)
         free[min(y1, y2) : max(y1, y2) + 1, min(x1, x2) : max(x1, x2) + 1] = False
     return replace(Layout.of(floor), free=Layout.pack(free))
 

@@ -9,7 +9,7 @@ from typing import Any
 import tomlkit
 
 from skerry.admin.new_site import draw_on_map
-from skerry.admin.plan_draft import cell_at, read_draft
+from skerry.admin.plan_draft import read_draft
 from skerry.admin.site_folder import SiteFolder, write_file
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.errors import BadInput
@@ -41,7 +41,7 @@ def set_chute_closed(folder: SiteFolder, name: str, closed: bool) -> None:
 
 def set_aisle_closed(folder: SiteFolder, aisle: Aisle, closed: bool) -> None:
     floor = read_floor(read_file(folder.draft_file, SiteFile).floor.map)
-    cell_at(floor, *aisle[:2]), cell_at(floor, *aisle[2:])
+    floor.cell_at(*aisle[:2]), floor.cell_at(*aisle[2:])
     with editing(folder) as site:
         aisles = [list(other) for other in site["floor"].get("closed", ())]
         if not closed and list(aisle) not in aisles:

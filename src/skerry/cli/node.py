@@ -16,7 +16,10 @@ from skerry.model.errors import BadInput, RunFailed
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.runtime.config_files import blaming, read_file
 from skerry.runtime.drivers import deferred_sigterm
-from skerry.runtime.launch import launch_eject, launch_induct, launch_robot
+from skerry.runtime.launch import OnPlanFile, launch_eject, launch_induct, launch_robot
+from skerry.site_plan import SignedPlan, describe
+
+log = logging.getLogger("skerry.node")
 
 _config = click.argument("config", type=click.Path(path_type=Path))
 
@@ -25,16 +28,30 @@ class _Named(Struct):
     name: str
 
 
-def _run(launch: Callable[[Path], None], config: Path) -> None:
+def _warn_of_unapplied_edits(plan_file: Path, given: SignedPlan) -> None:
+    """On a machine that has the operator's files too, somebody may expect a restart to apply them."""
+    folder = SiteFolder(plan_file)
+    try:
+        changes = describe(given.plan, folder.next_plan([given])) if folder.draft_file.exists() else []
+    except BadInput as error:
+        changes = [str(error)]
+    if changes:
+        difference = f"{folder.draft_file} or its map differs from plan version {given.version}: {changes[0]}"
+        log.warning(
+            "edits_not_applied", extra={"difference": difference, "remedy": "run `skerry plan apply`"}
+        )
+
+
+def _run(launch: Callable[[Path, OnPlanFile], None], config: Path) -> None:
     # Whatever a node has promised is on its disk already, so being killed is the one way to stop.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     deferred_sigterm.install()
     try:
-        launch(config)
+        launch(config, _warn_of_unapplied_edits)
     except (BadInput, RunFailed):
         raise
     except Exception as error:
-        logging.getLogger("skerry.node").critical("crashed", exc_info=True)
+        log.critical("crashed", exc_info=True)
         raise RunFailed(f"the node stopped: {error!r}") from None
 
 

@@ -258,7 +258,8 @@ class OverdueTracker:
     def _first_timer(self, row: Row, now: float) -> _OverdueTimer:
         if not row.picked:  # on the belt of a retired station, as far as is known
             return _OverdueTimer(now, -inf, now)
-        # Overdue says nothing of how long an earlier incarnation waited: a silent eject station makes it so early.
+        # Being overdue says nothing of how long an earlier incarnation waited, since a silent eject station
+        # makes a parcel overdue early.
         return self._timer(0.0 if row.carrier_status.at_eject else self._drive_s(row), now)
 
     def _drive_s(self, row: Row) -> float:

@@ -118,6 +118,13 @@ class Floor:
     def xy(self, cell: Cell) -> tuple[int, int]:
         return cell % self.width, cell // self.width
 
+    def cell_at(self, x: int, y: int) -> Cell:
+        if not (0 <= x < self.width and 0 <= y < self.height):
+            raise BadInput(
+                f"[{x}, {y}]: expected x from 0 to {self.width - 1} and y from 0 to {self.height - 1}"
+            )
+        return y * self.width + x
+
     def induct_m(self, cell: Cell, induct: NodeId) -> float:
         """The driving distance between a cell and an induct station."""
         return self.cell_m * int(self.to_inducts[cell, induct - Kind.INDUCT])

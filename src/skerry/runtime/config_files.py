@@ -16,7 +16,6 @@ from msgspec import Meta, Struct, field
 
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
-from skerry.runtime.drivers.udp_link import Address
 from skerry.site_plan import RadioSettings, SignedPlan
 
 _T = TypeVar("_T")
@@ -153,7 +152,7 @@ def convert(table: object, shape: type[_T], path: Path, under: str = "") -> _T:
         raise BadInput(f"{path}: {key + ': ' if key else ''}{what[0].lower()}{what[1:]}") from None
 
 
-def address_of(text: HostPort) -> Address:
+def address_of(text: HostPort) -> tuple[str, int]:
     match = _HOST_PORT.fullmatch(text)
     if not match or not 0 < int(match[2]) < 65536:
         raise BadInput(f"{text!r}: expected HOST:PORT")

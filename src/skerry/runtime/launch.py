@@ -14,8 +14,6 @@ from pathlib import Path
 from time import monotonic
 from typing import NoReturn
 
-from skerry.admin.plan_draft import cell_at
-from skerry.admin.site_folder import SiteFolder
 from skerry.ledger.placement import shortfall
 from skerry.model.errors import BadInput
 from skerry.model.floor import Cell, Floor
@@ -51,17 +49,19 @@ from skerry.site_plan import (
     PlanChanged,
     SignedPlan,
     choose_plan,
-    describe,
     keep_successor,
 )
 
 log = logging.getLogger(__name__)
 
+OnPlanFile = Callable[[Path, SignedPlan], None]
+"""Is told, once at the start, which plan the node has read from which file."""
+
 
 class _Process:
     """What outlives an incarnation: the node's own file, and its disks."""
 
-    def __init__(self, path: Path, node: EjectFile, kind: Kind) -> None:
+    def __init__(self, path: Path, node: EjectFile, kind: Kind, on_plan_file: OnPlanFile | None) -> None:
         log_as(node.name, node.log_level)
         self._node = node
         with blaming(path, "name"):
@@ -70,7 +70,8 @@ class _Process:
                 raise BadInput(f"expected one of the {kind.name.lower()}s, not {node.name}")
         self._given = read_plan(node.plan, node.site_id)
         self.disk = self.open_disk(node.disk, "state")
-        _warn_of_unapplied_edits(SiteFolder(node.plan), self._given)
+        if on_plan_file:
+            on_plan_file(node.plan, self._given)
 
     def open_disk(self, path: Path, holds: str) -> LabelledDisk:
         disk = SqliteDisk(path)
@@ -102,9 +103,9 @@ class _Process:
             return NodeKeyring(self._me, secrets, signed.plan)
 
 
-def launch_robot(path: Path) -> NoReturn:
+def launch_robot(path: Path, on_plan_file: OnPlanFile | None = None) -> NoReturn:
     node = read_file(path, RobotFile)
-    process = _Process(path, node, Kind.ROBOT)
+    process = _Process(path, node, Kind.ROBOT, on_plan_file)
     disk, memory, wakeup = process.disk, process.open_disk(node.deck_memory, "deck"), Wakeup()
 
     def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
@@ -137,14 +138,12 @@ def launch_robot(path: Path) -> NoReturn:
     process.run(incarnation)
 
 
-def launch_induct(path: Path) -> NoReturn:
-    from skerry.runtime.induct_process import (
-        Api,
-        run_induct,  # only an induct station pays for the web framework
-    )
+def launch_induct(path: Path, on_plan_file: OnPlanFile | None = None) -> NoReturn:
+    # Only an induct station pays for importing the web framework.
+    from skerry.runtime.induct_process import Api, run_induct
 
     node = read_file(path, InductFile)
-    process = _Process(path, node, Kind.INDUCT)
+    process = _Process(path, node, Kind.INDUCT, on_plan_file)
     with blaming(path, "tls"):
         tls = () if node.tls is None else _checked(node.tls)
     memory = process.open_disk(node.belt_memory, "belt")
@@ -154,7 +153,7 @@ def launch_induct(path: Path) -> NoReturn:
         config.exchange.use_acceptor(PlanAcceptor(context.me, process.disk))
         http = resolve(config.signed.plan.nodes[context.me].http)
         api = Api(opened.enter_context(_listen(http)), config.tokens, *tls)
-        dock, wire = _lines(config, opened)
+        dock, wire = _links(config, opened)
         belt = StandBelt(opened.enter_context(closing(TransferStand(context, config.docks))), memory)
         radio = _radio(config, node, opened)
         url = "{}://{}:{}".format("https" if tls else "http", *http)
@@ -176,11 +175,11 @@ def launch_induct(path: Path) -> NoReturn:
     process.run(incarnation)
 
 
-def launch_eject(path: Path) -> NoReturn:
-    process = _Process(path, read_file(path, EjectFile), Kind.EJECT)
+def launch_eject(path: Path, on_plan_file: OnPlanFile | None = None) -> NoReturn:
+    process = _Process(path, read_file(path, EjectFile), Kind.EJECT, on_plan_file)
 
     def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
-        dock, wire = _lines(config, opened)
+        dock, wire = _links(config, opened)
         chute = opened.enter_context(closing(TransferStand(config.context, config.docks)))
         log.info("started", extra={"plan_version": config.signed.version})
         run_eject(config.context, config.eject_config, chute=chute, dock=dock, wire=wire, disk=process.disk)
@@ -188,25 +187,12 @@ def launch_eject(path: Path) -> NoReturn:
     process.run(incarnation)
 
 
-def _warn_of_unapplied_edits(folder: SiteFolder, given: SignedPlan) -> None:
-    """On a machine that has the operator's files too, somebody may expect a restart to apply them."""
-    try:
-        changes = describe(given.plan, folder.next_plan([given])) if folder.draft_file.exists() else []
-    except BadInput as error:
-        changes = [str(error)]
-    if changes:
-        difference = f"{folder.draft_file} or its map differs from plan version {given.version}: {changes[0]}"
-        log.warning(
-            "edits_not_applied", extra={"difference": difference, "remedy": "run `skerry plan apply`"}
-        )
-
-
 def _warn_of_lacking_protection(config: ResolvedConfig) -> None:
     if lacks := shortfall(config.induct_config.hosts):
         log.warning("protection_lacking", extra={"why": lacks})
 
 
-def _lines(config: ResolvedConfig, opened: ExitStack) -> tuple[UdpLink, UdpLink]:
+def _links(config: ResolvedConfig, opened: ExitStack) -> tuple[UdpLink, UdpLink]:
     """A station's dock link and wire."""
     dock, wire = (
         UdpLink(opened.enter_context(bind_udp(addresses[config.context.me])), addresses)
@@ -229,7 +215,7 @@ def _radio(config: ResolvedConfig, node: InductFile | RobotFile, opened: ExitSta
 
 def _bench_cell(floor: Floor, vehicle: Bench, last: Cell | None) -> Cell:
     if last is None:
-        start = cell_at(floor, *vehicle.start)
+        start = floor.cell_at(*vehicle.start)
         if not floor.reachable[start]:
             raise BadInput(
                 f"start = {list(vehicle.start)}: expected a floor cell from which the stations can be reached"

@@ -34,9 +34,8 @@ class Progress:
         if not self._started:
             self._started = True
             took_s = time.time() - psutil.Process().create_time()
-            self.say(
-                f"{scenario.name}, {run_context.strategy.name}: {len(run_context.mine)} node processes in {took_s:.1f} s"
-            )
+            strategy, nodes = run_context.strategy.name, len(run_context.mine)
+            self.say(f"{scenario.name}, {strategy}: {nodes} node processes in {took_s:.1f} s")
         t = float(str(status["t"]))
         when = f"{t:.0f} s"
         if not run_context.endless:

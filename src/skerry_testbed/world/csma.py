@@ -21,7 +21,7 @@ from random import Random
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from skerry_testbed.world.radio_model import FrameTooLong
-from skerry_testbed.world.scenario import RadioSpec
+from skerry_testbed.world.scenario import CAPTURE_RATIO, RadioSpec
 
 if TYPE_CHECKING:
     from skerry_testbed.world.radio_links import Mesh
@@ -35,8 +35,6 @@ BACKOFF_SLOTS = 16
 SENSING_US = 4
 QUEUE_FRAMES = 64
 QUEUE_US = 500_000
-CAPTURE_RATIO = 1.2
-"""A frame survives an overlapping one only if that one's sender is at least this many times as far away."""
 
 Hearers = dict[int, float]
 """Receivers, each with its delay in seconds after the transmission's end."""

@@ -72,7 +72,7 @@ class _List(ctypes.Structure):
 
 
 class _Results(ctypes.Structure):
-    """The first members of csma.c's `RadioModel`."""
+    """The first members of csma.c's `Air`."""
 
     _fields_ = (
         ("ended", _List),

@@ -15,12 +15,12 @@ from scipy.spatial import cKDTree
 
 from skerry.model.node_names import NodeId
 from skerry_testbed.world.active_faults import ActiveFaults
-from skerry_testbed.world.csma import CAPTURE_RATIO
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.line_of_sight import Shelving
 from skerry_testbed.world.motion import Motion
 from skerry_testbed.world.physical_events import Fact, FaultChange, Trip
 from skerry_testbed.world.radio_fades import TICK_S, Fades
+from skerry_testbed.world.scenario import CAPTURE_RATIO
 
 __all__ = ["TICK_S", "LinkInputs", "Links", "Mesh"]
 

@@ -40,6 +40,9 @@ _TARGETS: dict[FaultKind, tuple[Target, ...]] = {
     "wire_cut": ("induct",),
 }
 
+CAPTURE_RATIO = 1.2
+"""A frame survives an overlapping one only if that one's sender is at least this many times as far away."""
+
 
 class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     pass
