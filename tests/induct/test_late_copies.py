@@ -32,7 +32,7 @@ def test_a_429_stays_true_and_the_parcel_may_be_submitted_anew(inducts: int, dis
     assert hall.ask(HOME, "submit", P, stamp=stamp(hall)).code is StatusCode.SAVED
 
 
-@pytest.mark.parametrize(("stamped", "verdict"), [(True, StatusCode.STALE), (False, StatusCode.UNAVAILABLE)])
+@pytest.mark.parametrize(("stamped", "code"), [(True, StatusCode.STALE), (False, StatusCode.UNAVAILABLE)])
 def test_a_copy_that_still_waits_in_the_station_when_its_repeat_is_refused_is_late(
     stamped: bool, code: StatusCode
 ) -> None:
@@ -102,9 +102,7 @@ def test_a_retirement_that_was_refused_and_a_loss_that_was_accepted_are_not_done
     assert hall.ask(HOME, "accept_loss", stamp=sent_with).code is StatusCode.STALE
 
 
-@pytest.mark.parametrize(
-    ("buckets", "verdicts"), [(request_stamps.BUCKETS, [201] * 5), (1, [201] + [412] * 4)]
-)
+@pytest.mark.parametrize(("buckets", "codes"), [(request_stamps.BUCKETS, [201] * 5), (1, [201] + [412] * 4)])
 def test_one_stamp_serves_other_barcodes_unless_they_share_a_bucket(
     monkeypatch: pytest.MonkeyPatch, buckets: int, codes: list[int]
 ) -> None:

@@ -120,9 +120,8 @@ class Floor:
 
     def cell_at(self, x: int, y: int) -> Cell:
         if not (0 <= x < self.width and 0 <= y < self.height):
-            raise BadInput(
-                f"[{x}, {y}]: expected x from 0 to {self.width - 1} and y from 0 to {self.height - 1}"
-            )
+            most_x, most_y = self.width - 1, self.height - 1
+            raise BadInput(f"[{x}, {y}]: expected x from 0 to {most_x} and y from 0 to {most_y}")
         return y * self.width + x
 
     def induct_m(self, cell: Cell, induct: NodeId) -> float:

@@ -43,7 +43,8 @@ class Disagreement:
     def story(self, track: Track, together: str, at: float) -> str:
         return (
             f"{len(self.node_indices)} nodes {together} did not agree"
-            f" from {self.start:.3f} to {self.end:.3f} s. At {at:.3f} s {track.who_names_whom(self.node_indices, at)}"
+            f" from {self.start:.3f} to {self.end:.3f} s."
+            f" At {at:.3f} s {track.who_names_whom(self.node_indices, at)}"
         )
 
 
