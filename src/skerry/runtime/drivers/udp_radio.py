@@ -76,8 +76,8 @@ def _listen(sock: socket.socket, channel: Address, interface: str) -> None:
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     sock.bind(channel)
     if IPv4Address(channel[0]).is_multicast:
-        plan_port = socket.inet_aton(channel[0]) + socket.inet_aton(interface)
-        sock.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, plan_port)
+        membership = socket.inet_aton(channel[0]) + socket.inet_aton(interface)
+        sock.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
 
 
 def _aim(sock: socket.socket, group: str, interface: str) -> None:
