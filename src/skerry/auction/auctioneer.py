@@ -30,6 +30,7 @@ from skerry.auction.gossip.dock_sync import read_dock_sync, write_dock_sync
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.rebalancing.demand import DemandAdvertiser
 from skerry.auction.trip_times import basis_of_bids
+from skerry.auction.x import X
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.net.radio.logical_clock import LAST_TIME_S
@@ -381,7 +382,7 @@ class DefaultAuctioneer:
     def _name_winner(self, listed: Claim, robot: NodeId, logical_now_s: float) -> None:
         """Enters the bid that a robot makes by standing at the dock, in a round that none can follow."""
         claim = listed.claimed(robot, UNBEATABLE, interval_at(logical_now_s) + 2)
-        self._gossip.publish(claim._replace(round=LAST_COUNT), logical_now_s)
+        self._gossip.merge([claim._replace(round=LAST_COUNT).pack()], logical_now_s, relay=bool(X.award))
 
     def _name_unlisted_winner(self, task: str, parcel: _Parcel, robot: NodeId) -> None:
         self._end_unlisted_award(parcel)

@@ -28,6 +28,9 @@ LEASE_S = 10.0
 RADIO_GAP_S = 0.010
 """After a step that had urgent frames, a driver lets further ones gather for this long before the next."""
 
+DIGEST_AT = 8
+"""Where in a frame the four bytes are that `Radio.sleep_through` looks at."""
+
 WIRE_MTU = 1200
 """The longest dock or wire message, in bytes."""
 
@@ -58,6 +61,10 @@ class Radio(Protocol):
         over at the hearer's next step, whatever causes that, ahead of the step's urgent frames. So the two
         kinds may overtake each other, and a background frame's age says little about the radio.
         """
+
+    def sleep_through(self, digests: tuple[bytes, ...]) -> None:
+        """From now on, a frame that has one of these (two at most) at `DIGEST_AT` is taken for a background
+        frame. So a node is not woken to hear what it knows."""
 
     def nap(self, seconds: float) -> None:
         """Called in a step that had urgent frames: lets further ones gather for this long, instead of for

@@ -168,17 +168,9 @@ class SimFleet:
 
     def _radio(self, node: NodeId) -> SimRadio:
         network, dispatcher, spec = self._network, self._dispatcher, self._fleet_setup.scenario.radio
-        nap = network.hosts[node].nap
-        if dispatcher is None:
-            return SimRadio(node, spec.mtu, spec.kbit_s, self._failpoints, network.broadcast, nap)
-        return SimRadio(
-            node,
-            spec.mtu,
-            spec.kbit_s,
-            self._failpoints,
-            lambda _, frame, __: network.beam(dispatcher, frame),
-            nap,
-        )
+        host = network.hosts[node]
+        carry = (lambda _, frame, __: network.beam(dispatcher, frame)) if dispatcher else network.broadcast
+        return SimRadio(node, spec.mtu, spec.kbit_s, self._failpoints, carry, host.nap, host.sleep_through)
 
     def _wall(self, node: NodeId) -> Callable[[], float]:
         clock, active_faults, timeline = (

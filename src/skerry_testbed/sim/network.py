@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import partial
 
 from skerry.model.node_names import Kind, NodeId, name_of
-from skerry.model.ports import WIRE_MTU
+from skerry.model.ports import DIGEST_AT, WIRE_MTU
 from skerry_testbed.history import events
 from skerry_testbed.sim.failpoints import Failpoints, PowerCut
 from skerry_testbed.sim.node_process import Host
@@ -115,6 +115,9 @@ class Network:
         for host, frame in self._background.pop(ms, ()):
             host.background.append(frame)
         for host, frame in self._frames.pop(ms, ()):
+            if frame.startswith(host.digests, DIGEST_AT):
+                host.background.append(frame)
+                continue
             inbox = host.inbox
             if not inbox:
                 (woken if host.rest_ms <= ms else wakes[host.rest_ms]).append(host)

@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
+from skerry.auction.x import X
 from skerry.model.errors import RunFailed
 from skerry.model.ports import RADIO_GAP_S
 from skerry_testbed.sim.failpoints import PowerCut
@@ -35,7 +36,7 @@ class NodeFailed(RunFailed):
 class Host:
     __slots__ = (
         "_backlog", "_on_power_cut", "_origin_s", "_rate", "_timeline", "_wake_s", "_wakes",
-        "background", "inbox", "name", "node", "on_exit", "paused", "rest_ms", "timer_ms", "twin",
+        "background", "digests", "inbox", "name", "node", "on_exit", "paused", "rest_ms", "timer_ms", "twin",
     )  # fmt: skip
 
     def __init__(
@@ -51,6 +52,7 @@ class Host:
         self.paused = False
         self.inbox: list[bytes] = []
         self.background: list[bytes] = []
+        self.digests: tuple[bytes, ...] = ()  # frames with these don't wake it
         self.rest_ms = 0  # frames don't wake it before this
         self.timer_ms = NEVER_MS
         self.twin: Host | None = None  # a second copy of the node, which hears the same frames
@@ -88,6 +90,7 @@ class Host:
     def crash(self) -> None:
         self.node = self._wake_s = None
         self.timer_ms = NEVER_MS
+        self.digests = ()
         self.inbox.clear()
         self.background.clear()
         self._backlog.clear()
@@ -113,6 +116,9 @@ class Host:
     def nap(self, seconds: float) -> None:
         self.rest_ms = self._timeline.ms + round(seconds * 1000)
 
+    def sleep_through(self, digests: tuple[bytes, ...]) -> None:
+        self.digests = digests
+
     def step(self) -> None:
         node = self.node
         if node is None or self.paused:
@@ -122,7 +128,7 @@ class Host:
         frames = _NO_FRAMES
         if self.inbox and self.rest_ms <= ms:
             frames, self.inbox = self.inbox, []
-            self.rest_ms = ms + _GAP_MS
+            self.rest_ms = ms + X.gap
         if background := self.background:
             background += frames
             frames, self.background = background, []

@@ -21,6 +21,7 @@ class SimRadio:
     failpoints: Failpoints
     carry: Callable[[NodeId, bytes, bool], None]
     nap: Callable[[float], None]
+    sleep_through: Callable[[tuple[bytes, ...]], None]
 
     def send(self, frame: bytes, urgent: bool = True) -> None:
         self.failpoints.touch(self.me, "radio")

@@ -16,6 +16,7 @@ from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.bidding.damping import Damping
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S
+from skerry.auction.x import X
 from skerry.model.node_names import NOBODY, NodeId
 
 _BURST_S = 1.5
@@ -56,7 +57,7 @@ class Admission:
         listed = listing.parcels.values()
         is_burst = logical_now_s <= self._backlog_since_s + _BURST_S and self._waiting <= _DEEPEST_BURST
         in_waves = len(listed) >= self._backlog and not is_burst
-        if in_waves and (logical_now_s % INTERVAL_S > _WINDOW_S or self.is_storm(logical_now_s)):
+        if in_waves and ((X.waves and logical_now_s % INTERVAL_S > _WINDOW_S) or (X.storm and self.is_storm(logical_now_s))):
             return False
         claims = [claim for claim in listed if claim.robot != NOBODY]
         if logical_now_s > self._belt_changed_s + _HALTED_LISTING_S and all(claim.halted for claim in claims):

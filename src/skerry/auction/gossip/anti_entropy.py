@@ -19,6 +19,7 @@ from skerry.auction.consensus.records import SALTS, RecordStore
 from skerry.auction.gossip.codec import BUSY, REPLY, Message
 from skerry.auction.gossip.config import GossipConfig
 from skerry.auction.gossip.neighbours import FEW, Neighbours
+from skerry.auction.x import X
 from skerry.model.node_names import NodeId
 
 _DIGESTS_REMEMBERED = 128
@@ -44,6 +45,7 @@ class AntiEntropy:
     ) -> None:
         self.differences: dict[NodeId, _Difference] = {}
         self.ask_s = inf
+        self.heard: dict[NodeId, float] = {}
         self.round_trip_s = _LEAST_ROUND_TRIP_S
         """About how long a frame and its answer take. It grows when processors are busy."""
         self._store = store
@@ -70,7 +72,11 @@ class AntiEntropy:
             self.differences.pop(sender, None)
             return
         difference = self.differences.get(sender)
-        if difference is None or message.flags & BUSY or (to_me and message.flags & REPLY):
+        if self._few(sent_s):
+            ask_s = min(sent_s + X.eager_s, difference.ask_s if difference else inf)
+            self.differences[sender] = _Difference(message.digest, sent_s, ask_s)
+            self.ask_s = min(self.ask_s, max(ask_s, self._rested_s))
+        elif difference is None or message.flags & BUSY or (to_me and message.flags & REPLY):
             # Over a strong link, what is missing is very likely still to come by another way.
             patience = self._config.strong_link_patience if sender in self._neighbours.strong else 1
             ask_s = sent_s + self.round_trip_s * patience * (1 + self._random.random() / 2)
@@ -102,6 +108,10 @@ class AntiEntropy:
         self.ask_s = max(self._rested_s, min([d.ask_s for d in differences.values()], default=inf))
         return peer, summary
 
+    def _few(self, t: float) -> bool:
+        self.heard = {n: at for n, at in self.heard.items() if at > t - 0.1}
+        return len(self.heard) <= X.few
+
     def summary(self, room_bytes: int) -> bytes:
         return self._store.summary(self._random.randrange(SALTS), room_bytes)
 
@@ -122,3 +132,5 @@ class AntiEntropy:
         share = 1.0 if self._neighbours.count <= FEW else self._config.summary_share
         rest_s = summary_bytes / (share * self._neighbours.bytes_s)
         self._rested_s = logical_now_s + max(self.round_trip_s, rest_s)
+        if difference.tries < _TRIES_IN_A_ROW and self._few(logical_now_s):
+            difference.ask_s = self._rested_s = logical_now_s + X.retry_s

@@ -25,6 +25,7 @@ from skerry.auction.gossip.config import GossipConfig
 from skerry.auction.gossip.neighbours import FEW, Neighbours
 from skerry.auction.gossip.send_queue import SendQueue
 from skerry.auction.gossip.status_relay import ReportRelay
+from skerry.auction.x import X
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.net.radio import Transceiver
@@ -59,6 +60,9 @@ class Gossip:
         self.reports = ReportRelay()
         self._me = context.me
         self._nap = radio.nap
+        self._radio = radio
+        self._filtered = -1
+        self._heard: dict[NodeId, float] = {}
         self._config = config
         self._random = context.random
         self._count = context.recorder.count
@@ -154,15 +158,15 @@ class Gossip:
                     sender_hops = message.hello[0]
                     self.reports.receive(message.reports, neighbours.hops, sender_hops, relay, logical_now_s)
         self._woken = woken
-        if woken:
-            # Neighbours that napped for equally long would stay in step, and their frames would collide.
-            busy = self._news_s == logical_now_s and former_news_s > logical_now_s - _BUSY_S
-            on_time = self.round_trip_s < _LATE_ROUND_TRIP_S
-            busy = relay and (busy or (on_time and self._in_burst(logical_now_s)))
-            round_trips = self._config.busy_nap if busy else self._config.nap
-            nap_s = round_trips * self._anti_entropy.round_trip_s * (0.5 + self._random.random())
-            self._nap(nap_s)
-            self._rested_s = logical_now_s + nap_s + _TICK_S
+        if self._news_s == logical_now_s:
+            if self._in_burst(logical_now_s) or former_news_s > logical_now_s - 0.03:
+                round_trips = (X.busy if relay else X.quiet) * (X.weaknap if neighbours.weak else 1)
+            else:
+                round_trips = X.lone
+            if round_trips:
+                nap_s = round_trips * self._anti_entropy.round_trip_s * (0.5 + self._random.random())
+                self._nap(nap_s)
+                self._rested_s = logical_now_s + nap_s + _TICK_S
         if adverts:
             self.merge_adverts(adverts, logical_now_s, relay=relay)
         self._compare(messages, logical_now_s)
@@ -172,13 +176,14 @@ class Gossip:
         return self._recent_news * exp2(min(0.0, self._news_s - logical_now_s) / _NEWS_HALF_LIFE_S)
 
     def _in_burst(self, logical_now_s: float) -> bool:
-        return self._recent_news_at(logical_now_s) >= self._config.burst_records
+        return self._recent_news_at(logical_now_s) >= X.burst
 
     def _compare(self, messages: list[tuple[NodeId, Message, float]], logical_now_s: float) -> None:
         """Compares digests only after every frame is merged, since most differences are gone by then."""
         digest, anti_entropy, weak = self._store.digest, self._anti_entropy, self.neighbours.weak
         for sender, message, sent_s in messages:
             to_me = message.peer == self._me
+            anti_entropy.heard[sender] = sent_s
             if message.digest != digest or sender in anti_entropy.differences:
                 anti_entropy.compare(sender, message, sent_s, to_me=to_me)
             if message.digest == digest and sender in weak:
@@ -203,6 +208,9 @@ class Gossip:
         """Sends what is due, and says when to step next, on the node's own clock. The caller has something
         else to do at the logical time `due_s`."""
         due_s = max(self._rested_s, min(due_s, self._send_frames(now, logical_now_s)))
+        if self._filtered != self._store.digest:
+            self._filtered = self._store.digest
+            self._radio.sleep_through((self._filtered.to_bytes(4),))
         return now + due_s - logical_now_s + 1e-6
 
     def _send_frames(self, now: float, logical_now_s: float) -> float:
@@ -222,7 +230,7 @@ class Gossip:
 
     def _send_frame(self, peer: NodeId | None, summary: bytes, now: float, logical_now_s: float) -> None:
         neighbours, queue, digest = self.neighbours, self._queue, self._store.digest
-        message = Message(digest, peer=peer, summary=summary)
+        message = Message(digest=digest, peer=peer, summary=summary)
         if self._reply_to is not None:
             message.flags, self._reply_to = REPLY, None
             if queue.unsent or peer in self._anti_entropy.differences:
@@ -233,7 +241,7 @@ class Gossip:
             message.hello = neighbours.hello(room // 2, logical_now_s)
             room -= len(message.hello)
         message.flags |= QUIET * neighbours.quiet
-        if queue.unsent or queue.repeat_s < inf:
+        if queue.unsent or queue.repeating:
             message.records = queue.peek(max(1, room // codec.COMPRESSED_RECORD_BYTES))
         room -= len(message.records) * (RECORD_BYTES + codec.ITEM_FRAMING_BYTES)
         # In a burst a longer frame is likelier to collide, and adverts can wait for the next hello.
@@ -245,8 +253,8 @@ class Gossip:
                 break
             assert message.records, "everything else was given only the room that is there"
             message.records = message.records[: len(message.records) * 3 // 4]  # less compressible than hoped
-        self._link.send(payload, now, urgent=bool(message.records) or peer is not None)
-        if message.records or queue.repeat_s < inf:
+        self._link.send(payload, now)
+        if message.records or queue.repeating or queue.repeat_s < inf:
             doubtful = [node for node in neighbours.weak if self._shown.get(node) != digest]
             queue.on_sent(message.records, doubtful, logical_now_s + _REPEAT_S)
             self._shown.clear()

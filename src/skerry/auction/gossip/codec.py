@@ -35,7 +35,6 @@ _Item = Annotated[bytes, msgspec.Meta(min_length=4, max_length=255)]
 
 
 class Message(msgspec.Struct, array_like=True, gc=False):
-    digest: int
     flags: int = 0
     records: Sequence[_Record] = ()
     adverts: Sequence[_Item] = ()
@@ -47,6 +46,7 @@ class Message(msgspec.Struct, array_like=True, gc=False):
     peer: NodeId | None = None
     """The one neighbour that is to answer the summary, or whose summary is being answered."""
     summary: bytes = b""
+    digest: int = 0
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -59,16 +59,17 @@ def encode(message: Message) -> bytes:
         compressed = _compress(message.records)
         if len(compressed) < RECORD_BYTES * len(message.records):
             message = msgspec.structs.replace(message, records=(), compressed=compressed)
-    fields = _fields_of(message)
+    fields = _fields_of(message)[:-1]
     used = len(fields)
-    while message.peer is None and used > 1 and not fields[used - 1]:
+    while message.peer is None and used and not fields[used - 1]:
         used -= 1
-    return _encode(fields[:used])
+    return message.digest.to_bytes(4) + _encode(fields[:used])
 
 
 def decode(payload: bytes) -> Message | None:
     try:
-        message = _decode(payload)
+        message = _decode(payload[4:])
+        message.digest = int.from_bytes(payload[:4])
         if message.compressed:
             message.records = _decompress(message.compressed)
     except (ValueError, zlib.error, msgspec.MsgspecError, RecursionError):

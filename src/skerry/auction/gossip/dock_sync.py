@@ -18,7 +18,7 @@ _MOST_RECORDS = _ROOM_BYTES // (RECORD_BYTES + codec.ITEM_FRAMING_BYTES)
 def write_dock_sync(
     writer: NodeId, records: Sequence[bytes], advert: bytes | None, logical_now_s: float
 ) -> bytes:
-    message = codec.Message(0, records=records[:_MOST_RECORDS], adverts=[advert] if advert else ())
+    message = codec.Message(records=records[:_MOST_RECORDS], adverts=[advert] if advert else ())
     return _HEAD.pack(writer, int(logical_now_s * 1000)) + codec.encode(message)
 
 

@@ -12,6 +12,7 @@ from itertools import islice
 from math import inf
 
 from skerry.auction.consensus.records import KEY_BYTES, RecordStore
+from skerry.auction.x import X
 from skerry.model.node_names import NodeId
 
 _MOST_REPEATED = 40
@@ -23,7 +24,7 @@ class SendQueue:
         self.repeat_s = inf
         self._store = store
         self._repeats = repeats
-        self._repeating: dict[bytes, int] = {}
+        self.repeating: dict[bytes, int] = {}
         """How many more times to send each."""
         self._unconfirmed: set[NodeId] = set()
 
@@ -35,29 +36,30 @@ class SendQueue:
         if neighbour in self._unconfirmed:
             self._unconfirmed.remove(neighbour)
             if not self._unconfirmed:
-                self._repeating.clear()
+                if not X.ride:
+                    self.repeating.clear()
                 self.repeat_s = inf
 
     def peek(self, most: int) -> list[bytes]:
         """The records for the next frame. Those to repeat take a quarter of it at most, if others wait."""
         held, unsent = self._store.by_key, self.unsent
-        keys = [key for key in self._repeating if key not in unsent][: max(most // 4, most - len(unsent))]
+        keys = [key for key in self.repeating if key not in unsent][: max(most // 4, most - len(unsent))]
         keys += islice(unsent, most - len(keys))
         for key in keys:
             if key not in held:  # removed by a new epoch or a new heartbeat interval
                 unsent.pop(key, None)
-                self._repeating.pop(key, None)
+                self.repeating.pop(key, None)
         return [held[key] for key in keys if key in held]
 
     def holds_more_than(self, records: Collection[bytes]) -> bool:
         sent = (
-            sum(record[:KEY_BYTES] in self.unsent for record in records) if self._repeating else len(records)
+            sum(record[:KEY_BYTES] in self.unsent for record in records) if self.repeating else len(records)
         )
         return len(self.unsent) > sent
 
     def on_sent(self, records: Iterable[bytes], doubtful: Collection[NodeId], repeat_s: float) -> None:
         """`doubtful` are the neighbours that may have missed them."""
-        unsent, repeating = self.unsent, self._repeating
+        unsent, repeating = self.unsent, self.repeating
         for record in records:
             key = record[:KEY_BYTES]
             if key in unsent:
@@ -65,10 +67,12 @@ class SendQueue:
                 if doubtful and self._repeats and len(repeating) < _MOST_REPEATED:
                     repeating[key] = self._repeats
                     self._unconfirmed.update(doubtful)
+                elif X.ride and len(repeating) < _MOST_REPEATED:
+                    repeating[key] = X.ride
             elif repeating[key] > 1:
                 repeating[key] -= 1
             else:
                 del repeating[key]
         if not repeating:
             self._unconfirmed.clear()
-        self.repeat_s = repeat_s if repeating else inf
+        self.repeat_s = repeat_s if repeating and self._unconfirmed else inf
