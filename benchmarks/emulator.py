@@ -1,8 +1,8 @@
 """What the radio path costs and adds, with nodes that do nothing else: `python benchmarks/emulator.py`.
 
 Each of Hallbrook's 640 radios is a process with the real loop and the real driver, on the opening mesh. Nodes
-send background frames at random, and relay each flood once, as soon as they hear it. Every load is run twice:
-as processes, and on `sim`'s network. So the table also shows whether the two agree on loss and delay.
+send beacons that wake nobody, and relay each flood once, as soon as they hear it. Every load is run twice: as
+processes, and on `sim`'s network. So the table also shows whether the two agree on loss and delay.
 """
 
 import argparse
@@ -51,9 +51,9 @@ class Load(NamedTuple):
     """Rates are for each node, a second."""
 
     name: str
-    background: float
-    floods: float  # and so urgent frames
-    urgent: float  # that nobody relays
+    beacons: float
+    floods: float  # of frames that wake their hearers
+    waking: float  # that nobody relays
     size: int
 
 
@@ -64,8 +64,8 @@ LOADS = (
     Load("storm", 3, 3, 100, 1200),
 )
 
-HEAD = struct.Struct("<?dHd")  # urgent; the flood's start, or 0; its hops so far; sent at
-STEPS, HEARD, URGENT, AGE_S, HOPS, FLOOD_S = range(6)
+HEAD = struct.Struct("<dIHd")  # the flood's start, or 0; a digest of 0 or 1; its hops so far; sent at
+STEPS, HEARD, WAKING, AGE_S, HOPS, FLOOD_S = range(6)
 
 
 class Chatter:
@@ -73,26 +73,27 @@ class Chatter:
         self._radio, self._clock, self._sums = radio, clock, sums
         self._padding = bytes(load.size - HEAD.size)
         self._dice = Random(place)
-        self._rates = (load.background, load.urgent, load.floods / radios)
+        self._rates = (load.beacons, load.waking, load.floods / radios)
         self._due = [self._after(START_S, rate) for rate in self._rates]
         self._floods = {0.0}
+        radio.sleep_through(bytes(4))
 
     def _after(self, now: float, rate: float) -> float:
         due = now + self._dice.expovariate(rate) if rate else math.inf
         return due if due < START_S + SECONDS else math.inf
 
-    def _send(self, urgent: bool, flood: float = 0.0, hops: int = 0) -> None:
+    def _send(self, waking: bool, flood: float = 0.0, hops: int = 0) -> None:
         self._floods.add(flood)
-        self._radio.send(HEAD.pack(urgent, flood, hops, self._clock()) + self._padding, urgent)
+        self._radio.send(HEAD.pack(flood, waking, hops, self._clock()) + self._padding)
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         sums, due = self._sums, self._due
         sums[STEPS] += 1
         sums[HEARD] += len(frames)
         for frame in frames:
-            urgent, flood, hops, sent_s = HEAD.unpack_from(frame)
-            if urgent:
-                sums[URGENT] += 1
+            flood, waking, hops, sent_s = HEAD.unpack_from(frame)
+            if waking:
+                sums[WAKING] += 1
                 sums[AGE_S] += now - sent_s
                 if flood not in self._floods:
                     sums[HOPS] += hops + 1
@@ -115,7 +116,7 @@ def describe(sums: np.ndarray, lost: int) -> str:
     hop = f"{1000 * total[FLOOD_S] / total[HOPS]:7.2f}" if total[HOPS] else " " * 7
     return (
         f"{total[HEARD] / SECONDS:9,.0f} {lost / (lost + total[HEARD]):7.1%} "
-        f"{1000 * total[AGE_S] / total[URGENT]:7.2f} {hop} {total[STEPS] / SECONDS / len(sums):8.1f}"
+        f"{1000 * total[AGE_S] / total[WAKING]:7.2f} {hop} {total[STEPS] / SECONDS / len(sums):8.1f}"
     )
 
 
@@ -124,7 +125,9 @@ def simulated(fleet_setup: FleetSetup, load: Load) -> str:
     network = Network(Physics(fleet_setup, print), timeline, Failpoints(), print)
     network.air.tune(Links(fleet_setup).at(0.0))
     for place, node in enumerate(fleet_setup.radios):
-        radio = SimpleNamespace(send=partial(network.broadcast, node))
+        radio = SimpleNamespace(
+            send=partial(network.broadcast, node), sleep_through=network.hosts[node].sleep_through
+        )
         network.hosts[node].boot(
             partial(Chatter, place, len(rows), load, radio, timeline.clock, rows[place]), 0
         )

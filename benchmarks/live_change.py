@@ -94,7 +94,7 @@ class LiveSite:
 def run_node(folder: Path, name: str, channels: int) -> None:
     os.dup2(os.open(folder / f"{name}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
     node = id_of(name)
-    offset = 2 * (number_of(node) % channels)  # a channel takes two ports
+    offset = number_of(node) % channels
     launch.UdpRadio = lambda channel, *rest: UdpRadio((channel[0], channel[1] + 5000 + offset), *rest)
     os.sched_setaffinity(0, ROBOT_CORES if kind_of(node) is Kind.ROBOT else OTHER_CORES)
     LAUNCH[kind_of(node)](folder / f"{name}.toml")

@@ -16,7 +16,6 @@ from pathlib import Path
 import aiohttp
 import psutil
 
-from skerry.model.ports import RADIO_GAP_S
 from skerry.runtime import event_loop
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers.interfaces import Napping
@@ -31,11 +30,7 @@ class Idle:
         return now + 0.25
 
 
-class UrgentOnly(UdpInbox, Napping):
-    rest_s = RADIO_GAP_S
-
-    def drain_background(self):
-        return ()
+class Ear(UdpInbox, Napping): ...
 
 
 def poll(radio):
@@ -43,7 +38,7 @@ def poll(radio):
 
 
 def poll_without_gap(radio):
-    radio.rest_s = 0.0
+    radio.rest_s = lambda *_: 0.0
     poll(radio)
 
 
@@ -59,7 +54,7 @@ def async_station(radio):
 def wake(run, frames_s: int) -> float:
     ear = bind_udp(("127.0.0.1", 0))
     if not (pid := os.fork()):
-        run(UrgentOnly(ear))
+        run(Ear(ear))
     mouth, dice = socket.socket(type=socket.SOCK_DGRAM), random.Random(1)
     due = began = time.monotonic()
     while (due := due + dice.expovariate(frames_s)) < began + SECONDS:

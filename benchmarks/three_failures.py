@@ -53,8 +53,10 @@ class Ports:
         self.names: dict[int, NodeId] = {}
         self._fleet, self._place = fleet, place
 
-    def send(self, frame: bytes, urgent: bool = True) -> None:
+    def send(self, frame: bytes) -> None:
         self._fleet.carry(self._place, frame)
+
+    def sleep_through(self, digest: bytes) -> None: ...
 
     def view(self, task_key: int, claimant: NodeId) -> None:
         self._fleet.on_view(self._place, task_key, self.names.get(task_key, NOBODY), claimant)

@@ -7,7 +7,7 @@ from random import Random
 from skerry.auction import AuctionConfig, tuned
 from skerry.model.floor import Cell, Floor, parse_floor
 from skerry.model.node_names import NOBODY, Kind, NodeId
-from skerry.model.ports import NodeContext
+from skerry.model.ports import DIGEST_AT, DIGEST_END, NodeContext
 from skerry.model.strategy import Auctioneer, Availability, Bidder, Participant
 
 INDUCT, OTHER_INDUCT, EJECT = Kind.INDUCT + 0, Kind.INDUCT + 1, Kind.EJECT + 0
@@ -29,6 +29,7 @@ class Member:
         self.inbox: list[bytes] = []
         self.views: dict[int, NodeId] = {}
         self.running = True
+        self.digest: bytes | None = None
         self.wake = self.asleep_until = 0.0
         self.participant: Participant
 
@@ -39,13 +40,16 @@ class Member:
     def now(self) -> float:
         return self.origin + self.rig.now
 
-    def send(self, frame: bytes, urgent: bool = True) -> None:
+    def send(self, frame: bytes) -> None:
         assert len(frame) <= self.mtu
         rig = self.rig
         rig.sent_bytes += len(frame)
         for other in rig.members.values():
             if other is not self and rig.hears(self.me, other.me) and rig.dice.random() >= rig.loss:
-                rig.in_flight.append((other, frame, urgent))
+                rig.in_flight.append((other, frame))
+
+    def sleep_through(self, digest: bytes) -> None:
+        self.digest = digest
 
     def nap(self, seconds: float) -> None:
         self.asleep_until = self.rig.now + seconds
@@ -77,7 +81,7 @@ class Rig:
         self.floor, self.loss, self.dice = floor, loss, Random(seed)
         self.hears: Callable[[NodeId, NodeId], bool] = lambda sender, hearer: True
         self.members: dict[NodeId, Member] = {}
-        self.in_flight: list[tuple[Member, bytes, bool]] = []
+        self.in_flight: list[tuple[Member, bytes]] = []
         self.tasks: dict[int, str] = {}
         self.counts: Counter[str] = Counter()
         self.now = 0.0
@@ -114,9 +118,9 @@ class Rig:
         for _ in range(round(seconds / TICK_S)):
             self.now += TICK_S
             arriving, self.in_flight = self.in_flight, []
-            for member, frame, urgent in arriving:
+            for member, frame in arriving:
                 member.inbox.append(frame)
-                if urgent:
+                if frame[DIGEST_AT:DIGEST_END] != member.digest:
                     member.wake = min(member.wake, member.origin + member.asleep_until)
             for member in self.members.values():
                 if member.running and member.now >= member.wake:

@@ -263,7 +263,7 @@ def test_nonsense_from_a_node_that_has_the_key_crashes_nobody(monkeypatch: pytes
     link = captured.participant._gossip._link
     send = link.send
 
-    def garble(payload: bytes, now: float, *, urgent: bool) -> None:
+    def garble(payload: bytes, now: float) -> None:
         for _ in range(20):
             mutant = bytearray(payload + rig.dice.randbytes(rig.dice.choice((0, 0, 7, 40))))
             mutant[rig.dice.randrange(len(mutant))] = rig.dice.randrange(256)

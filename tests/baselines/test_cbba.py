@@ -40,7 +40,7 @@ class Ports:
     sent: list[bytes] = field(default_factory=list)
     names: dict[int, NodeId] = field(default_factory=dict)
 
-    def send(self, frame: bytes, urgent: bool = True) -> None:
+    def send(self, frame: bytes) -> None:
         assert len(frame) <= self.mtu
         self.counts["bytes"] += len(frame)
         self.sent.append(frame)

@@ -3,6 +3,7 @@
 import math
 import os
 import pickle
+import select
 import signal
 import time
 from collections import Counter
@@ -12,6 +13,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from skerry.model.ports import DIGEST_AT
 from skerry.runtime.drivers.udp_link import bind_udp
 from skerry_testbed.link_emulator import egress
 from skerry_testbed.link_emulator.ingress import RadioIngress
@@ -58,6 +60,7 @@ class Bench:
         self.ingress.turn()
         self.shard.receive()
         self.shard.deliver()
+        self.woken = bool(select.select([self.radios[1]], [], [], 0)[0])
         return self.radios[1].drain()
 
     def delays_ms(self, size: int = 20) -> list[float]:
@@ -131,30 +134,50 @@ def test_a_frame_above_the_mtu_is_the_senders_error(tmp_path: Path, monkeypatch:
         bench.radios[0].send(bytes(1201))
 
 
-def test_a_background_frame_goes_to_the_socket_that_nobody_waits_on(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    bench = Bench(tmp_path, monkeypatch)
-    bench.radios[0].send(b"no hurry", urgent=False)
-    assert not bench.advance(0.001) and not bench.radios[1].drain_background()
-    assert bench.advance(0.1) == []
-    assert bench.radios[1].drain_background() == [b"no hurry"]
+def hear(bench: Bench, sends: dict[int, bytes]) -> list[tuple[int, bool, list[int]]]:
+    """Sends each digest at its millisecond. Says when frames came, whether they woke, and when they left."""
+    heard = []
+    for ms in range(400):
+        if frames := bench.advance(ms / 1000):
+            heard.append((ms, bench.woken, [int(frame[:DIGEST_AT]) for frame in frames]))
+        if ms in sends:
+            bench.now -= 1e-6
+            bench.radios[0].send(str(ms).encode().ljust(DIGEST_AT) + sends[ms])
+    return heard
 
 
-def test_background_frames_come_at_most_40_ms_late_or_sooner_with_an_urgent_one(
+def test_frames_with_the_hearers_digest_wake_nobody_and_come_within_100_ms_or_with_one_that_does(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     bench = Bench(tmp_path, monkeypatch, "jitter_ms = 0")
-    sender, hearer = bench.radios[:2]
-    sends = {0: False, 30: False, 100: False, 110: True, 112: False}
-    heard = []
-    for ms in range(200):
-        for how, frames in (("urgent", bench.advance(ms / 1000)), ("background", hearer.drain_background())):
-            heard += [(ms, how, [frame[0] for frame in frames])] * bool(frames)
-        if ms in sends:
-            bench.now -= 1e-6
-            sender.send(bytes([ms]), sends[ms])
-    assert heard == [(42, "background", [0, 30]), (112, "urgent", [100, 110]), (154, "background", [112])]
+    bench.radios[1].sleep_through(b"same")
+    heard = hear(bench, {0: b"same", 30: b"same", 200: b"same", 210: b"news", 212: b"same", 350: b"sam"})
+    assert heard == [(102, False, [0, 30]), (212, True, [200, 210]), (314, False, [212]), (352, True, [350])]
+
+
+def test_frames_that_wake_nobody_are_there_for_a_timed_step(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bench = Bench(tmp_path, monkeypatch, "jitter_ms = 0")
+    bench.radios[1].sleep_through(b"same")
+    bench.radios[1].rest_s(False, 0.0305)
+    assert hear(bench, {0: b"same", 20: b"same"}) == [(28, False, [0, 20])]
+
+
+def test_a_digest_is_judged_when_its_frame_arrives(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    bench = Bench(tmp_path, monkeypatch, "jitter_ms = 0")
+    bench.radios[1].sleep_through(b"same")
+    bench.radios[0].send(bytes(DIGEST_AT) + b"same")
+    assert not bench.advance(0.001)
+    bench.radios[1].sleep_through(b"news")
+    assert bench.advance(0.002) and bench.woken
+
+
+def test_frames_wait_for_the_end_of_a_nap(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    bench = Bench(tmp_path, monkeypatch, "jitter_ms = 0")
+    bench.radios[1].nap(0.0495)
+    assert bench.radios[1].rest_s(True, 1.0) == 0
+    assert hear(bench, {0: b"news", 30: b"news"}) == [(50, True, [0, 30])]
 
 
 def test_a_radio_is_woken_at_once_and_then_no_more_often_than_the_gap(
@@ -227,18 +250,19 @@ def test_every_frame_gets_through_shards_and_senders_that_are_processes(
     run_context = run_context_in(tmp_path, "[radio]\nloss = 0\nedge_loss = 0\nfade_share = 0")
     run_context.shared_memory.origin[0], run_context.shared_memory.serving[0] = time.monotonic(), True
     sender, *hearers = (EmulatedRadio(run_context, node) for node in run_context.fleet_setup.radios)
+    hearers[0].sleep_through(bytes([39]) * 4)
     processes = emulator_processes(run_context, shards, senders)
     pids = [fork(name, tmp_path, body, [sock.fileno() for sock in keep]) for name, body, keep in processes]
     run_context.shared_memory.links.post(pickle.dumps(Links(run_context.fleet_setup).at(0.0)))
     heard: Counter[bytes] = Counter()
 
     def all_heard() -> bool:
-        heard.update(frame for radio in hearers for frame in (*radio.drain(), *radio.drain_background()))
+        heard.update(frame for radio in hearers for frame in radio.drain())
         return heard.total() >= 40 * len(hearers)
 
     try:
         for number in range(40):
-            sender.send(bytes([number]) * 1200, urgent=number < 20)
+            sender.send(bytes([number]) * 1200)
         eventually(all_heard)
     finally:
         for pid in pids:

@@ -20,7 +20,7 @@ class End:
         self.context = NodeContext(me, FLOOR, 3.0, key, Random(me + seed), lambda: 0.0, self)
         self.link = Transceiver(self.context, self)
 
-    def send(self, frame: bytes, urgent: bool = True) -> None:
+    def send(self, frame: bytes) -> None:
         self.sent.append(frame)
 
     def count(self, counter: str, by: int = 1) -> None:

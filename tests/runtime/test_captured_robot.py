@@ -202,7 +202,7 @@ def test_once_revoked_it_gets_no_parcel_and_the_radio_has_another_key(site):
     radio = UdpRadio(address_of(settings.channel), site.host, settings.mtu, settings.kbit_s)
 
     def on_the_air():
-        return [*radio.drain(), *radio.drain_background()]
+        return radio.drain()
 
     with closing(radio):
         eventually(lambda: 0 in senders_under(old_key, on_the_air()))

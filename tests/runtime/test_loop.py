@@ -18,12 +18,11 @@ class Enough(Exception):
 
 
 class Link(UdpInbox, Napping):
-    rest_s = RADIO_GAP_S
-    background = ()
+    quiet = ()
 
-    def drain_background(self):
-        frames, self.background = self.background, ()
-        return frames
+    def drain(self):
+        frames, self.quiet = self.quiet, ()
+        return [*frames, *super().drain()]
 
 
 def link():
@@ -70,6 +69,26 @@ def test_frames_gather_for_the_gap_and_none_is_lost(run):
 
 
 @both_loops
+def test_no_frame_wakes_a_node_that_naps(run):
+    radio, air = link()
+    air.send(b"first")
+    heard_at = []
+
+    class Node:
+        def step(self, now, frames):
+            heard_at.extend(now for _ in frames)
+            if len(heard_at) == 3:
+                raise Enough
+            radio.nap(0.05)
+            air.send(b"next")
+            return float("inf")
+
+    with pytest.raises(Enough):
+        run(Node(), radio, [])
+    assert heard_at[2] - heard_at[1] >= 0.05 * 0.999
+
+
+@both_loops
 def test_a_radio_that_fell_quiet_wakes_the_node_again(run):
     radio, air = link()
     air.send(b"first")
@@ -109,7 +128,7 @@ def test_every_message_is_followed_by_a_step(run):
 
 
 @both_loops
-def test_background_frames_come_with_the_next_step_whatever_causes_it(run):
+def test_frames_that_wake_nobody_come_with_the_next_step_whatever_causes_it(run):
     radio, air = link()
     steps = []
 
@@ -119,12 +138,12 @@ def test_background_frames_come_with_the_next_step_whatever_causes_it(run):
                 steps.append(list(frames))
             if len(steps) == 2:
                 raise Enough
-            radio.background = [b"background"]
+            radio.quiet = [b"quiet"]
             if not steps:
                 return now + RADIO_GAP_S
-            air.send(b"urgent")
+            air.send(b"waking")
             return float("inf")
 
     with pytest.raises(Enough):
         run(Node(), radio, [])
-    assert steps == [[b"background"], [b"background", b"urgent"]]
+    assert steps == [[b"quiet"], [b"quiet", b"waking"]]

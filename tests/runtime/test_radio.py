@@ -1,6 +1,9 @@
+import select
+
 import pytest
 
 from skerry.model.errors import BadInput
+from skerry.model.ports import DIGEST_AT
 from skerry.runtime.drivers.udp_radio import UdpRadio
 from tests.runtime.bench import eventually, own_address
 
@@ -12,11 +15,30 @@ def test_a_frame_reaches_everyone_but_its_sender(channel):
     sender.send(b"hello")
     assert [eventually(radio.drain, 10) for radio in others] == [[b"hello"], [b"hello"]]
     assert sender.drain() == []
-    sender.send(b"no hurry", urgent=False)
-    assert [eventually(radio.drain_background, 10) for radio in others] == [[b"no hurry"], [b"no hurry"]]
-    assert sender.drain_background() == others[0].drain() == []
     with pytest.raises(ValueError, match="MTU"):
         sender.send(bytes(1201))
+
+
+@pytest.mark.parametrize("channel", ["239.255.83.75", "127.255.255.255"])
+def test_the_kernel_wakes_a_node_only_for_another_digest_and_keeps_every_frame(channel):
+    host, port = own_address()
+    sender, hearer = (UdpRadio((channel, port), host, 1200, 6000) for _ in range(2))
+
+    def wakes(digest):
+        sender.send(frame := bytes(DIGEST_AT) + digest)
+        assert select.select([hearer._holding], [], [], 10)[0]
+        woken = select.select([hearer, sender], [], [], 0.2)[0]
+        assert hearer.drain() == [frame]
+        assert sender not in woken and not select.select([hearer], [], [], 0)[0]
+        return bool(woken)
+
+    assert wakes(bytes(4))
+    hearer.sleep_through(b"\xffabc")
+    assert [wakes(digest) for digest in (b"\xffabc", b"\xffabc and more", b"\xffabd", b"\xffab")] == [
+        False, False, True, True,
+    ]  # fmt: skip
+    hearer.sleep_through(b"\xffabd")
+    assert wakes(b"\xffabc") and not wakes(b"\xffabd")
 
 
 def test_an_interface_that_is_not_this_machines_is_named():

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from skerry.model.node_names import Kind
+from skerry.model.ports import DIGEST_AT
 from skerry_testbed.sim.disk import MemoryDisk
 from skerry_testbed.sim.failpoints import Failpoints
 from skerry_testbed.sim.network import Network
@@ -70,12 +71,13 @@ def test_a_frame_wakes_a_quiet_node_and_further_frames_gather_for_the_gap():
     assert bench.hosts[0].node.steps == [(0, []), (5, [b"\x04"]), (15, [b"\x06", b"\x09"]), (41, [b"\x28"])]
 
 
-def test_a_background_frame_wakes_nobody_and_starts_no_rest():
+def test_a_frame_with_the_hearers_digest_wakes_nobody_and_starts_no_rest():
     bench = Bench("radio = {loss = 0.0, edge_loss = 0.0, fade_share = 0.0, jitter_ms = 0.0}", period_s=0.1005)
     bench.network.air.tune(Links(bench.physics.fleet_setup).at(0.0))
-    for at_ms, urgent in ((10, False), (102, True), (150, False), (160, True)):
+    bench.hosts[0].sleep_through(b"same")
+    for at_ms, digest in ((10, b"same"), (102, b"news"), (150, b"same"), (160, b"sam")):
         bench.until(at_ms)
-        bench.network.broadcast(1, bytes([at_ms]), urgent)
+        bench.network.broadcast(1, bytes([at_ms]) * DIGEST_AT + digest)
     bench.until(190)
     heard = [(ms, [frame[0] for frame in frames]) for ms, frames in bench.hosts[0].node.steps if frames]
     assert heard == [(101, [10]), (104, [102]), (162, [150, 160])]

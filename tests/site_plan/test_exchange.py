@@ -67,7 +67,7 @@ class Radio:
     def __init__(self, frames):
         self.frames = frames
 
-    def send(self, frame, urgent=True):
+    def send(self, frame):
         assert len(frame) <= FIRST.plan.settings.radio.mtu
         self.frames.append(frame)
 

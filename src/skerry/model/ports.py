@@ -25,11 +25,11 @@ T = TypeVar("T")
 LEASE_S = 10.0
 """A claim that its robot stops renewing is gone after this long."""
 
-RADIO_GAP_S = 0.010
-"""After a step that had urgent frames, a driver lets further ones gather for this long before the next."""
+RADIO_GAP_S = 0.004
+"""After frames have woken a node, a driver lets further ones gather for this long before they wake it."""
 
-DIGEST_AT = 8
-"""Where in a frame the four bytes are that `Radio.sleep_through` looks at."""
+DIGEST_AT, DIGEST_END = 8, 12
+"""Where a frame has its digest: four bytes that stand for all that its sender knows."""
 
 WIRE_MTU = 1200
 """The longest dock or wire message, in bytes."""
@@ -54,21 +54,15 @@ class Radio(Protocol):
     def kbit_s(self) -> float:
         """From the radio's data sheet: frames are lost while a node hears more than this."""
 
-    def send(self, frame: bytes, urgent: bool = True) -> None:
-        """Broadcasts one hop. An urgent frame wakes those who hear it.
+    def send(self, frame: bytes) -> None:
+        """Broadcasts one hop."""
 
-        A background frame (`urgent=False`) takes the same air, loss and delay, but wakes nobody. It is handed
-        over at the hearer's next step, whatever causes that, ahead of the step's urgent frames. So the two
-        kinds may overtake each other, and a background frame's age says little about the radio.
-        """
-
-    def sleep_through(self, digests: tuple[bytes, ...]) -> None:
-        """From now on, a frame that has one of these (two at most) at `DIGEST_AT` is taken for a background
-        frame. So a node is not woken to hear what it knows."""
+    def sleep_through(self, digest: bytes) -> None:
+        """From now on, a frame that arrives with this digest does not wake the node. It is handed over at the
+        next step, whatever causes that. Until the first call, every frame wakes the node."""
 
     def nap(self, seconds: float) -> None:
-        """Called in a step that had urgent frames: lets further ones gather for this long, instead of for
-        `RADIO_GAP_S`, before they wake the node."""
+        """Called in a step: no frame wakes the node for this long, instead of for `RADIO_GAP_S`."""
 
 
 class Link(Protocol):

@@ -31,13 +31,14 @@ class AsyncStation:
         self._step_queued = False
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at = math.inf
+        self._rest: asyncio.TimerHandle | None = None
 
     def start(self, station: InductNode, radio: RadioInbox, feeds: Sequence[Feed]) -> None:
         self.station = station
         self._radio = radio
         for fd, sharing in by_descriptor(feeds).items():
             self._loop.add_reader(fd, self._guarded, self._feed, sharing)
-        self._loop.add_reader(radio.fileno(), self._guarded, self._hear, False)
+        self._listen()
         self._step()
 
     async def ask(self, call: Callable[[float, Reply], None]) -> TaskResponse:
@@ -68,28 +69,24 @@ class AsyncStation:
                 take(item, self.clock())
         self._queue_step()
 
-    def _hear(self, resting: bool) -> None:
-        rest_s = 0.0
-        if frames := self._radio.drain():
-            self._step(frames)
-            rest_s = self._radio.take_nap_s() or self._radio.rest_s
-        if rest_s:
-            if not resting:
-                self._loop.remove_reader(self._radio.fileno())
-            self._loop.call_later(rest_s, self._guarded, self._hear, True)
-        elif resting:
-            self._loop.add_reader(self._radio.fileno(), self._guarded, self._hear, False)
+    def _listen(self) -> None:
+        self._rest = None
+        self._loop.add_reader(self._radio.fileno(), self._guarded, self._step, True)
 
     def _queue_step(self) -> None:
         if not self._step_queued:
             self._step_queued = True
             self._loop.call_soon(self._guarded, self._step)
 
-    def _step(self, frames: Sequence[bytes] = ()) -> None:
+    def _step(self, woken: bool = False) -> None:
         self._step_queued = False
-        if background := self._radio.drain_background():
-            frames = [*background, *frames]
-        wake = self.station.step(self.clock(), frames)
+        now = self.clock()
+        wake = self.station.step(now, self._radio.drain())
+        if rest_s := self._radio.rest_s(woken, wake - now):
+            if self._rest:
+                self._rest.cancel()
+            self._loop.remove_reader(self._radio.fileno())
+            self._rest = self._loop.call_later(rest_s, self._listen)
         # An alarm that rings early costs one idle step, which is cheaper than moving it at every step.
         if wake < self._alarm_at:
             if self._alarm:

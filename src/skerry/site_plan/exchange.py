@@ -46,6 +46,7 @@ from skerry.site_plan.transfer import (
     encode,
     piece_of,
     stamp_of,
+    with_digest_of,
 )
 
 _STAMP_GAP_MAX_S = 5.0
@@ -80,6 +81,7 @@ class PlanExchange:
         self._refused: set[bytes] = set()
         self._reported: set[str] = set()
         self._radio: Radio | None = None
+        self._last_heard = b""  # its digest is likely the neighbours', so a stamp that has it wakes nobody
         self._acceptor: PlanAcceptor | None = None
         self._hold(signed)
 
@@ -148,10 +150,11 @@ class PlanExchange:
                 self._hear(frame, now)
             else:
                 others.append(frame)
+                self._last_heard = frame
         if now >= self._stamp_at and not self._fetched:
             self._stamped_at, self._stamp_at = now, now + self._stamp_gap_s * self._random.uniform(0.5, 1.5)
             self._stamp_gap_s = min(1.5 * self._stamp_gap_s, _STAMP_GAP_MAX_S)
-            self._radio.send(self.stamp, urgent=False)
+            self._radio.send(with_digest_of(self._last_heard, self.stamp))
         if now >= self._broadcast_at:
             self._broadcast(self._radio, now)
         return others

@@ -55,7 +55,7 @@ class Member(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class RadioSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    channel: str  # a multicast or broadcast address, as HOST:PORT; the next port is used too
+    channel: str  # a multicast or broadcast address, as HOST:PORT
     mtu: Annotated[int, Meta(ge=256, le=1472)] = 1200
     kbit_s: Annotated[float, Meta(gt=0, le=1e9)] = 6000.0
 

@@ -8,9 +8,11 @@ from msgspec import DecodeError, Struct, msgpack
 
 from skerry import __version__
 from skerry.model.node_names import NodeId
+from skerry.model.ports import DIGEST_AT, DIGEST_END
 from skerry.site_plan.signed_plan import SignedPlan, digest_of
 
 MARK = b"\xff\xffplan"
+_MARK_BEFORE_DIGEST = MARK.ljust(DIGEST_AT, b"\xc1")  # MessagePack never uses this byte
 
 _PIECE_BYTES_MAX = 1024
 _PIECE_OVERHEAD_BYTES = 48
@@ -108,8 +110,14 @@ def encode(message: Message) -> bytes:
     return MARK + msgpack.encode(message)
 
 
+def with_digest_of(frame: bytes, datagram: bytes) -> bytes:
+    """The same message, in a form that wakes only those radios that `frame` would wake."""
+    return _MARK_BEFORE_DIGEST + frame[DIGEST_AT:DIGEST_END].ljust(4) + datagram[len(MARK) :]
+
+
 def decode(datagram: bytes) -> Message | None:
+    at = DIGEST_END if datagram.startswith(_MARK_BEFORE_DIGEST) else len(MARK)
     try:
-        return _DECODER.decode(datagram[len(MARK) :]) if datagram.startswith(MARK) else None
+        return _DECODER.decode(datagram[at:]) if datagram.startswith(MARK) else None
     except (DecodeError, UnicodeDecodeError, RecursionError):
         return None

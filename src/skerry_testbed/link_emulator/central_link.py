@@ -21,7 +21,7 @@ class _Downlink:
 
     def send(self, to: NodeId, message: bytes) -> None:
         datagrams: list[Datagram] = []
-        self._downlink.pack(socket_number(self._place[to], urgent=True), [message], datagrams)
+        self._downlink.pack(socket_number(self._place[to], waking=True), [message], datagrams)
         send_all(self._sock, datagrams)
 
 

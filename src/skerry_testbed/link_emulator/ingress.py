@@ -95,7 +95,7 @@ class RadioIngress:
         for record in records:
             if (size := len(record) - SENT.size) < 0:
                 continue
-            sender, length, urgent, _ = SENT.unpack_from(record)
+            sender, length, _ = SENT.unpack_from(record)
             if sender >= self._radios or length != size:
                 continue
             good.append(record)
@@ -105,7 +105,7 @@ class RadioIngress:
             else:
                 traffic.station_tx_bytes += size
             if transport and (machines := audience[sender]):
-                transport.forward(record, machines, urgent)
+                transport.forward(record, sender, machines)
         traffic.frames_sent += len(good)
         return good
 

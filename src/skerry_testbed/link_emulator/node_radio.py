@@ -1,7 +1,9 @@
 """A node's radio in a run, and the format of what it exchanges with the link emulator.
 
 Frames go to the emulator one to a datagram, and come back several to a datagram, on one of two sockets. The
-node's loop waits on the *urgent* socket, and reads the *background* one before each step.
+node's loop waits on the *waking* socket, and reads the *quiet* one before each step. The driver tells the
+emulator through shared memory what a site's driver tells the kernel: which digest the node sleeps through,
+and until when it naps.
 
 The emulator numbers the datagrams for each socket, and shows the latest number in shared memory, as a network
 card shows the head of its ring. So the driver knows when it has read them all, and spends no system call and
@@ -10,17 +12,16 @@ no exception on learning that a socket is empty.
 
 import socket
 import struct
-from collections.abc import Sequence
 
 import msgspec
 
 from skerry.model.node_names import NodeId
-from skerry.runtime.drivers.interfaces import Napping
+from skerry.model.ports import DIGEST_AT, DIGEST_END
 from skerry.runtime.drivers.udp_link import DRAIN_LIMIT, UdpInbox, bind_udp
 from skerry_testbed.machine.run_context import LOOPBACK, RunContext
 
-SENT = struct.Struct("<HH?d")
-"""Comes before each frame: its sender's place, its length, whether it is urgent, and when it was sent."""
+SENT = struct.Struct("<HHd")
+"""Comes before each frame: its sender's place, its length, and when it was sent."""
 
 DATAGRAM_BYTES = 65_000
 
@@ -31,20 +32,27 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(tuple[int, list[bytes]]).decode
 
 
-def socket_number(place: int, *, urgent: bool) -> int:
+def socket_number(place: int, *, waking: bool) -> int:
     """The index of one of a radio's two sockets in the shared memory's `radio_port` and `radio_serial`."""
-    return 2 * place + urgent
+    return 2 * place + waking
+
+
+def digest_in(data: bytes, start: int, end: int) -> int:
+    """The digest of the frame `data[start:end]`, as a number above 0; or -1 if the frame is too short."""
+    if end - start < DIGEST_END:
+        return -1
+    at = start + DIGEST_AT
+    return 1 + (data[at] * 256 + data[at + 1]) * 65536 + data[at + 2] * 256 + data[at + 3]
 
 
 class _Receiver(UdpInbox):
     def __init__(self, run_context: RunContext, number: int) -> None:
         super().__init__(bind_udp(LOOPBACK))
         self._latest = run_context.shared_memory.radio_serial[number : number + 1]
-        self._serial = self._latest[0]
+        self._serial: int = self._latest[0]
         run_context.shared_memory.radio_port[number] = self._sock.getsockname()[1]
 
     def drain(self) -> list[bytes]:
-        """Tries the socket at least once, so that a stray datagram can't keep it readable for ever."""
         frames: list[bytes] = []
         try:
             self._serial, frames = _decode(self._sock.recv(DATAGRAM_BYTES))
@@ -56,17 +64,19 @@ class _Receiver(UdpInbox):
             pass
         return frames
 
-    def drain_if_sent(self) -> Sequence[bytes]:
-        return self.drain() if self._serial != self._latest[0] else ()
+    def has_unread(self) -> bool:
+        return bool(self._serial != self._latest[0])
 
 
-class EmulatedRadio(_Receiver, Napping):
-    rest_s = 0.0  # the emulator already sends urgent datagrams no closer together than `RADIO_GAP_S`
-
+class EmulatedRadio:
     def __init__(self, run_context: RunContext, node: NodeId) -> None:
         self._place = place = run_context.fleet_setup.place[node]
-        super().__init__(run_context, socket_number(place, urgent=True))
-        self._background = _Receiver(run_context, socket_number(place, urgent=False))
+        self._digests = run_context.shared_memory.radio_digest
+        self._naps_until_s = run_context.shared_memory.radio_nap_until_s
+        self._next_steps_s = run_context.shared_memory.radio_next_step_s
+        self._digests[place], self._naps_until_s[place], self._nap_s = 0, 0.0, 0.0
+        self._waking = _Receiver(run_context, socket_number(place, waking=True))
+        self._quiet = _Receiver(run_context, socket_number(place, waking=False))
         self.mtu = run_context.fleet_setup.scenario.radio.mtu
         self.kbit_s = run_context.fleet_setup.scenario.radio.kbit_s
         self._clock = run_context.shared_memory.true_clock()
@@ -74,16 +84,38 @@ class EmulatedRadio(_Receiver, Napping):
         self._out.setblocking(False)
         self._out.connect(run_context.emulator_address)
 
-    def send(self, frame: bytes, urgent: bool = True) -> None:
+    def send(self, frame: bytes) -> None:
         if len(frame) > self.mtu:
             raise ValueError(f"a frame of {len(frame)} bytes, on a radio whose MTU is {self.mtu}")
         try:
-            self._out.send(SENT.pack(self._place, len(frame), urgent, self._clock()) + frame)
+            self._out.send(SENT.pack(self._place, len(frame), self._clock()) + frame)
         except OSError:
             return  # a loss like any other
 
-    def drain_background(self) -> Sequence[bytes]:
-        return self._background.drain_if_sent()
+    def sleep_through(self, digest: bytes) -> None:
+        self._digests[self._place] = 1 + int.from_bytes(digest)
+
+    def nap(self, seconds: float) -> None:
+        self._nap_s = seconds
+
+    def rest_s(self, woken: bool, next_step_in_s: float) -> float:
+        """The emulator keeps the gap and the nap, so the loop need only do so for what is already sent."""
+        now, nap_s, self._nap_s = self._clock(), self._nap_s, 0.0
+        self._next_steps_s[self._place] = now + next_step_in_s
+        if not nap_s:
+            return 0.0
+        self._naps_until_s[self._place] = now + nap_s
+        return nap_s if self._waking.has_unread() else 0.0
+
+    def fileno(self) -> int:
+        return self._waking.fileno()
+
+    def drain(self) -> list[bytes]:
+        """Tries some socket at least once, so that a stray datagram can't keep the node awake for ever."""
+        if not self._quiet.has_unread():
+            return self._waking.drain()
+        frames = self._quiet.drain()
+        return frames + self._waking.drain() if self._waking.has_unread() else frames
 
 
 class Downlink:

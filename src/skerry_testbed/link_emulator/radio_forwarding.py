@@ -1,8 +1,9 @@
 """Radio frames between machines.
 
 A frame goes to each other machine on which some radio is linked to its sender. Packets cost more than bytes
-do, so frames are packed together. But a hop's delay adds up along a flood, so a datagram with an urgent frame
-in it leaves in the same tick. Background frames wait for one of those, or for the next keep-alive.
+do, so frames are packed together. But a hop's delay adds up along a flood, so a frame leaves in the same tick
+if it is likely to wake somebody: if its digest differs from that of its sender's last frame, or from the one
+last heard from the other machine. Other frames wait for one of those, or for the next keep-alive.
 
 The datagrams also tell machines whether they are in contact, and how their clocks differ. Each says when it
 left, and the shortest time that one in the other direction has lately seemed to take. The two shortest times
@@ -13,6 +14,7 @@ import math
 import struct
 import time
 
+from skerry_testbed.link_emulator.node_radio import SENT, digest_in
 from skerry_testbed.machine.addresses import Port
 from skerry_testbed.machine.peer_transport import PAYLOAD_BYTES, PeerTransport
 from skerry_testbed.machine.run_context import RunContext
@@ -29,6 +31,7 @@ class _Peer:
     def __init__(self, machine: int) -> None:
         self.machine = machine
         self.records = bytearray()
+        self.digest = 0  # of a frame in its latest datagram
         self.send_at = self.heard_at = self._window_at = -math.inf
         self._trips_s = [math.inf, math.inf]
 
@@ -52,9 +55,12 @@ class RadioForwarder:
         self._shared_memory = run_context.shared_memory
         self._peers = {machine: _Peer(machine) for machine in run_context.machines.peers}
         self._transport = PeerTransport(run_context.machines, Port.TRANSPORT, run_context.play)
+        self._last_digests = [0] * len(run_context.fleet_setup.radios)
 
-    def forward(self, record: bytes, machines: int, urgent: bool) -> None:
-        """`addresses` has one bit for each other machine that is to get this frame."""
+    def forward(self, record: bytes, sender: int, machines: int) -> None:
+        """`machines` has one bit for each other machine that is to get this frame."""
+        digest = digest_in(record, SENT.size, len(record))
+        changed, self._last_digests[sender] = digest != self._last_digests[sender], digest
         while machines:
             machine = machines.bit_length() - 1
             machines ^= 1 << machine
@@ -62,7 +68,7 @@ class RadioForwarder:
             if peer.records and len(peer.records) + len(record) > _RECORDS_BYTES:
                 self._send(peer)
             peer.records += record
-            if urgent:
+            if changed or digest != peer.digest:
                 peer.send_at = -math.inf
 
     def flush(self) -> None:
@@ -87,7 +93,8 @@ class RadioForwarder:
                 if serves and run_id == shared_memory.run_id[0]:
                     shared_memory.heard_at[machine] = now
                     if len(payload) > _HEAD.size:
-                        batches.append(payload[_HEAD.size :])
+                        batches.append(batch := payload[_HEAD.size :])
+                        peer.digest = digest_in(batch, SENT.size, SENT.size + SENT.unpack_from(batch)[1])
         return batches
 
     def _send(self, peer: _Peer) -> None:

@@ -6,10 +6,11 @@ late. Each delivery then waits twice:
 1. In a wheel of 1 ms slots, until it is *due*. Jitter is drawn on the wheel's own grid: a frame is due at one
    of the slots' instants within the scenario's range of delays. Senders don't keep time with the wheel, so
    delays are as uniform as the scenario asks, and rounding adds nothing to a hop.
-2. In its receiver's queue, until that queue is *released* as one datagram. An urgent frame is released at
-   once, unless the receiver was woken less than `RADIO_GAP_S` ago: a node would not look at it before then
-   anyway. Background frames go along with urgent ones, or on their own after `BACKGROUND_HOLD_S`. So no frame
-   comes early, and the number of datagrams is bounded however much a radio hears.
+2. In its receiver's queue, until that queue is *released* as one datagram. A frame that wakes its receiver is
+   released at once, unless the receiver naps or was woken less than `RADIO_GAP_S` ago: a node would not look
+   at it before then anyway. Frames that it sleeps through go along with one that wakes it. Otherwise they go
+   to its quiet socket just before its next timed step, or after `QUIET_HOLD_S`. So no frame comes early, and
+   the number of datagrams is bounded however much a radio hears.
 
 On shared air the wheel would do harm: it wakes nodes together, so their answers would collide more often than
 they should. So each sender's frames contend for the air a random part of a slot late, and that *phase* is
@@ -34,7 +35,7 @@ import numpy as np
 from skerry.model.ports import RADIO_GAP_S
 from skerry_testbed.history import events
 from skerry_testbed.link_emulator.egress import Batch, RadioEgress
-from skerry_testbed.link_emulator.node_radio import DATAGRAM_BYTES, SENT, Datagram, Downlink
+from skerry_testbed.link_emulator.node_radio import DATAGRAM_BYTES, SENT, Datagram, Downlink, digest_in
 from skerry_testbed.link_emulator.traffic_stats import Overflows, TrafficStats
 from skerry_testbed.machine.child_process import await_data
 from skerry_testbed.machine.run_context import RunContext
@@ -44,23 +45,15 @@ from skerry_testbed.world.csma_native import shared_air
 from skerry_testbed.world.radio_model import RadioModel
 
 TICK_S = 0.001
-BACKGROUND_HOLD_S = 0.040
+QUIET_HOLD_S = 0.100
 GC_THRESHOLD = 200_000  # the wheel is full of short-lived tuples, and there are no cycles to find
 
 _SLOTS_A_SECOND = 1 / TICK_S
 _GAP_SLOTS = round(RADIO_GAP_S / TICK_S)
-_HOLD_SLOTS = round(BACKGROUND_HOLD_S / TICK_S)
+_HOLD_SLOTS = round(QUIET_HOLD_S / TICK_S)
+_LEAD_SLOTS = 2  # quiet frames leave this long before a timed step
 _READ_FOR_S = 0.002  # then what is due goes out, however much more has come
-
-
-class _Slot:
-    """What happens in one millisecond. Queues go by `socket_number`: odd ones are urgent."""
-
-    __slots__ = ("due", "released")
-
-    def __init__(self) -> None:
-        self.due: list[tuple[int, bytes]] = []
-        self.released: list[int] = []
+_NEVER = 1 << 62
 
 
 class RadioShard:
@@ -75,7 +68,7 @@ class RadioShard:
         spec, radios = run_context.fleet_setup.scenario.radio, len(run_context.fleet_setup.radios)
         self._run_context = run_context
         self._sock = sock
-        self._air: RadioModel | SharedAir[tuple[bytes, bool, int]] = (
+        self._air: RadioModel | SharedAir[tuple[bytes, int]] = (
             shared_air(spec, radios, Random())
             if spec.mac == "csma"
             else RadioModel(run_context.fleet_setup, Random(), receivers)
@@ -88,9 +81,16 @@ class RadioShard:
         self._delay_s = spec.delay_ms / 1000
         # Unless the jitter is a whole number of slots, the slot drawn may lie beyond the range.
         self._grid_lag_s = 0.0 if spec.jitter_ms and not spec.jitter_ms % (1000 * TICK_S) else TICK_S
-        self._wheel: defaultdict[int, _Slot] = defaultdict(_Slot)
-        self._queues: list[list[bytes]] = [[] for _ in range(2 * radios)]
-        self._release_at = [-1 << 62] * (2 * radios)  # for an empty urgent queue: no sooner than this slot
+        self._digests = run_context.shared_memory.radio_digest
+        self._naps_until_s = run_context.shared_memory.radio_nap_until_s
+        self._next_steps_s = run_context.shared_memory.radio_next_step_s
+        self._wheel: defaultdict[int, list[tuple[int, int, bytes]]] = defaultdict(list)
+        self._queues: dict[int, list[bytes]] = {}  # by receiver; none is empty
+        # These are slots, by receiver.
+        self._queued_at = [0] * radios
+        self._waking_at = [_NEVER] * radios  # when the first frame in its queue that wakes it was due
+        self._gap_ends_at = [-_NEVER] * radios
+        self._delivered_at = -_NEVER
         self._frames_heard = 0
         self._dice = np.random.default_rng()
         self._phases_us = [0] * radios
@@ -108,7 +108,7 @@ class RadioShard:
             now = self._now()
             if over_s := stats.due_after_s(now):
                 stats.record(*self.stats(over_s), overflows.take())
-            if not self._wheel:
+            if not (self._wheel or self._queues):
                 await_data(self._sock.fileno(), 1.0)
             elif not more:
                 time.sleep(-now % TICK_S)
@@ -125,7 +125,7 @@ class RadioShard:
 
     def idle_s(self, now: float) -> float:
         """For how long it can do without a turn, if no frame is sent."""
-        if isinstance(self._air, SharedAir) and not self._air.idle:
+        if self._queues or (isinstance(self._air, SharedAir) and not self._air.idle):
             return 0.0
         return max(0.0, (min(self._wheel) - 2) * TICK_S - now) if self._wheel else 1.0
 
@@ -142,64 +142,70 @@ class RadioShard:
         air, now, unpack, at = self._air, self._now(), SENT.unpack_from, 0
         sent_s = None
         while at < len(batch):
-            sender, length, urgent, sent_s = unpack(batch, at)
+            sender, length, sent_s = unpack(batch, at)
             at += SENT.size + length
             if sent_s > now:  # a clock on another machine may be ahead
                 sent_s = now
             if isinstance(air, SharedAir):
                 phase_us = self._phases_us[sender]
-                air.offer(
-                    sender, length, int(sent_s * 1e6) + phase_us, (batch[at - length : at], urgent, phase_us)
-                )
+                air.offer(sender, length, int(sent_s * 1e6) + phase_us, (batch[at - length : at], phase_us))
             elif hearers := air.carry(sender, length, sent_s):
-                self._file(batch[at - length : at], urgent, sent_s, hearers)
+                self._file(batch[at - length : at], sent_s, hearers)
         if isinstance(air, SharedAir) and (until_s := complete_until_s or sent_s):
-            for (frame, urgent, phase_us), end_us, reached in air.advance(int(until_s * 1e6)):
-                self._file(frame, urgent, (end_us - phase_us) / 1e6, reached.items())
+            for (frame, phase_us), end_us, reached in air.advance(int(until_s * 1e6)):
+                self._file(frame, (end_us - phase_us) / 1e6, reached.items())
 
-    def _file(self, frame: bytes, urgent: bool, sent_s: float, hearers: Iterable[tuple[int, float]]) -> None:
+    def _file(self, frame: bytes, sent_s: float, hearers: Iterable[tuple[int, float]]) -> None:
         wheel, delay_s = self._wheel, self._delay_s
         first = math.ceil((sent_s + delay_s) * _SLOTS_A_SECOND) - delay_s * _SLOTS_A_SECOND + 1e-6
+        digest = digest_in(frame, 0, len(frame))
         for receiver, after_s in hearers:
-            wheel[int(first + after_s * _SLOTS_A_SECOND)].due.append((2 * receiver + urgent, frame))
+            wheel[int(first + after_s * _SLOTS_A_SECOND)].append((receiver, digest, frame))
 
     def deliver(self) -> None:
         wheel, current = self._wheel, math.floor(self._now() * _SLOTS_A_SECOND + 1e-9)
-        if not wheel or min(wheel) > current:
+        due = sorted(slot for slot in wheel if slot <= current)
+        if current == self._delivered_at and not due:
             return
+        self._delivered_at = current
         if notice := self._news_of_links():
             self.tune(notice)
-        queues, release_at = self._queues, self._release_at
-        for number in sorted(number for number in wheel if number <= current):
-            for queue, frame in wheel[number].due:
-                if not queues[queue]:
-                    at = max(number, release_at[queue]) if queue & 1 else number + _HOLD_SLOTS
-                    release_at[queue] = at
-                    wheel[at].released.append(queue)
-                queues[queue].append(frame)
-        datagrams: list[Datagram] = []
-        batch = Batch(datagrams, [])
-        for number in sorted(number for number in wheel if number <= current):
-            if frames := self._release(number, wheel.pop(number).released, current, datagrams):
-                batch.due.append((min(number * TICK_S, self._links_due_s) - self._grid_lag_s, frames))
-                self._frames_heard += frames
-        self._egress.send(batch)
+        queues, waking_at, digests = self._queues, self._waking_at, self._digests
+        for slot in due:
+            for receiver, digest, frame in wheel.pop(slot):
+                if receiver in queues:
+                    queues[receiver].append(frame)
+                else:
+                    queues[receiver], self._queued_at[receiver] = [frame], slot
+                if slot < waking_at[receiver] and digest != digests[receiver]:
+                    waking_at[receiver] = slot
+        self._egress.send(self._release(current))
 
-    def _release(self, number: int, released: list[int], current: int, datagrams: list[Datagram]) -> int:
-        """Says how many frames it added to the datagrams."""
-        queues, release_at, pack, count = self._queues, self._release_at, self._downlink.pack, 0
-        for queue in released:
-            frames = queues[queue]
-            if not frames or release_at[queue] != number:  # its background frames went with urgent ones
+    def _release(self, current: int) -> Batch:
+        datagrams: list[Datagram] = []
+        released: defaultdict[int, int] = defaultdict(int)
+        for receiver in list(self._queues):
+            waking = self._waking_at[receiver] != _NEVER
+            if waking:
+                nap_ends_at = math.ceil(self._naps_until_s[receiver] * _SLOTS_A_SECOND)
+                slot = max(self._waking_at[receiver], self._gap_ends_at[receiver], nap_ends_at)
+            else:
+                slot = self._quiet_slot(receiver)
+            if slot > current:
                 continue
-            queues[queue] = []
-            if queue & 1:
-                release_at[queue] = current + _GAP_SLOTS
-                if background := queues[queue - 1]:
-                    frames, queues[queue - 1] = background + frames, []
-            pack(queue, frames, datagrams)
-            count += len(frames)
-        return count
+            if waking:
+                self._waking_at[receiver], self._gap_ends_at[receiver] = _NEVER, current + _GAP_SLOTS
+            frames = self._queues.pop(receiver)
+            self._downlink.pack(2 * receiver + waking, frames, datagrams)
+            released[slot] += len(frames)
+            self._frames_heard += len(frames)
+        due = [(min(at * TICK_S, self._links_due_s) - self._grid_lag_s, n) for at, n in released.items()]
+        return Batch(datagrams, due)
+
+    def _quiet_slot(self, receiver: int) -> int:
+        queued_at = self._queued_at[receiver]
+        step_at = self._next_steps_s[receiver] * _SLOTS_A_SECOND - _LEAD_SLOTS
+        return int(step_at) if queued_at <= step_at < queued_at + _HOLD_SLOTS else queued_at + _HOLD_SLOTS
 
     def stats(self, over_s: float) -> tuple[events.Traffic, events.Lag]:
         traffic, self._frames_heard = events.Traffic(over_s, frames_heard=self._frames_heard), 0

@@ -42,6 +42,9 @@ class SharedMemory:
         self.spent_cpu_s = _dials("d", nodes)  # by its earlier incarnations
         # By each node's drivers.
         self.radio_port = _dials("H", 2 * nodes)  # by `socket_number`
+        self.radio_digest = _dials("q", nodes)  # of the frames that it sleeps through, as from `digest_in`
+        self.radio_nap_until_s = _dials("d", nodes)  # on the run's clock
+        self.radio_next_step_s = _dials("d", nodes)  # on the run's clock, if nothing wakes it sooner
         self.claiming = _dials("?", nodes)
         # By the link emulator.
         self.radio_serial = _dials("Q", 2 * nodes)  # of the latest datagram to each `radio_port`

@@ -169,7 +169,7 @@ class SimFleet:
     def _radio(self, node: NodeId) -> SimRadio:
         network, dispatcher, spec = self._network, self._dispatcher, self._fleet_setup.scenario.radio
         host = network.hosts[node]
-        carry = (lambda _, frame, __: network.beam(dispatcher, frame)) if dispatcher else network.broadcast
+        carry = (lambda _, frame: network.beam(dispatcher, frame)) if dispatcher else network.broadcast
         return SimRadio(node, spec.mtu, spec.kbit_s, self._failpoints, carry, host.nap, host.sleep_through)
 
     def _wall(self, node: NodeId) -> Callable[[], float]:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import partial
 
 from skerry.model.node_names import Kind, NodeId, name_of
-from skerry.model.ports import DIGEST_AT, WIRE_MTU
+from skerry.model.ports import DIGEST_AT, DIGEST_END, WIRE_MTU
 from skerry_testbed.history import events
 from skerry_testbed.sim.failpoints import Failpoints, PowerCut
 from skerry_testbed.sim.node_process import Host
@@ -16,8 +16,6 @@ from skerry_testbed.world.csma import SharedAir
 from skerry_testbed.world.csma_native import shared_air
 from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.radio_model import OVERHEAD_BYTES, RadioModel
-
-_Deliveries = Agenda[tuple[Host, bytes]]
 
 
 class Network:
@@ -30,7 +28,7 @@ class Network:
     ) -> None:
         fleet_setup = physics.fleet_setup
         spec, dice = fleet_setup.scenario.radio, fleet_setup.scenario.dice("air")
-        self.air: RadioModel | SharedAir[tuple[_Deliveries, bytes]] = (
+        self.air: RadioModel | SharedAir[bytes] = (
             shared_air(spec, len(fleet_setup.radios), dice)
             if spec.mac == "csma"
             else RadioModel(fleet_setup, dice)
@@ -53,21 +51,20 @@ class Network:
         self._physics = physics
         self._timeline = timeline
         self._failpoints = failpoints
-        self._frames: _Deliveries = Agenda(timeline)
-        self._background: _Deliveries = Agenda(timeline)
+        self._frames: Agenda[tuple[Host, bytes]] = Agenda(timeline)
         self._traffic = events.Traffic(0.0)
         self._traffic_since_s = 0.0
         self.far_side: frozenset[NodeId] = frozenset()
         """While the wire is split, these stations reach only each other."""
 
-    def broadcast(self, sender: NodeId, frame: bytes, urgent: bool = True) -> None:
+    def broadcast(self, sender: NodeId, frame: bytes) -> None:
         air, timeline, traffic = self.air, self._timeline, self._traffic
-        frames, ms = self._frames if urgent else self._background, timeline.ms
+        frames, ms = self._frames, timeline.ms
         if isinstance(air, SharedAir):
             # Nodes step on whole milliseconds. If they also sent on them, far too many frames would collide.
             if (at_us := self._sending_at_us.get(sender, -1)) < 1000 * ms:
                 at_us = self._sending_at_us[sender] = 1000 * ms + int(1000 * self._phase())
-            air.offer(self._place[sender], len(frame), at_us, (frames, frame))
+            air.offer(self._place[sender], len(frame), at_us, frame)
             self.wakes[ms + 1]  # asking puts that millisecond on the timeline
         else:
             deliveries, radios = air.carry(self._place[sender], len(frame), timeline.now), self._radios
@@ -112,24 +109,19 @@ class Network:
         if isinstance(self.air, SharedAir):
             self._advance_shared_air(self.air, ms)
         woken = wakes.pop(ms, None) or []
-        for host, frame in self._background.pop(ms, ()):
-            host.background.append(frame)
         for host, frame in self._frames.pop(ms, ()):
-            if frame.startswith(host.digests, DIGEST_AT):
-                host.background.append(frame)
-                continue
-            inbox = host.inbox
-            if not inbox:
+            host.inbox.append(frame)
+            if not host.waking and frame[DIGEST_AT:DIGEST_END] != host.digest:
+                host.waking = True
                 (woken if host.rest_ms <= ms else wakes[host.rest_ms]).append(host)
-            inbox.append(frame)
         for host in woken:
-            if host.timer_ms <= ms or (host.inbox and host.rest_ms <= ms):
+            if host.timer_ms <= ms or (host.waking and host.rest_ms <= ms):
                 host.step()
 
-    def _advance_shared_air(self, air: SharedAir[tuple[_Deliveries, bytes]], ms: int) -> None:
+    def _advance_shared_air(self, air: SharedAir[bytes], ms: int) -> None:
         """A millisecond stands for the 1,000 µs that follow it, for sending and for receiving alike."""
-        radios = self._radios
-        for (frames, frame), end_us, hearers in air.advance(1000 * ms):
+        radios, frames = self._radios, self._frames
+        for frame, end_us, hearers in air.advance(1000 * ms):
             end_ms = end_us / 1000
             for receiver, delay_s in hearers.items():
                 due_ms = int(end_ms + delay_s * 1000.0)

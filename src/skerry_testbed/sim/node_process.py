@@ -1,9 +1,8 @@
 """The stand-in for one node's process: its clock, its socket buffers, and the loop that steps it.
 
-It steps a node as the real loop does: when the node asked to be woken, after any other call, and when an
-urgent frame comes, unless the last step with such frames was less than `RADIO_GAP_S` ago. Background frames
-wait for the next step. What comes for a paused node waits in its buffers; what comes for a crashed one is
-lost.
+It steps a node as the real loop does: when the node asked to be woken, after any other call, and when a frame
+comes that it does not sleep through, unless it is resting. Every step gets all the frames that have come.
+What comes for a paused node waits in its buffers; what comes for a crashed one is lost.
 """
 
 import traceback
@@ -11,7 +10,6 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
-from skerry.auction.x import X
 from skerry.model.errors import RunFailed
 from skerry.model.ports import RADIO_GAP_S
 from skerry_testbed.sim.failpoints import PowerCut
@@ -36,7 +34,7 @@ class NodeFailed(RunFailed):
 class Host:
     __slots__ = (
         "_backlog", "_on_power_cut", "_origin_s", "_rate", "_timeline", "_wake_s", "_wakes",
-        "background", "digests", "inbox", "name", "node", "on_exit", "paused", "rest_ms", "timer_ms", "twin",
+        "digest", "inbox", "name", "node", "on_exit", "paused", "rest_ms", "timer_ms", "twin", "waking",
     )  # fmt: skip
 
     def __init__(
@@ -51,8 +49,8 @@ class Host:
         self.node: Steps | None = None
         self.paused = False
         self.inbox: list[bytes] = []
-        self.background: list[bytes] = []
-        self.digests: tuple[bytes, ...] = ()  # frames with these don't wake it
+        self.waking = False  # the inbox has a frame that wakes it
+        self.digest: bytes | None = None  # frames with this don't wake it
         self.rest_ms = 0  # frames don't wake it before this
         self.timer_ms = NEVER_MS
         self.twin: Host | None = None  # a second copy of the node, which hears the same frames
@@ -90,9 +88,8 @@ class Host:
     def crash(self) -> None:
         self.node = self._wake_s = None
         self.timer_ms = NEVER_MS
-        self.digests = ()
+        self.digest, self.waking = None, False
         self.inbox.clear()
-        self.background.clear()
         self._backlog.clear()
 
     def resume(self) -> None:
@@ -116,8 +113,8 @@ class Host:
     def nap(self, seconds: float) -> None:
         self.rest_ms = self._timeline.ms + round(seconds * 1000)
 
-    def sleep_through(self, digests: tuple[bytes, ...]) -> None:
-        self.digests = digests
+    def sleep_through(self, digest: bytes) -> None:
+        self.digest = digest
 
     def step(self) -> None:
         node = self.node
@@ -126,12 +123,11 @@ class Host:
         timeline = self._timeline
         ms = timeline.ms
         frames = _NO_FRAMES
-        if self.inbox and self.rest_ms <= ms:
+        if self.inbox:
             frames, self.inbox = self.inbox, []
-            self.rest_ms = ms + X.gap
-        if background := self.background:
-            background += frames
-            frames, self.background = background, []
+            if self.waking and self.rest_ms <= ms:
+                self.rest_ms = ms + _GAP_MS
+            self.waking = False
         if self.twin and frames:
             self.twin.inbox += frames
             self.twin.step()

@@ -19,13 +19,13 @@ class SimRadio:
     mtu: int
     kbit_s: float
     failpoints: Failpoints
-    carry: Callable[[NodeId, bytes, bool], None]
+    carry: Callable[[NodeId, bytes], None]
     nap: Callable[[float], None]
-    sleep_through: Callable[[tuple[bytes, ...]], None]
+    sleep_through: Callable[[bytes], None]
 
-    def send(self, frame: bytes, urgent: bool = True) -> None:
+    def send(self, frame: bytes) -> None:
         self.failpoints.touch(self.me, "radio")
-        self.carry(self.me, frame, urgent)
+        self.carry(self.me, frame)
 
 
 @dataclass(frozen=True, slots=True)

@@ -210,7 +210,7 @@ class Gossip:
         due_s = max(self._rested_s, min(due_s, self._send_frames(now, logical_now_s)))
         if self._filtered != self._store.digest:
             self._filtered = self._store.digest
-            self._radio.sleep_through((self._filtered.to_bytes(4),))
+            self._radio.sleep_through(self._filtered.to_bytes(4))
         return now + due_s - logical_now_s + 1e-6
 
     def _send_frames(self, now: float, logical_now_s: float) -> float:

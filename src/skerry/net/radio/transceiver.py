@@ -55,10 +55,10 @@ class Transceiver:
         self._mac = mac_for(self._key)
         self._open = self._context.memo(self._mac.open)
 
-    def send(self, payload: bytes, now: float, *, urgent: bool = True) -> None:
+    def send(self, payload: bytes, now: float) -> None:
         """Until a neighbour has answered, a greeting goes out in the payload's place."""
         if self._greeted:
-            self._transmit(payload, now, greeting=False, urgent=urgent)
+            self._transmit(payload, now, greeting=False)
         else:
             self._challenge(now)
             if now >= self._greet_after:  # it replaces a frame, so it is not rationed
@@ -126,11 +126,11 @@ class Transceiver:
     def _greet(self, now: float) -> None:
         self._greet_after = now + _GREETING_GAP_S
         nonce = self._nonce if self._asking and now < self._nonce_until else _NO_NONCE
-        self._transmit(nonce + b"".join(self._to_echo), now, greeting=True, urgent=True)
+        self._transmit(nonce + b"".join(self._to_echo), now, greeting=True)
         self._to_echo.clear()
 
-    def _transmit(self, payload: bytes, now: float, *, greeting: bool, urgent: bool) -> None:
+    def _transmit(self, payload: bytes, now: float, *, greeting: bool) -> None:
         if self._key is not self._context.site_key:
             self._take_key()
         self._stamp = max(self._stamp + 1, int(self.clock.at(now) * 1000) << SERIAL_BITS)
-        self._radio.send(self._mac.close(self._me, self._stamp, payload, greeting=greeting), urgent)
+        self._radio.send(self._mac.close(self._me, self._stamp, payload, greeting=greeting))

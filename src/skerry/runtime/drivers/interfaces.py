@@ -8,7 +8,7 @@ calls, so their ports need nothing more.
 from collections.abc import Callable, Sequence
 from typing import Protocol, TypeVar
 
-from skerry.model.ports import Link, Radio, Vehicle, VehicleState
+from skerry.model.ports import RADIO_GAP_S, Link, Radio, Vehicle, VehicleState
 
 _T_co = TypeVar("_T_co", covariant=True)
 
@@ -24,17 +24,11 @@ class Inbox(Protocol[_T_co]):
 
 
 class RadioInbox(Inbox[bytes], Protocol):
-    """Its descriptor and `drain` are for urgent frames alone."""
+    """Its descriptor is readable only for frames that wake the node. `drain` gives the others too."""
 
-    @property
-    def rest_s(self) -> float:
-        """How long to leave it alone after urgent frames: `RADIO_GAP_S`, or 0 if it keeps that gap itself."""
-
-    def take_nap_s(self) -> float:
-        """What the node has asked for with `Radio.nap` since the last call, or 0."""
-
-    def drain_background(self) -> Sequence[bytes]:
-        """Like `drain`, for the frames that wake nobody."""
+    def rest_s(self, woken: bool, next_step_in_s: float) -> float:
+        """Called after each step, and says for how long the loop is to ignore the descriptor. `woken` is
+        true if the descriptor caused the step."""
 
 
 class RadioDriver(Radio, RadioInbox, Protocol): ...
@@ -47,13 +41,13 @@ class VehicleDriver(Vehicle, Inbox[VehicleState], Protocol): ...
 
 
 class Napping:
-    """The part of a radio's driver that hands `Radio.nap` over to the loop."""
+    """The part of a radio's driver that has the loop keep `RADIO_GAP_S` and the node's naps."""
 
     _nap_s = 0.0
 
     def nap(self, seconds: float) -> None:
         self._nap_s = seconds
 
-    def take_nap_s(self) -> float:
+    def rest_s(self, woken: bool, next_step_in_s: float) -> float:
         nap_s, self._nap_s = self._nap_s, 0.0
-        return nap_s
+        return nap_s or (RADIO_GAP_S if woken else 0.0)

@@ -1,73 +1,107 @@
 """The radio port on a mesh interface: plain UDP to a multicast or broadcast address.
 
-Urgent frames go to the channel's port, and background frames to the port after it, on which nobody waits.
 Frames go one hop, because relaying is the auction's business. The kernel loops a copy back so that nodes on
 one machine hear each other; a node knows its own by the socket that sent them.
+
+Two sockets listen on the channel, and the kernel offers each frame to both. One holds the frames, and nobody
+waits on it. The other only wakes the node, and has a filter (classic BPF, see socket(7)) that drops the
+node's own frames and those that it sleeps through.
 """
 
+import ctypes
 import socket
+import struct
 from contextlib import ExitStack, suppress
 from ipaddress import IPv4Address
 
 from skerry.model.errors import BadInput
-from skerry.model.ports import RADIO_GAP_S
+from skerry.model.ports import DIGEST_AT, DIGEST_END
 from skerry.runtime.drivers.interfaces import Napping
 from skerry.runtime.drivers.udp_link import DATAGRAM_BYTES, DRAIN_LIMIT, RECEIVE_BUFFER_BYTES, Address
 
+_SO_ATTACH_FILTER = 26
+_LOAD_32, _LOAD_16, _LOAD_LENGTH, _IF_EQUAL, _IF_AT_LEAST, _KEEP_BYTES = 0x20, 0x28, 0x80, 0x15, 0x35, 0x06
+_SOURCE_ADDRESS_AT = 0xFFF0_0000 + 12  # in the IP header; other offsets count from the UDP header
+_SOURCE_PORT_AT = 0
+_FRAME_AT = 8
+
 
 class UdpRadio(Napping):
-    rest_s = RADIO_GAP_S
-
     def __init__(self, channel: Address, interface: str, mtu: int, kbit_s: float) -> None:
         """`interface` is this machine's own address on the mesh."""
         self.mtu = mtu
         self.kbit_s = kbit_s
-        self._urgent_channel = channel
-        self._background_channel = (channel[0], channel[1] + 1)
+        self._channel = channel
         with ExitStack() as opened:
-            self._urgent, self._background, self._out = (
+            self._waking, self._holding, self._out = (
                 opened.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM)) for _ in range(3)
             )
             try:
-                _listen(self._urgent, self._urgent_channel, interface)
-                _listen(self._background, self._background_channel, interface)
+                # Linux serves the socket that was bound last after the others. So a frame is there to be
+                # read by the time that it wakes the node.
+                _listen(self._holding, channel, interface)
+                _listen(self._waking, channel, interface)
                 _aim(self._out, channel[0], interface)
+                self._own: Address = self._out.getsockname()
+                _filter(self._waking, self._own, None)
             except (OSError, ValueError, OverflowError) as error:
                 raise BadInput(
-                    f"can't use the radio {channel[0]}:{channel[1]} and the next port on {interface}: {error}"
+                    f"can't use the radio {channel[0]}:{channel[1]} on {interface}: {error}"
                 ) from None
             opened.pop_all()
-        self._own = self._out.getsockname()
 
-    def send(self, frame: bytes, urgent: bool = True) -> None:
+    def send(self, frame: bytes) -> None:
         if len(frame) > self.mtu:
             raise ValueError(f"a frame of {len(frame)} bytes is over the MTU of {self.mtu}")
         with suppress(OSError):
-            self._out.sendto(frame, self._urgent_channel if urgent else self._background_channel)
+            self._out.sendto(frame, self._channel)
+
+    def sleep_through(self, digest: bytes) -> None:
+        _filter(self._waking, self._own, digest)
 
     def close(self) -> None:
-        for sock in (self._urgent, self._background, self._out):
+        for sock in (self._waking, self._holding, self._out):
             sock.close()
 
     def fileno(self) -> int:
-        return self._urgent.fileno()
+        return self._waking.fileno()
 
     def drain(self) -> list[bytes]:
-        return self._drain(self._urgent)
-
-    def drain_background(self) -> list[bytes]:
-        return self._drain(self._background)
-
-    def _drain(self, sock: socket.socket) -> list[bytes]:
-        frames = []
-        try:
+        with suppress(OSError):
             for _ in range(DRAIN_LIMIT):
-                frame, sender = sock.recvfrom(DATAGRAM_BYTES)
+                self._waking.recv(1)
+        frames = []
+        with suppress(OSError):
+            for _ in range(DRAIN_LIMIT):
+                frame, sender = self._holding.recvfrom(DATAGRAM_BYTES)
                 if sender != self._own:
                     frames.append(frame)
-        except OSError:
-            pass
         return frames
+
+
+def _filter(sock: socket.socket, own: Address, digest: bytes | None) -> None:
+    """Each instruction is an operation, how many to skip if it is true and if it is false, and an operand."""
+    keep, drop = (_KEEP_BYTES, 0, 0, _FRAME_AT + 1), (_KEEP_BYTES, 0, 0, 0)
+    program = [
+        (_LOAD_32, 0, 0, _SOURCE_ADDRESS_AT),
+        (_IF_EQUAL, 0, 3, int(IPv4Address(own[0]))),
+        (_LOAD_16, 0, 0, _SOURCE_PORT_AT),
+        (_IF_EQUAL, 0, 1, own[1]),
+        drop,
+    ]
+    if digest is not None:
+        program += [
+            (_LOAD_LENGTH, 0, 0, 0),
+            (_IF_AT_LEAST, 0, 3, _FRAME_AT + DIGEST_END),
+            (_LOAD_32, 0, 0, _FRAME_AT + DIGEST_AT),
+            (_IF_EQUAL, 0, 1, int.from_bytes(digest)),
+            drop,
+        ]
+    program.append(keep)
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *line) for line in program))
+    sock.setsockopt(
+        socket.SOL_SOCKET, _SO_ATTACH_FILTER, struct.pack("HP", len(program), ctypes.addressof(code))
+    )
 
 
 def _listen(sock: socket.socket, channel: Address, interface: str) -> None:
