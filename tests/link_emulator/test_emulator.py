@@ -175,7 +175,7 @@ def test_a_digest_is_judged_when_its_frame_arrives(tmp_path: Path, monkeypatch: 
 
 def test_frames_wait_for_the_end_of_a_nap(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     bench = Bench(tmp_path, monkeypatch, "jitter_ms = 0")
-    bench.radios[1].nap(0.0495)
+    bench.radios[1].nap(0.05)
     assert bench.radios[1].rest_s(True, 1.0) == 0
     assert hear(bench, {0: b"news", 30: b"news"}) == [(50, True, [0, 30])]
 

@@ -26,7 +26,6 @@ import math
 import pickle
 import socket
 import time
-from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from random import Random
 
@@ -35,7 +34,7 @@ import numpy as np
 from skerry.model.ports import RADIO_GAP_S
 from skerry_testbed.history import events
 from skerry_testbed.link_emulator.egress import Batch, RadioEgress
-from skerry_testbed.link_emulator.node_radio import DATAGRAM_BYTES, SENT, Datagram, Downlink, digest_in
+from skerry_testbed.link_emulator.node_radio import DATAGRAM_BYTES, SENT, Datagram, Downlink, digest_in, socket_number
 from skerry_testbed.link_emulator.traffic_stats import Overflows, TrafficStats
 from skerry_testbed.machine.child_process import await_data
 from skerry_testbed.machine.run_context import RunContext
@@ -52,8 +51,33 @@ _SLOTS_A_SECOND = 1 / TICK_S
 _GAP_SLOTS = round(RADIO_GAP_S / TICK_S)
 _HOLD_SLOTS = round(QUIET_HOLD_S / TICK_S)
 _LEAD_SLOTS = 2  # quiet frames leave this long before a timed step
+_RECHECK_SLOTS = 10  # a node may move its timer at any step
 _READ_FOR_S = 0.002  # then what is due goes out, however much more has come
 _NEVER = 1 << 62
+
+
+class _Queue:
+    """The frames that have reached one radio and wait to be released. Its times are numbers of slots."""
+
+    __slots__ = ("check_at", "frames", "gap_ends_at", "queued_at", "receiver", "waking_at")
+
+    def __init__(self, receiver: int) -> None:
+        self.receiver = receiver
+        self.frames: list[bytes] = []
+        self.queued_at = 0  # when its first frame was due
+        self.waking_at = _NEVER  # when its first frame that wakes the node was due
+        self.gap_ends_at = -_NEVER
+        self.check_at = _NEVER  # when to see next whether it may be released
+
+
+class _Slot:
+    """What happens in one millisecond."""
+
+    __slots__ = ("checks", "due")
+
+    def __init__(self) -> None:
+        self.due: list[tuple[_Queue, int, bytes]] = []  # a frame, after its receiver and its digest
+        self.checks: list[_Queue] = []
 
 
 class RadioShard:
@@ -84,13 +108,8 @@ class RadioShard:
         self._digests = run_context.shared_memory.radio_digest
         self._naps_until_s = run_context.shared_memory.radio_nap_until_s
         self._next_steps_s = run_context.shared_memory.radio_next_step_s
-        self._wheel: defaultdict[int, list[tuple[int, int, bytes]]] = defaultdict(list)
-        self._queues: dict[int, list[bytes]] = {}  # by receiver; none is empty
-        # These are slots, by receiver.
-        self._queued_at = [0] * radios
-        self._waking_at = [_NEVER] * radios  # when the first frame in its queue that wakes it was due
-        self._gap_ends_at = [-_NEVER] * radios
-        self._delivered_at = -_NEVER
+        self._wheel: dict[int, _Slot] = {}
+        self._queues = [_Queue(receiver) for receiver in range(radios)]
         self._frames_heard = 0
         self._dice = np.random.default_rng()
         self._phases_us = [0] * radios
@@ -108,7 +127,7 @@ class RadioShard:
             now = self._now()
             if over_s := stats.due_after_s(now):
                 stats.record(*self.stats(over_s), overflows.take())
-            if not (self._wheel or self._queues):
+            if not self._wheel:
                 await_data(self._sock.fileno(), 1.0)
             elif not more:
                 time.sleep(-now % TICK_S)
@@ -125,7 +144,7 @@ class RadioShard:
 
     def idle_s(self, now: float) -> float:
         """For how long it can do without a turn, if no frame is sent."""
-        if self._queues or (isinstance(self._air, SharedAir) and not self._air.idle):
+        if isinstance(self._air, SharedAir) and not self._air.idle:
             return 0.0
         return max(0.0, (min(self._wheel) - 2) * TICK_S - now) if self._wheel else 1.0
 
@@ -156,56 +175,68 @@ class RadioShard:
                 self._file(frame, (end_us - phase_us) / 1e6, reached.items())
 
     def _file(self, frame: bytes, sent_s: float, hearers: Iterable[tuple[int, float]]) -> None:
-        wheel, delay_s = self._wheel, self._delay_s
+        delay_s = self._delay_s
         first = math.ceil((sent_s + delay_s) * _SLOTS_A_SECOND) - delay_s * _SLOTS_A_SECOND + 1e-6
         digest = digest_in(frame, 0, len(frame))
         for receiver, after_s in hearers:
-            wheel[int(first + after_s * _SLOTS_A_SECOND)].append((receiver, digest, frame))
+            self._slot(int(first + after_s * _SLOTS_A_SECOND)).due.append((self._queues[receiver], digest, frame))
+
+    def _slot(self, number: int) -> _Slot:
+        if (slot := self._wheel.get(number)) is None:
+            slot = self._wheel[number] = _Slot()
+        return slot
 
     def deliver(self) -> None:
-        wheel, current = self._wheel, math.floor(self._now() * _SLOTS_A_SECOND + 1e-9)
-        due = sorted(slot for slot in wheel if slot <= current)
-        if current == self._delivered_at and not due:
+        current = math.floor(self._now() * _SLOTS_A_SECOND + 1e-9)
+        if not (numbers := sorted([number for number in self._wheel if number <= current])):
             return
-        self._delivered_at = current
         if notice := self._news_of_links():
             self.tune(notice)
-        queues, waking_at, digests = self._queues, self._waking_at, self._digests
-        for slot in due:
-            for receiver, digest, frame in wheel.pop(slot):
-                if receiver in queues:
-                    queues[receiver].append(frame)
-                else:
-                    queues[receiver], self._queued_at[receiver] = [frame], slot
-                if slot < waking_at[receiver] and digest != digests[receiver]:
-                    waking_at[receiver] = slot
-        self._egress.send(self._release(current))
+        checks: list[_Queue] = []
+        for number in numbers:
+            slot = self._wheel.pop(number)
+            checks += slot.checks
+            for queue, digest, frame in slot.due:
+                wakes = queue.waking_at == _NEVER and digest != self._digests[queue.receiver]
+                if wakes:
+                    queue.waking_at = number
+                if not queue.frames:
+                    queue.queued_at = number
+                if wakes or not queue.frames:
+                    queue.check_at = number
+                    checks.append(queue)
+                queue.frames.append(frame)
+        self._egress.send(self._release(checks, current))
 
-    def _release(self, current: int) -> Batch:
+    def _release(self, checks: list[_Queue], current: int) -> Batch:
+        """Releases those of the queues whose time has come, and sets a time to check each of the others."""
         datagrams: list[Datagram] = []
-        released: defaultdict[int, int] = defaultdict(int)
-        for receiver in list(self._queues):
-            waking = self._waking_at[receiver] != _NEVER
-            if waking:
-                nap_ends_at = math.ceil(self._naps_until_s[receiver] * _SLOTS_A_SECOND)
-                slot = max(self._waking_at[receiver], self._gap_ends_at[receiver], nap_ends_at)
-            else:
-                slot = self._quiet_slot(receiver)
-            if slot > current:
+        released: dict[int, int] = {}  # how many frames, by the slot in which they should have left
+        for queue in checks:
+            if queue.check_at > current:  # it has been checked since
+                continue
+            waking, at = queue.waking_at != _NEVER, self._release_at(queue)
+            if at > current:
+                queue.check_at = at if waking else min(at, current + _RECHECK_SLOTS)
+                self._slot(queue.check_at).checks.append(queue)
                 continue
             if waking:
-                self._waking_at[receiver], self._gap_ends_at[receiver] = _NEVER, current + _GAP_SLOTS
-            frames = self._queues.pop(receiver)
-            self._downlink.pack(2 * receiver + waking, frames, datagrams)
-            released[slot] += len(frames)
-            self._frames_heard += len(frames)
-        due = [(min(at * TICK_S, self._links_due_s) - self._grid_lag_s, n) for at, n in released.items()]
+                queue.gap_ends_at = current + _GAP_SLOTS
+            at = max(at, queue.check_at)
+            released[at] = released.get(at, 0) + len(queue.frames)
+            self._frames_heard += len(queue.frames)
+            self._downlink.pack(socket_number(queue.receiver, waking=waking), queue.frames, datagrams)
+            queue.frames, queue.waking_at, queue.check_at = [], _NEVER, _NEVER
+        due = [(min(at * TICK_S, self._links_due_s) - self._grid_lag_s, released[at]) for at in released]
         return Batch(datagrams, due)
 
-    def _quiet_slot(self, receiver: int) -> int:
-        queued_at = self._queued_at[receiver]
-        step_at = self._next_steps_s[receiver] * _SLOTS_A_SECOND - _LEAD_SLOTS
-        return int(step_at) if queued_at <= step_at < queued_at + _HOLD_SLOTS else queued_at + _HOLD_SLOTS
+    def _release_at(self, queue: _Queue) -> int:
+        if queue.waking_at != _NEVER:
+            nap_ends_at = int(self._naps_until_s[queue.receiver] * _SLOTS_A_SECOND + 0.5)
+            return max(queue.waking_at, queue.gap_ends_at, nap_ends_at)
+        step_at = self._next_steps_s[queue.receiver] * _SLOTS_A_SECOND - _LEAD_SLOTS
+        latest = queue.queued_at + _HOLD_SLOTS
+        return int(step_at) if queue.queued_at <= step_at < latest else latest
 
     def stats(self, over_s: float) -> tuple[events.Traffic, events.Lag]:
         traffic, self._frames_heard = events.Traffic(over_s, frames_heard=self._frames_heard), 0
