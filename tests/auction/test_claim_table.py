@@ -37,8 +37,8 @@ def table_of(*parts: Iterable[bytes], views: dict[int, int] | None = None) -> Cl
 
 
 def state(table: ClaimTable) -> tuple[object, ...]:
-    store, parcels = table.store, {induct: listing.parcels for induct, listing in table.listings.items()}
-    return store.by_key, store.current, parcels, store.digest, store.summary(0, 17)
+    store, parcels = table.store, {induct: listing.in_order() for induct, listing in table.listings.items()}
+    return store.records(), parcels, store.digest, store.summary(0, 17)
 
 
 @given(histories, histories)
@@ -48,8 +48,8 @@ def test_merging_is_commutative(a: list[bytes], b: list[bytes]) -> None:
 
 @given(histories, histories, histories)
 def test_merging_is_associative(a: list[bytes], b: list[bytes], c: list[bytes]) -> None:
-    assert state(table_of(table_of(a, b).store.by_key.values(), c)) == state(
-        table_of(a, table_of(b, c).store.by_key.values())
+    assert state(table_of(table_of(a, b).store.records(), c)) == state(
+        table_of(a, table_of(b, c).store.records())
     )
 
 
@@ -64,7 +64,7 @@ def test_the_recorded_view_is_the_table_and_names_no_lapsed_claim(a: list[bytes]
     views: dict[int, int] = {}
     table = table_of(a, views=views)
     table.advance(NOW_S + later_s)
-    claims = [claim for claim in map(unpack, table.store.by_key.values()) if claim.robot != NOBODY]
+    claims = [claim for claim in map(unpack, table.store.records()) if claim.robot != NOBODY]
     assert {task_key: robot for task_key, robot in views.items() if robot != NOBODY} == {
         e.task_key: e.robot for e in claims
     }
@@ -74,7 +74,7 @@ def test_the_recorded_view_is_the_table_and_names_no_lapsed_claim(a: list[bytes]
 @given(histories, histories)
 def test_digests_differ_when_tables_do(a: list[bytes], b: list[bytes]) -> None:
     one, other = table_of(a), table_of(b)
-    assert (one.store.digest == other.store.digest) == (one.store.by_key == other.store.by_key)
+    assert (one.store.digest == other.store.digest) == (one.store.records() == other.store.records())
 
 
 @given(st.floats(0, 5000), st.floats(1, 1000), few, few)
@@ -94,4 +94,4 @@ def test_a_claim_longer_than_a_lease_or_for_an_unknown_station_is_ignored() -> N
         parcel._replace(induct=INDUCT + 9),
         parcel._replace(eject=EJECT + 9),
     ]
-    assert not table_of(map(Claim.pack, odd)).store.by_key
+    assert not table_of(map(Claim.pack, odd)).store.records()

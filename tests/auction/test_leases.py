@@ -43,7 +43,7 @@ def state(table: ClaimTable) -> tuple[object, ...]:
     vouched = [
         table.heartbeats.vouches_for(robot, halted=halted) for robot in ROBOTS for halted in (False, True)
     ]
-    return table.store.by_key, table.store.digest, vouched
+    return table.store.records(), table.store.digest, vouched
 
 
 @given(heartbeats, heartbeats, heartbeats)
@@ -52,13 +52,13 @@ def test_merging_is_commutative_associative_and_idempotent(
 ) -> None:
     whole = state(table_of(a, b, c))
     assert whole == state(table_of(c[::-1], b, a, a))
-    assert whole == state(table_of(a, table_of(b, c).store.by_key.values()))
+    assert whole == state(table_of(a, table_of(b, c).store.records()))
 
 
 @given(heartbeats, st.floats(0, 2 * LEASE_S))
 def test_time_passes_alike_for_those_who_heard_early_and_late(a: list[bytes], later_s: float) -> None:
     early, late = table_of(a), empty_table()
-    blocks = list(early.store.by_key.values())
+    blocks = early.store.records()
     for table in (early, late):
         table.merge(blocks, NOW_S + later_s)
     assert state(early) == state(late)
@@ -186,9 +186,9 @@ def test_a_driving_robot_bids_once() -> None:
     drive(range(95, 80, -1))  # just after its start it renews each claim by itself
     rig.offer("a")
     drive(range(80, 78, -1))
-    listed = dict(table.listings[INDUCT].parcels)
+    listed = table.listings[INDUCT].in_order().copy()
     drive(range(78, 20, -1))
-    assert (table.listings[INDUCT].parcels, rig.agreed()) == (listed, {"a": 0})
+    assert (table.listings[INDUCT].in_order(), rig.agreed()) == (listed, {"a": 0})
 
 
 def test_a_lonely_robot_is_not_left_to_a_quiet_neighbour() -> None:

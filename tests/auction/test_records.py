@@ -20,7 +20,7 @@ claims = st.tuples(st.integers(INDUCT, INDUCT + 3), st.integers(0, 9), st.just(1
 def store_of(claims: Iterable[Claim], now_s: float = 0.0) -> RecordStore:
     store = RecordStore()
     for claim in claims:
-        store.put(claim.key, claim.pack(), store.by_key.get(claim.key, b""), now_s)
+        store.put(claim.key, claim.pack(), now_s)
     return store
 
 
@@ -36,11 +36,11 @@ def found(mine: RecordStore, theirs: RecordStore, most_bytes: int = 900) -> list
 @given(st.lists(claims))
 def test_hashes_depend_only_on_what_is_held_now(history: list[Claim]) -> None:
     store, direct = store_of(history), store_of({claim.key: claim for claim in history}.values())
-    assert (store.digest, store.current) == (direct.digest, direct.current)
+    assert (store.digest, store.records()) == (direct.digest, direct.records())
     assert found(store, direct) == [[]] * SALTS
-    for key, held in list(store.by_key.items()):
-        store.put(key, b"", held, 0.0)
-    assert (store.digest, store.current, set(store.summary(0, 900))) == (0, set(), {0})
+    for record in store.records():
+        store.put(record, b"", 0.0)
+    assert (store.digest, store.records(), set(store.summary(0, 900))) == (0, [], {0})
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -59,7 +59,7 @@ def test_a_folded_summary_fits_and_misses_no_record(
 ) -> None:
     mine, theirs = store_of(belts(40, 2) + ours), store_of(belts(40, 2) + others)
     assert len(theirs.summary(0, room)) <= room
-    lacking = {record[:KEY_BYTES] for record in mine.current - theirs.current}
+    lacking = {record[:KEY_BYTES] for record in set(mine.records()) - set(theirs.records())}
     assert lacking <= set().union(*found(mine, theirs, room))
 
 
@@ -78,4 +78,4 @@ def test_a_bucket_that_has_just_changed_is_left_out() -> None:
 @given(st.binary(min_size=1, max_size=600))
 def test_any_bytes_will_do_as_a_summary(summary: bytes) -> None:
     store = store_of(belts(3, 5))
-    assert set(store.differing(summary, inf)) <= store.by_key.keys()
+    assert set(store.differing(summary, inf)) <= {record[:KEY_BYTES] for record in store.records()}

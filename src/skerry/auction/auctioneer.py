@@ -108,7 +108,7 @@ class DefaultAuctioneer:
         """Makes everything that holds a logical time, or is derived from the plan."""
         context = self._context
         self._basis = basis_of_bids(context, self._radio)
-        self._table = ClaimTable(context.floor, context.recorder.view)
+        self._table = ClaimTable(context.floor, context.recorder.view, context.me)
         self._admission = Admission(self._me, self._table, self._config.bidding, context.equipment.berths)
         self._adverts = Adverts(context.floor, context.random)
         self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
@@ -207,8 +207,7 @@ class DefaultAuctioneer:
         return task, robot
 
     def dock_sync(self, now: float) -> bytes:
-        held = self._table.store.by_key
-        records = [held[claim.key] for claim in self._slots if claim.key in held]
+        records = [record for claim in self._slots if (record := self._table.store.held(claim.key))]
         return write_dock_sync(self._me, records, self._adverts.own(self._me), self._gossip.clock.at(now))
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
@@ -301,7 +300,7 @@ class DefaultAuctioneer:
 
     def _fleet_halted(self, logical_now_s: float) -> bool:
         """Whether there is word of robots, and all of it says that they are halted."""
-        claims = (claim for listing in self._table.listings.values() for claim in listing.parcels.values())
+        claims = (claim for listing in self._table.listings.values() for claim in listing.in_order())
         halted = [claim.halted for claim in claims if claim.robot != NOBODY]
         halted += [intent.halted for intent in self._adverts.recent_intents(logical_now_s)]
         return bool(halted) and all(halted)

@@ -39,7 +39,7 @@ class DefaultBidder:
         """Makes everything that holds a logical time, or is derived from the plan."""
         context, config = self._context, self._config
         self._basis = basis_of_bids(context, self._radio)
-        self._table = table = ClaimTable(context.floor, context.recorder.view)
+        self._table = table = ClaimTable(context.floor, context.recorder.view, context.me)
         self._adverts = adverts = Adverts(context.floor, context.random)
         self._gossip = gossip = Gossip(context, self._radio, config.gossip, table, adverts)
         self._bundle = Bundle(context, table, adverts, gossip, config.bidding)

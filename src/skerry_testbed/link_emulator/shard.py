@@ -34,7 +34,14 @@ import numpy as np
 from skerry.model.ports import RADIO_GAP_S
 from skerry_testbed.history import events
 from skerry_testbed.link_emulator.egress import Batch, RadioEgress
-from skerry_testbed.link_emulator.node_radio import DATAGRAM_BYTES, SENT, Datagram, Downlink, digest_in, socket_number
+from skerry_testbed.link_emulator.node_radio import (
+    DATAGRAM_BYTES,
+    SENT,
+    Datagram,
+    Downlink,
+    digest_in,
+    socket_number,
+)
 from skerry_testbed.link_emulator.traffic_stats import Overflows, TrafficStats
 from skerry_testbed.machine.child_process import await_data
 from skerry_testbed.machine.run_context import RunContext
@@ -179,7 +186,9 @@ class RadioShard:
         first = math.ceil((sent_s + delay_s) * _SLOTS_A_SECOND) - delay_s * _SLOTS_A_SECOND + 1e-6
         digest = digest_in(frame, 0, len(frame))
         for receiver, after_s in hearers:
-            self._slot(int(first + after_s * _SLOTS_A_SECOND)).due.append((self._queues[receiver], digest, frame))
+            self._slot(int(first + after_s * _SLOTS_A_SECOND)).due.append(
+                (self._queues[receiver], digest, frame)
+            )
 
     def _slot(self, number: int) -> _Slot:
         if (slot := self._wheel.get(number)) is None:

@@ -54,7 +54,7 @@ class Admission:
         listing = self._table.listings.get(self._induct)
         if listing is None:
             return True
-        listed = listing.parcels.values()
+        listed = listing.in_order()
         is_burst = logical_now_s <= self._backlog_since_s + _BURST_S and self._waiting <= _DEEPEST_BURST
         in_waves = len(listed) >= self._backlog and not is_burst
         if in_waves and ((X.waves and logical_now_s % INTERVAL_S > _WINDOW_S) or (X.storm and self.is_storm(logical_now_s))):

@@ -68,7 +68,7 @@ class Selection:
         self._lost_s = logical_now_s
 
     def tradable_from_s(self, claim: Claim) -> float:
-        return self._damping.tradable_from_s(self._table.named_s[claim.key], self._now_s, halted=self._halted)
+        return self._damping.tradable_from_s(self._table.named_s(claim), self._now_s, halted=self._halted)
 
     def margin_s(self, cost_s: float) -> float:
         return max(self._config.least_margin_s(halted=self._halted), self._config.margin_share * cost_s)
@@ -131,7 +131,7 @@ class Selection:
             claim, wait_s = unclaimed[ahead], self.backoff_s(0.0)
         else:
             claim, wait_s = self._random.choice(unclaimed[ahead:]), self.backoff_s(cost_s)
-        return Choice(claim, max(self._table.named_s[claim.key], self._lost_s) + wait_s)
+        return Choice(claim, max(self._table.named_s(claim), self._lost_s) + wait_s)
 
     def _outbid(self, parcels: list[Claim], cost_s: float) -> Choice | None:
         """The weakest of the other robots' claims, if this robot beats it by the margin."""

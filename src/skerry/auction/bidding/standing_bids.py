@@ -41,7 +41,7 @@ class StandingBids:
     def first_bid(self, listed: Claim, inbound: Sequence[RobotIntent], logical_now_s: float) -> Claim | None:
         """That of the first robot that has no parcel here yet."""
         listing = self._table.listings.get(self._me)
-        taken = {claim.robot for claim in listing.parcels.values()} if listing else set()
+        taken = {claim.robot for claim in listing.in_order()} if listing else set()
         for intent in inbound:
             if intent.robot in taken:
                 continue
@@ -74,7 +74,7 @@ class StandingBids:
             claim = min(tied, key=lambda c: (c.robot != intent.robot, c.robot in behind, c.bid_key))
             parcels.remove(claim)
             if claim.robot != intent.robot:
-                if logical_now_s < self._table.named_s[claim.key] + self._hold_down_s:
+                if logical_now_s < self._table.named_s(claim) + self._hold_down_s:
                     return
                 yield _bid(claim, intent)
 

@@ -25,7 +25,6 @@ LAST_COUNT = 0xFFFF
 TENTHS = 10
 """Ranks are in tenths of a second."""
 
-_TASK_KEY_BYTES = 7
 _MOBILE = 1 << 31
 _LATEST = _MOBILE - 2
 _STEPS_A_SECOND = 4
@@ -56,16 +55,16 @@ class Claim(NamedTuple):
     @property
     def task_key(self) -> int:
         """Names the parcel that is in this version of the slot."""
-        return task_key_of(self.pack())
+        return (self.induct << 8 | self.slot) << 32 | self.epoch << 16 | self.slot_version
 
     @property
     def halted(self) -> bool:
-        return self.bid_key < _MOBILE
+        return is_halted(self.bid_key)
 
     @property
     def bid_s(self) -> float:
         """The logical time at which the claimant will arrive; if it is halted, how long it would need."""
-        return (_LATEST - self.bid_key % _MOBILE) / _STEPS_A_SECOND
+        return bid_s_of(self.bid_key)
 
     def remaining_s(self, logical_now_s: float) -> float:
         """How far the claimant should be from the dock by now."""
@@ -86,8 +85,56 @@ def unpack(record: bytes) -> Claim:
     return tuple.__new__(Claim, LAYOUT.unpack(record))
 
 
+# These read one field of a packed record, which in a compiled build makes no object.
+
+
 def task_key_of(record: bytes) -> int:
-    return int.from_bytes(record[:_TASK_KEY_BYTES])
+    return (induct_of(record) << 8 | record[2]) << 32 | epoch_of(record) << 16 | slot_version_of(record)
+
+
+def induct_of(record: bytes) -> NodeId:
+    return record[0] << 8 | record[1]
+
+
+def epoch_of(record: bytes) -> int:
+    return record[3] << 8 | record[4]
+
+
+def slot_version_of(record: bytes) -> int:
+    return record[5] << 8 | record[6]
+
+
+def bid_key_in(record: bytes) -> int:
+    return _read_32_bits(record, 9)
+
+
+def robot_of(record: bytes) -> NodeId:
+    return record[13] << 8 | record[14]
+
+
+def expiry_of(record: bytes) -> int:
+    return _read_32_bits(record, 15)
+
+
+def eject_of(record: bytes) -> NodeId:
+    return record[19] << 8 | record[20]
+
+
+def rank_of(record: bytes) -> int:
+    return _read_32_bits(record, 21)
+
+
+def _read_32_bits(record: bytes, at: int) -> int:
+    high = record[at] << 8 | record[at + 1]
+    return high << 16 | record[at + 2] << 8 | record[at + 3]
+
+
+def is_halted(bid_key: int) -> bool:
+    return bid_key < _MOBILE
+
+
+def bid_s_of(bid_key: int) -> float:
+    return (_LATEST - bid_key % _MOBILE) / _STEPS_A_SECOND
 
 
 def bid_key_of(cost_s: float, logical_now_s: float, *, halted: bool) -> int:

@@ -25,7 +25,8 @@ _HALTED_LEASE_S = 6.5
 """A halted robot's leases are shorter. A fleet that stands still must be at rest a lease and 2 s after a
 split, and by then the other side's claims must have lapsed and been made anew."""
 
-_HEAD = struct.Struct(">HBI")  # the block's number, the interval modulo 256, the interval
+_HEAD = struct.Struct(">HBI")  # the block's number, the interval modulo _SLOTS, the interval
+_SLOTS = 256
 _BLOCK_BYTES = RECORD_BYTES - _HEAD.size
 _BLOCK_ROBOTS = 8 * _BLOCK_BYTES
 _BLOCKS = int(Kind.INDUCT) // _BLOCK_ROBOTS + 1
@@ -47,49 +48,48 @@ class HeartbeatBitmap:
     def __init__(self, store: RecordStore) -> None:
         self.interval = 0
         self._store = store
-        self._robots: dict[tuple[int, bool], int] = {}
-        """For each interval that is kept, and whether they were halted, a bit for each robot."""
         self._keys: dict[bytes, int] = {}
         """The interval of each block that is held."""
-        self._moving = self._halted = 0
-        """The robots whose heartbeats are still good, for a claim of either kind."""
 
     def vouches_for(self, robot: NodeId, *, halted: bool) -> bool:
-        return bool((self._halted if halted else self._moving) >> robot & 1)
+        return self.expiry(robot, halted=halted) > self.interval
 
     def expiry(self, robot: NodeId, *, halted: bool) -> int:
         """The interval at whose start the robot's last heartbeat ends; 0 if it has none."""
-        intervals = [
-            old for (old, kind), bits in self._robots.items() if kind == halted and bits >> robot & 1
-        ]
-        return max(intervals) + (_HALTED_INTERVALS_KEPT if halted else INTERVALS_KEPT) if intervals else 0
+        if robot >= _BLOCKS * _BLOCK_ROBOTS:
+            return 0
+        block, bit = robot // _BLOCK_ROBOTS + _BLOCKS * halted, robot % _BLOCK_ROBOTS
+        slots = self._store.slots_of(block)
+        for interval in range(self.interval, self.interval - INTERVALS_KEPT, -1):
+            record = slots[interval % _SLOTS] if interval % _SLOTS < len(slots) else b""
+            if record and record[RECORD_BYTES - 1 - bit // 8] >> bit % 8 & 1:
+                return interval + (_HALTED_INTERVALS_KEPT if halted else INTERVALS_KEPT)
+        return 0
 
     def heartbeat(self, robot: NodeId, *, halted: bool) -> bytes:
         """A block with this robot's heartbeat for the current interval, to be merged."""
         block, bit = divmod(robot, _BLOCK_ROBOTS)
-        head = _HEAD.pack(block + _BLOCKS * halted, self.interval % 256, self.interval)
+        head = _HEAD.pack(block + _BLOCKS * halted, self.interval % _SLOTS, self.interval)
         return head + (1 << bit).to_bytes(_BLOCK_BYTES)
 
     def blocks_of(self, robot: NodeId) -> list[bytes]:
         block = robot // _BLOCK_ROBOTS
-        return [self._store.by_key[key] for key in self._keys if int.from_bytes(key[:2]) % _BLOCKS == block]
+        return [self._store.held(key) for key in self._keys if int.from_bytes(key[:2]) % _BLOCKS == block]
 
     def merge(self, record: bytes, logical_now_s: float) -> bool:
         """Says whether the block had a heartbeat that was new."""
-        key = record[:KEY_BYTES]
-        held = self._store.by_key.get(key, b"")
-        known, heard = int.from_bytes(held[_HEAD.size :]), int.from_bytes(record[_HEAD.size :])
+        if record == (held := self._store.held(record)):
+            return False
         block, remainder, interval = _HEAD.unpack_from(record)
         kept = self.interval - INTERVALS_KEPT < interval <= self.interval
-        if not heard & ~known or not kept or block >= 2 * _BLOCKS or remainder != interval % 256:
+        if not kept or block >= 2 * _BLOCKS or remainder != interval % _SLOTS:
             return False
-        self._store.put(
-            key, record[: _HEAD.size] + (known | heard).to_bytes(_BLOCK_BYTES), held, logical_now_s
-        )
-        self._keys[key] = interval
-        robots, halted = heard << block % _BLOCKS * _BLOCK_ROBOTS, block >= _BLOCKS
-        self._robots[interval, halted] = self._robots.get((interval, halted), 0) | robots
-        self._count_in(interval, robots, halted=halted)
+        # Two blocks of one key have the same head, so whole records can be joined.
+        known = int.from_bytes(held or record[: _HEAD.size].ljust(RECORD_BYTES, b"\0"))
+        if (joined := known | int.from_bytes(record)) == known:
+            return False
+        self._store.put(record, joined.to_bytes(RECORD_BYTES), logical_now_s)
+        self._keys[record[:KEY_BYTES]] = interval
         return True
 
     def advance(self, interval: int) -> None:
@@ -98,16 +98,4 @@ class HeartbeatBitmap:
         self.interval = interval
         for key in [key for key, old in self._keys.items() if old <= interval - INTERVALS_KEPT]:
             del self._keys[key]
-            self._store.put(key, b"", self._store.by_key[key], interval * INTERVAL_S)
-        self._robots = {
-            key: robots for key, robots in self._robots.items() if key[0] > interval - INTERVALS_KEPT
-        }
-        self._moving = self._halted = 0
-        for (old, halted), robots in self._robots.items():
-            self._count_in(old, robots, halted=halted)
-
-    def _count_in(self, interval: int, robots: int, *, halted: bool) -> None:
-        if not halted:
-            self._moving |= robots
-        elif interval > self.interval - _HALTED_INTERVALS_KEPT:
-            self._halted |= robots
+            self._store.put(key, b"", interval * INTERVAL_S)

@@ -7,7 +7,7 @@ there are about as many as are in use. A salt picks which byte is used, so that 
 """
 
 from array import array
-from itertools import compress
+from collections.abc import Iterable
 from zlib import crc32
 
 RECORD_BYTES = 25
@@ -18,42 +18,56 @@ _BUCKETS = 512
 _FEWEST_BUCKETS = 16
 _BYTE_ORDER = array("I", [0x03020100]).tobytes()[0]
 """Where this processor keeps the lowest byte of a hash."""
-_SCRAMBLE = 0x9E3779B97F4A7C15
+_SCRAMBLE_HIGH, _SCRAMBLE_LOW = 0x9E3779B9, 0x7F4A7C15
 """A CRC is linear under XOR, so that like changes to two records would cancel out. A product is not."""
 
 
 class RecordStore:
+    """A key is two bytes for an *owner* (a station, or a block of heartbeats) and one for a slot. Wherever a
+    key is wanted, any record that begins with it will do."""
+
     def __init__(self) -> None:
-        self.by_key: dict[bytes, bytes] = {}
-        self.current: set[bytes] = set()
-        """The values of `by_key`, so that a frame with nothing new is recognised in one call."""
         self.digest = 0
+        self._by_owner: dict[int, list[bytes]] = {}
+        """Each list goes by slot, and has empty bytes where there is no record."""
         self._hashes = array("I", bytes(_BUCKETS * SALTS))
         self._changed_s = array("d", [0.0]) * _BUCKETS
-        self._keys: dict[int, list[bytes]] = {}
-        """By bucket."""
+        self._used_buckets: set[int] = set()
 
-    def put(self, key: bytes, record: bytes, held: bytes, logical_now_s: float) -> None:
-        """`held` is what the key has now. An empty record stands for none, on either side."""
-        bucket = ((key[0] << 8 | key[1]) + 41 * (key[2] >> 2)) % _BUCKETS
-        change = (crc32(record) * _SCRAMBLE ^ crc32(held) * _SCRAMBLE) >> 32 & 0xFFFFFFFF
+    def slots_of(self, owner: int) -> list[bytes]:
+        """The store's own list, which it keeps up to date."""
+        if (slots := self._by_owner.get(owner)) is None:
+            slots = self._by_owner[owner] = []
+        return slots
+
+    def records(self) -> list[bytes]:
+        return [record for owner in sorted(self._by_owner) for record in self._by_owner[owner] if record]
+
+    def held(self, key: bytes) -> bytes:
+        """Empty if there is none."""
+        slots, slot = self._by_owner.get(key[0] << 8 | key[1]), key[2]
+        return slots[slot] if slots is not None and slot < len(slots) else b""
+
+    def not_held(self, records: Iterable[bytes]) -> list[bytes]:
+        return [record for record in records if record != self.held(record)]
+
+    def put(self, key: bytes, record: bytes, logical_now_s: float) -> None:
+        """An empty record removes the one that is held."""
+        owner, slot = key[0] << 8 | key[1], key[2]
+        slots, bucket = self.slots_of(owner), _bucket_of(owner, slot)
+        while len(slots) <= slot:
+            slots.append(b"")
+        if not slots[slot]:
+            self._used_buckets.add(bucket)
+        change = _hash(record) ^ _hash(slots[slot])
+        slots[slot] = record
         self.digest ^= change
         self._hashes[bucket] ^= change
         self._changed_s[bucket] = logical_now_s
-        if held:
-            self.current.remove(held)
-        else:
-            self._keys.setdefault(bucket, []).append(key)
-        if record:
-            self.by_key[key] = record
-            self.current.add(record)
-        else:
-            del self.by_key[key]
-            self._keys[bucket].remove(key)
 
     def summary(self, salt: int, most_bytes: int) -> bytes:
         width = _BUCKETS
-        while width > _FEWEST_BUCKETS and (width >= most_bytes or width >= 2 * len(self._keys)):
+        while width > _FEWEST_BUCKETS and (width >= most_bytes or width >= 2 * len(self._used_buckets)):
             width //= 2
         return bytes([salt]) + self._folded(salt, width)
 
@@ -66,15 +80,28 @@ class RecordStore:
         if width < _FEWEST_BUCKETS or _BUCKETS % width:
             return []
         mine = self._folded(summary[0] % SALTS, width)
-        unequal = (int.from_bytes(mine) ^ int.from_bytes(theirs)).to_bytes(width) * (_BUCKETS // width)
-        buckets = [
-            bucket for bucket in compress(range(_BUCKETS), unequal) if self._changed_s[bucket] <= settled_s
-        ]
-        return sorted([key for bucket in buckets for key in self._keys.get(bucket, ())])
+        keys = []
+        for owner in sorted(self._by_owner):
+            slots = self._by_owner[owner]
+            for first in range(0, len(slots), 4):
+                bucket = _bucket_of(owner, first)
+                if mine[bucket % width] != theirs[bucket % width] and self._changed_s[bucket] <= settled_s:
+                    keys += [record[:KEY_BYTES] for record in slots[first : first + 4] if record]
+        return keys
 
     def _folded(self, salt: int, width: int) -> bytes:
-        folded, bits = int.from_bytes(self._hashes.tobytes()[salt ^ _BYTE_ORDER :: SALTS]), 8 * _BUCKETS
+        folded, bits = int.from_bytes(bytes(self._hashes)[salt ^ _BYTE_ORDER :: SALTS]), 8 * _BUCKETS
         while bits > 8 * width:
             bits //= 2
             folded = folded >> bits ^ folded & ((1 << bits) - 1)
         return folded.to_bytes(width)
+
+
+def _bucket_of(owner: int, slot: int) -> int:
+    return (owner + 41 * (slot >> 2)) % _BUCKETS
+
+
+def _hash(record: bytes) -> int:
+    """The second 32 bits of a product, worked out within 64 bits. It is 0 for empty bytes."""
+    crc = crc32(record)
+    return (crc * _SCRAMBLE_HIGH + (crc * _SCRAMBLE_LOW >> 32)) & 0xFFFFFFFF

@@ -143,7 +143,7 @@ class Gossip:
             messages.append((sender, message, sent_s))
             if message.records:
                 woken = True
-                if news := [*filterfalse(store.current.__contains__, message.records)]:
+                if news := store.not_held(message.records):
                     self._recent_news = self._recent_news_at(logical_now_s) + len(news)
                     self._news_s = logical_now_s
                     self._anti_entropy.on_delay(

@@ -42,14 +42,16 @@ class SendQueue:
 
     def peek(self, most: int) -> list[bytes]:
         """The records for the next frame. Those to repeat take a quarter of it at most, if others wait."""
-        held, unsent = self._store.by_key, self.unsent
+        unsent, records = self.unsent, []
         keys = [key for key in self.repeating if key not in unsent][: max(most // 4, most - len(unsent))]
         keys += islice(unsent, most - len(keys))
         for key in keys:
-            if key not in held:  # removed by a new epoch or a new heartbeat interval
+            if record := self._store.held(key):
+                records.append(record)
+            else:  # removed by a new epoch or a new heartbeat interval
                 unsent.pop(key, None)
                 self.repeating.pop(key, None)
-        return [held[key] for key in keys if key in held]
+        return records
 
     def holds_more_than(self, records: Collection[bytes]) -> bool:
         sent = (
