@@ -7,7 +7,7 @@ import pytest
 from skerry.auction.consensus.claim import LAST_COUNT, Claim
 from skerry.auction.gossip.dock_sync import write_dock_sync
 from skerry.model.ports import LEASE_S
-from skerry.net.radio.frame_auth import SERIAL_BITS, mac_for
+from skerry.net.radio.frame_auth import SERIAL_BITS, Opened, mac_for
 from skerry.net.radio.logical_clock import FIRST_TIME_S, LAST_TIME_S
 from tests.auction.rig import EJECT, INDUCT, Member, Rig
 from tests.auction.test_stories import hall
@@ -18,6 +18,10 @@ INTRUDER, TWIN = 2000, -1
 
 def broadcast(rig: Rig, frames: Iterable[bytes]) -> None:
     rig.in_flight += [(member, frame, True) for frame in frames for member in rig.members.values()]
+
+
+def is_only_a_greeting(opened: Opened) -> bool:
+    return opened.greeting and len(opened.payload) == 8 * opened.payload[-1] + 1
 
 
 def tape(rig: Rig, seconds: float) -> set[bytes]:
@@ -100,9 +104,16 @@ def test_a_frame_with_an_impossible_time_moves_no_clock_even_if_it_meets_the_cha
     rig.offer("a")
     rig.robot(2, 70, halted=False)  # it has just started, so it sends a challenge
     broadcast(rig, [MAC.close(INTRUDER, stamp, bytes(30))])
-    nonces = {opened.payload[:8] for opened in map(MAC.open, tape(rig, 0.2)) if opened.greeting}
+    nonces = {opened.payload[:8] for opened in map(MAC.open, tape(rig, 0.2)) if is_only_a_greeting(opened)}
     assert nonces - {bytes(8)}
-    broadcast(rig, [MAC.close(INTRUDER, stamp + 1, bytes(8) + b"".join(nonces), greeting=True)])
+    broadcast(
+        rig,
+        [
+            MAC.close(
+                INTRUDER, stamp + 1, bytes(8) + b"".join(nonces) + bytes([1 + len(nonces)]), greeting=True
+            )
+        ],
+    )
     rig.run(1)
     changes = rig.view_changes
     rig.run(3)
@@ -146,7 +157,9 @@ def test_a_replayed_greeting_does_not_multiply_the_fleets_traffic() -> None:
     for robot in range(3):
         rig.robot(robot, 10 + robot)
     greetings = [
-        frame for frame in tape(rig, 2) if (opened := MAC.open(frame)).greeting and any(opened.payload[:8])
+        frame
+        for frame in tape(rig, 2)
+        if is_only_a_greeting(opened := MAC.open(frame)) and any(opened.payload[:8])
     ]
     rig.offer("a")
     rig.run(2)
@@ -154,7 +167,7 @@ def test_a_replayed_greeting_does_not_multiply_the_fleets_traffic() -> None:
     for _ in range(30 * 50):
         broadcast(rig, [min(greetings)])
         replayed |= tape(rig, 0.02)
-    answers = sum(MAC.open(frame).greeting for frame in replayed)
+    answers = sum(is_only_a_greeting(MAC.open(frame)) for frame in replayed)
     assert 0 < answers <= len(rig.members) * (16 + 2 * 30)  # a burst, and then two a second
     assert len(replayed) < 2 * len(quiet)
     assert rig.agreed() == {"a": 0}

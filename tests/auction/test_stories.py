@@ -7,6 +7,7 @@ import pytest
 from skerry.auction.consensus.claim import Claim
 from skerry.model.floor import parse_floor
 from skerry.model.ports import LEASE_S
+from skerry.model.strategy import Availability
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, TICK_S, Member, Rig
 
 
@@ -390,6 +391,18 @@ def test_the_stations_of_a_large_site_take_turns_to_begin_listing() -> None:
         listed.append(len(rig.tasks))
     assert listed[:2] == [0, 0] and listed[-1] == 8
     assert max(later - earlier for earlier, later in pairwise(listed)) <= 3
+
+
+def test_a_loaded_robot_that_runs_flat_in_a_halt_changes_no_view() -> None:
+    """Found by the fuzzer: the vehicle lost its route, and the longer estimate passed for a pickup."""
+    rig = hall(10)
+    rig.place(0, 10, free_in_s=4.0)
+    rig.offer("a")
+    rig.run(LEASE_S + 2)
+    changes, robot = rig.view_changes, rig.members[0]
+    robot.participant.on_availability(Availability(10, 1.0, 10, 11.0, True, False), robot.now)
+    rig.run(LEASE_S + 2)
+    assert (rig.agreed(), rig.view_changes) == ({"a": 0}, changes)
 
 
 def test_a_halted_robots_own_bids_do_not_seem_to_end_a_calm_later() -> None:

@@ -93,6 +93,17 @@ def test_the_clock_follows_the_latest_and_never_goes_back() -> None:
     assert a.link.clock.at(501.0) == before
 
 
+def test_islands_meet_though_a_deaf_neighbour_has_used_up_the_ration_of_greetings() -> None:
+    """Found by the fuzzer. The first answer is lost, too."""
+    (ahead, behind), deaf = acquainted(), End(3)
+    for tick in range(20, 400):
+        ahead.hear([deaf.say(b"", 0.05 * tick)], 500 + 0.05 * tick)
+    behind.hear([ahead.say(b"claim", 519.96)], 19.96)
+    ahead.hear(behind.sent[-1:], 519.96)
+    ahead.say(b"claim", 519.98)
+    assert behind.hear([ahead.say(b"claim", 520.0)], 20.0) == [(1, b"claim")]
+
+
 def test_forged_truncated_and_oversized_frames_are_counted() -> None:
     a, b = acquainted()
     frame = a.say(b"true", 1.0)

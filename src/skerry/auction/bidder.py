@@ -77,13 +77,12 @@ class DefaultBidder:
         before = self._availability
         if before is None:
             self._started, self._review_s = now, 0.0
-        elif (
-            availability.halted != before.halted
-            or availability.free_in_s > before.free_in_s + self._context.handling_s
-        ):
+        elif availability.halted != before.halted:
             self._review_s = 0.0
-        elif availability.halted:
+        elif availability.halted and (before.free_in_s or not availability.free_in_s):
             return  # it can fetch nothing anyway, and only a pickup may change the claims of a halted fleet
+        elif availability.free_in_s > before.free_in_s + self._context.handling_s:
+            self._review_s = 0.0
         elif (availability.available, availability.docking) != (before.available, before.docking):
             self._review_s = 0.0
         self._availability, self._availability_at = availability, now

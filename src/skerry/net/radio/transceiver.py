@@ -5,8 +5,10 @@ remembered, so a replay is either stale or a repeat. A node that has just starte
 it sends *greetings* with a random nonce, and believes nothing until a neighbour has echoed the nonce. A time
 that is far ahead could be a recording from before the whole fleet restarted, and is challenged likewise.
 
-A greeting has to be answered whatever its time, so a recorded one can't be told from a new one. Greetings
-are therefore rationed by a token bucket, and a replay costs each hearer two small frames a second at most.
+A greeting has to be answered whatever its time, so a recorded one can't be told from a new one. A frame of
+its own is therefore spent on a greeting only while a token bucket allows, and a replay costs each hearer two
+small frames a second at most. But the bucket must not delay a merge. So nonces also ride on the end of every
+frame that leaves within FRESH_S, which mends their loss too.
 """
 
 from collections.abc import Sequence
@@ -20,6 +22,7 @@ FRESH_S = 1.0
 _GREETING_GAP_S = 0.02
 _GREETING_COST_S = 0.5
 _GREETINGS_IN_A_BURST = 16
+_MOST_ECHOES = 32
 _NONCE_BYTES = 8
 _NO_NONCE = bytes(_NONCE_BYTES)
 
@@ -43,7 +46,8 @@ class Transceiver:
         self._nonce = _NO_NONCE
         self._nonce_until = 0.0
         self._asking = False
-        self._to_echo: dict[bytes, None] = {}
+        self._to_echo: dict[bytes, float] = {}
+        """The neighbours' nonces, and until when each is worth echoing."""
         self._greet_after = self._greetings_paid_until = float("-inf")
         self._heads: set[int] = set()
         self._older_heads: set[int] = set()
@@ -58,7 +62,10 @@ class Transceiver:
     def send(self, payload: bytes, now: float, *, urgent: bool = True) -> None:
         """Until a neighbour has answered, a greeting goes out in the payload's place."""
         if self._greeted:
-            self._transmit(payload, now, greeting=False, urgent=urgent)
+            nonces = (
+                self._nonces(self.payload_bytes - len(payload), now) if self._asking or self._to_echo else b""
+            )
+            self._transmit(payload + nonces, now, greeting=bool(nonces), urgent=urgent)
         else:
             self._challenge(now)
             if now >= self._greet_after:  # it replaces a frame, so it is not rationed
@@ -67,7 +74,7 @@ class Transceiver:
     def receive(self, frames: Sequence[bytes], now: float) -> list[Heard]:
         if self._key is not self._context.site_key:
             self._take_key()
-        heard = []
+        heard, greeted_by_some = [], False
         logical_now_s = self.clock.at(now)
         if logical_now_s >= self._forget_at_s:
             self._older_heads, self._heads = self._heads, set()
@@ -82,10 +89,15 @@ class Transceiver:
                 continue
             if sent_s >= LAST_TIME_S:
                 self._count("radio_impossible_time")
-            elif greeting:
-                self._on_greeting(payload, sent_s, now)
+                continue
+            if greeting:
+                nonces_at = max(0, len(payload) - 1 - _NONCE_BYTES * int.from_bytes(payload[-1:]))
+                payload, nonces = payload[:nonces_at], payload[nonces_at:-1]
+                greeted_by_some |= self._on_greeting(nonces, sent_s, now)
                 logical_now_s = self.clock.at(now)
-            elif not self._greeted or sent_s >= logical_now_s + FRESH_S:
+                if not payload:
+                    continue
+            if not self._greeted or sent_s >= logical_now_s + FRESH_S:
                 self._count("radio_unproven")
                 self._challenge(now)
             elif sent_s <= logical_now_s - FRESH_S:
@@ -97,19 +109,33 @@ class Transceiver:
                 heard.append((sender, payload, sent_s))
                 if sent_s > logical_now_s:
                     self.clock.catch_up(logical_now_s := sent_s, now)
-        if self._to_echo:
+        if greeted_by_some:
             (self._greet_if_allowed if self._greeted else self._challenge)(now)
         return heard
 
-    def _on_greeting(self, payload: bytes, sent_s: float, now: float) -> None:
-        nonces = [payload[at : at + _NONCE_BYTES] for at in range(0, len(payload), _NONCE_BYTES)]
+    def _on_greeting(self, packed: bytes, sent_s: float, now: float) -> bool:
+        """The first nonce is the sender's own, and the others are echoes. Says whether it asks for an
+        echo."""
+        nonces = [packed[at : at + _NONCE_BYTES] for at in range(0, len(packed), _NONCE_BYTES)]
         if self._nonce != _NO_NONCE and self._nonce in nonces[1:] and now < self._nonce_until:
             self.clock.catch_up(sent_s, now)
             # The nonce stays good: the first to echo it need not be the neighbour that is ahead.
             self._greeted, self._asking = True, False
-        room = self.payload_bytes // _NONCE_BYTES - 1
-        if len(payload) >= _NONCE_BYTES and nonces[0] != _NO_NONCE and len(self._to_echo) < room:
-            self._to_echo[nonces[0]] = None
+        if len(packed) < _NONCE_BYTES or nonces[0] == _NO_NONCE:
+            return False
+        if len(self._to_echo) >= _MOST_ECHOES:
+            del self._to_echo[next(iter(self._to_echo))]
+        self._to_echo[nonces[0]] = now + FRESH_S
+        return True
+
+    def _nonces(self, room_bytes: int, now: float) -> bytes:
+        """This node's own and the newest of the echoes, and then their number. Empty if none fits or is
+        due."""
+        self._asking = self._asking and now < self._nonce_until
+        self._to_echo = {nonce: until for nonce, until in self._to_echo.items() if until > now}
+        nonces = [self._nonce if self._asking else _NO_NONCE, *reversed(self._to_echo)]
+        del nonces[max(0, room_bytes - 1) // _NONCE_BYTES :]
+        return b"".join(nonces) + bytes([len(nonces)]) if any(map(any, nonces)) else b""
 
     def _challenge(self, now: float) -> None:
         if self._nonce == _NO_NONCE or now >= self._nonce_until:
@@ -125,9 +151,7 @@ class Transceiver:
 
     def _greet(self, now: float) -> None:
         self._greet_after = now + _GREETING_GAP_S
-        nonce = self._nonce if self._asking and now < self._nonce_until else _NO_NONCE
-        self._transmit(nonce + b"".join(self._to_echo), now, greeting=True, urgent=True)
-        self._to_echo.clear()
+        self._transmit(self._nonces(self.payload_bytes, now), now, greeting=True, urgent=True)
 
     def _transmit(self, payload: bytes, now: float, *, greeting: bool, urgent: bool) -> None:
         if self._key is not self._context.site_key:
