@@ -4,7 +4,7 @@ READY := .venv/.ready
 # Unlike pytest's `-n auto`, nproc counts only the cores that this process may use.
 WORKERS ?= $(shell OMP_THREAD_LIMIT=12 nproc)
 
-.PHONY: demo test test-full bench lint requirements
+.PHONY: compile demo test test-full bench lint requirements
 
 $(READY): requirements.txt pyproject.toml
 	$(PYTHON) -m venv .venv
@@ -12,7 +12,11 @@ $(READY): requirements.txt pyproject.toml
 	$(BIN)/python -m pip install --quiet --no-deps --editable .
 	touch $@
 
-demo: $(READY)
+# Compiles the hot modules that have changed. Without a C compiler it says so, and they run as plain Python.
+compile: $(READY)
+	$(BIN)/python -m skerry.compiler src/skerry src/skerry_testbed
+
+demo: compile
 	rm -rf runs/demo
 	$(BIN)/skerry demo --out runs/demo
 
@@ -22,14 +26,16 @@ lint: $(READY)
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: lint
-	$(BIN)/pytest -q -n $(WORKERS) -m "not full"
+test: lint compile
+	$(BIN)/pytest -q -n $(WORKERS) -m "not full and not plain_python"
+	SKERRY_COMPILED=0 $(BIN)/pytest -q -n $(WORKERS) -m "not full and plain_python"
 
-test-full: $(READY)
-	$(BIN)/pytest -q -m full
+test-full: compile
+	$(BIN)/pytest -q -m "full and not plain_python"
+	SKERRY_COMPILED=0 $(BIN)/pytest -q -m "full and plain_python"
 
 # About two hours on a quiet 32-core machine. For less: make bench BENCH="--scenarios burst --seeds 101"
-bench: $(READY)
+bench: compile
 	$(BIN)/python benchmarks/bench.py $(BENCH)
 
 # Needs uv. The output names no registry.

@@ -1,6 +1,20 @@
 """No test may depend on speed, so Hypothesis is given no deadline and no check for slowness."""
 
+import pytest
 from hypothesis import HealthCheck, settings
+
+import skerry
+import skerry_testbed
+from skerry.compiled import COMPILED, SWITCH
 
 settings.register_profile("any speed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.load_profile("any speed")
+
+
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    if item.get_closest_marker("plain_python") and COMPILED in (skerry.BUILD, skerry_testbed.BUILD):
+        pytest.skip(f"needs {SWITCH}=0")
+
+
+def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:
+    terminalreporter.write_line(f"The product ran as: {skerry.BUILD}. The test bed: {skerry_testbed.BUILD}.")

@@ -1,3 +1,7 @@
 """Skerry: warehouse robots that split transport jobs among themselves, with no central server."""
 
+from skerry.compiled import use_if_built
+
 __version__ = "0.1.0"
+
+BUILD = use_if_built(__file__)

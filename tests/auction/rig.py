@@ -54,8 +54,6 @@ class Member:
     def nap(self, seconds: float) -> None:
         self.asleep_until = self.rig.now + seconds
 
-    def sleep_through(self, digests) -> None: ...
-
     def view(self, task_key: int, claimant: NodeId) -> None:
         self.rig.view_changes += 1
         if claimant == NOBODY:

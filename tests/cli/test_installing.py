@@ -77,16 +77,20 @@ def test_the_guide_s_csv_is_replayed_and_a_bad_one_leaves_the_last_run_alone(tmp
 
 
 @pytest.mark.full
-def test_a_wheel_has_the_scenarios_and_runs_the_demo(tmp_path: Path) -> None:
+@pytest.mark.parametrize(("compiler", "build"), [("cc", "compiled"), ("no-such-cc", "plain Python")])
+def test_a_wheel_has_the_scenarios_and_runs_the_demo(tmp_path: Path, compiler: str, build: str) -> None:
     source, installed, away = tmp_path / "source", tmp_path / "installed", tmp_path / "away"
     for folder in ("src", "scenarios"):
         shutil.copytree(
-            ROOT / folder, source / folder, symlinks=True, ignore=shutil.ignore_patterns("*.egg-info")
+            ROOT / folder,
+            source / folder,
+            symlinks=True,
+            ignore=shutil.ignore_patterns("*.egg-info", "_compiled"),
         )
-    for name in ("pyproject.toml", "LICENSE"):
+    for name in ("pyproject.toml", "setup.py", "LICENSE"):
         shutil.copy(ROOT / name, source)
     pip = [sys.executable, "-m", "pip", "install", "--quiet", "--no-deps", "--target"]
-    subprocess.run([*pip, installed, source], check=True)
+    subprocess.run([*pip, installed, source], check=True, env=os.environ | {"CC": compiler})
     shutil.rmtree(source)
     away.mkdir()
     env = os.environ | {"PYTHONPATH": str(installed)}
@@ -103,7 +107,8 @@ def test_a_wheel_has_the_scenarios_and_runs_the_demo(tmp_path: Path) -> None:
     # The demo's scenario is cut to a few seconds: its full length is run by the fleet's own tests.
     small = installed / "skerry_testbed" / "scenarios" / "small.toml"
     small.write_text('duration_s = 2\nfloor = { map = "small.map" }\nfleet = { robots = 3 }\n')
-    assert "No promise was broken" in output("demo")
+    report = output("demo")
+    assert "No promise was broken" in report and re.search(rf"Build +{build}\n", report)
     assert (away / "runs" / "demo" / "report.html").exists()
 
 

@@ -59,6 +59,7 @@ def test_views_in_a_long_frozen_fleet_change_no_sooner_than_a_parcel_leaves_the_
     assert 3 + 12 < history.of(events.Divert)[0].t < 45
 
 
+@pytest.mark.plain_python
 def test_a_new_epoch_is_learnt_even_if_at_first_no_bucket_shows_it(monkeypatch):
     """A bucket's digest is one byte, so one difference in 256 doesn't show. Here: the first two."""
     differing, misses = RecordStore.differing, []

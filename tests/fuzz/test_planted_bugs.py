@@ -116,7 +116,14 @@ BUGS = {  # the checker's clauses that give each away, and where to start lookin
 }
 
 
-@pytest.mark.parametrize("plant", BUGS, ids=lambda plant: plant.__name__)
+IN_HOT_MODULES = {comparing_wall_clocks, a_lease_that_never_ends}
+
+
+@pytest.mark.parametrize(
+    "plant",
+    [pytest.param(plant, marks=[pytest.mark.plain_python] * (plant in IN_HOT_MODULES)) for plant in BUGS],
+    ids=lambda plant: plant.__name__,
+)
 def test_the_fuzzer_catches(plant):
     signs, first = BUGS[plant]
     for seed in range(first, first + MOST_SEEDS):

@@ -60,6 +60,7 @@ class Setup(Event):
     radio: bool = True  # False under a central dispatcher, where only stations have views
     scenario: dict[str, Any] = {}
     mirrors_of: dict[NodeId, Sequence[NodeId]] = {}
+    build: str = ""  # compiled or not; empty on virtual time, where that makes no difference
 
     def cells(self, letter: str) -> list[Cell]:
         return [cell for cell, found in enumerate("".join(self.rows)) if found == letter]

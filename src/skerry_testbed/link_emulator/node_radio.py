@@ -17,7 +17,7 @@ import msgspec
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import DIGEST_AT, DIGEST_END
-from skerry.runtime.drivers.udp_link import DRAIN_LIMIT, UdpInbox, bind_udp
+from skerry.runtime.drivers.udp_link import DRAIN_LIMIT, RECEIVE_BUFFER_BYTES, bind_udp
 from skerry_testbed.machine.run_context import LOOPBACK, RunContext
 
 SENT = struct.Struct("<HHd")
@@ -45,20 +45,22 @@ def digest_in(data: bytes, start: int, end: int) -> int:
     return 1 + (data[at] * 256 + data[at + 1]) * 65536 + data[at + 2] * 256 + data[at + 3]
 
 
-class _Receiver(UdpInbox):
+class _Receiver:
     def __init__(self, run_context: RunContext, number: int) -> None:
-        super().__init__(bind_udp(LOOPBACK))
+        self.sock = bind_udp(LOOPBACK)
+        self.sock.setblocking(False)
+        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
         self._latest = run_context.shared_memory.radio_serial[number : number + 1]
         self._serial: int = self._latest[0]
-        run_context.shared_memory.radio_port[number] = self._sock.getsockname()[1]
+        run_context.shared_memory.radio_port[number] = self.sock.getsockname()[1]
 
     def drain(self) -> list[bytes]:
         frames: list[bytes] = []
         try:
-            self._serial, frames = _decode(self._sock.recv(DATAGRAM_BYTES))
+            self._serial, frames = _decode(self.sock.recv(DATAGRAM_BYTES))
             left = DRAIN_LIMIT
             while self._serial != self._latest[0] and (left := left - 1):
-                self._serial, more = _decode(self._sock.recv(DATAGRAM_BYTES))
+                self._serial, more = _decode(self.sock.recv(DATAGRAM_BYTES))
                 frames += more
         except (OSError, msgspec.DecodeError):
             pass
@@ -74,7 +76,7 @@ class EmulatedRadio:
         self._digests = run_context.shared_memory.radio_digest
         self._naps_until_s = run_context.shared_memory.radio_nap_until_s
         self._next_steps_s = run_context.shared_memory.radio_next_step_s
-        self._digests[place], self._naps_until_s[place], self._nap_s = 0, 0.0, 0.0
+        self._digests[self._place], self._naps_until_s[self._place], self._nap_s = 0, 0.0, 0.0
         self._waking = _Receiver(run_context, socket_number(place, waking=True))
         self._quiet = _Receiver(run_context, socket_number(place, waking=False))
         self.mtu = run_context.fleet_setup.scenario.radio.mtu
@@ -108,7 +110,7 @@ class EmulatedRadio:
         return nap_s if self._waking.has_unread() else 0.0
 
     def fileno(self) -> int:
-        return self._waking.fileno()
+        return self._waking.sock.fileno()
 
     def drain(self) -> list[bytes]:
         """Tries some socket at least once, so that a stray datagram can't keep the node awake for ever."""

@@ -14,7 +14,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
-from types import FunctionType
+from types import FunctionType, GetSetDescriptorType
 from typing import Any
 
 from skerry.model.node_names import NodeId
@@ -62,17 +62,18 @@ def _entries(table: Any) -> int:
 
 @cache
 def _attributes(kind: type) -> tuple[tuple[str, str], ...]:
-    """The names that its `__init__` uses. `vars` would do, but it slows an object down for good."""
+    """The names that its `__init__` uses, or that a compiled class shows. `vars` would do for the former,
+    but it slows an object down for good."""
     found: dict[str, str] = {}
     for base in kind.__mro__:
-        if (
-            str(base.__module__).startswith(("skerry.", "skerry_testbed."))
-            and type(init := vars(base).get("__init__")) is FunctionType
-        ):
+        if str(base.__module__).startswith(("skerry.", "skerry_testbed.")):
+            names = [name for name, member in vars(base).items() if type(member) is GetSetDescriptorType]
+            if type(init := vars(base).get("__init__")) is FunctionType:
+                names += init.__code__.co_names
             owner = f"{base.__module__.split('.')[1]}.{base.__name__}"
             found |= {
                 name: f"{owner}.{name.lstrip('_')}"
-                for name in init.__code__.co_names
-                if not isinstance(getattr(kind, name, None), property)
+                for name in names
+                if not name.startswith("__") and not isinstance(getattr(kind, name, None), property)
             }
     return tuple(found.items())

@@ -186,6 +186,8 @@ def _contests(record: Record) -> Table:
 def _cost(record: Record) -> Table:
     cost = record.cost
     rows: list[Row] = []
+    if record.setup.build:
+        rows.append(("Build", record.setup.build))
     if cost.cores is not None:
         rows.append(("Cores, all processes", number(cost.cores)))
     if cost.robot_tx_bytes_s is not None:

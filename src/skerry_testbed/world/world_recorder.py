@@ -6,6 +6,8 @@ from statistics import fmean
 import msgspec
 import numpy as np
 
+import skerry
+import skerry_testbed
 from skerry.induct import InductConfig
 from skerry.ledger.placement import planned_mirrors
 from skerry.model.node_names import Kind, kind_of
@@ -106,6 +108,7 @@ class WorldRecorder(FactRecorder):
                 radio=strategy != "central",
                 scenario=_portable(msgspec.to_builtins(scenario)),
                 mirrors_of=dict(planned_mirrors(config.hosts)),
+                build="" if driver == "sim" else " and ".join(sorted({skerry.BUILD, skerry_testbed.BUILD})),
             )
         )
 

@@ -26,7 +26,7 @@ _HALTED_LEASE_S = 6.5
 split, and by then the other side's claims must have lapsed and been made anew."""
 
 _HEAD = struct.Struct(">HBI")  # the block's number, the interval modulo _SLOTS, the interval
-_SLOTS = 256
+_SLOTS = INTERVALS_KEPT + 1
 _BLOCK_BYTES = RECORD_BYTES - _HEAD.size
 _BLOCK_ROBOTS = 8 * _BLOCK_BYTES
 _BLOCKS = int(Kind.INDUCT) // _BLOCK_ROBOTS + 1

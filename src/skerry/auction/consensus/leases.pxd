@@ -1,0 +1,18 @@
+cimport cython
+
+from skerry.auction.consensus.records cimport RecordStore
+
+cdef int _HALTED_INTERVALS_KEPT, _SLOTS, _BLOCK_ROBOTS, _BLOCKS
+
+cpdef long long interval_at(double logical_now_s)
+cpdef long long first_lease(double logical_now_s, bint halted)
+
+cdef class HeartbeatBitmap:
+    cdef public long long interval
+    cdef public RecordStore _store
+    cdef public dict _keys
+
+    cpdef bint vouches_for(self, int robot, bint halted)
+    @cython.locals(record=bytes, interval=cython.longlong, block=int, bit=int)
+    cpdef long long expiry(self, int robot, bint halted)
+    cpdef bint merge(self, bytes record, double logical_now_s)

@@ -1,0 +1,25 @@
+cimport cython
+
+cdef int _BUCKETS
+cdef unsigned long long _SCRAMBLE_HIGH, _SCRAMBLE_LOW
+
+cdef class RecordStore:
+    cdef public unsigned int digest
+    cdef public dict _by_owner
+    cdef public set _used_buckets
+    cdef unsigned int[::1] _hashes
+    cdef double[::1] _changed_s
+
+    cpdef list slots_of(self, owner)
+    @cython.locals(slots=list, slot=int)
+    cpdef bytes held(self, bytes key)
+    @cython.locals(record=bytes)
+    cpdef list not_held(self, records)
+    @cython.locals(owner=int, slot=int, bucket=int, change=cython.uint)
+    cpdef put(self, bytes key, bytes record, double logical_now_s)
+    @cython.locals(mine=bytes, theirs=bytes, slots=list, record=bytes, owner=int, first=int, width=int, bucket=int)
+    cpdef list differing(self, bytes summary, double settled_s)
+
+cdef int _bucket_of(int owner, int slot)
+@cython.locals(crc=cython.ulonglong)
+cdef unsigned int _hash(bytes record)

@@ -1,0 +1,59 @@
+"""Runs the hot modules as machine code, where a C compiler has made some. It changes speed and nothing else.
+
+A module is *hot* if a `.pxd` file lies beside it. The module is plain Python, and the `.pxd` file tells
+Cython the C types of its classes and variables. `python -m skerry.compiler` compiles them.
+
+The name of a compiled file holds a hash of everything that it was made from. So one that is out of date is
+never found. Compiled modules know each other's layout, and a package therefore uses all of them or none.
+"""
+
+import os
+import sys
+from collections.abc import Sequence
+from hashlib import sha256
+from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec
+from importlib.util import spec_from_file_location
+from pathlib import Path
+from typing import NamedTuple
+
+FOLDER = "_compiled"
+COMPILED = "compiled"
+SWITCH = "SKERRY_COMPILED"
+"""An environment variable. If it is 0, every module runs as Python."""
+
+
+class HotModule(NamedTuple):
+    name: str
+    source: Path
+    binary: Path
+
+
+def hot_modules(package: Path) -> list[HotModule]:
+    declarations = sorted(package.rglob("*.pxd"))
+    shared = b"".join(path.read_bytes() for path in (Path(__file__).with_name("compiler.py"), *declarations))
+    modules = []
+    for source in (path.with_suffix(".py") for path in declarations):
+        name = ".".join(source.relative_to(package.parent).with_suffix("").parts)
+        stamp = sha256(shared + source.read_bytes()).hexdigest()[:16]
+        modules.append(HotModule(name, source, package / FOLDER / f"{name}-{stamp}{EXTENSION_SUFFIXES[0]}"))
+    return modules
+
+
+class _Finder:
+    def __init__(self, modules: Sequence[HotModule]) -> None:
+        self._binaries = {module.name: module.binary for module in modules}
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
+        return spec_from_file_location(name, self._binaries[name]) if name in self._binaries else None
+
+
+def use_if_built(package_file: str) -> str:
+    """To be called by a package's `__init__`. Says in a few words which build will run."""
+    package = Path(package_file).parent
+    if os.environ.get(SWITCH) == "0" or not any((package / FOLDER).glob("*")):
+        return "plain Python"
+    modules = hot_modules(package)
+    if not all(module.binary.exists() for module in modules):
+        return "plain Python, because the compiled modules are out of date"
+    sys.meta_path.insert(0, _Finder(modules))
+    return COMPILED

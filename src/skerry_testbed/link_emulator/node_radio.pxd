@@ -1,0 +1,31 @@
+cimport cython
+
+cdef int DIGEST_AT, DIGEST_END
+
+cpdef int socket_number(int place, bint waking)
+@cython.locals(at=Py_ssize_t)
+cpdef long long digest_in(bytes data, Py_ssize_t start, Py_ssize_t end)
+
+cdef class _Receiver:
+    cdef public object sock
+    cdef unsigned long long[::1] _latest
+    cdef unsigned long long _serial
+
+    cdef list drain(self)
+    cdef bint has_unread(self)
+
+cdef class EmulatedRadio:
+    cdef public object mtu, kbit_s, _clock, _out
+    cdef public _Receiver _waking, _quiet
+    cdef long long[::1] _digests
+    cdef double[::1] _naps_until_s, _next_steps_s
+    cdef double _nap_s
+    cdef int _place
+
+cdef class Downlink:
+    cdef unsigned short[::1] _ports
+    cdef unsigned long long[::1] _serials
+    cdef int _most
+
+    @cython.locals(serial=cython.ulonglong)
+    cpdef pack(self, int number, list frames, list into)

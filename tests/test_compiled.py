@@ -1,0 +1,90 @@
+"""A compiled build changes nothing but speed, and one that is out of date is never used."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[1]
+
+SIMULATE = """
+import gc, hashlib, sys
+from pathlib import Path
+import skerry
+from skerry.strategies import DEFAULT, STRATEGIES
+from skerry_testbed.history import MemoryWriter
+from skerry_testbed.process.memory_sampler import tables
+from skerry_testbed.sim.simulation import Simulation
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.scenario import read_scenario
+
+scenario = read_scenario(Path(sys.argv[1]))
+simulation = Simulation(FleetSetup(scenario, scenario.read_floor()), STRATEGIES[DEFAULT], MemoryWriter, None)
+simulation.run(0)
+writer = simulation.writer
+print(skerry.BUILD)
+print(hashlib.sha256(repr((writer.events, writer.counters)).encode() + writer._views).hexdigest())
+gc.collect()
+print(*sorted(tables(gc.get_objects()).items()), sep="\\n")
+"""
+
+
+def python(folder: Path, *arguments: str, **env: str) -> subprocess.CompletedProcess[str]:
+    env = os.environ | {"SKERRY_COMPILED": "1", "PYTHONPATH": str(ROOT / "src")} | env
+    command = [sys.executable, *arguments]
+    return subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True, check=True)
+
+
+@pytest.fixture
+def package(tmp_path: Path) -> Path:
+    """A package with one hot module."""
+    (folder := tmp_path / "hot").mkdir()
+    (folder / "__init__.py").write_text("from skerry.compiled import *\nBUILD = use_if_built(__file__)\n")
+    (folder / "sums.py").write_text("def twice(x):\n    return 2 * x\n")
+    (folder / "sums.pxd").write_text("cpdef int twice(int x)\n")
+    return folder
+
+
+def use(package: Path, **env: str) -> str:
+    code = "import hot.sums; print(hot.sums.twice(2), hot.sums.__file__[-3:], hot.BUILD, end='')"
+    return python(package.parent, "-B", "-c", code, **env).stdout
+
+
+def test_without_a_compiler_it_says_so_and_runs_as_python(package: Path) -> None:
+    done = python(package.parent, "-m", "skerry.compiler", "hot", CC="no-such-cc")
+    assert "Skerry will run as plain Python" in done.stderr
+    assert use(package) == "4 .py plain Python"
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("edited", ["sums.py", "sums.pxd"])
+def test_a_module_that_was_edited_runs_as_python_until_it_is_compiled(package: Path, edited: str) -> None:
+    python(package.parent, "-m", "skerry.compiler", "hot")
+    assert (use(package), use(package, SKERRY_COMPILED="0")) == ("4 .so compiled", "4 .py plain Python")
+    with (package / edited).open("a") as file:
+        file.write("# edited\n")
+    assert use(package) == "4 .py plain Python, because the compiled modules are out of date"
+    python(package.parent, "-m", "skerry.compiler", "hot")
+    assert use(package) == "4 .so compiled"
+    assert len(list((package / "_compiled").iterdir())) == 1
+
+
+@pytest.fixture(scope="module")
+def built(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("built")
+    for name in ("skerry", "skerry_testbed"):
+        shutil.copytree(ROOT / "src" / name, folder / name)
+    python(folder, "-m", "skerry.compiler", "skerry", "skerry_testbed")
+    return folder
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("scenario", ["small", "other/shed", "real-burst"])
+def test_both_builds_make_the_same_history_and_show_the_same_tables(built: Path, scenario: str) -> None:
+    path = str(ROOT / "scenarios" / f"{scenario}.toml")
+    compiled, plain = (python(built, "-c", SIMULATE, path, SKERRY_COMPILED=on).stdout for on in "10")
+    assert compiled.startswith("compiled\n") and "auction.RecordStore.by_owner" in compiled
+    assert compiled.splitlines()[1:] == plain.splitlines()[1:]
