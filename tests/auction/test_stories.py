@@ -428,7 +428,7 @@ def test_a_station_names_its_winner_while_it_waits_to_begin_a_new_epoch() -> Non
     for awarded in (False, True):  # after the second time, it waits before it lists again
         rig.run(1)
         assert not awarded or auctioneer.award([1], station.now) == ("a", 1)
-        stray = Claim(INDUCT, 0, auctioneer._epoch + 1, 0).pack()
+        stray = Claim(INDUCT, 0, auctioneer._slots.epoch + 1, 0).pack()
         auctioneer._gossip.merge([stray], auctioneer._gossip.clock.at(station.now), relay=False)
         auctioneer.step(station.now, ())
     assert (auctioneer.claimant("a"), rig.view(INDUCT)) == (1, {"a": 1})

@@ -1,12 +1,9 @@
-"""An induct station's part in the auction: it lists its parcels, says what it expects, and relays.
+"""An induct station's part in the auction: it lists its parcels, awards them at the dock, and relays.
 
-To *list* a parcel is to put it into a *slot*, a numbered record of the claim table, where robots can bid for
-it. A parcel that finds a robot ready at a free dock is never listed: it is gone before the fleet could hear
-of it. Every other gets the lowest free slot, until it leaves.
-
-Only the station raises a slot's version. If it hears of a version that it didn't make, that is from before a
-restart. It then lists everything again in a new *epoch*, a number that outranks all its earlier records. If
-that keeps happening, there is a second live copy of the station, and it waits longer each time.
+To *list* a parcel is to put it into one of the station's `slots` in the claim table, where robots can bid for
+it. To *award* it is to name the robot in a berth that will be loaded with it. The fleet is told of an award
+only if the parcel is still there a moment later. So a parcel that finds a robot ready is never listed, and
+any other pickup costs one flood, which says that its slot is empty.
 
 A new epoch removes the fleet's claims on the old one, and the views of a fleet that has long stood still must
 not change. So a station that recovers late, in an emergency stop, opens when a robot can drive again or a
@@ -16,36 +13,31 @@ parcel comes or goes. Nothing could be fetched before that anyway. A new rank wa
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import chain, takewhile
+from itertools import takewhile
 from math import inf
 
 from skerry.auction.bidding.admission import Admission
 from skerry.auction.bidding.standing_bids import StandingBids, has_stopped
 from skerry.auction.config import AuctionConfig
-from skerry.auction.consensus.claim import LAST_COUNT, SLOTS, TENTHS, UNBEATABLE, Claim
+from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, UNBEATABLE, Claim
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import interval_at
 from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.dock_sync import read_dock_sync, write_dock_sync
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.rebalancing.demand import DemandAdvertiser
+from skerry.auction.slots import Slots
 from skerry.auction.trip_times import basis_of_bids
-from skerry.auction.x import X
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.net.radio.logical_clock import LAST_TIME_S
 
 _UNLISTED = 1 << 56
 """Marks the task key of a parcel that is awarded before it is listed: only the station ever names it."""
-_UNLISTED_AWARD_S = 0.05
+_UNTOLD_AWARD_S = 0.05
 _REORDER_EVERY_S = 0.2
 _LATE_DOCK_SYNC_S = 4.0
 _MOST_LATE = 64
-_INCARNATIONS_APART = 8
-"""An incarnation keeps to epochs that leave the same remainder as its ledger's. Otherwise the next one, which
-knows nothing of them, could begin in one of them and give its task keys to other parcels."""
-_LONGEST_EPOCH_GAP_S = 30.0
-_SPARE_EPOCHS = 1024
 _LAST_SECONDS = 5.0
 """The fleet never forgets a station's epoch, except when it starts afresh at the end of logical time. So a
 station that is about to run out of epochs moves the clock to this long before that end."""
@@ -63,8 +55,8 @@ _GOLDEN_RATIO = (5**0.5 - 1) / 2
 class _Parcel:
     eject: NodeId
     rank_s: float
-    listed: Claim | None = None
     awarded: NodeId | None = None
+    untold_until: float = -inf  # the fleet hears nothing of its award before this
     unlisted_key: int | None = None
     reranked: bool = False  # since it was listed
 
@@ -76,31 +68,23 @@ class DefaultAuctioneer:
         self._config = config
         self._me = context.me
         self._recorder = context.recorder
-        self._opened = False
+        self._slots = Slots(context.me, context.recorder)
+        self._parcels: dict[str, _Parcel] = {}
         self._started = inf
         turn = (0.5 + context.me * _GOLDEN_RATIO % 1) * len(context.floor.induct_ids)
         self._listen_s = max(_LISTEN_S, turn / _OPENINGS_A_SECOND)
+        self._ledger_epoch = 0
+        self._opened = False
         self._opening = False
         """The ledger is ready, and its epoch is to begin once the fleet moves again."""
         self._deferring = False
         """An opening or a new rank waits for the fleet to move again."""
-        self._ledger_epoch = 0
-        self._epoch = 0
-        self._epoch_at = inf
-        """When to begin a new epoch, after this one was overtaken. Nothing is listed meanwhile."""
-        self._overtaken_at = -inf
-        self._epoch_gap_s = 0.0
-        self._slots: list[Claim] = []
-        """What this station last wrote in each slot."""
-        self._parcels: dict[str, _Parcel] = {}
         self._list_at = inf
         self._holding_back = False
         """Some parcels wait to be admitted to the auction."""
-        self._unlisted_until = 0.0
         self._reorder_at = -inf
         self._late: deque[NodeId] = deque(maxlen=_MOST_LATE)
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
-        self._any_closed = False
         self._awards = context.random.getrandbits(32)
         self._start()
 
@@ -120,13 +104,7 @@ class DefaultAuctioneer:
         if self._basis != basis_of_bids(self._context, self._radio):
             self._start_again(now)
             if self._opened:
-                self._table.epochs[self._me] = self._epoch
-
-    def _start_again(self, now: float) -> None:
-        self._table.clear()
-        self._start()
-        self._unlist(until=now)
-        self._started = now
+                self._table.epochs[self._me] = self._slots.epoch
 
     def open(self, epoch: int, now: float) -> None:
         self._ledger_epoch, self._opening = epoch, True
@@ -138,77 +116,70 @@ class DefaultAuctioneer:
             self._open_if_put_off(now)
 
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
-        logical_now_s = self._gossip.clock.at(now)
         parcel = self._parcels.get(task)
         if fresh:
             self._open_if_put_off(now)
+            self._demand.on_arrival()
         if parcel is None:
-            if self._any_closed and not fresh:
+            if self._slots.any_emptied and not fresh:
                 # An island may still have it in its old slot, and no view may hold a parcel twice.
-                self._begin_epoch(logical_now_s)
+                self._begin_epoch(now)
             self._parcels[task] = _Parcel(eject, rank_s)
-        elif parcel.awarded is None and parcel.rank_s != rank_s and self._fleet_halted(logical_now_s):
+        elif (
+            parcel.awarded is None
+            and parcel.rank_s != rank_s
+            and self._fleet_halted(self._gossip.clock.at(now))
+        ):
             parcel.rank_s, parcel.reranked, self._deferring = rank_s, True, True
         elif parcel.awarded is not None or parcel.rank_s != rank_s:
             self._end_unlisted_award(parcel)
             parcel.awarded, parcel.rank_s = None, rank_s
-            if parcel.listed is not None:
-                self._put_up(task, parcel.listed, now)
+            if listed := self._slots.listed.get(task):
+                self._put_up(task, listed, now)
         self._list_at = min(self._list_at, now)
-        if fresh:
-            self._demand.on_arrival()
 
     def close(self, task: str, now: float) -> None:
         if (parcel := self._parcels.pop(task, None)) is None:
             return
         self._open_if_put_off(now)
         self._end_unlisted_award(parcel)
-        if parcel.listed is not None and parcel.listed.epoch == self._epoch:
-            self._write(Claim(*parcel.listed[:3], parcel.listed.slot_version + 1), self._gossip.clock.at(now))
-            self._any_closed = True
+        if task in self._slots.listed:
+            self._gossip.publish(self._slots.empty(task), self._gossip.clock.at(now))
             self._list_at = min(self._list_at, now)
 
     def claimant(self, task: str) -> NodeId | None:
         if (parcel := self._parcels.get(task)) is None:
             return None
-        if parcel.listed is None:
+        if task not in self._slots.listed:
             return parcel.awarded
-        claim = self._table.parcel(parcel.listed.key)
+        claim = self._claim_on(task)
         return claim.robot if claim and claim.robot != NOBODY else None
 
     def take_reports(self) -> list[bytes]:
         return self._gossip.reports.collect()
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
-        """The first parcel in order goes, or one that is tied with it: to its claimant if that is here, else
-        to the robot here that has the least to lose. So a claimant that has stopped holds up nothing."""
         ready = [robot for robot in ready if robot not in self._late]
         if not ready or not self._parcels:
             return None
         self._open_if_put_off(now)
-        tasks = sorted(self._parcels, key=lambda task: self._parcels[task].rank_s)
-        claimants = [self.claimant(task) for task in tasks]
-        tied = self._tied(tasks, self._gossip.clock.at(now))
-        claimed = [(task, robot) for task, robot in zip(tied, claimants, strict=False) if robot in ready]
-        task, robot = claimed[0] if claimed else (min(tied, key=self._bid_key), None)
-        if robot is None:
-            robot = max(ready, key=lambda robot: claimants.index(robot) if robot in claimants else len(tasks))
+        logical_now_s = self._gossip.clock.at(now)
+        task, robot = self._next_pickup(ready, logical_now_s)
         parcel = self._parcels[task]
-        self._end_unlisted_award(parcel)
-        parcel.awarded = robot
-        self._demand.on_served(robot, self._gossip.clock.at(now))
-        if parcel.listed is not None:
-            self._name_winner(parcel.listed, robot, self._gossip.clock.at(now))
-            if self._table.epochs.get(self._me) != self._epoch:  # overtaken since the last step
-                self._on_overtaken(now)
-        if parcel.listed is None:
+        parcel.awarded, parcel.untold_until = robot, now + _UNTOLD_AWARD_S
+        self._list_at = min(self._list_at, parcel.untold_until)
+        self._demand.on_served(robot, logical_now_s)
+        if listed := self._slots.listed.get(task):
+            self._name_winner(listed, robot, logical_now_s)
+            if self._table.epochs.get(self._me) != self._slots.epoch:  # overtaken since the last step
+                self._slots.on_overtaken(now)
+        if task not in self._slots.listed:
             self._name_unlisted_winner(task, parcel, robot)
-            self._unlisted_until = now + _UNLISTED_AWARD_S
         return task, robot
 
     def dock_sync(self, now: float) -> bytes:
         held = self._table.store.by_key
-        records = [held[claim.key] for claim in self._slots if claim.key in held]
+        records = [held[record.key] for record in self._slots.records if record.key in held]
         return write_dock_sync(self._me, records, self._adverts.own(self._me), self._gossip.clock.at(now))
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
@@ -229,44 +200,120 @@ class DefaultAuctioneer:
         changes = self._table.take_changes()
         self._started = min(self._started, now)
         if self._opened:
-            self._hold_auction(changes, now, logical_now_s)
+            self._check_epoch(changes, now)
+            self._hold_auction(now, logical_now_s)
         else:
-            self._list_at = self._epoch_at = inf
+            self._list_at = inf
         # What is not urgent waits for the step that the next beacon brings.
         return min(self._list_at, self._gossip.send(now, logical_now_s))
 
-    def _hold_auction(self, changes: list[Claim], now: float, logical_now_s: float) -> None:
-        epoch = self._epoch
-        self._check_epoch(changes, now, logical_now_s)
+    # Epochs
+
+    def _start_again(self, now: float) -> None:
+        self._table.clear()
+        self._start()
+        self._slots.give_up(until=now)
+        self._started = now
+
+    def _open_if_put_off(self, now: float) -> None:
+        if self._opening:
+            self._opened, self._opening = True, False
+            self._begin_epoch(now)
+
+    def _check_epoch(self, changes: list[Claim], now: float) -> None:
+        """Moves to a new epoch if the fleet holds records in this station's name that it did not write."""
+        slots = self._slots
+        if slots.next_epoch_at == inf and any(map(slots.is_foreign, changes)):
+            slots.on_overtaken(now)
+        if slots.next_epoch_at != inf:
+            if now >= slots.next_epoch_at:
+                self._begin_epoch(now)
+            else:
+                self._keep_awards()
+        if slots.is_short_of_epochs:
+            self._gossip.clock.catch_up(LAST_TIME_S - _LAST_SECONDS, now)
+
+    def _begin_epoch(self, now: float) -> None:
+        if first := self._slots.begin_epoch(self._ledger_epoch, self._table.epochs.get(self._me, 0)):
+            self._gossip.publish(first, self._gossip.clock.at(now))
+            self._list_at = -inf
+        self._keep_awards()
+
+    # Listing
+
+    def _hold_auction(self, now: float, logical_now_s: float) -> None:
         self._admission.observe(len(self._parcels), logical_now_s)
         self._list_at = max(self._list_at, self._started + self._listen_s)
         if now >= self._list_at or (self._holding_back and self._admission.allows(logical_now_s)):
             self._list(now, logical_now_s)
-        if self._epoch != epoch or self._epoch_at != inf:
-            # An earlier incarnation's record of an awarded parcel may just have come or gone.
-            for task, parcel in self._parcels.items():
-                if parcel.awarded is not None and parcel.listed is None:
-                    self._name_unlisted_winner(task, parcel, parcel.awarded)
         if self._demand.is_due(logical_now_s):
             self._advertise(now, logical_now_s)
-        self._reorder_claims(now, logical_now_s)
-
-    def _check_epoch(self, changes: list[Claim], now: float, logical_now_s: float) -> None:
-        """Moves to a new epoch if the fleet holds records in this station's name that it did not write."""
-        if self._epoch_at == inf and any(c.induct == self._me and self._is_foreign(c) for c in changes):
-            self._on_overtaken(now)
-        if now >= self._epoch_at:
-            self._begin_epoch(logical_now_s)
-        if self._epoch > LAST_COUNT - _SPARE_EPOCHS:
-            self._gossip.clock.catch_up(LAST_TIME_S - _LAST_SECONDS, now)
-
-    def _reorder_claims(self, now: float, logical_now_s: float) -> None:
         # In a storm the first names may not have reached everyone yet.
         if self._parcels and now >= self._reorder_at and not self._admission.is_storm(logical_now_s):
             self._reorder_at = now + _REORDER_EVERY_S
             inbound = self._demand.inbound(logical_now_s)
             for claim in list(self._standing_bids.reordered(inbound, logical_now_s)):
                 self._gossip.publish(claim, logical_now_s)
+
+    def _list(self, now: float, logical_now_s: float) -> None:
+        if self._slots.is_short_of_versions:
+            self._begin_epoch(now)
+        self._list_at, self._holding_back = inf, False
+        free = self._slots.free()
+        for task in self._in_order():
+            parcel, listed = self._parcels[task], self._slots.listed.get(task)
+            if parcel.awarded is not None and now < parcel.untold_until:
+                self._list_at = min(self._list_at, parcel.untold_until)
+            elif listed is not None:
+                self._gossip.resend([] if parcel.awarded is None else [listed.key])
+            elif parcel.awarded is None and (self._holding_back or not self._admission.allows(logical_now_s)):
+                self._holding_back = True
+            elif (slot := next(free, None)) is not None:
+                self._put_up(task, slot, now)
+
+    def _put_up(self, task: str, slot: Claim, now: float) -> None:
+        parcel, logical_now_s = self._parcels[task], self._gossip.clock.at(now)
+        self._end_unlisted_award(parcel)
+        parcel.reranked = False
+        rank = max(0, int((logical_now_s + parcel.rank_s - now) * TENTHS))
+        listed = self._slots.fill(slot, task, parcel.eject, rank)
+        self._gossip.publish(listed, logical_now_s)
+        if parcel.awarded is not None:
+            self._name_winner(listed, parcel.awarded, logical_now_s)
+        elif self._config.bidding.list_with_bid:
+            inbound = self._demand.inbound(logical_now_s)
+            if (bid := self._standing_bids.first_bid(listed, inbound, logical_now_s)) is not None:
+                self._gossip.publish(bid, logical_now_s)
+
+    def _advertise(self, now: float, logical_now_s: float) -> None:
+        waited_s = now - min((parcel.rank_s for parcel in self._parcels.values()), default=now)
+        advertised = self._demand.update(len(self._parcels), waited_s, logical_now_s)
+        if advertised and not self._gossip.neighbours.count:
+            # If it is deaf, it is heard, so nobody comes to look, but it can't hear what they lack.
+            self._gossip.resend(listed.key for listed in self._slots.listed.values())
+
+    def _in_order(self) -> list[str]:
+        return sorted(self._parcels, key=lambda task: self._parcels[task].rank_s)
+
+    def _claim_on(self, task: str) -> Claim | None:
+        listed = self._slots.listed.get(task)
+        return self._table.parcel(listed.key) if listed else None
+
+    # Awards
+
+    def _next_pickup(self, ready: list[NodeId], logical_now_s: float) -> tuple[str, NodeId]:
+        """The first parcel in order goes, or one that is tied with it: to its claimant if that is here, else
+        to the robot here that has the least to lose. So a claimant that has stopped holds up nothing."""
+        tasks = self._in_order()
+        claimants = [self.claimant(task) for task in tasks]
+        tied = self._tied(tasks, logical_now_s)
+        for task, robot in zip(tied, claimants, strict=False):
+            if robot is not None and robot in ready:
+                return task, robot
+        task = min(tied, key=lambda task: claim.bid_key if (claim := self._claim_on(task)) else 0)
+        return task, max(
+            ready, key=lambda robot: claimants.index(robot) if robot in claimants else len(tasks)
+        )
 
     def _tied(self, tasks: list[str], logical_now_s: float) -> list[str]:
         """The first of `tasks`, and those that may overtake it. None overtakes one whose claimant has
@@ -281,108 +328,16 @@ class DefaultAuctioneer:
                 break
         return tied
 
-    def _bid_key(self, task: str) -> int:
-        listed = self._parcels[task].listed
-        claim = self._table.parcel(listed.key) if listed else None
-        return claim.bid_key if claim else 0
-
-    def _resume(self, now: float) -> None:
-        self._deferring = False
-        self._open_if_put_off(now)
-        for task, parcel in self._parcels.items():
-            if parcel.reranked and parcel.listed is not None and parcel.awarded is None:
-                self._put_up(task, parcel.listed, now)
-
-    def _open_if_put_off(self, now: float) -> None:
-        if self._opening:
-            self._opened = True
-            self._begin_epoch(self._gossip.clock.at(now))
-            self._opening = False
-
-    def _fleet_halted(self, logical_now_s: float) -> bool:
-        """Whether there is word of robots, and all of it says that they are halted."""
-        claims = (claim for listing in self._table.listings.values() for claim in listing.parcels.values())
-        halted = [claim.halted for claim in claims if claim.robot != NOBODY]
-        halted += [intent.halted for intent in self._adverts.recent_intents(logical_now_s)]
-        return bool(halted) and all(halted)
-
-    def _advertise(self, now: float, logical_now_s: float) -> None:
-        waited_s = now - min((parcel.rank_s for parcel in self._parcels.values()), default=now)
-        if (
-            self._demand.update(len(self._parcels), waited_s, logical_now_s)
-            and not self._gossip.neighbours.count
-        ):
-            # If it is deaf, it is heard, so nobody comes to look, but it can't hear what they lack.
-            self._gossip.resend(claim.key for claim in self._slots if claim.eject != NOBODY)
-
-    def _is_foreign(self, claim: Claim) -> bool:
-        if claim.epoch != self._epoch or claim.slot >= len(self._slots):
-            return claim.epoch >= self._epoch
-        mine = self._slots[claim.slot]
-        return claim.slot_version >= mine.slot_version and claim.unclaimed() != mine
-
-    def _on_overtaken(self, now: float) -> None:
-        self._recorder.count("auction_epoch_overtaken")
-        if now > self._overtaken_at + 3 * _LONGEST_EPOCH_GAP_S:
-            self._epoch_gap_s = 0.0
-        elif self._epoch_gap_s < _LONGEST_EPOCH_GAP_S <= 2 * self._epoch_gap_s + 0.1:
-            self._recorder.event("second_copy_on_radio", remedy="stop the other process that has this name")
-        self._unlist(until=now + self._epoch_gap_s)
-        self._overtaken_at, self._epoch_gap_s = now, min(_LONGEST_EPOCH_GAP_S, 2 * self._epoch_gap_s + 0.1)
-
-    def _unlist(self, *, until: float) -> None:
-        """Forgets its slots. The dock is served as ever, since an award needs no listing."""
-        self._slots, self._any_closed, self._epoch_at = [], False, until
-        for parcel in self._parcels.values():
-            parcel.listed = None
-
-    def _begin_epoch(self, logical_now_s: float) -> None:
-        least = max(min(self._ledger_epoch, LAST_COUNT // 2), self._table.epochs.get(self._me, 0) + 1)
-        self._epoch = min(LAST_COUNT, least + (self._ledger_epoch - least) % _INCARNATIONS_APART)
-        self._unlist(until=inf)
-        if least <= LAST_COUNT:
-            # Even with nothing to list, the fleet has to hear that the last epoch is over.
-            self._write(Claim(self._me, 0, self._epoch, 0), logical_now_s)
-            self._list_at = -inf
-
-    def _list(self, now: float, logical_now_s: float) -> None:
-        if any(claim.slot_version >= LAST_COUNT - SLOTS for claim in self._slots):
-            self._begin_epoch(logical_now_s)
-        self._list_at = inf
-        if not self._slots:  # it has no epoch
-            return
-        unused = (Claim(self._me, slot, self._epoch, 0) for slot in range(len(self._slots), SLOTS))
-        free = chain([claim for claim in self._slots if claim.eject == NOBODY], unused)
-        unlisted = [(parcel.rank_s, task) for task, parcel in self._parcels.items() if parcel.listed is None]
-        self._holding_back = False
-        for _, task in sorted(unlisted):
-            parcel = self._parcels[task]
-            if parcel.unlisted_key is not None and now < self._unlisted_until:
-                self._list_at = self._unlisted_until
-            elif parcel.awarded is None and (self._holding_back or not self._admission.allows(logical_now_s)):
-                self._holding_back = True
-            elif (slot := next(free, None)) is not None:
-                self._put_up(task, slot, now)
-
-    def _put_up(self, task: str, slot: Claim, now: float) -> None:
-        parcel, logical_now_s = self._parcels[task], self._gossip.clock.at(now)
-        self._end_unlisted_award(parcel)
-        rank = max(0, int((logical_now_s + parcel.rank_s - now) * TENTHS))
-        parcel.reranked = False
-        parcel.listed = slot._replace(slot_version=slot.slot_version + 1, eject=parcel.eject, rank=rank)
-        self._recorder.task_key(parcel.listed.task_key, task)
-        self._write(parcel.listed, logical_now_s)
-        if parcel.awarded is not None:
-            self._name_winner(parcel.listed, parcel.awarded, logical_now_s)
-        elif self._config.bidding.list_with_bid:
-            inbound = self._demand.inbound(logical_now_s)
-            if (bid := self._standing_bids.first_bid(parcel.listed, inbound, logical_now_s)) is not None:
-                self._gossip.publish(bid, logical_now_s)
-
     def _name_winner(self, listed: Claim, robot: NodeId, logical_now_s: float) -> None:
         """Enters the bid that a robot makes by standing at the dock, in a round that none can follow."""
-        claim = listed.claimed(robot, UNBEATABLE, interval_at(logical_now_s) + 2)
-        self._gossip.merge([claim._replace(round=LAST_COUNT).pack()], logical_now_s, relay=bool(X.award))
+        claim = listed.claimed(robot, UNBEATABLE, interval_at(logical_now_s) + 2)._replace(round=LAST_COUNT)
+        self._gossip.merge([claim.pack()], logical_now_s, relay=False)
+
+    def _keep_awards(self) -> None:
+        """The slots are gone, and an earlier incarnation's record of a parcel may just have come or gone."""
+        for task, parcel in self._parcels.items():
+            if parcel.awarded is not None:
+                self._name_unlisted_winner(task, parcel, parcel.awarded)
 
     def _name_unlisted_winner(self, task: str, parcel: _Parcel, robot: NodeId) -> None:
         self._end_unlisted_award(parcel)
@@ -396,7 +351,18 @@ class DefaultAuctioneer:
             self._recorder.view(parcel.unlisted_key, NOBODY)
             parcel.unlisted_key = None
 
-    def _write(self, claim: Claim, logical_now_s: float) -> None:
-        assert claim.slot <= len(self._slots), "slots are taken in order"
-        self._slots[claim.slot : claim.slot + 1] = [claim]
-        self._gossip.publish(claim, logical_now_s)
+    # Waiting out an emergency stop
+
+    def _fleet_halted(self, logical_now_s: float) -> bool:
+        """Whether there is word of robots, and all of it says that they are halted."""
+        claims = (claim for listing in self._table.listings.values() for claim in listing.parcels.values())
+        halted = [claim.halted for claim in claims if claim.robot != NOBODY]
+        halted += [intent.halted for intent in self._adverts.recent_intents(logical_now_s)]
+        return bool(halted) and all(halted)
+
+    def _resume(self, now: float) -> None:
+        self._deferring = False
+        self._open_if_put_off(now)
+        for task, listed in list(self._slots.listed.items()):
+            if self._parcels[task].reranked and self._parcels[task].awarded is None:
+                self._put_up(task, listed, now)
