@@ -59,13 +59,13 @@ class Transceiver:
         self._mac = mac_for(self._key)
         self._open = self._context.memo(self._mac.open)
 
-    def send(self, payload: bytes, now: float, *, urgent: bool = True) -> None:
+    def send(self, payload: bytes, now: float) -> None:
         """Until a neighbour has answered, a greeting goes out in the payload's place."""
         if self._greeted:
             nonces = (
                 self._nonces(self.payload_bytes - len(payload), now) if self._asking or self._to_echo else b""
             )
-            self._transmit(payload + nonces, now, greeting=bool(nonces), urgent=urgent)
+            self._transmit(payload + nonces, now, greeting=bool(nonces))
         else:
             self._challenge(now)
             if now >= self._greet_after:  # it replaces a frame, so it is not rationed
@@ -151,10 +151,10 @@ class Transceiver:
 
     def _greet(self, now: float) -> None:
         self._greet_after = now + _GREETING_GAP_S
-        self._transmit(self._nonces(self.payload_bytes, now), now, greeting=True, urgent=True)
+        self._transmit(self._nonces(self.payload_bytes, now), now, greeting=True)
 
-    def _transmit(self, payload: bytes, now: float, *, greeting: bool, urgent: bool) -> None:
+    def _transmit(self, payload: bytes, now: float, *, greeting: bool) -> None:
         if self._key is not self._context.site_key:
             self._take_key()
         self._stamp = max(self._stamp + 1, int(self.clock.at(now) * 1000) << SERIAL_BITS)
-        self._radio.send(self._mac.close(self._me, self._stamp, payload, greeting=greeting), urgent)
+        self._radio.send(self._mac.close(self._me, self._stamp, payload, greeting=greeting))
