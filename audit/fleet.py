@@ -22,6 +22,7 @@ SKERRY = (sys.executable, "-m", "skerry")
 ANSWER_S = 5.0
 _BOOT_S = 180.0
 _PULSE_S = 0.1
+_STALE_TRIES = 20
 
 
 class Endpoints(Struct):
@@ -94,8 +95,11 @@ class Fleet:
         self, purpose: Purpose, task: str, station: str, path: str, body: Mapping[str, object] | None = None
     ) -> Exchange:
         """A write that gets 412 has changed nothing. It is sent again, with the stamp of that answer."""
-        while (exchange := await self._try(purpose, task, station, path, body)).code == 412:
-            pass
+        for _ in range(_STALE_TRIES):
+            if (exchange := await self._try(purpose, task, station, path, body)).code != 412:
+                break
+        else:
+            raise RuntimeError(f"{station} keeps refusing its own stamps: {purpose} of {task}")
         self.record.exchanges.append(exchange)
         return exchange
 
