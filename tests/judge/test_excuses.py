@@ -207,7 +207,9 @@ class TestCarrierLost:
     def test_a_battery_that_only_just_reaches_a_charger_is_one(self, charge: float, broken: Broken) -> None:
         scenario = {"fleet": {"speed_m_s": [1, 2]}, "battery": {"run_s": 100, "idle_share": 0.2, "plug_s": 5}}
         setup = Setup("s", 1, "a", "sim", 3, ["E....C...S"], scenario=scenario, t=0)
-        assert carried(setup, Drop("a", 0, None, charge, t=430), given_up("carrier_lost")) == broken
+        rejected = setup, Drop("a", 0, None, charge, t=430), given_up("carrier_lost")
+        assert carried(*rejected, *paused(INDUCT, 10, 800)) == broken
+        assert carried(*rejected) == HASTY  # nothing kept it waiting
 
     def test_a_second_counts_once_however_many_faults_share_it(self) -> None:
         lost = FOUR_STATIONS, given_up("carrier_lost")

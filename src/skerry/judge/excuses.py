@@ -5,10 +5,10 @@ last told it that the task was open, so the decision lies between the two, and t
 How long a station has to wait is what the run's `Start` says that it was configured with.
 
     on the belt      its eject station is gone, a station was retired, or no robot runs
-    carried          something held it up for longer than its station had to wait, or its battery ran low
+    carried          something held it up for longer than its station had to wait, or than its battery lasted
     unconfirmed      its eject station is gone, or lost what it knew, or died together with the carrier
 
-A ledger that can't commit is no excuse for anything: its parcels have to wait.
+A ledger that can't commit is no excuse by itself: its parcels have to wait.
 """
 
 import math
@@ -22,7 +22,7 @@ from skerry.judge.evidence import Evidence
 from skerry.judge.outages import STOPS, Outage
 from skerry.judge.parcels import Parcel
 from skerry.judge.quorums import TO_COMMIT, Quorums
-from skerry.judge.spans import covered_s, gaps, union
+from skerry.judge.spans import Span, covered_s, gaps, union
 
 _READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
 _NOTICE_S = 5.0  # for a station to hear that another is back
@@ -73,7 +73,9 @@ class Excuses:
         # Whatever stopped takes a moment to get going again.
         held_s = covered_s(((since, until + _MOMENT_S) for since, until in delays), start, by)
         needed_s = max(self._evidence.start.grace_s, self._patience_s - self._longest_trip_s())
-        return by - start >= self._patience_s and (held_s >= needed_s or self._battery_ran_low())
+        if by - start < self._patience_s:
+            return False
+        return held_s >= needed_s or (self._battery_ran_low() and self._was_kept_waiting(start, delays))
 
     def evidence_lost(self) -> bool:
         if self._eject_gone(self._by) or self._beyond_the_bound():
@@ -118,6 +120,11 @@ class Excuses:
         drives_s = (min(travel.to_chargers_s(eject, speed), default=0.0) for speed in evidence.speeds_m_s)
         needed_s = max(drives_s, default=0.0) + stated["idle_share"] * stated["plug_s"]
         return bool(drops[0].charge <= needed_s / stated["run_s"] + _RESERVE)
+
+    def _was_kept_waiting(self, start: float, delays: list[Span]) -> bool:
+        """A low battery is no reason to reject a parcel that nothing has held up."""
+        waits = [*delays, *self._quorums.unable_to_clear(self._submit.eject)]
+        return covered_s(waits, start, self._parcel.drops[0].t) > 0
 
     def _travel(self, floor: Floor) -> TravelTimes:
         start = self._evidence.start

@@ -17,7 +17,7 @@ from itertools import pairwise
 from skerry.history import events
 from skerry.hub.names import NodeId, name_of
 from skerry.judge.evidence import Evidence
-from skerry.judge.spans import Span, gaps, union
+from skerry.judge.spans import Span, common, gaps, union
 
 Generation = tuple[float, list[tuple[NodeId, ...]]]
 """From when a ledger was on which stations: two groups of them while it moved."""
@@ -70,6 +70,10 @@ class Quorums:
         own = self._own
         drains = [outage.span for outage in self._outages.of(own) if outage.kind == "drain"]
         return union([*self._out(own, own), *drains, *self._unable_to_commit(own), *self._damaged()])
+
+    def unable_to_clear(self, eject: NodeId) -> list[Span]:
+        """An unloading needs one replica that the eject station can reach, and a quorum that this one can."""
+        return common(*([*self._out(asked, eject), *self._unable_to_commit(asked)] for asked in self.nodes))
 
     def split_spans(self) -> list[Span]:
         """When partitions and cut wires certainly parted the station from a commit quorum."""

@@ -24,5 +24,9 @@ def gaps(spans: Iterable[Span], start: float = -math.inf, end: float = math.inf)
     return [(a, b) for a, b in left if a < b]
 
 
+def common(*sets: Iterable[Span]) -> list[Span]:
+    return gaps(gap for spans in sets for gap in gaps(spans))
+
+
 def covered_s(spans: Iterable[Span], start: float, end: float) -> float:
     return sum(b - a for a, b in gaps(gaps(spans), start, end))
