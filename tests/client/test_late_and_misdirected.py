@@ -72,6 +72,28 @@ def test_copies_of_all_earlier_writes_change_nothing_before_or_after_a_restart(t
         assert len(writes) == 1
 
 
+def test_the_repeat_of_a_cancel_whose_answer_was_lost_ends_no_later_attempt(tmp_path, monkeypatch):
+    with bench(tmp_path, inducts=1) as site, Client(site.folder, patience_s=90) as hub:
+        site.start("induct-0", "eject-0")
+        site.await_ready()
+        hub.submit("a", "induct-0", "eject-0")
+        send = httpx.Client.send
+
+        def lose_the_answer(self, request, **more):
+            answer = send(self, request, **more)
+            if request.url.path.endswith("/cancel") and answer.is_success:
+                monkeypatch.setattr(httpx.Client, "send", send)
+                with Client(site.folder, patience_s=90) as other:
+                    other.submit("a", "induct-0", "eject-0", attempt=2)
+                raise httpx.ReadTimeout("the answer was lost")
+            return answer
+
+        monkeypatch.setattr(httpx.Client, "send", lose_the_answer)
+        assert hub.cancel("a", "induct-0").attempt == 1
+        newest = hub.task("a", "induct-0")
+        assert (newest.attempt, newest.state) == (2, "waiting")
+
+
 def test_a_removed_station_s_tasks_are_read_and_its_address_serves_nobody_in_its_name(tmp_path):
     with bench(tmp_path, inducts=3) as site:
         site.start("induct-0", "induct-1", "induct-2", "robot-0")  # the robot will have nowhere to unload

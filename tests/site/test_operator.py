@@ -56,6 +56,7 @@ def test_a_revocation_asks_first_and_fails_if_no_station_hears_it(tmp_path):
         assert (status, "can't be undone" in said, files(site.folder)) == (1, True, before)
         with out_of_reach(site, "induct-0", "eject-0"):
             assert run(site.folder, "plan", "status")[0] == 1
+            assert (run(site.folder, "keys", "rotate")[0], files(site.folder)) == (1, before)
             for folder in (site.folder, elsewhere):
                 status, said = run(folder, "keys", "revoke", "robot-1", "--yes")
                 assert (status, "no station answers" in said, files(folder)) == (1, True, before)
