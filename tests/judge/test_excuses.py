@@ -320,6 +320,11 @@ class TestFiveReplicas:
         unborn = *crashed(self.D, 0, 900), *crashed(self.E, 0, 900), self.moved(1, self.A, self.B, self.C)
         assert self.refused(*unborn, self.signed(0, "abcd")) == NEEDLESS
 
+    def test_a_ledger_that_has_moved_far_may_not_wait_for_one_dead_station(self) -> None:
+        self.SETUP = replace(self.SETUP, rows=["EEEEEEEEES"])
+        scattered = self.moved(20, self.A, self.E, self.E + 1, self.E + 2)
+        assert self.refused(scattered, *crashed(self.A, 50, 900), *crashed(INDUCT, 60, 61)) == NEEDLESS
+
     def test_staying_on_too_few_stations_buys_no_excuse(self) -> None:
         assert self.refused(self.moved(5, self.A), *crashed(self.A, 50, 900)) == NEEDLESS
 

@@ -41,7 +41,9 @@ class Quorums:
         self._own = induct
         mirrors_of = evidence.setup.mirrors_of if evidence.setup else {}
         self._stations = list(mirrors_of)
-        self._all_planned = [{station, *mirrors} for station, mirrors in mirrors_of.items()]
+        # On a site that nobody has changed, one dead station must stop no ledger, wherever it has moved.
+        changed = evidence.replanned or evidence.retired
+        self._all_planned = [{station, *mirrors} for station, mirrors in mirrors_of.items() if changed]
         # From when the site's induct stations were which, each with its host.
         self._plans = evidence.plans or [(0.0, {station: name_of(station) for station in self._stations})]
         self._planned = (induct, *mirrors_of.get(induct, ()))
