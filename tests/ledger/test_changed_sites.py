@@ -103,6 +103,26 @@ class TestOldDisks:
         old_disks_wait_and_then_catch_up(hall, [HOME], hall.inducts[1:6])
 
 
+@pytest.mark.parametrize(("replaced", "dead"), [((2, 5), 3), ((3, 5), 4), ((2, 4), 5)])
+def test_a_ledger_that_has_moved_restarts_without_one_dead_station(
+    replaced: tuple[int, int], dead: int
+) -> None:
+    """Too few of its members are on any one planned ledger, so the planned replicas have to answer too."""
+    hall = Hall(12, robots=0)
+    hall.run(3)
+    for number in replaced:
+        hall.crash(HOME + number)
+    hall.submit("p")
+    hall.run(45)
+    for station in filter(hall.running, hall.inducts):
+        hall.crash(station)
+    for station in hall.inducts:
+        if station != HOME + dead:
+            hall.start(station)
+    hall.run(5)
+    assert (hall.submit("q"), hall.outcome("p")) == (Verdict.SAVED, "waiting")
+
+
 class TestRetirement:
     @pytest.mark.parametrize(("size", "behind"), [(2, 1), (6, 3), (6, 4), (12, 6), (12, 9), (40, 20)])
     def test_no_station_behind_a_cut_is_retired(self, size: int, behind: int) -> None:

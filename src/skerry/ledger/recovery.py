@@ -157,7 +157,8 @@ class Proposal:
             current = generation.replicas if generation else ()
             candidates = context.wanted_replicas(self._owner, current) if self._may_move() else ()
             members = generation.members if generation else ()
-            self._asked = {*members, *candidates, *witnesses} - context.retired
+            planned = context.planned_replicas(self._owner)  # they can show that it is not outgrown
+            self._asked = {*members, *candidates, *planned, *witnesses} - context.retired
             self._repeat(now, lambda node: Poll(self._owner, self._nonce), self._asked - answered)
         if generation is None:
             enough = self._can_found(set(answered))
