@@ -1,0 +1,82 @@
+# 93. Auditing late requests and changes of the site
+
+An audit of commit 2820055, by somebody who wrote none of it and mended nothing. It covers the work of entries [19](19-quorums-do-not-shrink.md),
+[49](49-one-check-for-every-change.md), [75](75-late-requests.md) and [76](76-a-split-costs-time.md). Every site was made by `skerry init` and ran as real processes in a network
+namespace, where routing rules cut its cables. The verdicts use the clients' records and the nodes' logs, and not `skerry.judge`. The scripts are not in the repository.
+
+## What is promised
+To a client ([promises](../docs/promises.md), [the client](../docs/client.md), [tasks](../docs/tasks.md)):
+- A saved task gets a true and final outcome, which can be read, also at a mirror. The stream of outcomes misses none, through restarts and removals.
+- A parcel is picked up at most once. Each attempt at each station is a task of its own.
+- Only a full station answers 429, with `Retry-After`, and that task is never picked up. `Refused` means that nothing changed.
+- A late copy of a request contradicts no answer, and never acts at another station.
+- A split of the wire costs time, and no parcel.
+
+To an operator ([the plan](../docs/plan.md), [the runbook](../docs/runbook.md)):
+- All that holds with old and empty disks, one at a time, and through any change of the site.
+- A command that could lose a task or stop a working site is refused, unless a flag accepts that. One that reached nobody fails.
+- An old folder undoes nothing, of two plans at once at most one takes effect, and a revocation is for good.
+- A name means one node for ever, a change forgets nothing, and no node ends with a traceback.
+
+## The earlier faults, tried again
+None came back. Four scripts had to be given the new flags, or `plan pull`.
+
+| story | what happens now |
+| --- | --- |
+| The client's link drops for 7 s, and its repeat gets 429. | The task reads 404 for the 160 s that were watched, and is not picked up. |
+| The same, for a cancel and a redirect. | Attempt 2 stays, and the parcel goes down the later chute. |
+| Old disks on sites of 2, 3 and 6 whose stations were replaced, and on one that grew. | 503 until the newer stations are up, and then true answers. One pickup. |
+| `retire`, or `plan apply`, from the small side of a cut. | Exit status 1, and no task is lost. |
+| `keys revoke` with two of six stations dead, or one of four. | It takes effect, and the others go on saving. |
+| `keys revoke` that no station hears. | Exit status 1. |
+| A station is removed while a robot has its parcel, and another gets its port. | The task is found and delivered. Requests for the old name raise `Unknown`. |
+| `plan apply` from an old folder. | Exit status 1, and the revoked token still gets 401. |
+| Two applies at once, 20 times. | One wins each time, and all stations have one plan. |
+| Three stations are cut from three for eight minutes. | Nothing is rejected. All 12 tasks end within 37 s of the repair. |
+| A chute is dead, and the keys are changed twice. | Its parcel stays on the belt, and ends `eject_down` after 279 s. |
+
+## Under load
+Four runs of 240 s had 7, 6, 8 and 6 induct stations, 4 chutes, 12 robots and belts of 4. The shipped client submitted about two parcels a second, with redirects,
+cancels and 344 later attempts. One write in 12 was held back for up to 60 s, and the client's link dropped 51 times. Every few seconds nodes were killed, paused or cut off, up to all induct
+stations at once. Those came back 28 times with an old disk and 35 times with an empty one, often with the site's first plan file. The operator applied plans, changed
+and revoked keys, and retired and replaced 17 stations, sometimes cut off or from an old folder. Two earlier runs were abandoned unjudged, because the script started a station whose plan had been refused.
+
+| check | judged | failed |
+| --- | --- | --- |
+| A saved task has an outcome that can be read. | 1,327 tasks | 0 |
+| A saved task never reads 404. | 35,022 answers | 0 |
+| An outcome is final. | 27,119 answers | 0 |
+| `delivered`: one drop, at its chute. | 811 | 0 |
+| `cancelled`: asked for this attempt, and never picked up. | 464 | 0 |
+| `undeliverable`: not delivered, and its station was retired (49) or its robot revoked (3). | 52 | 0 |
+| One pickup, of a submitted task, by the robot that is named. | 814 | 0 |
+| A task that got 429 is never saved or picked up. | 868 | 0 |
+| A 429 has `Retry-After`, and the belt can have been full. | 963 | 0 |
+| The last redirect stands. | 788 tasks | 0 |
+| A copy that came after the client's answers saves nothing. | 480 | 0 |
+| The stream has every outcome. | 1,327 | **261**, all in one run: finding 3 |
+| An unsafe, stale or unheard command fails. | 64 | 0 |
+| A revoked token gets 401. | 5,777 answers | 0 |
+| A revoked robot gets no parcel. | 4 robots | 0 |
+| No traceback, rival plan or restart for a plan, in 1,441 adoptions. | 108 logs | 0 |
+
+Each of the first eleven checks but that of `undeliverable` was seen to fail on a falsified record. The runs did not judge whether a 503 was needed, how long an outcome took, the pickup's token, or anything at full size.
+
+**A crash while a plan is adopted.** Stations died 141 times, just before or just after writing one of 24 plans to their disks, and restarted with the first plan file. In most rounds one had an old or empty disk.
+The plans changed keys and ports, and added stations. All stations served again within 7 s, and all 144 tasks were picked up once and delivered.
+Once the only disk that had the plan was the one that was wiped. The command had exited with 3, and the next one spread that plan.
+
+## Findings
+None loses a task or causes a second pickup.
+
+1. **A retirement that was reported as refused takes effect later.** The client's link to two stations drops. `Client.retire` times out at one, gets 409 from the next, and raises `Refused`.
+   The link returns while the retiree is being restarted, TCP delivers the first copy, and the station is retired for good, with its parcels. Stamps belong to one station, and
+   `insist_at_any` returns a 409 though another station's answer is unknown.
+2. **A plan can take effect long after its check, and stop the site.** A plan that moves the API's ports is voted for, and its command loses its link. Two of six stations die later.
+   The next `keys revoke` completes that plan unchecked, and the four others restart and answer 503. Applied at that moment, the same plan is refused.
+   The same happens if the stations die while `plan apply` waits for its "y".
+3. **The stream of outcomes can end with `BadInput` when a station is removed.** It lists the stations to try, waits at a slow one, and meanwhile reloads a list that lacks the next.
+4. **Voters forget a chosen plan on a site of six too.** [plan.md](../docs/plan.md#limits) admits this for an odd number. A station that catches up regains its ledgers but not its vote, so two disks that are lost
+   one after the other are enough. A second operator's plan then takes the version, and the first one's revocation is not made. The first operator is told of the rival plans at the next apply, and `--accept rival-plans` mends it.
+5. **A mirror's 404 can be contradicted** by the late copy of a submission that ended `Unknown`. [integration.md](../docs/integration.md#late-copies) says so, but the promise does not, and `Client.task` asks mirrors by itself.
+6. **The README and plan.md still say that each plan restarts the stations.**
