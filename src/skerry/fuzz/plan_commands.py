@@ -88,9 +88,9 @@ class PlanCommands(SiteOperator):
         if self._cut_off:
             return
         far = set(dice.sample(stations, dice.randint(1, len(stations))))
-        self._deployment.far_side, self._cut_off = far, {0: far, 1: set(stations) - far}
-        self._outage("wire_split", stations, for_s := dice.uniform(3, 25))
-        self._later(for_s, self._heal)
+        self._cut_off = {0: far, 1: set(stations) - far}
+        self._simulation.split_wire(sorted(far), for_s := dice.uniform(3, 25))
+        self._later(for_s, self._cut_off.clear)
         self._count("cut the operator off")
         for _ in range(dice.randint(1, 3)):
             self._later(dice.uniform(0.001, for_s), self._one_command)
@@ -99,9 +99,6 @@ class PlanCommands(SiteOperator):
             retire = partial(self._drive, 0, Rollout(self._folders[0]), self._retire(0, leaving[:1]))
             remove = partial(self._run, 0, lambda folder, _: _without(draft_of(folder), leaving))
             self._later(dice.uniform(0.001, 2), dice.choice((retire, remove)))
-
-    def _heal(self) -> None:
-        self._deployment.far_side, self._cut_off = set(), {}
 
     # Their edits.
 
@@ -192,6 +189,7 @@ class PlanCommands(SiteOperator):
                 verdicts.append(answer.verdict)
             if answer.verdict is Verdict.OK:  # only now, since the checker takes the event for the deed
                 simulation.writer.write(events.Retire(inducts[0], simulation.fleet.mirrors[inducts[0]]))
+                simulation.writer.write(events.Retired(inducts[0]))
 
         host = simulation.hosts[self._own_dice.choice(near)]
         host.call(lambda station, now: station.retire(inducts[0], now, reply))
@@ -241,6 +239,7 @@ class PlanCommands(SiteOperator):
             self._complain("rival plans", f"two plans are version {signed.version}")
             return
         self.plans.append(signed)
+        self._record(signed.plan)
         if unmeant := _differences(draft_of(last.plan), draft) - self._edited[signed.digest]:
             self._complain("change undone", f"version {signed.version} also changed {sorted(unmeant)}")
         if self._revoked & (held := set(_contents(draft).values())):

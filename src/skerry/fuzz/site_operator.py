@@ -18,7 +18,7 @@ from skerry.history import events
 from skerry.hub.errors import BadInput, MustStop
 from skerry.hub.names import Kind, NodeId, kind_of, name_of
 from skerry.plan import Draft, LabelledDisk, Member, RadioSettings, Settings, SignedPlan, Status, successor
-from skerry.plan.record import Layout
+from skerry.plan.record import Layout, SitePlan
 from skerry.sim import Hazards, Simulation
 from skerry.sim.deployment import Deployment, Machine
 from skerry.sim.disk import MemoryDisk
@@ -304,9 +304,13 @@ class SiteOperator:
     def _sign(self, earlier: list[SignedPlan], settings: Settings | None = None) -> SignedPlan:
         draft = Draft(self._layout, self._nodes, settings or self._settings)
         plan = successor(draft, [signed.plan for signed in earlier])
+        self._record(plan)
+        return SignedPlan.sign(plan, self._key)
+
+    def _record(self, plan: SitePlan) -> None:
+        """Tells the checker which induct stations the site has from now on."""
         hosts = {name_of(station): host for station, host in plan.hosts().items()}
         self._simulation.writer.write(events.Note(min(plan.hosts()), "plan_signed", {"hosts": hosts}))
-        return SignedPlan.sign(plan, self._key)
 
     def _push(self, signed: SignedPlan, stations: list[NodeId]) -> None:
         for station in filter(self._simulation.physics.health.wired, stations):

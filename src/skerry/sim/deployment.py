@@ -67,7 +67,6 @@ class Deployment:
     ) -> None:
         self.machines = machines
         self.counts: Counter[str] = Counter()
-        self.far_side: set[NodeId] = set()  # stations that a split of the wire parts from the others
         self._simulation = simulation
         self._on_refusal = on_refusal
         self._secret_of = secret_of
@@ -171,8 +170,6 @@ class Deployment:
         def hears(process: _Process) -> bool:
             return line.port == "dock" or process.address == address
 
-        if line.port == "wire" and (sender.node in self.far_side) != (to in self.far_side):
-            return
         if (process := self._processes.get(to)) and hears(process):
             line.carry(sender.node, to, self._datagram(line, sender, process, message))
         if to in self._old_copies and hears((old := self._old_copies[to])[0]):
