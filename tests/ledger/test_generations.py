@@ -1,5 +1,6 @@
 """Stories of whole stations: one dies, disks go back, hosts change, and the ledgers move with them."""
 
+import math
 from random import Random
 
 import pytest
@@ -462,6 +463,31 @@ def test_recovery_that_needs_every_replica_leaves_none_waiting_for_an_abandoned_
             hall.run(dice.uniform(0, 0.6))
     hall.run(10)
     assert [hall.get(station, "health").phase for station in hall.inducts] == ["serving"] * 3
+
+
+def test_a_lossy_wire_does_not_keep_a_ledger_changing_its_generation() -> None:
+    """Found by the fuzzer. Each recovery left out a replica, which then began the next."""
+    hall, dice = Hall(6, robots=0), Random(0)
+    hall.fate = lambda point: math.inf if dice.random() < 0.2 else dice.uniform(0, 0.1)
+    before = hall.counts["generation_formed"]
+    for _ in range(10):
+        restart_all(hall)
+        hall.run(15)
+    assert hall.counts["generation_formed"] - before <= 1.25 * 10 * len(hall.inducts)
+
+
+def test_a_new_station_that_has_long_waited_for_another_still_greets_it_often() -> None:
+    """Found by the fuzzer. With a greeting every 2 s, a few that were lost kept it from work for 10 s."""
+    dice, waits_s = Random(0), []
+    for _ in range(40):
+        hall = Hall(4, robots=0, late=[A], fate=lambda point: math.inf if dice.random() < 0.2 else 0.0)
+        hall.run(dice.uniform(10, 12))
+        hall.start(A)
+        started_s = hall.now
+        while not all(hall.get(station, "health").phase == "serving" for station in hall.inducts):
+            hall.run(0.1)
+        waits_s.append(hall.now - started_s)
+    assert sum(wait_s > 3 for wait_s in waits_s) <= 2
 
 
 def test_a_move_is_recorded_as_soon_as_it_binds(monkeypatch: pytest.MonkeyPatch) -> None:

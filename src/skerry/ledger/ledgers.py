@@ -24,7 +24,7 @@ from skerry.wire.replication import Hello, LedgerMessage, Replicate, Welcome
 
 _GREETINGS_AT_ONCE = 32
 _FIRST_RETRY_S = 0.05
-_LAST_RETRY_S = 2.0
+_LAST_RETRY_S = 0.5
 _PLAN_CHECK_S = 5.0  # such a station waits this long for eject stations that are silent
 
 

@@ -296,5 +296,8 @@ class Proposal:
             self._send(node, request(node))
 
     def _may_proceed(self, now: float, *, enough: bool, complete: bool) -> bool:
+        """Whoever is left out will propose again, which stops the ledger. So stragglers are asked often."""
         self._proceed_at = min(self._proceed_at, now + _STRAGGLER_S) if enough else inf
+        if enough:
+            self._retry_at = min(self._retry_at, now + _FIRST_RETRY_S)
         return enough and (complete or now >= self._proceed_at)
