@@ -118,6 +118,12 @@ class TestPartition:
         assert on_belt(FOUR_STATIONS, *split, *apart(INDUCT, EJECT), given_up("eject_down")) == FETCHABLE
         assert not on_belt(FOUR_STATIONS, *split, *apart(INDUCT, EJECT), given_up("eject_down", 920))
 
+    def test_a_working_ledger_that_cannot_reach_the_eject_station_holds_up_a_carrier_that_waits(self) -> None:
+        cut = FOUR_STATIONS, *apart(INDUCT, EJECT, end=800), given_up("carrier_lost")
+        stalled = [event for far in (INDUCT + 1, INDUCT + 2) for event in apart(INDUCT, far, end=800)]
+        assert not carried(*cut)
+        assert carried(*cut, *stalled) == carried(*cut, Drop("a", 0, None, t=430)) == HASTY
+
     def test_a_parcel_is_held_up_only_by_a_cut_between_those_who_handle_it(self) -> None:
         assert carried(FOUR_STATIONS, *apart(INDUCT, INDUCT + 3), given_up("carrier_lost")) == HASTY
         assert not carried(FOUR_STATIONS, *apart(EJECT, 0), given_up("carrier_lost"))

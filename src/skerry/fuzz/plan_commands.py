@@ -182,15 +182,22 @@ class PlanCommands(SiteOperator):
         if len(inducts) > 1 or not near or not self._bound.spend():
             return "given up: beyond the bound"
         verdicts: list[Verdict] = []
+        # The checker takes the request for the deed, so one that is refused is not recorded.
+        request = events.Retire(inducts[0], simulation.fleet.mirrors[inducts[0]], t=self._now)
 
         def reply(answer: Answer) -> None:
             # A 503 leaves it unknown, unless it only says that this station is in no position to decide.
             if answer.verdict is not Verdict.UNAVAILABLE or "ask another" in answer.detail:
                 verdicts.append(answer.verdict)
-            if answer.verdict is Verdict.OK:  # only now, since the checker takes the event for the deed
-                simulation.writer.write(events.Retire(inducts[0], simulation.fleet.mirrors[inducts[0]]))
+            if answer.verdict is Verdict.OK:
+                simulation.writer.write(request)
                 simulation.writer.write(events.Retired(inducts[0]))
 
+        def record_if_unknown() -> None:
+            if not verdicts:
+                simulation.writer.write(request)
+
+        self._later(_RETIRE_REPEATS * REPEAT_S, record_if_unknown)
         host = simulation.hosts[self._own_dice.choice(near)]
         host.call(lambda station, now: station.retire(inducts[0], now, reply))
         for _ in range(_RETIRE_REPEATS):

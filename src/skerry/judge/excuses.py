@@ -70,6 +70,11 @@ class Excuses:
             *self._outages.away(handover.robot, [eject]),
             *self._outages.away(eject),
         ]
+        if not any(drop.t <= by for drop in self._parcel.drops):
+            # To a working ledger, an eject station behind a split is as good as down. But its robots wait.
+            working = gaps(self._quorums.split_spans())
+            splits = self._outages.apart(eject, [self._submit.induct])
+            delays += [(max(a, c), min(b, d)) for a, b in splits for c, d in working if a < d and c < b]
         # Whatever stopped takes a moment to get going again.
         held_s = covered_s(((since, until + _MOMENT_S) for since, until in delays), start, by)
         needed_s = max(self._evidence.start.grace_s, self._patience_s - self._longest_trip_s())
