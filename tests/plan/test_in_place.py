@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.history import events
-from skerry.hub.names import id_of
+from skerry.hub.names import id_of, name_of
 from skerry.hub.orders import Verdict
 from skerry.hub.telemetry import SILENT_AFTER_S
 from skerry.sim.fleet import Rules
@@ -110,3 +110,15 @@ def test_a_live_chute_whose_collectors_change_does_not_pass_for_silent():
         site.run(1)
         assert not silent_ejects(site)
     assert site.simulation.hosts[id_of("induct-11")].node.telemetry.ejects
+
+
+def test_a_carrier_that_is_removed_while_it_waits_for_its_clearance_leaves_no_doubt():
+    """Found by the fuzzer. The eject station restarted for the plan, and so never noted the unused visit."""
+    site = Site("EEE" + "." * 20 + "S.S", robots=2)
+    assert site.submit("P", EJECT) is Verdict.SAVED
+    (handover,) = history(site, events.Handover)
+    site.simulation.strike(FaultSpec(kind="crash", for_s=25), [HOME, HOME + 1])
+    site.run(20)
+    site.apply(name_of(handover.robot))
+    site.run(200)
+    assert site.read("P").status.reason == "carrier_lost"

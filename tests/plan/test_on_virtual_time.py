@@ -22,8 +22,8 @@ HOME, EJECT, OTHER_EJECT = id_of("induct-0"), id_of("eject-0"), id_of("eject-1")
 class Site:
     """The world has every station on the map. Each plan leaves some out."""
 
-    def __init__(self, row, *without, toml="", rules=HASTY):
-        self.simulation = Simulation(cast_of([row], toml, [(0, 0)]), STRATEGY, MemoryWriter, rules)
+    def __init__(self, row, *without, toml="", rules=HASTY, robots=1):
+        self.simulation = Simulation(cast_of([row], toml, [(0, 0)] * robots), STRATEGY, MemoryWriter, rules)
         self.plans = []
         first, nodes = self.sign(*without), self.simulation.cast.nodes
         self.machines = {node: Machine(first, f"host-{node}:1") for node in nodes}
