@@ -194,3 +194,24 @@ def test_a_lost_parcel_of_a_removed_station_gets_its_outcome_in_the_usual_time()
     site.apply("induct-0")
     site.run(120)
     assert site.read("P", at=HOME + 1).status.reason == "carrier_lost"
+
+
+def test_a_retirement_that_leaves_two_stations_with_old_disks_makes_them_ask_for_a_newer_plan():
+    """Found by the fuzzer. They had looked only at their start, when their old plan had three stations."""
+    site = Site("EEE" + "." * 40 + "EEE.S", "induct-3", "induct-4", "induct-5", toml="radio.range_m = 0.5")
+    simulation, disks = site.simulation, site.simulation.fleet.disks
+    backups = {node: disks[node].copy(node) for node in (HOME, HOME + 1)}
+    simulation.strike(FaultSpec(kind="crash"), [0, HOME + 2])
+    site.apply("induct-2")
+    site.run(30)
+    assert site.submit("P", EJECT) is Verdict.SAVED
+    simulation.strike(FaultSpec(kind="crash", for_s=20), [HOME + 3, HOME + 4, HOME + 5])
+    simulation.strike(FaultSpec(kind="crash", for_s=4), [EJECT])
+    simulation.strike(FaultSpec(kind="crash", for_s=0.01), list(backups))
+    for node, backup in backups.items():
+        disks[node], site.machines[node].plan_file = backup, site.plans[0]
+    site.run(0.011)
+    assert site.ask(lambda station, now, reply: station.retire(HOME + 2, now, reply)).verdict is Verdict.OK
+    assert site.submit("P", EJECT) is Verdict.UNAVAILABLE
+    site.run(30)
+    assert site.submit("P", EJECT) is Verdict.OK

@@ -180,10 +180,11 @@ class Ledgers:
         self._retry_s = self._retry_s if many else min(2 * self._retry_s, _LAST_RETRY_S)
 
     def _consider_checking_plan(self) -> None:
-        setting, starting = self._context.setting, self._greet_at == -inf and not self.own.recovered
+        setting = self._context.setting
         hosts = {self.placement.hosts[station] for station in self._context.in_service()}
-        if starting and setting.membership and len(hosts) <= LOST_DISKS_BORNE:
+        if not self.own.recovered and setting.membership and len(hosts) <= LOST_DISKS_BORNE:
             self._plan_witnesses = set(setting.floor.eject_ids[:_GREETINGS_AT_ONCE])
+            self._plan_check_ends, self._greet_at = inf, -inf
 
     def _consider_founding(self) -> None:
         if self.own.generation or self._plan_witnesses:
