@@ -478,16 +478,14 @@ def test_a_lossy_wire_does_not_keep_a_ledger_changing_its_generation() -> None:
 
 def test_a_new_station_that_has_long_waited_for_another_still_greets_it_often() -> None:
     """Found by the fuzzer. With a greeting every 2 s, a few that were lost kept it from work for 10 s."""
-    dice, waits_s = Random(0), []
+    dice, slow = Random(0), 0
     for _ in range(40):
         hall = Hall(4, robots=0, late=[A], fate=lambda point: math.inf if dice.random() < 0.2 else 0.0)
         hall.run(dice.uniform(10, 12))
         hall.start(A)
-        started_s = hall.now
-        while not all(hall.get(station, "health").phase == "serving" for station in hall.inducts):
-            hall.run(0.1)
-        waits_s.append(hall.now - started_s)
-    assert sum(wait_s > 3 for wait_s in waits_s) <= 2
+        hall.run(3)
+        slow += any(hall.get(station, "health").phase != "serving" for station in hall.inducts)
+    assert slow <= 2
 
 
 def test_a_move_is_recorded_as_soon_as_it_binds(monkeypatch: pytest.MonkeyPatch) -> None:
