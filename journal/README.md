@@ -96,7 +96,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [74](74-twenty-thousand-seeds.md) Twenty thousand fuzz seeds after the rewrite, and what they found.
 - [75](75-late-requests.md) Requests that arrive after their client gave them up.
 - [76](76-a-split-costs-time.md) A split of the wire costs time, and no parcel.
-- [77](77-needless-refusals.md) The needless 503s: one cause in the system, and one in the checker.
+- [77](77-needless-refusals.md) The needless 503s: three causes in the system and one in the checker, and what 50,000 seeds left open.
 
 **The audit**
 - [90](90-audit.md) The promises, checked from outside.
