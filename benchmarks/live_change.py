@@ -54,13 +54,15 @@ class LiveSite:
         self.folder = folder
         self.channels = channels
         self.nodes: dict[str, multiprocessing.process.BaseProcess] = {}
+        self.failures: list[str] = []
 
     def command(self, *words: object) -> None:
         command = [sys.executable, "-m", "skerry", *map(str, words)]
         env = os.environ | {"SKERRY_SITE": str(self.folder)}
         done = subprocess.run(command, env=env, capture_output=True, text=True, check=False)
         if done.returncode:
-            print(f"`{' '.join(command[2:])}` exits with {done.returncode}: {done.stderr[-200:]}")
+            said = (done.stdout + done.stderr)[-200:]
+            self.failures.append(f"`{' '.join(command[2:])}` exits with {done.returncode}: {said}")
 
     def apply(self, *edit: object) -> None:
         self.command(*edit)
@@ -158,15 +160,16 @@ def changes_of(site: LiveSite, inducts: int) -> dict[str, Callable[[], object]]:
         "add a token": lambda: site.apply("token", "add", "reader", "--role", "read"),
         "close an aisle": lambda: site.apply("plan", "close", "--aisle", *aisle, *aisle),
         "add a station": add,
-        "rotate keys": lambda: site.command("keys", "rotate", *unasked("rotate")),
+        "rotate keys": lambda: site.command("keys", "rotate"),
         "remove a station": remove,
-        "revoke a robot": lambda: site.command("keys", "revoke", "robot-0", *unasked("revoke")),
+        "revoke a robot": lambda: site.command("keys", "revoke", "robot-0", *unasked("robot-0")),
     }
 
 
-def unasked(command: str) -> list[str]:
-    words = [sys.executable, "-m", "skerry", "keys", command, "--help"]
-    return ["--yes"] * (b"--yes" in subprocess.check_output(words))
+def unasked(robot: str) -> list[str]:
+    """What it takes to revoke a robot that may be loaded. Older commits, for comparison, take nothing."""
+    usage = subprocess.check_output([sys.executable, "-m", "skerry", "keys", "revoke", "--help"])
+    return ["--yes", "--accept", f"stranded:{robot}"] if b"--accept" in usage else []
 
 
 def measure(site: LiveSite, arguments: argparse.Namespace) -> None:
@@ -183,7 +186,7 @@ def measure(site: LiveSite, arguments: argparse.Namespace) -> None:
         load = (share * arguments.per_hour / 3600, arguments.ejects, random.Random(number))
         threading.Thread(target=client.submit, args=load, daemon=True).start()
     time.sleep(arguments.warmup_s)
-    worst_s = 0.0
+    worst_s, stations = 0.0, arguments.inducts + arguments.ejects
     for name, change in changes_of(site, arguments.inducts).items():
         starts, plans, since = site.logged("started"), site.logged("plan_changed"), time.monotonic()
         change()
@@ -191,15 +194,17 @@ def measure(site: LiveSite, arguments: argparse.Namespace) -> None:
         until = time.monotonic()
         restarted = [node for node in site.logged("started") - starts if node in starts]
         robots = sum(node.startswith("robot") for node in restarted)
-        adopted = sum(node.startswith("robot") for node in site.logged("plan_changed") - plans)
+        adopted = Counter(kind_of(id_of(node)) for node in site.logged("plan_changed") - plans)
+        if name != "nothing" and adopted[Kind.INDUCT] + adopted[Kind.EJECT] < stations:
+            site.failures.append(f"{name}: not every station has adopted it")
         refusal_s = max(client.longest_refusal_s(since, until) for client in clients)
         answers = [one for client in clients for one in client.answers if since < one[1] < until]
         worst_s = max(worst_s, refusal_s)
         print(
             f"{name}: {len(restarted) - robots} stations and {robots} robots restarted; longest refusal "
-            f"{refusal_s:.2f} s; {len(answers)} parcels, {sum(one[2] == 429 for one in answers)} refused, "
+            f"{refusal_s:.2f} s; {len(answers)} parcels, {sum(one[2] >= 300 for one in answers)} refused, "
             f"slowest {max((end - began for began, end, _ in answers), default=0):.2f} s; "
-            f"inducts differed for {site.mixed_s():.2f} s; {adopted} robots have the plan",
+            f"inducts differed for {site.mixed_s():.2f} s; {adopted[Kind.ROBOT]} robots have the plan",
             flush=True,
         )
     ended = [name for name, node in site.nodes.items() if not node.is_alive()]
@@ -231,6 +236,8 @@ def main() -> None:
             measure(site, arguments)
         finally:
             site.kill(*site.nodes)
+            print(*site.failures, sep="\n")
+    sys.exit(bool(site.failures))
 
 
 if __name__ == "__main__":
