@@ -11,6 +11,7 @@ to each. With one channel, this one machine would have to handle every frame 640
 Parcels come too seldom to time a short refusal. So each induct station is also probed ten times a second: it
 must say that it is ready, and answer 404 for an unknown task, which takes a quorum of its ledger. A change's
 *longest refusal* is the longest time between two good probes of one station, so 0.1 s is the least.
+Its beginning is counted from the first induct station's adoption of the plan.
 """
 
 import argparse
@@ -84,13 +85,13 @@ class LiveSite:
         logs = self.folder.glob("*.log")
         return Counter({log.stem: log.read_text().count(f'"ev": "{event}"') for log in logs})
 
-    def mixed_s(self) -> float:
-        """From the first induct station's adoption of the newest plan to the last one's."""
+    def adopted_at(self) -> list[float]:
+        """When each induct station adopted the newest plan, on the monotonic clock, the earliest first."""
         lines = (line for log in self.folder.glob("induct-*.log") for line in log.read_text().splitlines())
         adoptions = [json.loads(line) for line in lines if '"plan_changed"' in line]
         newest = max((one["plan_version"] for one in adoptions), default=0)
         times = [datetime.fromisoformat(one["time"]) for one in adoptions if one["plan_version"] == newest]
-        return (max(times) - min(times)).total_seconds() if times else 0.0
+        return sorted(at.timestamp() - time.time() + time.monotonic() for at in times)
 
 
 def run_node(folder: Path, name: str, channels: int) -> None:
@@ -129,8 +130,10 @@ class StationClient:
                 time.sleep(0.02)
             self.answers.append((began, time.monotonic(), status))
 
-    def longest_refusal_s(self, since: float, until: float) -> float:
-        return max(np.diff([since, *(at for at in self.good_at if since < at < until), until]))
+    def longest_refusal(self, since: float, until: float) -> tuple[float, float]:
+        """Its length and its beginning."""
+        times = [since, *(at for at in self.good_at if since < at < until), until]
+        return max((end - began, began) for began, end in itertools.pairwise(times))
 
     def _ask(self, line: http.client.HTTPConnection, method: str, path: str, body: str | None = None) -> int:
         with suppress(OSError, http.client.HTTPException):
@@ -197,14 +200,16 @@ def measure(site: LiveSite, arguments: argparse.Namespace) -> None:
         adopted = Counter(kind_of(id_of(node)) for node in site.logged("plan_changed") - plans)
         if name != "nothing" and adopted[Kind.INDUCT] + adopted[Kind.EJECT] < stations:
             site.failures.append(f"{name}: not every station has adopted it")
-        refusal_s = max(client.longest_refusal_s(since, until) for client in clients)
+        refusal_s, refused_at = max(client.longest_refusal(since, until) for client in clients)
+        adopted_at = site.adopted_at() or [since]
         answers = [one for client in clients for one in client.answers if since < one[1] < until]
         worst_s = max(worst_s, refusal_s)
         print(
             f"{name}: {len(restarted) - robots} stations and {robots} robots restarted; longest refusal "
-            f"{refusal_s:.2f} s; {len(answers)} parcels, {sum(one[2] >= 300 for one in answers)} refused, "
+            f"{refusal_s:.2f} s, from {refused_at - adopted_at[0]:+.1f} s; "
+            f"{len(answers)} parcels, {sum(one[2] >= 300 for one in answers)} refused, "
             f"slowest {max((end - began for began, end, _ in answers), default=0):.2f} s; "
-            f"inducts differed for {site.mixed_s():.2f} s; {adopted[Kind.ROBOT]} robots have the plan",
+            f"inducts differed for {adopted_at[-1] - adopted_at[0]:.2f} s; {adopted[Kind.ROBOT]} robots have the plan",
             flush=True,
         )
     ended = [name for name, node in site.nodes.items() if not node.is_alive()]
