@@ -34,6 +34,10 @@ from skerry.site.rollout import over_the_wire
 REFUSED, UNFINISHED = 1, 3
 """Exit statuses."""
 
+_HEAD_START_S = 0.5
+"""The induct stations are offered a plan this long before the rest. No ledger commits while its stations are
+on different plans, and that moment is shorter if they needn't take turns with hundreds of eject stations."""
+
 site_option = click.option(
     "--site",
     "folder",
@@ -124,7 +128,7 @@ class SiteChange:
         """`edited_from` is as for `SiteFolder.save`."""
         self.folder.save(signed, edited_from)
         spread = self._rollout.spread(signed, self._patience_s)
-        behind = over_the_wire(self._rollout, spread, paced_for_s=self._patience_s / 2)
+        behind = over_the_wire(self._rollout, spread, min(_HEAD_START_S, self._patience_s / 2))
         stations = signed.plan.existing(Kind.INDUCT, Kind.EJECT)
         lacking = [name_of(node) for node in stations if not self._rollout.runs(node, signed)]
         click.echo(

@@ -14,17 +14,10 @@ from skerry.site.udp import DATAGRAM_BYTES, RECEIVE_BUFFER_BYTES, Address
 
 T = TypeVar("T")
 
-_HEAD_START_S = 0.5
-_EJECTS_A_SECOND = 100
 
-
-def over_the_wire(rollout: Rollout, step: Exchanges[T], paced_for_s: float = 0.0) -> T:
-    """For `paced_for_s`, the induct stations have a head start, and then eject stations join by degrees.
-
-    No ledger commits while its stations are on different plans, or wait for a core. Where stations share
-    machines, hundreds of eject stations that all read a plan at once would cause both.
-    """
-    began = time.monotonic()
+def over_the_wire(rollout: Rollout, step: Exchanges[T], head_start_s: float = 0.0) -> T:
+    """For `head_start_s`, only the induct stations are spoken to."""
+    ejects_from = time.monotonic() + head_start_s
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sock:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
         while True:
@@ -33,10 +26,8 @@ def over_the_wire(rollout: Rollout, step: Exchanges[T], paced_for_s: float = 0.0
             except StopIteration as end:
                 result: T = end.value
                 return result
-            ejects = sorted(_addresses(rollout, Kind.EJECT))
-            if (elapsed_s := time.monotonic() - began) < paced_for_s:
-                del ejects[max(0, int((elapsed_s - _HEAD_START_S) * _EJECTS_A_SECOND)) :]
-            for address in (*_addresses(rollout, Kind.INDUCT), *ejects):
+            kinds = (Kind.INDUCT, Kind.EJECT) if time.monotonic() >= ejects_from else (Kind.INDUCT,)
+            for address in _addresses(rollout, kinds):
                 for datagram in datagrams:
                     _send(sock, address, datagram)
             repeat_at = time.monotonic() + REPEAT_S
@@ -47,9 +38,9 @@ def over_the_wire(rollout: Rollout, step: Exchanges[T], paced_for_s: float = 0.0
                     rollout.answer(datagram, partial(_send, sock, source))
 
 
-def _addresses(rollout: Rollout, kind: Kind) -> set[Address]:
+def _addresses(rollout: Rollout, kinds: tuple[Kind, ...]) -> set[Address]:
     """Of all known plans: a station that is being moved listens at its old address until it has the new."""
-    stations = (signed.plan.existing(kind) for signed in rollout.plans.values())
+    stations = (signed.plan.existing(*kinds) for signed in rollout.plans.values())
     return set(filter(None, (_resolved(member.wire) for members in stations for member in members.values())))
 
 
