@@ -33,7 +33,7 @@ every message. That is the kind of rule that was missing before, in three places
 Packets grow by no byte, and nodes that agree run no new code: the handshake begins only when a tag fails. The radio does mix versions,
 since it carries only claims, and a mesh that split by version would leave robots deaf in the middle of every change.
 
-**A new plan is a restart, within the process.** A "floor changed" hook in the ledger, the auction and the robot would be a second way
+**A new plan is a restart, within the process** (until [48](48-a-plan-adopted-in-place.md)). A "floor changed" hook in the ledger, the auction and the robot would be a second way
 of recovering, used once a week. The restart is the way that the fuzzer tests all the time. We kept the process, because importing the web
 framework again costs a station about a second, and every station would do it at once. On the bench, a node is built again in 3 to 5 ms and a
 lone station serves 0.1 s later. The cost is that all induct stations restart together, so `apply` objects while one is silent.

@@ -64,6 +64,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [45](45-a-second-copy.md) A second live copy of a node.
 - [46](46-the-fuzzers-operator.md) The fuzzer plays an operator, and a test plays a day.
 - [47](47-vehicle-battery.md) A real vehicle's battery.
+- [48](48-a-plan-adopted-in-place.md) A plan is adopted in place, with no restart.
 - [49](49-one-check-for-every-change.md) One check and one vote for every change of the plan.
 
 **Real processes**

@@ -1,0 +1,47 @@
+# 48. A plan is adopted in place
+
+**Problem.** A new plan was a restart ([43](43-the-site-plan.md)), and a restart forgets what is not on the disk. An audit killed an eject
+station and then ran `keys rotate`. A parcel for the dead chute was handed out, `status` said that nothing was wrong, and every timeout began
+again. At full size, each change also made a station refuse work for 7 to 9 s. The aim was no restart, and no refusal over 1 s.
+**The first is met. The second is missed.**
+
+## Design
+
+A node adopts a fetched plan at the start of its next step, when no part of it is in the middle of anything (`plan/exchange.py`). The plan goes
+to the disk. The `Setting`, the rules and the addresses are changed in place (`site/resolved.py`), and each part that derives something from them
+has an `on_plan` method. Channels change their keys and keep their tickets. A ledger keeps its generation unless it now belongs elsewhere. The
+auction keeps its claims unless the floor, the equipment, the handling time or the radio's rate has changed. A node restarts only for a new
+address of its own, or a new strategy, radio channel or frame size (`needs_restart`). `tests/plan/test_in_place.py` tests that nothing is forgotten.
+
+No ledger commits while its stations are on different plans, so the command gives the induct stations a head start of 0.5 s.
+
+| alternative | why not |
+| --- | --- |
+| Restart, and save the timeouts and silent chutes first | Not built. A station has no clock that it trusts across a restart, and every ledger would still have to recover. |
+| Restart one station at a time | Not built. Stations on different plans don't hear each other, so ledgers would be split for longer. |
+| Offer the plan to only 100 eject stations a second (78a43f8) | Built, measured below, and taken out. |
+
+The price is the one that entry 43 feared: a second path besides recovery, on which a part that lacks its `on_plan` keeps a stale value.
+
+## Figures
+
+`python benchmarks/live_change.py`: 600 robots, 40 induct and 300 eject stations as real processes on one quiet machine of 32 cores, at 12,000
+parcels an hour. Each figure is one run's longest time, in seconds, between two good probes of any one induct station. With no change it is 0.11 or 0.12.
+
+| change | restarting (13cb8e3) | in place (eb69da2) | ejects paced (78a43f8) | eb69da2, ejects on the robots' cores |
+| --- | --- | --- | --- | --- |
+| add a token | 7.05 | 0.89, 1.06, 0.39 | 0.77, 1.37, 0.33 | 0.97 |
+| close an aisle | 8.65 | 1.24, 1.60, 1.87 | 0.59, 1.14, 1.29 | 1.30 |
+| add a station | 8.84 | 0.60, 1.00, 0.97 | 1.38, 1.36, 1.08 | 1.34 |
+| rotate keys | 7.26 | 0.62, 0.65, 1.41 | 1.22, 0.83, 0.62 | 1.10 |
+| remove a station | 6.99 | 1.07, 1.40, 1.37 | 0.87, 1.11, 1.11 | 0.92 |
+| revoke a robot | 7.29 | 0.45, 0.37, 1.16 | 0.53, 1.01, 0.65 | 1.08 |
+| median | 7.3 | 1.03 | 1.05 | 1.09 |
+| stations restarted by each change | all | 0 | 0 | 0 |
+| slowest answer to a parcel | 7.81 | 0.80 | 0.77 | 0.66 |
+
+No parcel was refused for good in any run. In place, none of the 561 parcels took over 0.8 s, but 9 of the 18 changes had a gap of over 1 s between probes.
+
+**A wrong guess.** I took the gaps for 300 eject stations that read the plan at once, on the induct stations' cores. Neither pacing them nor moving
+them helped. In those four runs, every gap of over 1 s began 0.4 to 1.3 s after the first induct station's adoption, when the induct stations
+already agreed again. That is about when the 600 robots should be fetching the plan, on the same machine and disk. The cause is not established.
