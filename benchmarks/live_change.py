@@ -209,7 +209,8 @@ def measure(site: LiveSite, arguments: argparse.Namespace) -> None:
             f"{refusal_s:.2f} s, from {refused_at - adopted_at[0]:+.1f} s; "
             f"{len(answers)} parcels, {sum(one[2] >= 300 for one in answers)} refused, "
             f"slowest {max((end - began for began, end, _ in answers), default=0):.2f} s; "
-            f"inducts differed for {adopted_at[-1] - adopted_at[0]:.2f} s; {adopted[Kind.ROBOT]} robots have the plan",
+            f"inducts differed for {adopted_at[-1] - adopted_at[0]:.2f} s; "
+            f"{adopted[Kind.ROBOT]} robots have the plan",
             flush=True,
         )
     ended = [name for name, node in site.nodes.items() if not node.is_alive()]

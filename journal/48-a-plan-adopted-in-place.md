@@ -40,8 +40,12 @@ parcels an hour. Each figure is one run's longest time, in seconds, between two 
 | stations restarted by each change | all | 0 | 0 | 0 |
 | slowest answer to a parcel | 7.81 | 0.80 | 0.77 | 0.66 |
 
-No parcel was refused for good in any run. In place, none of the 561 parcels took over 0.8 s, but 9 of the 18 changes had a gap of over 1 s between probes.
+No parcel was refused for good in any run. In place, none of the 552 parcels took over 0.8 s, but 9 of the 18 changes had a gap of over 1 s between probes.
 
 **A wrong guess.** I took the gaps for 300 eject stations that read the plan at once, on the induct stations' cores. Neither pacing them nor moving
 them helped. In those four runs, every gap of over 1 s began 0.4 to 1.3 s after the first induct station's adoption, when the induct stations
-already agreed again. That is about when the 600 robots should be fetching the plan, on the same machine and disk. The cause is not established.
+already agreed again. A last run, of the first three changes, gave 0.68, 1.15 and 1.16 s, but 36 of the 40 stations stayed within 0.7 s each time,
+and an idle process on the same cores was never held up for 0.25 s. So single stations stall, and not the machine.
+
+**The cause is not established.** The next thing to test is the station's broadcast of the whole plan by radio (`_broadcast` in `plan/exchange.py`).
+It begins at about that time, only some stations make it, and it shares a thread with the API.
