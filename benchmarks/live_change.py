@@ -11,6 +11,7 @@ to each. With one channel, this one machine would have to handle every frame 640
 Parcels come too seldom to time a short refusal. So each induct station is also probed ten times a second: it
 must say that it is ready, and answer 404 for an unknown task, which takes a quorum of its ledger. A change's
 *longest refusal* is the longest time between two good probes of one station, so 0.1 s is the least.
+Its beginning is counted from the first induct station's adoption of the plan.
 """
 
 import argparse
@@ -54,13 +55,15 @@ class LiveSite:
         self.folder = folder
         self.channels = channels
         self.nodes: dict[str, multiprocessing.process.BaseProcess] = {}
+        self.failures: list[str] = []
 
     def command(self, *words: object) -> None:
         command = [sys.executable, "-m", "skerry", *map(str, words)]
         env = os.environ | {"SKERRY_SITE": str(self.folder)}
         done = subprocess.run(command, env=env, capture_output=True, text=True, check=False)
         if done.returncode:
-            print(f"`{' '.join(command[2:])}` exits with {done.returncode}: {done.stderr[-200:]}")
+            said = (done.stdout + done.stderr)[-200:]
+            self.failures.append(f"`{' '.join(command[2:])}` exits with {done.returncode}: {said}")
 
     def apply(self, *edit: object) -> None:
         self.command(*edit)
@@ -82,13 +85,13 @@ class LiveSite:
         logs = self.folder.glob("*.log")
         return Counter({log.stem: log.read_text().count(f'"ev": "{event}"') for log in logs})
 
-    def mixed_s(self) -> float:
-        """From the first induct station's adoption of the newest plan to the last one's."""
+    def adopted_at(self) -> list[float]:
+        """When each induct station adopted the newest plan, on the monotonic clock, the earliest first."""
         lines = (line for log in self.folder.glob("induct-*.log") for line in log.read_text().splitlines())
         adoptions = [json.loads(line) for line in lines if '"plan_changed"' in line]
         newest = max((one["plan_version"] for one in adoptions), default=0)
         times = [datetime.fromisoformat(one["time"]) for one in adoptions if one["plan_version"] == newest]
-        return (max(times) - min(times)).total_seconds() if times else 0.0
+        return sorted(at.timestamp() - time.time() + time.monotonic() for at in times)
 
 
 def run_node(folder: Path, name: str, channels: int) -> None:
@@ -127,8 +130,10 @@ class StationClient:
                 time.sleep(0.02)
             self.answers.append((began, time.monotonic(), status))
 
-    def longest_refusal_s(self, since: float, until: float) -> float:
-        return max(np.diff([since, *(at for at in self.good_at if since < at < until), until]))
+    def longest_refusal(self, since: float, until: float) -> tuple[float, float]:
+        """Its length and its beginning."""
+        times = [since, *(at for at in self.good_at if since < at < until), until]
+        return max((end - began, began) for began, end in itertools.pairwise(times))
 
     def _ask(self, line: http.client.HTTPConnection, method: str, path: str, body: str | None = None) -> int:
         with suppress(OSError, http.client.HTTPException):
@@ -158,15 +163,16 @@ def changes_of(site: LiveSite, inducts: int) -> dict[str, Callable[[], object]]:
         "add a token": lambda: site.apply("token", "add", "reader", "--role", "read"),
         "close an aisle": lambda: site.apply("plan", "close", "--aisle", *aisle, *aisle),
         "add a station": add,
-        "rotate keys": lambda: site.command("keys", "rotate", *unasked("rotate")),
+        "rotate keys": lambda: site.command("keys", "rotate"),
         "remove a station": remove,
-        "revoke a robot": lambda: site.command("keys", "revoke", "robot-0", *unasked("revoke")),
+        "revoke a robot": lambda: site.command("keys", "revoke", "robot-0", *unasked("robot-0")),
     }
 
 
-def unasked(command: str) -> list[str]:
-    words = [sys.executable, "-m", "skerry", "keys", command, "--help"]
-    return ["--yes"] * (b"--yes" in subprocess.check_output(words))
+def unasked(robot: str) -> list[str]:
+    """What it takes to revoke a robot that may be loaded. Older commits, for comparison, take nothing."""
+    usage = subprocess.check_output([sys.executable, "-m", "skerry", "keys", "revoke", "--help"])
+    return ["--yes", "--accept", f"stranded:{robot}"] if b"--accept" in usage else []
 
 
 def measure(site: LiveSite, arguments: argparse.Namespace) -> None:
@@ -183,7 +189,7 @@ def measure(site: LiveSite, arguments: argparse.Namespace) -> None:
         load = (share * arguments.per_hour / 3600, arguments.ejects, random.Random(number))
         threading.Thread(target=client.submit, args=load, daemon=True).start()
     time.sleep(arguments.warmup_s)
-    worst_s = 0.0
+    worst_s, stations = 0.0, arguments.inducts + arguments.ejects
     for name, change in changes_of(site, arguments.inducts).items():
         starts, plans, since = site.logged("started"), site.logged("plan_changed"), time.monotonic()
         change()
@@ -191,15 +197,20 @@ def measure(site: LiveSite, arguments: argparse.Namespace) -> None:
         until = time.monotonic()
         restarted = [node for node in site.logged("started") - starts if node in starts]
         robots = sum(node.startswith("robot") for node in restarted)
-        adopted = sum(node.startswith("robot") for node in site.logged("plan_changed") - plans)
-        refusal_s = max(client.longest_refusal_s(since, until) for client in clients)
+        adopted = Counter(kind_of(id_of(node)) for node in site.logged("plan_changed") - plans)
+        if name != "nothing" and adopted[Kind.INDUCT] + adopted[Kind.EJECT] < stations:
+            site.failures.append(f"{name}: not every station has adopted it")
+        refusal_s, refused_at = max(client.longest_refusal(since, until) for client in clients)
+        adopted_at = site.adopted_at() or [since]
         answers = [one for client in clients for one in client.answers if since < one[1] < until]
         worst_s = max(worst_s, refusal_s)
         print(
             f"{name}: {len(restarted) - robots} stations and {robots} robots restarted; longest refusal "
-            f"{refusal_s:.2f} s; {len(answers)} parcels, {sum(one[2] == 429 for one in answers)} refused, "
+            f"{refusal_s:.2f} s, from {refused_at - adopted_at[0]:+.1f} s; "
+            f"{len(answers)} parcels, {sum(one[2] >= 300 for one in answers)} refused, "
             f"slowest {max((end - began for began, end, _ in answers), default=0):.2f} s; "
-            f"inducts differed for {site.mixed_s():.2f} s; {adopted} robots have the plan",
+            f"inducts differed for {adopted_at[-1] - adopted_at[0]:.2f} s; "
+            f"{adopted[Kind.ROBOT]} robots have the plan",
             flush=True,
         )
     ended = [name for name, node in site.nodes.items() if not node.is_alive()]
@@ -231,6 +242,8 @@ def main() -> None:
             measure(site, arguments)
         finally:
             site.kill(*site.nodes)
+            print(*site.failures, sep="\n")
+    sys.exit(bool(site.failures))
 
 
 if __name__ == "__main__":

@@ -17,7 +17,7 @@ from itertools import pairwise
 from skerry.history import events
 from skerry.hub.names import NodeId, name_of
 from skerry.judge.evidence import Evidence
-from skerry.judge.spans import Span, gaps, union
+from skerry.judge.spans import Span, common, gaps, union
 
 Generation = tuple[float, list[tuple[NodeId, ...]]]
 """From when a ledger was on which stations: two groups of them while it moved."""
@@ -41,7 +41,9 @@ class Quorums:
         self._own = induct
         mirrors_of = evidence.setup.mirrors_of if evidence.setup else {}
         self._stations = list(mirrors_of)
-        self._all_planned = [{station, *mirrors} for station, mirrors in mirrors_of.items()]
+        # On a site that nobody has changed, one dead station must stop no ledger, wherever it has moved.
+        changed = evidence.replanned or evidence.retired
+        self._all_planned = [{station, *mirrors} for station, mirrors in mirrors_of.items() if changed]
         # From when the site's induct stations were which, each with its host.
         self._plans = evidence.plans or [(0.0, {station: name_of(station) for station in self._stations})]
         self._planned = (induct, *mirrors_of.get(induct, ()))
@@ -70,6 +72,10 @@ class Quorums:
         own = self._own
         drains = [outage.span for outage in self._outages.of(own) if outage.kind == "drain"]
         return union([*self._out(own, own), *drains, *self._unable_to_commit(own), *self._damaged()])
+
+    def unable_to_clear(self, eject: NodeId) -> list[Span]:
+        """An unloading needs one replica that the eject station can reach, and a quorum that this one can."""
+        return common(*([*self._out(asked, eject), *self._unable_to_commit(asked)] for asked in self.nodes))
 
     def split_spans(self) -> list[Span]:
         """When partitions and cut wires certainly parted the station from a commit quorum."""

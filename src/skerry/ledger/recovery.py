@@ -157,7 +157,8 @@ class Proposal:
             current = generation.replicas if generation else ()
             candidates = context.wanted_replicas(self._owner, current) if self._may_move() else ()
             members = generation.members if generation else ()
-            self._asked = {*members, *candidates, *witnesses} - context.retired
+            planned = context.planned_replicas(self._owner)  # they can show that it is not outgrown
+            self._asked = {*members, *candidates, *planned, *witnesses} - context.retired
             self._repeat(now, lambda node: Poll(self._owner, self._nonce), self._asked - answered)
         if generation is None:
             enough = self._can_found(set(answered))
@@ -296,5 +297,8 @@ class Proposal:
             self._send(node, request(node))
 
     def _may_proceed(self, now: float, *, enough: bool, complete: bool) -> bool:
+        """Whoever is left out will propose again, which stops the ledger. So stragglers are asked often."""
         self._proceed_at = min(self._proceed_at, now + _STRAGGLER_S) if enough else inf
+        if enough:
+            self._retry_at = min(self._retry_at, now + _FIRST_RETRY_S)
         return enough and (complete or now >= self._proceed_at)
