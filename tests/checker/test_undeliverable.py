@@ -118,6 +118,12 @@ class TestPartition:
         assert on_belt(FOUR_STATIONS, *split, *apart(INDUCT, EJECT), given_up("eject_down")) == FETCHABLE
         assert not on_belt(FOUR_STATIONS, *split, *apart(INDUCT, EJECT), given_up("eject_down", 920))
 
+    def test_a_working_ledger_that_cannot_reach_the_eject_station_holds_up_a_carrier_that_waits(self) -> None:
+        cut = FOUR_STATIONS, *apart(INDUCT, EJECT, end=800), given_up("carrier_lost")
+        stalled = [event for far in (INDUCT + 1, INDUCT + 2) for event in apart(INDUCT, far, end=800)]
+        assert not carried(*cut)
+        assert carried(*cut, *stalled) == carried(*cut, Drop("a", 0, None, t=430)) == HASTY
+
     def test_a_parcel_is_held_up_only_by_a_cut_between_those_who_handle_it(self) -> None:
         assert carried(FOUR_STATIONS, *apart(INDUCT, INDUCT + 3), given_up("carrier_lost")) == HASTY
         assert not carried(FOUR_STATIONS, *apart(EJECT, 0), given_up("carrier_lost"))
@@ -207,7 +213,9 @@ class TestCarrierLost:
     def test_a_battery_that_only_just_reaches_a_charger_is_one(self, charge: float, broken: Broken) -> None:
         scenario = {"fleet": {"speed_m_s": [1, 2]}, "battery": {"run_s": 100, "idle_share": 0.2, "plug_s": 5}}
         setup = Setup("s", 1, "a", "sim", 3, ["E....C...S"], scenario=scenario, t=0)
-        assert carried(setup, Drop("a", 0, None, charge, t=430), given_up("carrier_lost")) == broken
+        rejected = setup, Drop("a", 0, None, charge, t=430), given_up("carrier_lost")
+        assert carried(*rejected, *paused(INDUCT, 10, 800)) == broken
+        assert carried(*rejected) == HASTY  # nothing kept it waiting
 
     def test_a_second_counts_once_however_many_faults_share_it(self) -> None:
         lost = FOUR_STATIONS, given_up("carrier_lost")
@@ -317,6 +325,11 @@ class TestFiveReplicas:
     def test_it_does_not_wait_for_stations_that_no_plan_has_yet(self) -> None:
         unborn = *crashed(self.D, 0, 900), *crashed(self.E, 0, 900), self.moved(1, self.A, self.B, self.C)
         assert self.refused(*unborn, self.signed(0, "abcd")) == NEEDLESS
+
+    def test_a_ledger_that_has_moved_far_may_not_wait_for_one_dead_station(self) -> None:
+        self.SETUP = replace(self.SETUP, rows=["EEEEEEEEES"])
+        scattered = self.moved(20, self.A, self.E, self.E + 1, self.E + 2)
+        assert self.refused(scattered, *crashed(self.A, 50, 900), *crashed(INDUCT, 60, 61)) == NEEDLESS
 
     def test_staying_on_too_few_stations_buys_no_excuse(self) -> None:
         assert self.refused(self.moved(5, self.A), *crashed(self.A, 50, 900)) == NEEDLESS
