@@ -64,6 +64,7 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [45](45-a-second-copy.md) A second live copy of a node.
 - [46](46-the-fuzzers-operator.md) The fuzzer plays an operator, and a test plays a day.
 - [47](47-vehicle-battery.md) A real vehicle's battery.
+- [48](48-a-plan-adopted-in-place.md) A plan is adopted in place, with no restart.
 - [49](49-one-check-for-every-change.md) One check and one vote for every change of the plan.
 
 **Real processes**
@@ -96,9 +97,10 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [74](74-twenty-thousand-seeds.md) Twenty thousand fuzz seeds after the rewrite, and what they found.
 - [75](75-late-requests.md) Requests that arrive after their client gave them up.
 - [76](76-a-split-costs-time.md) A split of the wire costs time, and no parcel.
-- [77](77-needless-refusals.md) The needless 503s: one cause in the system, and one in the checker.
+- [77](77-needless-refusals.md) The needless 503s: three causes in the system and one in the checker, and what 50,000 seeds left open.
 
 **The audit**
 - [90](90-audit.md) The promises, checked from outside.
 - [91](91-auditing-the-rewrite.md) The rewritten system, audited at full size and by a careless operator.
 - [92](92-review.md) A review by reading: five bugs, and the checks that had become more lenient.
+- [93](93-auditing-late-requests-and-changes.md) Late requests, old disks and an operator who is cut off, audited on real sites.

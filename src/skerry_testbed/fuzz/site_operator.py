@@ -24,7 +24,7 @@ from skerry.site_plan import (
     SignedPlan,
     successor,
 )
-from skerry.site_plan.signed_plan import Layout
+from skerry.site_plan.signed_plan import Layout, SitePlan
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.history import events
@@ -319,9 +319,13 @@ class SiteOperator:
     def _sign(self, earlier: list[SignedPlan], settings: Settings | None = None) -> SignedPlan:
         draft = Draft(self._layout, self._nodes, settings or self._settings)
         plan = successor(draft, [signed.plan for signed in earlier])
+        self._record(plan)
+        return SignedPlan.sign(plan, self._key)
+
+    def _record(self, plan: SitePlan) -> None:
+        """Tells the checker which induct stations the site has from now on."""
         hosts = {name_of(station): host for station, host in plan.hosts().items()}
         self._simulation.writer.write(events.Note(min(plan.hosts()), "plan_signed", {"hosts": hosts}))
-        return SignedPlan.sign(plan, self._key)
 
     def _push(self, signed: SignedPlan, stations: list[NodeId]) -> None:
         for station in filter(self._simulation.physics.active_faults.wired, stations):
