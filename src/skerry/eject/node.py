@@ -73,7 +73,7 @@ class EjectNode:
         self._free_at = -inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
-        if (plan_port := self._context.plan_port) and plan_port.adopt(None):
+        if self._context.plan_port.adopt(None):
             self._on_plan()
         self._dock.now = self._wire.now = now
         wake = self._serve(now)

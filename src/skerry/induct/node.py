@@ -68,10 +68,10 @@ class InductNode(RequestHandler):
         self._part_with_retired()
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
-        if plan_port := self._context.plan_port:
-            frames = plan_port.step(now, frames)
-            if plan_port.adopt(self._context.floor.cell_of(self._context.me)):
-                self._on_plan(now)
+        context = self._context
+        frames = context.plan_port.step(now, frames)
+        if context.plan_port.adopt(context.floor.cell_of(context.me)):
+            self._on_plan(now)
         if now >= self._due:
             self._turn(now)
         wake = self._auctioneer.step(now, frames)

@@ -182,7 +182,7 @@ class LocalReplicas:
     def _consider_checking_plan(self) -> None:
         context, starting = self._env.context, self._greet_at == -inf and not self.own.recovered
         hosts = {self.placement.hosts[station] for station in self._env.in_service()}
-        if starting and context.plan_port and len(hosts) <= LOST_DISKS_BORNE:
+        if starting and context.plan_port.can_change and len(hosts) <= LOST_DISKS_BORNE:
             self._plan_witnesses = set(context.floor.eject_ids[:_GREETINGS_AT_ONCE])
 
     def _consider_founding(self) -> None:
@@ -197,8 +197,11 @@ class LocalReplicas:
         Stations that were added after this one don't count: its ledger may be from before their time.
         """
         context, hosts = self._env.context, self.placement.hosts
-        as_old = context.plan_port.inducts_as_old_as(context.me) if context.plan_port else hosts.keys()
-        return Placement({station: hosts[station] for station in as_old}).size() >= ENOUGH_REPLICAS
+        as_old = context.plan_port.inducts_as_old_as(context.me)
+        return (
+            Placement({station: hosts[station] for station in hosts if station in as_old}).size()
+            >= ENOUGH_REPLICAS
+        )
 
     def _open(self, owner: NodeId, stored: Mapping[str, bytes]) -> Replica:
         storage = LedgerStorage(self._env.context.recorder, self._disk, stored, owner)

@@ -83,9 +83,12 @@ class PlanPort(Protocol):
     def binding(self) -> bytes:
         """Goes into the channels' keys, so that only nodes on the same plan understand each other."""
 
+    @property
+    def can_change(self) -> bool: ...
+
     def has(self, node: NodeId) -> bool: ...
 
-    def inducts_as_old_as(self, station: NodeId) -> set[NodeId]:
+    def inducts_as_old_as(self, station: NodeId) -> Collection[NodeId]:
         """The existing induct stations that were in every version that had this one, itself included."""
 
     def on_unauthentic(self, packet: bytes) -> bool:
@@ -100,6 +103,28 @@ class PlanPort(Protocol):
         True if it did. The node's `NodeContext` and rules have then been changed in place, and the node has
         to bring whatever it has derived from them up to date, before it does anything else.
         """
+
+
+class StaticPlan:
+    """The `PlanPort` of an emulated run, whose scenario fixes the nodes once and for all."""
+
+    binding = b""
+    can_change = False
+
+    def has(self, node: NodeId) -> bool:
+        return True
+
+    def inducts_as_old_as(self, station: NodeId) -> Collection[NodeId]:
+        return range(Kind.INDUCT, Kind.EJECT)
+
+    def on_unauthentic(self, packet: bytes) -> bool:
+        return False
+
+    def step(self, now: float, frames: Sequence[bytes]) -> Sequence[bytes]:
+        return frames
+
+    def adopt(self, cell: Cell | None) -> bool:
+        return False
 
 
 class Keyring(Protocol):
@@ -221,6 +246,7 @@ def _afresh(work: Callable[[bytes], T]) -> Callable[[bytes], T]:
 
 
 _IDEAL = Equipment()
+_STATIC = StaticPlan()
 
 
 @dataclass(slots=True)
@@ -241,7 +267,7 @@ class NodeContext:
     memo: Memo = _afresh
     equipment: Equipment = _IDEAL
     robots: Collection[NodeId] = range(CAPACITY[Kind.ROBOT])  # those that the site has
-    plan_port: PlanPort | None = None  # None in an emulated run, whose nodes are fixed by its scenario
+    plan_port: PlanPort = _STATIC
     keyring: Keyring | None = None  # None in an emulated run, whose nodes trust each other
 
     def key_for(self, link: str, peer: NodeId) -> bytes | None:

@@ -85,8 +85,8 @@ class Channel(Generic[M]):
         self._line = line
         self._name = name
         self._decoder = decoder
-        self._plan_port = plan_port = context.plan_port
-        self._binding = plan_port.binding if plan_port else b""
+        self._plan_port = context.plan_port
+        self._binding = context.plan_port.binding
         self._key_for = context.key_for
         self._macs: dict[bytes, blake2b] = {}  # by key
         self._room = peers
@@ -103,7 +103,6 @@ class Channel(Generic[M]):
 
     def on_plan(self) -> None:
         """The keys change. Lives and tickets stay, so no peer takes this node for restarted."""
-        assert self._plan_port is not None
         self._binding = self._plan_port.binding
         self._macs.clear()
 
@@ -129,7 +128,7 @@ class Channel(Generic[M]):
             return self._drop("misaddressed")
         if their_format != FORMAT:
             return self._other_format(sender, their_format)
-        if self._plan_port and not self._plan_port.has(sender):
+        if not self._plan_port.has(sender):
             return self._drop("not_in_plan")
         if kind == _CHALLENGE:
             return self._meet_challenge(sender, incarnation, ticket, counter)
@@ -158,7 +157,7 @@ class Channel(Generic[M]):
             return self._drop("malformed")
 
     def _unauthentic(self, packet: bytes, why: str) -> Received[M] | None:
-        return None if self._plan_port and self._plan_port.on_unauthentic(packet) else self._drop(why)
+        return None if self._plan_port.on_unauthentic(packet) else self._drop(why)
 
     def _other_format(self, sender: NodeId, theirs: int) -> Received[M] | None:
         difference = f"{name_of(sender)} sends format {theirs}, and this node reads format {FORMAT}"

@@ -46,7 +46,6 @@ class RobotNode:
         config: RobotConfig | None = None,
     ) -> None:
         self._context = context
-        self._plan_port = context.plan_port
         self._read_setting()
         self._yielding = Yielding(context.floor)
         self._recorder = context.recorder
@@ -91,10 +90,9 @@ class RobotNode:
         self._due = now
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
-        if self._plan_port:
-            frames = self._plan_port.step(now, frames)
-            if self._plan_port.adopt(self._state.cell if self._state else None):
-                self._on_plan(now)
+        frames = self._context.plan_port.step(now, frames)
+        if self._context.plan_port.adopt(self._state.cell if self._state else None):
+            self._on_plan(now)
         if now >= self._report_at:
             self._report_at = now + REPORT_EVERY_S
             if status := self._status(now):

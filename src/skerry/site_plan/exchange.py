@@ -65,6 +65,8 @@ class PlanExchange:
     """A node's `PlanPort` port. `install` is the driver's part of adopting a plan: it writes the plan to
     the disk, and changes the node's setting, rules and addresses, or else raises."""
 
+    can_change = True
+
     def __init__(
         self,
         me: NodeId,

@@ -85,7 +85,7 @@ def add_fleet_routes(
         return Place(x=x, y=y)
 
     def floor_plan() -> FloorPlan:
-        return floor_under(context.plan_port.binding if context.plan_port else b"")
+        return floor_under(context.plan_port.binding)
 
     @lru_cache(maxsize=1)
     def floor_under(plan_digest: bytes) -> FloorPlan:
