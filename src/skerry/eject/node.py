@@ -7,7 +7,7 @@ The ledger notes which incarnation of this station it has cleared, and so knows 
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from msgspec import Struct
@@ -19,6 +19,7 @@ from skerry.ledger.placement import EVERYWHERE, Hosts, Placement
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import Chute, Disk, Label, Link, NodeContext
 from skerry.net import dock as said
+from skerry.net.backoff import Backoff
 from skerry.net.dock import PRESENT_S, open_dock
 from skerry.net.wire import messages as wired
 from skerry.net.wire.messages import open_wire
@@ -47,7 +48,7 @@ class _Visit:
     heard_at: float
     turn_at: float = inf  # when its turn came
     ask_at: float = -inf
-    asks: int = 0
+    backoff: Backoff = field(default_factory=lambda: Backoff(_FIRST_RETRY_S, _LAST_RETRY_S))
     echoed: bool = False  # the robot has answered since the visit began
     cleared: bool = False
     aboard: bool = False  # the robot is sure that it had the parcel after this incarnation began
@@ -182,15 +183,13 @@ class EjectNode:
     def _ask(self, robot: NodeId, visit: _Visit, now: float) -> float:
         """A ledger that can't commit costs time and no parcel, so it is asked while the robot can wait."""
         if now >= visit.ask_at:
-            retry_s = min(_FIRST_RETRY_S * 2 ** min(visit.asks, 8), _LAST_RETRY_S)
-            if visit.battery_low and visit.asks >= _ASKS_FOR_A_LOW_BATTERY:
+            if visit.battery_low and visit.backoff.tries >= _ASKS_FOR_A_LOW_BATTERY:
                 self._turn_away(robot, visit.label, "battery_too_low_to_wait", now)
                 return inf
             self._receipts.sign()
             clear = wired.UnloadRequest(visit.label, robot, visit.token, visit.number)
-            self._tell_replicas(visit.label, clear, visit.asks)
-            visit.ask_at = now + retry_s
-            visit.asks += 1
+            self._tell_replicas(visit.label, clear, visit.backoff.tries)
+            visit.ask_at = now + visit.backoff.count_try()
         return visit.ask_at
 
     def _answered(self, permit: wired.UnloadPermit, now: float) -> None:
@@ -223,7 +222,7 @@ class EjectNode:
     def _end_visit(self, robot: NodeId, now: float) -> None:
         """With no unloading. An unload permit for it is worth nothing from now on, and the receipt store says
         so."""
-        if (visit := self._visits.pop(robot, None)) and (visit.asks or visit.aboard):
+        if (visit := self._visits.pop(robot, None)) and (visit.backoff.tries or visit.aboard):
             self._recorder.count("clearance_unused")
             self._receipts.leave_unused(visit.label, visit.number, now, aboard=visit.aboard)
 

@@ -8,7 +8,7 @@ old or empty disk can make an outcome `unconfirmed` but never untrue.
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from msgspec import DecodeError, Struct, msgpack
@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from skerry.model.ledger_rows import UnloadPermits, join_permits
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, DiskError, Label, Recorder
+from skerry.net.backoff import Backoff
 
 ENTRIES_MAX = 4096
 _UNDECIDED_KEPT_S = 3600.0  # longer than a ledger waits for a carrier, even through an emergency stop
@@ -45,7 +46,7 @@ class ReceiptEntry(Struct, frozen=True, array_like=True):
 class _Uncommitted:
     robot: NodeId
     due: float = -inf
-    tries: int = 0
+    backoff: Backoff = field(default_factory=lambda: Backoff(_FIRST_RETRY_S, _LAST_RETRY_S))
 
 
 class ReceiptStore:
@@ -118,9 +119,8 @@ class ReceiptStore:
         """The receipts to send now, each with how often it has been sent before."""
         for label, unfiled in self.unfiled.items():
             if now >= unfiled.due:
-                yield label, unfiled.robot, unfiled.tries
-                unfiled.due = now + min(_FIRST_RETRY_S * 2 ** min(unfiled.tries, 8), _LAST_RETRY_S)
-                unfiled.tries += 1
+                yield label, unfiled.robot, unfiled.backoff.tries
+                unfiled.due = now + unfiled.backoff.count_try()
 
     def tidy(self, now: float) -> float:
         """Prunes, and says when there is next something to send or to prune."""

@@ -9,6 +9,7 @@ from math import inf
 
 from skerry.ledger.replica import Replica
 from skerry.model.ports import Recorder
+from skerry.net.backoff import Backoff
 
 RETIRE_S = 1.5
 HEARTBEAT_S = 0.5
@@ -24,7 +25,7 @@ class PauseFence:
         self._ran_at = inf
         self._lift_at = -inf
         self._probe_at = inf
-        self._retry_s = _FIRST_RETRY_S
+        self._backoff = Backoff(_FIRST_RETRY_S, HEARTBEAT_S)
         self._pauses = 0
         self.up = False
 
@@ -36,7 +37,8 @@ class PauseFence:
         self._recorder.count("fenced")
         for_good = gap_s > _SHORT_PAUSE_S or (self.up and self._lift_at == inf)
         self._lift_at = inf if for_good else now + _LIFT_S
-        self._probe_at, self._retry_s, self.up = now, _FIRST_RETRY_S, True
+        self._probe_at, self.up = now, True
+        self._backoff.reset()
         self._pauses += 1
         return True
 
@@ -45,8 +47,7 @@ class PauseFence:
             self._recorder.count("fence_lifted_unanswered")
             self.up = False
         if self.up and now >= self._probe_at:
-            self._probe_at = now + self._retry_s
-            self._retry_s = min(2 * self._retry_s, HEARTBEAT_S)
+            self._probe_at = now + self._backoff.count_try()
             pause = self._pauses
 
             def answered() -> None:

@@ -19,6 +19,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.storage import LedgerStorage, owners_in
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, NodeContext
+from skerry.net.backoff import Backoff
 from skerry.net.wire.messages import Ping, Wire
 from skerry.net.wire.replication import Hello, HelloReply, LedgerMessage, Replicate
 
@@ -71,7 +72,7 @@ class LocalReplicas:
         self._plan_check_ends = inf
         self._greeted_back: set[NodeId] = set()
         self._greet_at = -inf
-        self._retry_s = _FIRST_RETRY_S
+        self._backoff = Backoff(_FIRST_RETRY_S, _LAST_RETRY_S)
         self._consider_checking_plan()
         self._consider_founding()
 
@@ -176,8 +177,7 @@ class LocalReplicas:
             self._awaited[station] = self._awaited.pop(station)
             self._env.wire.send(station, Hello())
             self._env.detector.expect(station, now)
-        self._greet_at = now + self._retry_s
-        self._retry_s = self._retry_s if many else min(2 * self._retry_s, _LAST_RETRY_S)
+        self._greet_at = now + (self._backoff.wait_s if many else self._backoff.count_try())
 
     def _consider_checking_plan(self) -> None:
         context, starting = self._env.context, self._greet_at == -inf and not self.own.recovered

@@ -24,6 +24,7 @@ from skerry.ledger.state_transfer import Snapshot, in_batches
 from skerry.ledger.storage import LedgerStorage
 from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NodeId
+from skerry.net.backoff import Backoff
 from skerry.net.wire.replication import Generation, Purpose, Replicate
 
 _HEADER = ""  # stands for the head among the tasks
@@ -41,7 +42,7 @@ class _Outbox:
     def __init__(self) -> None:
         self._unsent: dict[str, None] = {}
         self._sent: dict[str, None] = {}
-        self._retry_s = _FIRST_RETRY_S
+        self._backoff = Backoff(_FIRST_RETRY_S, _LAST_RETRY_S)
         self.retry_at = inf
 
     def __len__(self) -> int:
@@ -56,18 +57,18 @@ class _Outbox:
         self._sent.pop(task, None)
 
     def heard(self, now: float) -> None:
-        if self._retry_s >= _LAST_RETRY_S:
+        if self._backoff.wait_s >= _LAST_RETRY_S:
             self.retry_at = now
-        self._retry_s = _FIRST_RETRY_S
+        self._backoff.reset()
 
     def take_due(self, now: float) -> list[str]:
         """The newest go first, since a client may be waiting on them. A silent peer gets one at a time."""
         if self._sent and now >= self.retry_at:
             self._unsent, self._sent = self._sent | self._unsent, {}
-            self._retry_s = min(2 * self._retry_s, _LAST_RETRY_S)
+            self._backoff.count_try()
         if not self._sent:
-            self.retry_at = now + self._retry_s if self._unsent else inf
-        room = (1 if self._retry_s >= _LAST_RETRY_S else _IN_FLIGHT) - len(self._sent)
+            self.retry_at = now + self._backoff.wait_s if self._unsent else inf
+        room = (1 if self._backoff.wait_s >= _LAST_RETRY_S else _IN_FLIGHT) - len(self._sent)
         tasks = list(islice(reversed(self._unsent), max(room, 0)))
         for task in tasks:
             self._sent[task] = self._unsent.pop(task)

@@ -1,6 +1,7 @@
 """A robot's stay at one station: when to speak next, and for how long it has gone unanswered."""
 
 from skerry.model.node_names import NodeId
+from skerry.net.backoff import Backoff
 from skerry.net.dock import REPEAT_S
 
 SILENT_S = 3.0
@@ -23,7 +24,7 @@ class DockSession:
         )
         self.visit = 0  # the station's number for this stay
         self.was_answered = False
-        self._gap_s = _FIRST_REPEAT_S
+        self._backoff = Backoff(_FIRST_REPEAT_S, REPEAT_S)
         # Summed from the waits between its own words, so a pause of the robot isn't held against the station.
         self.silent_s = 0.0
 
@@ -39,17 +40,18 @@ class DockSession:
     def spoke(self, now: float) -> None:
         """The first repeats come quickly, as a lost greeting would leave the dock idle."""
         self._words += 1
-        gap_s = _SURE_GAP_S if self._incarnation and self._words < _SURE_AFTER else self._gap_s
+        gap_s = self._backoff.count_try()
+        if self._incarnation and self._words < _SURE_AFTER:
+            gap_s = _SURE_GAP_S
         self.due = now + gap_s
         self.silent_s += gap_s
-        self._gap_s = min(2 * self._gap_s, REPEAT_S)
 
     def hurry(self, now: float) -> None:
         """A packet has come that was no answer, such as a challenge. A handshake takes six packets in a row,
         so on a bad link one try a second could use up the robot's patience with a station that is running."""
         if self.silent_s > REPEAT_S and (early_s := self.due - now - _FIRST_REPEAT_S) > 0:
             self.due, self.silent_s = self.due - early_s, self.silent_s - early_s
-            self._gap_s = _FIRST_REPEAT_S
+            self._backoff.reset()
 
     def resume(self, now: float, most_s: float) -> None:
         """It has a berth again, after it gave way to others. If the station was silent before, the time in
@@ -60,9 +62,8 @@ class DockSession:
         self.interrupted, self.due = False, now
 
     def answered(self) -> None:
-        if self._gap_s < REPEAT_S:
-            self.due += REPEAT_S - self._gap_s
-            self._gap_s = REPEAT_S
+        self.due += REPEAT_S - self._backoff.wait_s
+        self._backoff.skip_to_longest()
         self.silent_s, self.was_answered = 0.0, True
 
     def turn_away(self, now: float) -> None:
