@@ -1,13 +1,15 @@
-"""What every replica of a ledger does for eject stations: it grants unload permits and files receipts.
+"""What every replica of a ledger does for eject stations: it grants unload permits and commits receipts.
 
-So parcels on their way are delivered, and their receipts kept, while their induct station is down.
+Since any replica can do this, parcels on their way are delivered while their induct station is down.
+A row's `cleared` field lists the incarnations of the eject station that were permitted to unload the parcel.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Generator
+from functools import partial
 
 from msgspec.structs import replace
 
-from skerry.induct.pending_requests import PendingRequests
+from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import INCARNATIONS_MAX, OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import NOBODY, NodeId
@@ -26,125 +28,104 @@ class Delivery:
         self._ledger = ledger
         self._pending = pending
 
-    def clear(self, eject: NodeId, incarnation: int, request: UnloadRequest, now: float) -> None:
-        """Grants only once a value with this very request in it is committed, and that value isn't void.
-
-        A row that has no room for another incarnation already counts as cleared to any. For such a row it is
-        enough that a read quorum, asked after the request came, knows of no void.
-        """
-        ledger, task = self._ledger, request.label.task
-        asked = (incarnation, request.number)
-
-        def answer(granted: bool, void: bool = False) -> bool:
-            self._wire.send(eject, UnloadPermit(incarnation, request.number, granted, void))
-            return True
-
-        def attempt(now: float) -> bool:
-            committed = ledger.committed.get(task)
-            if committed and not committed.deliverable:
-                return answer(False, void=committed.end.kind is not OutcomeKind.DELIVERED)
-            if committed and asked in committed.cleared:
-                if self._me != ledger.owner:
-                    self._recorder.count("cleared_by_mirror")
-                return answer(True)
-            return False
-
-        def grant_if_deliverable() -> None:
-            if (row := ledger.rows.get(task)) and row.deliverable:
-                self._recorder.count("cleared_beyond_the_lives_kept")
-                answer(True)
-
-        def begin(row: Row | None) -> None:
-            if row is None or not _may_carry(row, request):
-                self._recorder.count("clearance_unknown_task" if row is None else "clearance_wrong_carrier")
-                answer(False)
-                return
-            committed = ledger.committed.get(task)
-            if (
-                committed
-                and len(committed.cleared) >= INCARNATIONS_MAX
-                and incarnation > committed.cleared[-1][0]
-            ):
-                ledger.probe(task, grant_if_deliverable)
-            elif row.deliverable:
-                ledger.write(replace(row, picked=True, carrier=request.robot, cleared=(asked,)))
-            self._pending.add(now, _PATIENCE_S, attempt, _nothing)
-
+    def on_unload_request(self, eject: NodeId, incarnation: int, request: UnloadRequest, now: float) -> None:
         if request.label.eject == eject:
-            self._look_up(request.label, begin)
+            self._start(request.label, partial(self._permit, incarnation, request), now)
 
-    def file(self, word: Receipt | RejectReport, now: float, filed: Callable[[], None]) -> None:
-        """Calls back once the word has been committed, or has turned out to be of no use."""
-        if isinstance(word, Receipt):
-            self._file_receipt(word, now, filed)
+    def commit(self, report: Receipt | RejectReport, now: float, acknowledge: Callable[[], None]) -> None:
+        """Calls back once the report has been committed, or has turned out to be of no use."""
+        if isinstance(report, RejectReport):
+            self._start(report.label, partial(self._commit_rejection, report, acknowledge), now, probe=True)
         else:
-            self._file_rejection(word, now, filed)
+            known = self._ledger.rows.get(report.label.task)
+            probe = report.reported_by_robot or not (known and known.cleared)
+            self._start(report.label, partial(self._commit_receipt, report, acknowledge), now, probe=probe)
 
-    def _file_receipt(self, receipt: Receipt, now: float, filed: Callable[[], None]) -> None:
-        ledger, task = self._ledger, receipt.label.task
-
-        def begin(row: Row | None) -> None:
-            if row is None or not self._credible(row, receipt):
-                self._recorder.count("receipt_unmatched")
-                filed()
-                return
-            if row.end.kind is not OutcomeKind.DELIVERED:
-                self._count(row, receipt)
-                end = RowOutcome(OutcomeKind.DELIVERED, at=self._wall())
-                ledger.write(replace(row, picked=True, carrier=receipt.robot, end=end))
-            self._once_committed(
-                task, lambda committed: committed.end.kind is OutcomeKind.DELIVERED, now, filed
-            )
-
-        known = ledger.rows.get(task)
-        self._look_up(receipt.label, begin, ask=receipt.reported_by_robot or not (known and known.cleared))
-
-    def _file_rejection(self, word: RejectReport, now: float, filed: Callable[[], None]) -> None:
-        """It shows that no incarnation of the eject station took the parcel, whichever were cleared to."""
-
-        def begin(row: Row | None) -> None:
-            if row is None or not (row.open and row.cleared and row.carrier == word.robot):
-                filed()
-                return
-            if not row.rejected:
-                self._recorder.count("rejection_from_robot")
-                self._ledger.write(replace(row, rejected=True))
-            self._once_committed(row.task, lambda committed: committed.rejected, now, filed)
-
-        self._look_up(word.label, begin, ask=True)
-
-    def _once_committed(
-        self, task: str, shows: Callable[[Row], bool], now: float, then: Callable[[], None]
+    def _start(
+        self, label: Label, steps: Callable[[Row | None], Steps], now: float, *, probe: bool = False
     ) -> None:
-        def attempt(now: float) -> bool:
-            committed = self._ledger.committed.get(task)
-            if done := committed is not None and shows(committed):
-                then()
-            return done
-
-        self._pending.add(now, _PATIENCE_S, attempt, _nothing)
-
-    def _look_up(self, label: Label, then: Callable[[Row | None], None], *, ask: bool = False) -> None:
-        """A mirror may lag, but it and any other replica between them have all that has been committed."""
+        """Starts a request with the parcel's row. This replica may lag, so in doubt it first asks others."""
 
         def found() -> None:
             row = self._ledger.rows.get(label.task)
-            then(row if row and row.eject == label.eject else None)
+            self._pending.start(steps(row if row and row.eject == label.eject else None), now + _PATIENCE_S)
 
         if not self._ledger.recovered:
             return
         held = self._ledger.rows.get(label.task)
-        if ask or held is None or held.eject != label.eject:  # it may have missed a redirection
+        if probe or held is None or held.eject != label.eject:  # it may have missed a redirection
             self._ledger.probe(label.task, found)
         else:
             found()
 
+    def _permit(self, incarnation: int, request: UnloadRequest, row: Row | None) -> Steps:
+        """Grants the permit only once a row that lists this very request is committed, and is not void.
+
+        A row lists up to four incarnations. Once the list is full, we assume that any incarnation may have
+        been permitted. It is then enough that a read quorum, asked after the request came, knows of no void.
+        """
+        if row is None or not _may_carry(row, request):
+            self._recorder.count("clearance_unknown_task" if row is None else "clearance_wrong_carrier")
+            self._answer(incarnation, request, granted=False)
+            return
+        asked, committed = (incarnation, request.number), self._ledger.committed.get(row.task)
+        if (
+            committed
+            and len(committed.cleared) >= INCARNATIONS_MAX
+            and incarnation > committed.cleared[-1][0]
+        ):
+            self._ledger.probe(row.task, partial(self._grant_unlisted, incarnation, request))
+        elif row.deliverable:
+            self._ledger.write(replace(row, picked=True, carrier=request.robot, cleared=(asked,)))
+        committed = yield from self._until_committed(
+            row, lambda row: not row.deliverable or asked in row.cleared
+        )
+        if committed.deliverable and self._me != self._ledger.owner:
+            self._recorder.count("cleared_by_mirror")
+        void = not committed.deliverable and committed.end.kind is not OutcomeKind.DELIVERED
+        self._answer(incarnation, request, granted=committed.deliverable, void=void)
+
+    def _grant_unlisted(self, incarnation: int, request: UnloadRequest) -> None:
+        if (row := self._ledger.rows.get(request.label.task)) and row.deliverable:
+            self._recorder.count("cleared_beyond_the_lives_kept")
+            self._answer(incarnation, request, granted=True)
+
+    def _answer(self, incarnation: int, request: UnloadRequest, *, granted: bool, void: bool = False) -> None:
+        self._wire.send(request.label.eject, UnloadPermit(incarnation, request.number, granted, void))
+
+    def _commit_receipt(self, receipt: Receipt, acknowledge: Callable[[], None], row: Row | None) -> Steps:
+        if row is None or not self._credible(row, receipt):
+            self._recorder.count("receipt_unmatched")
+        else:
+            if row.end.kind is not OutcomeKind.DELIVERED:
+                self._count(row, receipt)
+                end = RowOutcome(OutcomeKind.DELIVERED, at=self._wall())
+                self._ledger.write(replace(row, picked=True, carrier=receipt.robot, end=end))
+            yield from self._until_committed(row, lambda row: row.end.kind is OutcomeKind.DELIVERED)
+        acknowledge()
+
+    def _commit_rejection(
+        self, report: RejectReport, acknowledge: Callable[[], None], row: Row | None
+    ) -> Steps:
+        """A parcel in the reject lane proves that no incarnation of the eject station used its permit."""
+        if row and row.open and row.cleared and row.carrier == report.robot:
+            if not row.rejected:
+                self._recorder.count("rejection_from_robot")
+                self._ledger.write(replace(row, rejected=True))
+            yield from self._until_committed(row, lambda row: row.rejected)
+        acknowledge()
+
+    def _until_committed(self, row: Row, shows: Callable[[Row], bool]) -> Generator[None, None, Row]:
+        while (committed := self._ledger.committed.get(row.task)) is None or not shows(committed):
+            yield
+        return committed
+
     def _credible(self, row: Row, receipt: Receipt) -> bool:
-        """What was never cleared was never unloaded, so such a receipt is false."""
+        """No parcel is unloaded without a permit, so a receipt for a row that lists none is false."""
         if not receipt.reported_by_robot:
             may_have_forgotten = not self._ledger.peers or self._ledger.header.doubt_epoch > 0
             return bool(row.cleared) or may_have_forgotten
-        # A robot's word counts only where evidence is lacking.
+        # A robot's report counts only where evidence is lacking.
         doubtful = row.end.kind in (OutcomeKind.OPEN, OutcomeKind.UNCONFIRMED, OutcomeKind.DELIVERED)
         return doubtful and bool(row.cleared) and row.carrier == receipt.robot
 
@@ -160,7 +141,3 @@ class Delivery:
 
 def _may_carry(row: Row, request: UnloadRequest) -> bool:
     return row.carrier in (NOBODY, request.robot) and request.token in ("", row.token(request.robot))
-
-
-def _nothing() -> None:
-    pass

@@ -137,11 +137,11 @@ class InductNode(RequestHandler):
                 self._ledgers.on_message(sender, incarnation, content, now)
                 self._hold_new_ledgers()
             case wired.UnloadRequest(label) if held := self._held.get(label.induct):
-                held.delivery.clear(sender, incarnation, content, now)
+                held.delivery.on_unload_request(sender, incarnation, content, now)
             case wired.Receipt(label, robot) | wired.RejectReport(label, robot) if label.induct in self._held:
                 if sender == label.eject or _is_robots_word(content):
                     tell = partial(self._wire.send, sender, wired.ReceiptAck(label, robot))
-                    self._held[label.induct].delivery.file(content, now, tell)
+                    self._held[label.induct].delivery.commit(content, now, tell)
             case wired.ReceiptAck(label, robot):
                 self._dock.send(robot, said.ReceiptCommitted(label.task))
             case wired.Report(owner) if (held := self._held.get(owner)) and held.overdue_tracker:
@@ -217,7 +217,7 @@ class InductNode(RequestHandler):
             if replica != self._context.me:
                 self._wire.send(replica, word)
         if (held := self._held.get(owner)) and not self._readiness.retired:
-            held.delivery.file(
+            held.delivery.commit(
                 word, now, partial(self._dock.send, word.robot, said.ReceiptCommitted(word.label.task))
             )
 

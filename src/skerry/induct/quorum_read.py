@@ -27,7 +27,7 @@ class QuorumRead:
         self._probes = 0
         self._answered = False
 
-    def attempt(self, now: float) -> TaskResponse | None:
+    def poll(self, now: float) -> TaskResponse | None:
         held, ledger = self._office, self._office.ledger
         task = ledger.index.find(self._wanted.barcode, self._wanted.attempt) or ""
         committed = ledger.committed.get(task)

@@ -7,7 +7,7 @@ A write takes the `stamp` that its client last saw, and gets 412 where it might 
 `request_stamps`).
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from math import inf
 
@@ -18,7 +18,7 @@ from skerry.induct.intake import PRIORITIES, STALE, Intake, fault_in
 from skerry.induct.ledger_census import LedgerCensus
 from skerry.induct.ledger_roles import HeldLedger, Primary
 from skerry.induct.pause_fence import PauseFence
-from skerry.induct.pending_requests import PendingRequests
+from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.quorum_read import QuorumCheck, QuorumRead, unknown
 from skerry.induct.readiness import RETIRED, Readiness
 from skerry.induct.request_stamps import Stamps
@@ -34,6 +34,9 @@ from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
 from skerry.net.wire.messages import Wire
 
 _CLIENT_VOUCHES_S = 5.0  # a client can't be pinged, so its request has to count for a while
+
+_Answers = Iterator[TaskResponse | None]
+"""A request in progress. It yields None while it has to wait, and is not resumed after it has answered."""
 
 
 class RequestHandler:
@@ -71,8 +74,8 @@ class RequestHandler:
             self.stamps.admit, task_request.barcode, self.stamps.latest if stamp is None else stamp
         )
 
-        def attempt(intake: Intake, now: float) -> TaskResponse | None:
-            answer = intake.submit(task_request, now, self._readiness.obstacle(), admit)
+        def poll(now: float) -> TaskResponse | None:
+            answer = self._intake.submit(task_request, now, self._readiness.obstacle(), admit)
             if answer is STALE and stamp is None:
                 return TaskResponse(
                     StatusCode.UNAVAILABLE, detail="another request for this id has overtaken it"
@@ -83,14 +86,19 @@ class RequestHandler:
         if fault := fault_in(task_request, self._context.floor):
             reply(TaskResponse(StatusCode.INVALID, detail=fault))
         else:
-            self._ask_intake(now, self.stamps.noting(task_request.barcode, reply), attempt)
+            self._ask_intake(now, self.stamps.noting(task_request.barcode, reply), self._polled(poll))
 
     def cancel(
         self, barcode: str, now: float, reply: Reply, attempt: int = NEWEST, stamp: str | None = None
     ) -> None:
         """200 cancelled (also on a repeat), 409 too late, 404, 503."""
         admit, reply = partial(self.stamps.admit, barcode, stamp), self.stamps.noting(barcode, reply)
-        self._ask_about(barcode, attempt, now, reply, lambda intake, task, now: intake.cancel(task, admit))
+
+        def change(task: str) -> _Answers:
+            while True:
+                yield self._intake.cancel(task, admit)
+
+        self._ask_about(barcode, attempt, now, reply, change)
 
     def prioritise(
         self,
@@ -102,15 +110,13 @@ class RequestHandler:
         stamp: str | None = None,
     ) -> None:
         """200, 409 no longer on the belt, 404, 422, 503."""
-        written = False
+        admit = partial(self.stamps.admit, barcode, stamp)
 
-        def change(intake: Intake, task: str, now: float) -> TaskResponse | None:
-            nonlocal written
-            if not written:  # only once, or two such requests would overwrite each other without end
-                written = True
-                if refusal := intake.set_priority(task, priority, partial(self.stamps.admit, barcode, stamp)):
-                    return refusal
-            return intake.prioritise(task, priority)
+        def change(task: str) -> _Answers:
+            # It writes only once, or two such requests would overwrite each other without end.
+            refusal = self._intake.set_priority(task, priority, admit)
+            while True:
+                yield refusal or self._intake.prioritise(task, priority)
 
         if priority in PRIORITIES:
             self._ask_about(barcode, attempt, now, self.stamps.noting(barcode, reply), change)
@@ -127,15 +133,12 @@ class RequestHandler:
         stamp: str | None = None,
     ) -> None:
         """200 the parcel goes to that eject station, 409 no longer on the belt, 404, 422, 503."""
-        written = False
+        admit = partial(self.stamps.admit, barcode, stamp)
 
-        def change(intake: Intake, task: str, now: float) -> TaskResponse | None:
-            nonlocal written
-            if not written:
-                written = True
-                if refusal := intake.set_route(task, eject, partial(self.stamps.admit, barcode, stamp)):
-                    return refusal
-            return intake.redirect(task, eject)
+        def change(task: str) -> _Answers:
+            refusal = self._intake.set_route(task, eject, admit)
+            while True:
+                yield refusal or self._intake.redirect(task, eject)
 
         self._ask_about(barcode, attempt, now, self.stamps.noting(barcode, reply), change)
 
@@ -154,9 +157,10 @@ class RequestHandler:
                     self.stamps.dock_sync(barcode)
                 reply(answer)
 
-            self._ask_about(barcode, attempt, now, tell, lambda intake, task, now: quorum_read.attempt(now))
+            self._ask_about(barcode, attempt, now, tell, lambda task: self._polled(quorum_read.poll))
         else:
-            self._ask(now, reply, QuorumRead(held, TaskId(barcode, attempt, induct), now).attempt, held=held)
+            quorum_read = QuorumRead(held, TaskId(barcode, attempt, induct), now)
+            self._ask(now, reply, self._polled(quorum_read.poll), held=held)
 
     def retire(
         self, induct: NodeId, now: float, reply: Reply, accept_loss: bool = False, stamp: str | None = None
@@ -175,7 +179,7 @@ class RequestHandler:
                 now,
                 accept_loss,
             )
-            self._ask(now, reply, retirement.attempt, max(self._config.answer_s, DECIDED_WITHIN_S))
+            self._ask(now, reply, self._polled(retirement.poll), max(self._config.answer_s, DECIDED_WITHIN_S))
         else:
             reply(TaskResponse(StatusCode.INVALID, detail=f"there is no induct station {name_of(induct)}"))
 
@@ -192,7 +196,7 @@ class RequestHandler:
             held.ledger for owner, held in self._held.items() if owner in whose and held.ledger.header.has_gap
         ]
 
-        def attempt(intake: Intake, now: float) -> TaskResponse | None:
+        def poll(now: float) -> TaskResponse | None:
             for ledger in ledgers:
                 if ledger.recovered and ledger.header.has_gap:
                     ledger.write_header(replace(ledger.header, accepted_epoch=ledger.header.gap_epoch))
@@ -201,18 +205,18 @@ class RequestHandler:
             )
             return None if waiting else TaskResponse(StatusCode.OK)
 
-        self._ask_intake(now, reply, attempt)
+        self._ask_intake(now, reply, self._polled(poll))
 
     def drain(self, on: bool, now: float, reply: Reply, stamp: str | None = None) -> None:
         """A drained station hands out what it has and answers 503 to new tasks. Survives a restart."""
-        self._post(self._context.me, on, now, reply, stamp)
+        self._ask_intake(now, reply, self._set_drained(self._context.me, on, stamp))
 
     def drain_robot(
         self, robot: NodeId, on: bool, now: float, reply: Reply, stamp: str | None = None
     ) -> None:
         """Asked of any station; the robot learns of it when it next docks at an induct station."""
         if robot in self._context.robots:
-            self._post(robot, on, now, reply, stamp)
+            self._ask_intake(now, reply, self._set_drained(robot, on, stamp))
         else:
             reply(TaskResponse(StatusCode.INVALID, detail=f"the site's plan has no robot {name_of(robot)}"))
 
@@ -268,80 +272,72 @@ class RequestHandler:
                 if held.overdue_tracker is not None:
                     held.overdue_tracker.eject_monitor.woke()
 
+    @property
+    def _intake(self) -> Intake:
+        """A waiting request must not keep this, since the station gets a new one after each recovery."""
+        assert self._own.intake is not None, "`_ask_intake` resumes a request only while the station serves"
+        return self._own.intake
+
     def _ask(
-        self,
-        now: float,
-        reply: Reply,
-        attempt: Callable[[float], TaskResponse | None],
-        for_s: float = 0.0,
-        held: HeldLedger | None = None,
+        self, now: float, reply: Reply, answers: _Answers, for_s: float = 0.0, held: HeldLedger | None = None
     ) -> None:
-        def finished(now: float) -> bool:
-            answer = (
-                TaskResponse(StatusCode.UNAVAILABLE, detail=RETIRED)
-                if self._readiness.retired
-                else attempt(now)
-            )
-            if answer is not None:
-                reply(answer)
-            return answer is not None
+        def steps() -> Steps:
+            while not self._readiness.retired:
+                if answer := next(answers):
+                    reply(answer)
+                    return
+                yield
+            reply(TaskResponse(StatusCode.UNAVAILABLE, detail=RETIRED))
 
         def give_up() -> None:
             self._context.recorder.count("request_timed_out")
             reply(TaskResponse(StatusCode.UNAVAILABLE, detail=self._readiness.trouble(held or self._own)))
 
         self._wake_up(now)
-        for kept in self._held.values():
-            if (
-                kept.overdue_tracker is not None and not kept.ledger.peers
-            ):  # its only sign that the wire works
-                kept.overdue_tracker.eject_monitor.wire_works(now + _CLIENT_VOUCHES_S)
-        self._pending.add(now, for_s or self._config.answer_s, finished, give_up)
+        for each in self._held.values():
+            # Without mirrors, a client's request is the only sign that the wire works.
+            if each.overdue_tracker and not each.ledger.peers:
+                each.overdue_tracker.eject_monitor.wire_works(now + _CLIENT_VOUCHES_S)
+        self._pending.start(steps(), now + (for_s or self._config.answer_s), give_up)
 
-    def _ask_intake(
-        self, now: float, reply: Reply, attempt: Callable[[Intake, float], TaskResponse | None]
-    ) -> None:
-        def when_serving(now: float) -> TaskResponse | None:
-            if self._own.intake is None or not self._readiness.serving:
+    def _ask_intake(self, now: float, reply: Reply, answers: _Answers) -> None:
+        """Like `_ask`, but the request is resumed only while the station is serving."""
+
+        def poll(now: float) -> TaskResponse | None:
+            if not self._readiness.serving:
                 return None
             self._own.react(now)
-            return attempt(self._own.intake, now)
+            return next(answers)
 
-        self._ask(now, reply, when_serving)
+        self._ask(now, reply, self._polled(poll))
 
     def _ask_about(
-        self,
-        barcode: str,
-        attempt: int,
-        now: float,
-        reply: Reply,
-        act: Callable[[Intake, str, float], TaskResponse | None],
+        self, barcode: str, attempt: int, now: float, reply: Reply, act: Callable[[str], _Answers]
     ) -> None:
         """The request stays with the task that it first found, though a newer attempt may come meanwhile."""
-        ledger, task = self._own.ledger, None
+        ledger = self._own.ledger
 
-        def when_committed(intake: Intake, now: float) -> TaskResponse | None:
-            nonlocal task
-            task = task or ledger.index.find(barcode, attempt)
-            if task is None or task not in ledger.rows:
-                return unknown(self._own)
-            return act(intake, task, now) if task in ledger.committed else None
+        def while_committed() -> _Answers:
+            if (task := ledger.index.find(barcode, attempt)) is not None:
+                answers = act(task)
+                while task in ledger.rows:
+                    yield next(answers) if task in ledger.committed else None
+            yield unknown(self._own)
 
-        self._ask_intake(now, reply, when_committed)
+        self._ask_intake(now, reply, while_committed())
 
-    def _post(self, node: NodeId, drained: bool, now: float, reply: Reply, stamp: str | None) -> None:
-        posted = False
+    def _polled(self, poll: Callable[[float], TaskResponse | None]) -> _Answers:
+        while True:
+            yield poll(self._wire.now)
 
-        def attempt(intake: Intake, now: float) -> TaskResponse | None:
-            nonlocal posted
-            if not posted:
-                if not self.stamps.admit(node, stamp):
-                    return STALE
-                self._registry.post(node, ServiceMode.DRAINED if drained else ServiceMode.IN_SERVICE)
-                posted = True
-            return TaskResponse(StatusCode.OK) if self._registry.written else None
-
-        self._ask_intake(now, reply, attempt)
+    def _set_drained(self, node: NodeId, drained: bool, stamp: str | None) -> _Answers:
+        if not self.stamps.admit(node, stamp):
+            yield STALE
+            return
+        self._registry.post(node, ServiceMode.DRAINED if drained else ServiceMode.IN_SERVICE)
+        while not self._registry.written:
+            yield None
+        yield TaskResponse(StatusCode.OK)
 
     def _no_mirror_of(self, induct: NodeId) -> TaskResponse:
         return TaskResponse(

@@ -55,7 +55,7 @@ class Retirement:
         self._needs_witness = bool(inducts)
         self._ejects = cycle(context.floor.eject_ids)
 
-    def attempt(self, now: float) -> TaskResponse | None:
+    def poll(self, now: float) -> TaskResponse | None:
         induct, registry = self._induct, self._registry
         if self._granted or induct in registry.written_off:
             return TaskResponse(StatusCode.OK) if registry.written else None
