@@ -9,9 +9,9 @@ import pytest
 from skerry.auction import STRATEGY
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip.broadcast import Gossip
-from skerry.induct import InductNode
 from skerry.induct.handover import HandoverControl
 from skerry.induct.intake import Intake
+from skerry.induct.request_handler import RequestHandler
 from skerry.induct.request_stamps import Stamps
 from skerry.ledger.committed_values import Commits
 from skerry.ledger.proposer import Proposer
@@ -82,7 +82,7 @@ def answering_from_an_old_disk(patch):
 
 
 def a_silent_drop_on_a_full_queue(patch):
-    submit = InductNode.submit
+    submit = RequestHandler.submit
 
     def mute(self, task_request, now, reply, stamp):
         submit(
@@ -93,7 +93,7 @@ def a_silent_drop_on_a_full_queue(patch):
             stamp,
         )
 
-    patch.setattr(InductNode, "submit", mute)
+    patch.setattr(RequestHandler, "submit", mute)
 
 
 def patience_that_runs_through_a_split(patch):

@@ -206,7 +206,10 @@ class Hall:
         """The answer appears in the list when it comes."""
         answers: list[TaskResponse] = []
         if station not in self.cut:
-            self.call(station, lambda node, now: getattr(node, verb)(*arguments, now, answers.append, **more))
+            self.call(
+                station,
+                lambda node, now: getattr(node.requests, verb)(*arguments, now, answers.append, **more),
+            )
         return answers
 
     def ask(self, station: NodeId, verb: str, *arguments: object, **more: object) -> TaskResponse:
@@ -228,4 +231,6 @@ class Hall:
         return status.reason or status.state.value
 
     def get(self, station: NodeId, verb: str, *arguments: object, **more: object) -> Any:
-        return getattr(self.nodes[station], verb)(*arguments, self.now + self._origins[station], **more)
+        return getattr(self.nodes[station].requests, verb)(
+            *arguments, self.now + self._origins[station], **more
+        )

@@ -101,7 +101,7 @@ def test_of_two_rows_for_one_request_only_the_later_one_is_a_task() -> None:
     ghost = Row(str(TaskId("p", 1, HOME, "00")), row.terms, row.serial - 1, row.salt)
     hall.call(HOME, lambda station, now: ledger.write(ghost))
     hall.run(30)
-    streamed = hall.nodes[HOME].outcomes(0, 9, 0.0).outcomes
+    streamed = hall.nodes[HOME].requests.outcomes(0, 9, 0.0).outcomes
     assert (hall.delivered, hall.outcome("p"), len(streamed)) == (["p"], "delivered", 1)
 
 

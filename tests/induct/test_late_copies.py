@@ -11,7 +11,7 @@ P = TaskRequest("p", EJECT)
 
 
 def stamp(hall: Hall, station: int = HOME) -> str:
-    return hall.nodes[station].stamps.latest
+    return hall.nodes[station].requests.stamps.latest
 
 
 @pytest.mark.parametrize("inducts", [1, 3])

@@ -216,7 +216,7 @@ class TestRetirement:
         hall = Hall()
         hall.cut.add(FIRST)
         answers: list[TaskResponse] = []
-        hall.call(FIRST, lambda station, now: station.retire(HOME, now, answers.append))
+        hall.call(FIRST, lambda station, now: station.requests.retire(HOME, now, answers.append))
         hall.run(3)
         assert answers[0].code is StatusCode.UNAVAILABLE and "hears no other station" in answers[0].detail
         hall.cut.clear()

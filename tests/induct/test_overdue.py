@@ -194,9 +194,9 @@ def test_a_late_receipt_corrects_unconfirmed_and_is_streamed_again() -> None:
     hall = loaded()
     cut_power_once_the_receipt_is_on_disk(hall)
     hall.run(320)
-    [first] = hall.nodes[HOME].outcomes(0, 9, 0.0).outcomes
+    [first] = hall.nodes[HOME].requests.outcomes(0, 9, 0.0).outcomes
     hall.run(100)
-    [second] = hall.nodes[HOME].outcomes(first.cursor, 9, 0.0).outcomes
+    [second] = hall.nodes[HOME].requests.outcomes(first.cursor, 9, 0.0).outcomes
     assert (first.status.reason, second.status.state) == ("unconfirmed", "delivered")
 
 

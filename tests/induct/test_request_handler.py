@@ -40,7 +40,9 @@ def test_a_burst_fills_the_queue_exactly_and_is_refused_only_after_the_acknowled
         task_request = TaskRequest(f"p{number}", EJECT)
         hall.call(
             HOME,
-            lambda station, now, task_request=task_request: station.submit(task_request, now, codes.append),
+            lambda station, now, task_request=task_request: station.requests.submit(
+                task_request, now, codes.append
+            ),
         )
     hall.run(1)
     assert [answer.code for answer in codes] == [201] * 4 + [429] * 3
@@ -152,7 +154,7 @@ def test_the_outcome_stream_resumes_across_a_restart_with_none_missed(disk: Disk
 
     def follow() -> None:
         after = seen[-1].cursor if seen else 0
-        hall.call(HOME, lambda station, now: seen.extend(station.outcomes(after, 100, now).outcomes))
+        hall.call(HOME, lambda station, now: seen.extend(station.requests.outcomes(after, 100, now).outcomes))
 
     hall.back_up()
     for task in "abcd":

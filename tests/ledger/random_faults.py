@@ -122,7 +122,7 @@ class RandomFaults:
     def _ask(self, station: NodeId, barcode: str, verb: str, *arguments: object) -> None:
         """An answer is held to all that had been said before it was asked for."""
         hear = partial(self._hear, barcode, barcode in self.saved, self.told.get(barcode))
-        self.hall.call(station, lambda node, now: getattr(node, verb)(*arguments, now, hear))
+        self.hall.call(station, lambda node, now: getattr(node.requests, verb)(*arguments, now, hear))
 
     def _hear(self, barcode: str, was_saved: bool, was_told: str | None, answer: TaskResponse) -> None:
         assert not (was_saved and answer.code is StatusCode.NOT_FOUND), f"{barcode} was lost"

@@ -411,7 +411,7 @@ def test_a_mirror_that_has_just_lost_its_disk_does_not_deny_holding_a_ledger() -
     hall.submit("p")
     hall.cut.add(D)
     hall.restart(D, "empty")
-    assert HOME in hall.nodes[D].mirrored()
+    assert HOME in hall.nodes[D].requests.mirrored()
     assert hall.get(D, "page", Query(induct=HOME)).code is StatusCode.UNAVAILABLE
 
 

@@ -66,11 +66,13 @@ class Site:
         return answers[0] if answers else None
 
     def submit(self, barcode, eject):
-        answer = self.ask(lambda station, now, reply: station.submit(TaskRequest(barcode, eject), now, reply))
+        answer = self.ask(
+            lambda station, now, reply: station.requests.submit(TaskRequest(barcode, eject), now, reply)
+        )
         return answer.code if answer else StatusCode.UNAVAILABLE
 
     def read(self, barcode, at=HOME):
-        return self.ask(lambda station, now, reply: station.read(HOME, barcode, now, reply), at)
+        return self.ask(lambda station, now, reply: station.requests.read(HOME, barcode, now, reply), at)
 
     def _off_s(self, error):
         return None if "removed" in str(error) else 1.0
@@ -160,7 +162,9 @@ def test_a_station_that_is_added_as_one_of_five_founds_its_ledger_while_another_
     site.simulation.strike(FaultSpec(kind="crash", for_s=60), [HOME + 1])
     site.apply()
     site.run(15)
-    answer = site.ask(lambda station, now, reply: station.submit(TaskRequest("P", EJECT), now, reply), newest)
+    answer = site.ask(
+        lambda station, now, reply: station.requests.submit(TaskRequest("P", EJECT), now, reply), newest
+    )
     assert answer.code is StatusCode.SAVED
 
 

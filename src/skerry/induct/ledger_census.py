@@ -28,6 +28,10 @@ class LedgerCensus:
         self._registry = registry
         self._latest: dict[NodeId, Generation] = {}
         self._answered_at: dict[tuple[NodeId, NodeId], float] = {}  # by station and owner
+        self.heard_at: dict[NodeId, float] = {}  # when each station last sent anything on the wire
+
+    def on_heard(self, station: NodeId, now: float) -> None:
+        self.heard_at[station] = now
 
     def known_here(self, owners: Iterable[NodeId]) -> KnownGenerations:
         replicas = self._ledgers.replicas

@@ -12,9 +12,11 @@ from math import inf
 from skerry.induct.config import InductConfig
 from skerry.induct.halt_detector import HaltDetector
 from skerry.induct.handover import HandoverControl
+from skerry.induct.ledger_census import LedgerCensus
 from skerry.induct.ledger_roles import HeldLedger, Primary
 from skerry.induct.pause_fence import PauseFence
 from skerry.induct.pending_requests import PendingRequests
+from skerry.induct.readiness import Readiness
 from skerry.induct.request_handler import RequestHandler
 from skerry.induct.service_registry import ServiceRegistry
 from skerry.induct.telemetry import Telemetry
@@ -34,7 +36,9 @@ _ROBOTS_REMEMBERED = 1024
 _SLOWEST_M_S = 0.01  # a carrier's deadline comes from its speed; a drained robot gives none
 
 
-class InductNode(RequestHandler):
+class InductNode:
+    """Builds the station's parts, passes each message to one of them, and runs them in a fixed order."""
+
     def __init__(
         self,
         context: NodeContext,
@@ -45,23 +49,31 @@ class InductNode(RequestHandler):
         disk: Disk,
         config: InductConfig,
     ) -> None:
+        self._context = context
+        self._config = config
         self._auctioneer = auctioneer
         self.telemetry = Telemetry(context, auctioneer)
         self._dock = open_dock(context, dock, _ROBOTS_REMEMBERED)
-        channel, stored, pending = open_wire(context, wire), disk.load(), PendingRequests()
-        ledgers = LocalReplicas(context, channel, disk, stored, config.hosts, config.replace_after_s)
+        self._wire = channel = open_wire(context, wire)
+        self._pending = pending = PendingRequests()
+        stored = disk.load()
+        self._ledgers = ledgers = LocalReplicas(
+            context, channel, disk, stored, config.hosts, config.replace_after_s
+        )
         self._handover = HandoverControl(context, auctioneer, belt, self._dock, ledgers.own, config)
-        self._opened = {
-            context.me: HeldLedger(
-                context, channel, ledgers.own, pending, config, (self._handover, auctioneer)
-            )
-        }
-        registry = ServiceRegistry(context, channel, disk, stored, ledgers.placement)
-        fence = PauseFence(ledgers.own, context.recorder)
-        super().__init__(context, config, channel, ledgers, self._opened, registry, fence, pending)
+        self._own = HeldLedger(context, channel, ledgers.own, pending, config, (self._handover, auctioneer))
+        self._held = held = {context.me: self._own}
+        self._registry = registry = ServiceRegistry(context, channel, disk, stored, ledgers.placement)
+        self._fence = PauseFence(ledgers.own, context.recorder)
+        self._readiness = readiness = Readiness(self._own, ledgers, registry, self._fence, config)
+        self._census = census = LedgerCensus(context, channel, ledgers, registry)
+        self.requests = RequestHandler(
+            context, config, channel, ledgers, held, registry, readiness, census, pending, self._wake_up
+        )
         self._retire_removed()
         self._hold_new_ledgers()
         self._halt_detector = HaltDetector(context, channel)
+        self._due = -inf
         self._passed_on = 0
         self._parted: set[NodeId] = set()
         self._greeted: dict[NodeId, None] = {}  # robots that are owed a welcome
@@ -154,7 +166,7 @@ class InductNode(RequestHandler):
                 for (
                     service_state
                 ) in content.service_states:  # a client that gave this station up has asked another
-                    self.stamps.dock_sync(service_state.node)
+                    self.requests.stamps.dock_sync(service_state.node)
             case wired.AskGenerations(owners):
                 self._wire.send(sender, self._census.known_here(owners))
             case wired.KnownGenerations() if kind_of(sender) is Kind.INDUCT:
@@ -191,6 +203,14 @@ class InductNode(RequestHandler):
             "wire_peers": len(self._wire),
         }
 
+    def _wake_up(self, now: float) -> None:
+        """Something has happened, so the next step has work to do."""
+        self._due = self._wire.now = now
+        if self._fence.woke(now):
+            for held in self._held.values():
+                if held.overdue_tracker:
+                    held.overdue_tracker.eject_monitor.woke()
+
     def _on_plan(self, now: float) -> None:
         self._wake_up(now)
         self._dock.on_plan()
@@ -222,17 +242,17 @@ class InductNode(RequestHandler):
             )
 
     def _hold_new_ledgers(self) -> None:
-        if len(self._opened) < len(self._ledgers.replicas):
+        if len(self._held) < len(self._ledgers.replicas):
             for owner, ledger in self._ledgers.replicas.items():
-                if owner not in self._opened:
-                    self._opened[owner] = HeldLedger(
+                if owner not in self._held:
+                    self._held[owner] = HeldLedger(
                         self._context, self._wire, ledger, self._pending, self._config, None
                     )
 
     def _heard(self, sender: NodeId, incarnation: int, now: float) -> None:
         self._registry.heard(sender, incarnation)
         self._ledgers.on_heard(sender)
-        self._heard_at[sender] = now
+        self._census.on_heard(sender, now)
         for held in self._held.values():
             if held.overdue_tracker:
                 held.overdue_tracker.eject_monitor.wire_works(now)

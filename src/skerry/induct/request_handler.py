@@ -9,7 +9,6 @@ A write takes the `stamp` that its client last saw, and gets 412 where it might 
 
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
-from math import inf
 
 from msgspec.structs import replace
 
@@ -17,7 +16,6 @@ from skerry.induct.config import InductConfig
 from skerry.induct.intake import PRIORITIES, STALE, Intake, fault_in
 from skerry.induct.ledger_census import LedgerCensus
 from skerry.induct.ledger_roles import HeldLedger, Primary
-from skerry.induct.pause_fence import PauseFence
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.quorum_read import QuorumCheck, QuorumRead, unknown
 from skerry.induct.readiness import RETIRED, Readiness
@@ -40,6 +38,8 @@ _Answers = Iterator[TaskResponse | None]
 
 
 class RequestHandler:
+    """Answers clients and operators. It calls `wake_up` before a request may give the station work."""
+
     def __init__(
         self,
         context: NodeContext,
@@ -48,8 +48,10 @@ class RequestHandler:
         ledgers: LocalReplicas,
         held: Mapping[NodeId, HeldLedger],
         registry: ServiceRegistry,
-        fence: PauseFence,
+        readiness: Readiness,
+        census: LedgerCensus,
         pending: PendingRequests,
+        wake_up: Callable[[float], None],
     ) -> None:
         self._context = context
         self._config = config
@@ -58,12 +60,10 @@ class RequestHandler:
         self._held = held
         self._own = held[context.me]
         self._registry = registry
-        self._fence = fence
+        self._readiness = readiness
+        self._census = census
         self._pending = pending
-        self._readiness = Readiness(self._own, ledgers, registry, fence, config)
-        self._census = LedgerCensus(context, wire, ledgers, registry)
-        self._heard_at: dict[NodeId, float] = {}  # of the stations on the wire
-        self._due = -inf
+        self._wake_up = wake_up
         self.stamps = Stamps(wire.incarnation, context.recorder)
 
     def submit(self, task_request: TaskRequest, now: float, reply: Reply, stamp: str | None = None) -> None:
@@ -170,14 +170,7 @@ class RequestHandler:
             reply(STALE)
         elif induct in self._config.hosts or induct in self._registry.retired:
             retirement = Retirement(
-                self._context,
-                self._wire,
-                self._registry,
-                self._census,
-                self._heard_at,
-                induct,
-                now,
-                accept_loss,
+                self._context, self._wire, self._registry, self._census, induct, now, accept_loss
             )
             self._ask(now, reply, self._polled(retirement.poll), max(self._config.answer_s, DECIDED_WITHIN_S))
         else:
@@ -263,14 +256,6 @@ class RequestHandler:
 
     def _held_for(self, owner: NodeId) -> HeldLedger | None:
         return self._held[owner] if self._ledgers.belongs_here(owner) else None
-
-    def _wake_up(self, now: float) -> None:
-        """Something has happened, so the next step has work to do."""
-        self._due = self._wire.now = now
-        if self._fence.woke(now):
-            for held in self._held.values():
-                if held.overdue_tracker is not None:
-                    held.overdue_tracker.eject_monitor.woke()
 
     @property
     def _intake(self) -> Intake:

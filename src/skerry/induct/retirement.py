@@ -9,7 +9,6 @@ Silence proves nothing to a station that is itself cut off. So where another ind
 instead, this one decides only if some station on the wire, of either kind, has answered it.
 """
 
-from collections.abc import Mapping
 from itertools import cycle, islice
 from math import inf
 
@@ -36,7 +35,6 @@ class Retirement:
         wire: Wire,
         registry: ServiceRegistry,
         census: LedgerCensus,
-        heard_at: Mapping[NodeId, float],
         induct: NodeId,
         now: float,
         accept_loss: bool,
@@ -45,7 +43,6 @@ class Retirement:
         self._wire = wire
         self._registry = registry
         self._census = census
-        self._heard_at = heard_at
         self._induct = induct
         self._service = ServiceMode.WRITTEN_OFF if accept_loss else ServiceMode.RETIRED
         self._granted = False
@@ -60,9 +57,11 @@ class Retirement:
         if self._granted or induct in registry.written_off:
             return TaskResponse(StatusCode.OK) if registry.written else None
         repeat = induct in registry.retired
-        if not repeat and (induct == self._context.me or self._heard_at.get(induct, -inf) > self._asked_at):
+        if not repeat and (
+            induct == self._context.me or self._census.heard_at.get(induct, -inf) > self._asked_at
+        ):
             return TaskResponse(StatusCode.CONFLICT, detail=f"{name_of(induct)} is alive: drain it instead")
-        if repeat or max(self._heard_at.values(), default=-inf) > self._asked_at:
+        if repeat or max(self._census.heard_at.values(), default=-inf) > self._asked_at:
             self._needs_witness = False
         waited = now >= self._asked_at + RETIRE_S and self._pings >= RETIRE_S / _PING_S / 2
         if waited or (repeat and self._census.complete(self._asked_at)):

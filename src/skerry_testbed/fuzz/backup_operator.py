@@ -147,7 +147,7 @@ class BackupOperator(SiteOperator):
         host, size = self._simulation.hosts[node], Placement(self.plans[-1].plan.hosts()).size()
         if host.paused or not isinstance(host.node, InductNode):
             return False
-        active_faults, signed = host.node.health(host.clock()), self._deployment.plan_of(node)
+        active_faults, signed = host.node.requests.health(host.clock()), self._deployment.plan_of(node)
         return (
             signed is not None
             and signed.digest == self.plans[-1].digest
@@ -163,7 +163,7 @@ class BackupOperator(SiteOperator):
         host = self._simulation.hosts[at]
         if host.paused or not isinstance(host.node, InductNode):
             return True
-        return any(node in ledger.replicas for ledger in host.node.health(host.clock()).ledgers)
+        return any(node in ledger.replicas for ledger in host.node.requests.health(host.clock()).ledgers)
 
     def _inducts(self) -> list[NodeId]:
         return sorted(node for node in self._nodes if kind_of(node) is Kind.INDUCT)

@@ -59,7 +59,7 @@ class BarcodeReuse:
     def _count_again(self, again: Arrival) -> None:
         host = self._simulation.hosts[again.induct]
         if isinstance(host.node, InductNode) and not host.paused:
-            page = host.node.page(Query(limit=PAGE_MAX), host.clock())
+            page = host.node.requests.page(Query(limit=PAGE_MAX), host.clock())
             kept = {(status.task_request.barcode, status.task_request.attempt) for status in page.tasks}
             if (again.barcode, again.attempt - 1) in kept:
                 self._counts["barcode: again, while the last attempt is kept"] += 1

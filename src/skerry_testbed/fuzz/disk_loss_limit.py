@@ -69,12 +69,12 @@ class DiskLossLimit:
         if host.paused or not isinstance(host.node, InductNode):
             return False
         station, now = host.node, host.clock()
-        active_faults = station.health(now)
+        active_faults = station.requests.health(now)
         return (
             active_faults.ready
             and active_faults.protection is not Protection.DEGRADED
             and all(
-                station.page(Query(induct=owner, limit=1), now).code is StatusCode.OK
-                for owner in station.mirrored()
+                station.requests.page(Query(induct=owner, limit=1), now).code is StatusCode.OK
+                for owner in station.requests.mirrored()
             )
         )

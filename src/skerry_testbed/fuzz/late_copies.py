@@ -84,16 +84,16 @@ class LateCopies:
         """A request for priority 1 is held back, and one for priority 2 overtakes it."""
 
         def ask(station: InductNode, now: float) -> None:
-            stamp = station.stamps.latest
+            stamp = station.requests.stamps.latest
 
             def late_copy(station: InductNode, now: float) -> None:
-                station.prioritise(arrival.barcode, 1, now, judge, arrival.attempt, stamp)
+                station.requests.prioritise(arrival.barcode, 1, now, judge, arrival.attempt, stamp)
 
             def answered(answer: TaskResponse) -> None:
                 if answer.code is StatusCode.OK:
                     self._hold(arrival.induct, late_copy)
 
-            station.prioritise(arrival.barcode, 2, now, answered, arrival.attempt, stamp)
+            station.requests.prioritise(arrival.barcode, 2, now, answered, arrival.attempt, stamp)
 
         def judge(answer: TaskResponse) -> None:
             self._count("priority", answer)

@@ -72,7 +72,7 @@ class TaskOperator:
             return
         if isinstance(host.node, RobotNode) and host.node.drained != drained:
             host.call(lambda robot, now: robot.drain(drained, now))
-        elif isinstance(host.node, InductNode) and host.node.health(host.clock()).drained != drained:
+        elif isinstance(host.node, InductNode) and host.node.requests.health(host.clock()).drained != drained:
             host.call(lambda station, now: station.drain(drained, now, _ignore))
 
     def _reachable(self, node: NodeId) -> bool:

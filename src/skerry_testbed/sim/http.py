@@ -51,7 +51,7 @@ class SimHttp:
         self._replied = True
         self._failpoints.touch(self._request.to, "client")
         if self._health.wired(self._request.to):
-            self._timeline.after(1, partial(self._end, answer, station.stamps.latest))
+            self._timeline.after(1, partial(self._end, answer, station.requests.stamps.latest))
         self._failpoints.touch(self._request.to, "client")
 
     def _end(self, answer: TaskResponse | None = None, stamp: str | None = None) -> None:
@@ -63,15 +63,15 @@ class SimHttp:
 def deliver(request: Request, reply: Reply, station: InductNode, now: float) -> None:
     arrival, stamp = request.arrival, request.stamp
     if arrival is None:
-        station.retire(request.induct, now, reply, request.accept_loss, stamp)
+        station.requests.retire(request.induct, now, reply, request.accept_loss, stamp)
     elif request.verb == "submit":
         cutoff = START_UNIX_S + arrival.at_s + arrival.cutoff_s
-        station.submit(
+        station.requests.submit(
             TaskRequest(arrival.barcode, arrival.eject, cutoff, attempt=arrival.attempt), now, reply, stamp
         )
     elif request.verb == "read":
-        station.read(request.induct, arrival.barcode, now, reply, arrival.attempt)
+        station.requests.read(request.induct, arrival.barcode, now, reply, arrival.attempt)
     elif request.verb == "redirect":
-        station.redirect(arrival.barcode, request.eject, now, reply, arrival.attempt, stamp)
+        station.requests.redirect(arrival.barcode, request.eject, now, reply, arrival.attempt, stamp)
     else:
-        station.cancel(arrival.barcode, now, reply, arrival.attempt, stamp)
+        station.requests.cancel(arrival.barcode, now, reply, arrival.attempt, stamp)

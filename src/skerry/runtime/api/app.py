@@ -60,7 +60,7 @@ def build_app(
         tokens=tokens,
         metrics=metrics,
         name=name_of(context.me),
-        stamp=lambda: async_station.station.stamps.latest,
+        stamp=lambda: async_station.station.requests.stamps.latest,
     )
 
     # Generated now, because later it would stall the station's logic for as long as it takes.

@@ -49,7 +49,7 @@ class OperationsMetrics:
 
     def page(self) -> bytes:
         for _ in range(_BATCHES_A_PAGE):
-            for outcome in self._async_station.station.outcomes(
+            for outcome in self._async_station.station.requests.outcomes(
                 self._cursor, PAGE_MAX, self._async_station.clock()
             ).outcomes:
                 self._cursor = outcome.cursor
@@ -73,7 +73,7 @@ class OperationsMetrics:
             self._missed.inc(task.state is State.UNDELIVERABLE or (task.ended_at or 0.0) > cutoff)
 
     def _open_tasks(self) -> Iterator[GaugeMetricFamily]:
-        tasks = self._async_station.station.page(
+        tasks = self._async_station.station.requests.page(
             Query(open=True, limit=PAGE_MAX), self._async_station.clock()
         ).tasks
         wall = self._context.wall()

@@ -40,7 +40,7 @@ def add_outcome_routes(router: APIRouter, async_station: AsyncStation, context: 
         yield "retry: 1000\n\n"
         spoke_at = async_station.clock()
         while (
-            batch := async_station.station.outcomes(cursor, _BATCH, async_station.clock(), induct)
+            batch := async_station.station.requests.outcomes(cursor, _BATCH, async_station.clock(), induct)
         ).code is StatusCode.OK:
             for outcome in batch.outcomes:
                 cursor = outcome.cursor
@@ -63,6 +63,6 @@ def add_outcome_routes(router: APIRouter, async_station: AsyncStation, context: 
     ) -> _EventStream:
         """An `outcome` event, whose data is the task, for each task that ends. Some may come twice."""
         whose = node_or_none(induct)
-        first = async_station.station.outcomes(last_event_id, 1, async_station.clock(), whose)
+        first = async_station.station.requests.outcomes(last_event_id, 1, async_station.clock(), whose)
         require(first.code, first.detail)
         return _EventStream(events(last_event_id, whose, follow), headers={"Cache-Control": "no-store"})

@@ -31,17 +31,19 @@ def add_station_routes(
     async def set_drained(name: str, on: bool, stamp: str | None) -> TaskResponse:
         node = id_of(name)
         if kind_of(node) is Kind.ROBOT:
-            return await async_station.ask(partial(async_station.station.drain_robot, node, on, stamp=stamp))
+            return await async_station.ask(
+                partial(async_station.station.requests.drain_robot, node, on, stamp=stamp)
+            )
         if node != context.me:
             return TaskResponse(
                 StatusCode.INVALID, detail=f"this is {name_of(context.me)}: ask {name} itself"
             )
-        return await async_station.ask(partial(async_station.station.drain, on, stamp=stamp))
+        return await async_station.ask(partial(async_station.station.requests.drain, on, stamp=stamp))
 
     @router.get("/station")
     async def read_station() -> Station:
         """How this station is doing."""
-        health = async_station.station.health(async_station.clock())
+        health = async_station.station.requests.health(async_station.clock())
         ledgers = [
             Ledger(
                 induct=name_of(ledger.induct),
@@ -60,7 +62,7 @@ def add_station_routes(
     async def accept_loss(stamp: Stamp = None) -> Done:
         """After too many disks were lost: take tasks again, though some may be missing."""
         return done(
-            await async_station.ask(partial(async_station.station.accept_loss, stamp=stamp)),
+            await async_station.ask(partial(async_station.station.requests.accept_loss, stamp=stamp)),
             "the loss is accepted",
         )
 
@@ -81,7 +83,9 @@ def add_station_routes(
         409: it is alive, or too few replicas of a ledger answer without it. `accept_loss` overrules the
         second. It states that the station is off for good, and accepts the loss of what only it holds.
         """
-        retire = partial(async_station.station.retire, id_of(name), accept_loss=accept_loss, stamp=stamp)
+        retire = partial(
+            async_station.station.requests.retire, id_of(name), accept_loss=accept_loss, stamp=stamp
+        )
         return done(await async_station.ask(retire), f"{name} is retired")
 
 
@@ -98,7 +102,7 @@ def add_probe_routes(
     @router.get("/readyz", responses=documented(503))
     async def check_readiness() -> Done:
         """The station can save a task now, if it has room."""
-        health = async_station.station.health(async_station.clock())
+        health = async_station.station.requests.health(async_station.clock())
         require(StatusCode.OK if health.ready else StatusCode.UNAVAILABLE, health.detail)
         return Done(detail=health.detail or "ready")
 
@@ -106,6 +110,6 @@ def add_probe_routes(
     async def read_metrics() -> Response:
         """In Prometheus's text format."""
         page = metrics.page(
-            async_station.station.health(async_station.clock()), async_station.station.tables()
+            async_station.station.requests.health(async_station.clock()), async_station.station.tables()
         )
         return Response(page + operations.page(), media_type=MEDIA_TYPE)

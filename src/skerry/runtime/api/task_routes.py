@@ -77,7 +77,7 @@ def add_task_routes(router: APIRouter, async_station: AsyncStation, context: Nod
     async def submit_task(task: NewTask, response: Response, stamp: Stamp = None) -> Task:
         """Saves a task. It is safe to repeat the request, and after a 503 or no answer you must."""
         answer = await async_station.ask(
-            partial(async_station.station.submit, task.task_request(), stamp=stamp)
+            partial(async_station.station.requests.submit, task.task_request(), stamp=stamp)
         )
         response.status_code = int(answer.code)
         which = f"?attempt={task.attempt}" if task.attempt > 1 else ""
@@ -106,7 +106,7 @@ def add_task_routes(router: APIRouter, async_station: AsyncStation, context: Nod
             after=after,
             limit=limit,
         )
-        page = async_station.station.page(query, async_station.clock())
+        page = async_station.station.requests.page(query, async_station.clock())
         require(page.code, page.detail)
         return TaskPage(tasks=[Task.of(status, context.floor) for status in page.tasks], next=page.next)
 
@@ -115,11 +115,13 @@ def add_task_routes(router: APIRouter, async_station: AsyncStation, context: Nod
         """Looks among this station's tasks, then among those of the stations that it mirrors."""
 
         def read(whose: NodeId) -> Awaitable[TaskResponse]:
-            return async_station.ask(partial(async_station.station.read, whose, id, attempt=attempt))
+            return async_station.ask(partial(async_station.station.requests.read, whose, id, attempt=attempt))
 
         answer = await read(id_of(induct) if induct else context.me)
         if induct is None and answer.code is StatusCode.NOT_FOUND:
-            for reading in asyncio.as_completed([read(other) for other in async_station.station.mirrored()]):
+            for reading in asyncio.as_completed(
+                [read(other) for other in async_station.station.requests.mirrored()]
+            ):
                 if (copy := await reading).code in (StatusCode.OK, StatusCode.UNAVAILABLE):
                     answer = copy  # after a 503 it may be there, so "no such task" would be a guess
                 if answer.code is StatusCode.OK:
@@ -134,7 +136,13 @@ def add_task_routes(router: APIRouter, async_station: AsyncStation, context: Nod
         """Changes the priority of a parcel that is still on the belt."""
         return task_in(
             await async_station.ask(
-                partial(async_station.station.prioritise, id, change.priority, attempt=attempt, stamp=stamp)
+                partial(
+                    async_station.station.requests.prioritise,
+                    id,
+                    change.priority,
+                    attempt=attempt,
+                    stamp=stamp,
+                )
             )
         )
 
@@ -144,7 +152,9 @@ def add_task_routes(router: APIRouter, async_station: AsyncStation, context: Nod
     async def cancel_task(id: TaskId, attempt: Attempt = NEWEST, stamp: Stamp = None) -> Task:
         """200: no robot will ever get this parcel. 409: too late."""
         return task_in(
-            await async_station.ask(partial(async_station.station.cancel, id, attempt=attempt, stamp=stamp))
+            await async_station.ask(
+                partial(async_station.station.requests.cancel, id, attempt=attempt, stamp=stamp)
+            )
         )
 
     @router.post(
@@ -156,6 +166,12 @@ def add_task_routes(router: APIRouter, async_station: AsyncStation, context: Nod
         """Sends a parcel that is still on the belt to another eject station. 409: too late."""
         return task_in(
             await async_station.ask(
-                partial(async_station.station.redirect, id, id_of(change.eject), attempt=attempt, stamp=stamp)
+                partial(
+                    async_station.station.requests.redirect,
+                    id,
+                    id_of(change.eject),
+                    attempt=attempt,
+                    stamp=stamp,
+                )
             )
         )
