@@ -100,19 +100,8 @@ class InductNode:
             return
         self._wake_up(now)
         match received.message:
-            case said.Ready(speed_m_s, dock_sync, halted) as ready:
-                self.telemetry.on_dock_report(robot, ready.status, now)
-                self._halt_detector.on_robot(halted, now)
-                if dock_sync:
-                    self._auctioneer.on_dock_sync(dock_sync, now)
-                if (
-                    _SLOWEST_M_S <= speed_m_s < inf
-                    and self._registry.about(robot).service is ServiceMode.IN_SERVICE
-                ):
-                    self._handover.on_ready(robot, speed_m_s, now)
-                else:
-                    self._handover.on_leaving(robot)
-                self._greeted[robot] = None
+            case said.Ready() as ready:
+                self._on_ready(robot, ready, now)
             case said.Halted():
                 self._halt_detector.on_robot(True, now)
             case said.Leaving():
@@ -125,60 +114,8 @@ class InductNode:
                 self._pass_on(wired.RejectReport(label, robot), now)
 
     def on_wire(self, message: bytes, now: float) -> None:
-        self._dock.now = now
-        received = self._wire.receive(message, now)
-        if received is not None and isinstance(received.message, wired.EjectStatus):
-            self.telemetry.on_eject_status(received.sender, received.message, now)
-            return  # before anything takes it as a sign of incarnation: no decision depends on telemetry
-        if received is None or (
-            self._readiness.retired and not isinstance(received.message, wired.ReceiptAck)
-        ):
-            return
-        sender, incarnation, content = received
-        if self._ledgers.answer_probe(sender, content):
-            return  # the commonest message changes nothing here, so it needs no turn
-        self._wake_up(now)
-        if sender in self._registry.retired:
-            self._registry.dismiss(sender)
-            if not _is_robots_word(content):
-                return
-        elif not self._readiness.retired:
-            self._heard(sender, incarnation, now)
-        match content:
-            case _ if isinstance(content, LedgerMessage):
-                self._ledgers.on_message(sender, incarnation, content, now)
-                self._hold_new_ledgers()
-            case wired.UnloadRequest(label) if held := self._held.get(label.induct):
-                held.delivery.on_unload_request(sender, incarnation, content, now)
-            case wired.Receipt(label, robot) | wired.RejectReport(label, robot) if label.induct in self._held:
-                if sender == label.eject or _is_robots_word(content):
-                    tell = partial(self._wire.send, sender, wired.ReceiptAck(label, robot))
-                    self._held[label.induct].delivery.commit(content, now, tell)
-            case wired.ReceiptAck(label, robot):
-                self._dock.send(robot, said.ReceiptCommitted(label.task))
-            case wired.Report(owner) if (held := self._held.get(owner)) and held.overdue_tracker:
-                if not self._fence.up:
-                    held.overdue_tracker.on_report(sender, incarnation, content, now)
-            case wired.Voided(label) if (held := self._held.get(label.induct)) and held.overdue_tracker:
-                held.overdue_tracker.on_voided(sender, incarnation, content, now)
-            case wired.ServiceStates() if kind_of(sender) is Kind.INDUCT:
-                self._registry.on_service_states(sender, content)
-                for (
-                    service_state
-                ) in content.service_states:  # a client that gave this station up has asked another
-                    self.requests.stamps.dock_sync(service_state.node)
-            case wired.AskGenerations(owners):
-                self._wire.send(sender, self._census.known_here(owners))
-            case wired.KnownGenerations() if kind_of(sender) is Kind.INDUCT:
-                self._census.on_report(sender, content, now)
-            case wired.FleetHalted() if kind_of(sender) is Kind.EJECT:
-                self._halt_detector.on_robot(True, now)
-            case wired.FleetHalted():
-                self._halt_detector.on_word(now)
-            case wired.Suspect() if kind_of(sender) is Kind.INDUCT and self._own.overdue_tracker:
-                self._own.overdue_tracker.on_suspect(content)
-            case wired.Ping(is_reply=False):
-                self._wire.send(sender, wired.Ping(is_reply=True))
+        if (received := self._wire.receive(message, now)) and self._admit(*received, now):
+            self._dispatch(*received, now)
 
     def drained_robots(self) -> list[NodeId]:
         return sorted(
@@ -203,9 +140,73 @@ class InductNode:
             "wire_peers": len(self._wire),
         }
 
+    def _on_ready(self, robot: NodeId, ready: said.Ready, now: float) -> None:
+        self.telemetry.on_dock_report(robot, ready.status, now)
+        self._halt_detector.on_robot(ready.halted, now)
+        if ready.dock_sync:
+            self._auctioneer.on_dock_sync(ready.dock_sync, now)
+        in_service = self._registry.about(robot).service is ServiceMode.IN_SERVICE
+        if in_service and _SLOWEST_M_S <= ready.speed_m_s < inf:
+            self._handover.on_ready(robot, ready.speed_m_s, now)
+        else:
+            self._handover.on_leaving(robot)
+        self._greeted[robot] = None
+
+    def _admit(self, sender: NodeId, incarnation: int, content: wired.Message, now: float) -> bool:
+        """Whether a message is to be dispatched. It also notes that the sender is alive."""
+        if isinstance(content, wired.EjectStatus):  # no decision may depend on it, so it is no sign of life
+            self.telemetry.on_eject_status(sender, content, now)
+            return False
+        if self._readiness.retired and not isinstance(content, wired.ReceiptAck):
+            return False
+        if self._ledgers.answer_probe(sender, content):
+            return False  # the commonest message changes nothing here, so it needs no turn
+        self._wake_up(now)
+        if sender in self._registry.retired:
+            self._registry.dismiss(sender)
+            return _is_robots_report(content)
+        if not self._readiness.retired:
+            self._heard(sender, incarnation, now)
+        return True
+
+    def _dispatch(self, sender: NodeId, incarnation: int, content: wired.Message, now: float) -> None:
+        match content:
+            case _ if isinstance(content, LedgerMessage):
+                self._ledgers.on_message(sender, incarnation, content, now)
+                self._hold_new_ledgers()
+            case wired.UnloadRequest(label) if held := self._held.get(label.induct):
+                held.delivery.on_unload_request(sender, incarnation, content, now)
+            case wired.Receipt(label, robot) | wired.RejectReport(label, robot) if label.induct in self._held:
+                if sender == label.eject or _is_robots_report(content):
+                    tell = partial(self._wire.send, sender, wired.ReceiptAck(label, robot))
+                    self._held[label.induct].delivery.commit(content, now, tell)
+            case wired.ReceiptAck(label, robot):
+                self._dock.send(robot, said.ReceiptCommitted(label.task))
+            case wired.Report(owner) if (held := self._held.get(owner)) and held.overdue_tracker:
+                if not self._fence.up:
+                    held.overdue_tracker.on_report(sender, incarnation, content, now)
+            case wired.Voided(label) if (held := self._held.get(label.induct)) and held.overdue_tracker:
+                held.overdue_tracker.on_voided(sender, incarnation, content, now)
+            case wired.ServiceStates() if kind_of(sender) is Kind.INDUCT:
+                self._registry.on_service_states(sender, content)
+                for state in content.service_states:  # a client that gave this station up has asked another
+                    self.requests.stamps.dock_sync(state.node)
+            case wired.AskGenerations(owners):
+                self._wire.send(sender, self._census.known_here(owners))
+            case wired.KnownGenerations() if kind_of(sender) is Kind.INDUCT:
+                self._census.on_report(sender, content, now)
+            case wired.FleetHalted() if kind_of(sender) is Kind.EJECT:
+                self._halt_detector.on_robot(True, now)
+            case wired.FleetHalted():
+                self._halt_detector.on_word(now)
+            case wired.Suspect() if kind_of(sender) is Kind.INDUCT and self._own.overdue_tracker:
+                self._own.overdue_tracker.on_suspect(content)
+            case wired.Ping(is_reply=False):
+                self._wire.send(sender, wired.Ping(is_reply=True))
+
     def _wake_up(self, now: float) -> None:
         """Something has happened, so the next step has work to do."""
-        self._due = self._wire.now = now
+        self._due = self._wire.now = self._dock.now = now
         if self._fence.woke(now):
             for held in self._held.values():
                 if held.overdue_tracker:
@@ -261,22 +262,18 @@ class InductNode:
     def _turn(self, now: float) -> None:
         """Does all that is due. The dock comes before any disk, since belt wait is what counts."""
         self._wake_up(now)
-        self._dock.now = now
         self._part_with_retired()
         self._due = self._turn_retired(now) if self._readiness.retired else self._turn_in_service(now)
         for robot in self._greeted:
-            service_state = self._registry.about(robot)
-            is_open = self._readiness.serving and (
-                not self._readiness.drained or bool(self._handover.parcels)
-            )
-            dock_sync = self._auctioneer.dock_sync(now) if self._readiness.serving else b""
-            self._dock.send(
-                robot,
-                said.Welcome(
-                    is_open, dock_sync, service_state.version, service_state.service is ServiceMode.DRAINED
-                ),
-            )
+            self._welcome(robot, now)
         self._greeted.clear()
+
+    def _welcome(self, robot: NodeId, now: float) -> None:
+        state, serving = self._registry.about(robot), self._readiness.serving
+        is_open = serving and (not self._readiness.drained or bool(self._handover.parcels))
+        dock_sync = self._auctioneer.dock_sync(now) if serving else b""
+        drained = state.service is ServiceMode.DRAINED
+        self._dock.send(robot, said.Welcome(is_open, dock_sync, state.version, drained))
 
     def _turn_in_service(self, now: float) -> float:
         ledgers = self._held.values()
@@ -320,7 +317,7 @@ class InductNode:
         self._ledgers.write_off(self._registry.written_off)
 
 
-def _is_robots_word(message: object) -> bool:
+def _is_robots_report(message: object) -> bool:
     """A retired station has no say, but a robot may be standing there with the only evidence of a parcel."""
     return isinstance(message, wired.RejectReport) or (
         isinstance(message, wired.Receipt) and message.reported_by_robot
