@@ -91,7 +91,7 @@ def ask_on_the_wire(line, context, message, answer, within_s):
     channel = wire.open_wire(context, line)
 
     def act():
-        channel.now = time.monotonic()
+        channel.advance(time.monotonic())
         channel.send(HOME, message)
         heard = (channel.receive(bytes(packet), channel.now) for packet in line.drain())
         return next((one.message for one in heard if one and isinstance(one.message, answer)), None)
@@ -104,7 +104,7 @@ def fetch_a_parcel(line, context, within_s):
     channel = dock.open_dock(context, line, 8)
 
     def act():
-        channel.now = time.monotonic()
+        channel.advance(time.monotonic())
         channel.send(HOME, dock.Ready(1.0, b"", False))
         for packet in line.drain():
             if not packet.startswith(MARK):

@@ -76,14 +76,15 @@ class EjectNode:
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         if self._context.plan_port.adopt(None):
             self._on_plan()
-        self._dock.now = self._wire.now = now
+        self._dock.advance(now)
+        self._wire.advance(now)
         wake = self._serve(now)
         for label, robot, tries in self._receipts.due(now):
             self._tell_replicas(label, self._receipt(label, robot), tries)
         return min(wake, self._receipts.tidy(now), self._telemetry.step(len(self._visits), now))
 
     def on_dock(self, message: bytes, now: float) -> None:
-        self._wire.now = now
+        self._wire.advance(now)
         received = self._dock.receive(message, now)
         if received is None or kind_of(robot := received.sender) is not Kind.ROBOT:
             return
@@ -108,7 +109,7 @@ class EjectNode:
                 self._pass_on(label, wired.RejectReport(label, robot))
 
     def on_wire(self, message: bytes, now: float) -> None:
-        self._dock.now = now
+        self._dock.advance(now)
         received = self._wire.receive(message, now)
         if received is None or kind_of(sender := received.sender) is not Kind.INDUCT:
             return

@@ -180,7 +180,7 @@ class HandoverControl:
             if (row := self._ledger.rows.get(task)) and (not row.open or self._is_redirecting(row)):
                 self._take_off_offer(task, now)
         if self._award and not self._still_stands(self._award, now):
-            self.call_off(now)
+            self._call_off(now)
         if self._award is None:
             if not self.robots or all(parcel.rank_s is None for parcel in self.parcels.values()):
                 return inf
@@ -194,7 +194,12 @@ class HandoverControl:
             self._award = _Award(*pair, self.robots[pair[1]].speed_m_s, now)
         return self._hand_over(self._award, now)
 
-    def call_off(self, now: float) -> None:
+    def suspend(self, now: float) -> None:
+        """Takes the place of `load` while the station is not serving."""
+        self._call_off(now)
+        self.undecided = False
+
+    def _call_off(self, now: float) -> None:
         if (award := self._award) is None:
             return
         self._award = None

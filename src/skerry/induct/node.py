@@ -206,7 +206,9 @@ class InductNode:
 
     def _wake_up(self, now: float) -> None:
         """Something has happened, so the next step has work to do."""
-        self._due = self._wire.now = self._dock.now = now
+        self._due = now
+        self._wire.advance(now)
+        self._dock.advance(now)
         if self._fence.woke(now):
             for held in self._held.values():
                 if held.overdue_tracker:
@@ -286,8 +288,7 @@ class InductNode:
                         self._handover.on_leaving(robot)
                 wake = min(wake, self._handover.load(now, halted=self._halt_detector.holds(now)))
             else:
-                self._handover.call_off(now)
-                self._handover.undecided = False
+                self._handover.suspend(now)
             if not self._fence.up:
                 wake = min(
                     wake, *(held.track_overdue(now, self._halt_detector.holds(now)) for held in ledgers)

@@ -137,6 +137,9 @@ class Proposer:
             self._transfer.on_page(page)
             self._since = now
 
+    def abandon(self) -> None:
+        self.phase = ProposalPhase.FAILED
+
     def step(self, now: float, patience_s: float) -> float:
         if self.phase is ProposalPhase.POLL:
             return self._poll(now)

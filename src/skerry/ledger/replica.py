@@ -190,7 +190,7 @@ class Replica:
         ask depends on the plan, so those begin again."""
         self._may_found, self._placed_at, self._due = False, None, -inf
         if self._change and not self._replication:
-            self._change.phase = ProposalPhase.FAILED
+            self._change.abandon()
 
     def on_retired(self) -> None:
         self._due = -inf

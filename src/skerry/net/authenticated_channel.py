@@ -96,10 +96,13 @@ class Channel(Generic[M]):
         self._complain_at = -inf
         self.incarnation = self._fresh()
         self.now = 0.0
-        """Set by `receive`, and by the node before it sends of its own accord."""
 
     def __len__(self) -> int:
         return len(self._peers)
+
+    def advance(self, now: float) -> None:
+        """Sets the time, as `receive` does. A node calls it before it sends of its own accord."""
+        self.now = now
 
     def on_plan(self) -> None:
         """The keys change. Lives and tickets stay, so no peer takes this node for restarted."""

@@ -53,6 +53,14 @@ class DockSession:
             self.due, self.silent_s = self.due - early_s, self.silent_s - early_s
             self._backoff.reset()
 
+    def begin_visit(self, visit: int) -> bool:
+        """Takes the station's number for this session. True if it is a new one."""
+        is_new, self.visit = visit != self.visit, visit
+        return is_new
+
+    def interrupt(self) -> None:
+        self.interrupted = True
+
     def resume(self, now: float, most_s: float) -> None:
         """It has a berth again, after it gave way to others. If the station was silent before, the time in
         between counts as silence too, up to `most_s`. Otherwise each robot in the line of a dead station

@@ -25,7 +25,7 @@ class DropReporter:
         self._dock = dock
         self._store = store
         self._patience_s = patience_s
-        self.ordered_reject: Label | None = None  # only the vehicle knows whether a take came first
+        self._ordered_reject: Label | None = None  # only the vehicle knows whether a take came first
         self._unfiled_reject: Label | None = None
         self.staying_for: Label | None = None  # the last drop, until its eject station has noted it
         self._stay_until = self._spoke_at = -inf
@@ -45,11 +45,16 @@ class DropReporter:
         if state.rejected and not (before and before.rejected == state.rejected):
             self._unfiled_reject = state.rejected
         gone = before.deck if before and before.deck != state.deck else None
-        if gone and gone != self.ordered_reject and self._floor.station_at(state.cell) == gone.eject:
+        if gone and gone != self._ordered_reject and self._floor.station_at(state.cell) == gone.eject:
             self._store.keep_drop(gone)
             self.staying_for, self._stay_until = gone, now + self._patience_s
             self._spoke_at = now  # the eject station's own word normally comes before the first reminder
             self._hearer = gone.eject
+
+    def on_reject_ordered(self, label: Label) -> bool:
+        """True for the first such order for this parcel."""
+        is_first, self._ordered_reject = label != self._ordered_reject, label
+        return is_first
 
     def on_receipt_stored(self, task: str) -> None:
         self._noted = task

@@ -101,7 +101,8 @@ class RobotNode:
         if now < self._due and self._bidder.goal == self._goal and self._bidder.charger == self._charger:
             return wake if wake < self._due else self._due
         self._goal, self._charger = self._bidder.goal, self._bidder.charger
-        self._due, self._dock.now = inf, now
+        self._due = inf
+        self._dock.advance(now)
         if self._state is not None and self._act(self._state, now):
             wake = min(self._bidder.step(now, ()), self._report_at)
             if self._bidder.goal != self._goal or self._bidder.charger != self._charger:
@@ -134,8 +135,7 @@ class RobotNode:
             case said.Hold(task, visit) if session and session.task == task:
                 was_silent = session.silent_s >= SILENT_S
                 session.held_by(received.incarnation, now)
-                if visit != session.visit and self._state and self._state.deck:
-                    session.visit = visit
+                if self._state and self._state.deck and session.begin_visit(visit):
                     self._dock.send(session.station, self._arrival(session, self._state.deck, outlasted=0))
                 if was_silent:
                     self._tell_availability(now)
@@ -243,7 +243,7 @@ class RobotNode:
         if self._session and self._session.task is None and state.deck is None:
             self._dock.send(self._session.station, said.Leaving())
         if self._swaps and self._session and state.deck and self._session.task == state.deck.task:
-            self._session.interrupted = True
+            self._session.interrupt()
         else:
             self._session = None
 
@@ -267,9 +267,8 @@ class RobotNode:
 
     def _wait_to_unload(self, session: DockSession, label: Label, now: float) -> None:
         if session.turned_away or session.silent_s >= self._patience_s(session):
-            if self._drop_reporter.ordered_reject != label:
+            if self._drop_reporter.on_reject_ordered(label):
                 self._recorder.count("robot_turned_away" if session.turned_away else "robot_gave_up_waiting")
-            self._drop_reporter.ordered_reject = label
             self._vehicle.reject(label.task)
         else:
             self._dock.send(session.station, self._arrival(session, label, session.outlasted))
