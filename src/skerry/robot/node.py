@@ -129,16 +129,11 @@ class RobotNode:
         session = self._session if self._session and self._session.station == received.sender else None
         match received.message:
             case said.Welcome() as welcome:
-                self._welcomed(welcome, session, now)
+                self._on_welcome(welcome, session, now)
             case said.Grant(task, token):
                 self._store.keep_token(task, token)
             case said.Hold(task, visit) if session and session.task == task:
-                was_silent = session.silent_s >= SILENT_S
-                session.held_by(received.incarnation, now)
-                if self._state and self._state.deck and session.begin_visit(visit):
-                    self._dock.send(session.station, self._arrival(session, self._state.deck, outlasted=0))
-                if was_silent:
-                    self._tell_availability(now)
+                self._on_hold(session, received.incarnation, visit, now)
             case said.TurnedAway(task) if session and session.task == task:
                 session.turn_away(now)
             case said.ReceiptStored(task):
@@ -169,6 +164,21 @@ class RobotNode:
         stays = state.charge > 0 and self._steer(state, station, now)
         linked = state.goal is None and state.docking is not Docking.WAITING_FOR_BERTH
         here = self._station_at(state.cell) if linked else None
+        self._speak_outside_session(state, here, now)
+        if here is None or not stays or state.handling or not (state.deck or kind_of(here) is Kind.INDUCT):
+            self._leave(state)
+            return False
+        session = self._session_at(here, state, now)
+        if speaks := now >= session.due:
+            if state.deck:
+                self._wait_to_unload(session, state.deck, now)
+            else:
+                self._wait_to_load(session, state, now)
+        self._due = min(self._due, session.due)
+        return speaks
+
+    def _speak_outside_session(self, state: VehicleState, here: NodeId | None, now: float) -> None:
+        """Sends the dock messages that need no session. `here` is the station with which it has a link."""
         if state.halted:
             self._say_halted(state, now)
         if self._drop_reporter.has_word:
@@ -176,23 +186,16 @@ class RobotNode:
             self._due = min(self._due, self._drop_reporter.speak(hearer, now))
         if state.deck and state.handling and self._store.token(state.deck.task) == "":
             self._ask_token(state.deck, now)
-        wanted = stays and not state.handling
-        if here is None or not wanted or (state.deck is None and kind_of(here) is not Kind.INDUCT):
-            self._leave(state)
-            return False
+
+    def _session_at(self, here: NodeId, state: VehicleState, now: float) -> DockSession:
+        """Begins, resumes or continues the session with this station."""
         task = state.deck.task if state.deck else None
         if not self._session or (self._session.station, self._session.task) != (here, task):
             self._session = DockSession(here, task, now)
         elif self._session.interrupted:  # it must find the station silent once more before it gives up
             patience_s = self._patience_s(self._session)
             self._session.resume(now, min(patience_s / 4, patience_s - SILENT_S - self._session.silent_s))
-        session, spoke = self._session, now >= self._session.due
-        if spoke and state.deck:
-            self._wait_to_unload(session, state.deck, now)
-        elif spoke:
-            self._wait_to_load(session, state, now)
-        self._due = min(self._due, session.due)
-        return spoke
+        return self._session
 
     def _destination(self, state: VehicleState) -> NodeId | None:
         if state.deck:
@@ -305,7 +308,15 @@ class RobotNode:
                 self._dock.send(station, said.Halted())
             self._due = min(self._due, self._say_halted_at)
 
-    def _welcomed(self, welcome: said.Welcome, session: DockSession | None, now: float) -> None:
+    def _on_hold(self, session: DockSession, incarnation: int, visit: int, now: float) -> None:
+        was_silent = session.silent_s >= SILENT_S
+        session.held_by(incarnation, now)
+        if self._state and self._state.deck and session.begin_visit(visit):
+            self._dock.send(session.station, self._arrival(session, self._state.deck, outlasted=0))
+        if was_silent:
+            self._tell_availability(now)
+
+    def _on_welcome(self, welcome: said.Welcome, session: DockSession | None, now: float) -> None:
         if welcome.dock_sync:
             self._bidder.on_dock_sync(welcome.dock_sync, now)
         if session and welcome.open:
