@@ -1,9 +1,18 @@
-"""The loading bay: the parcels on the belt, the robots on the dock, and the handover between them.
+"""The handover of parcels from an induct station's belt to the robots on its dock.
 
 *The belt decides whether a parcel can be handed over, not the ledger.* A parcel is offered only after a scan
-has shown it, and is forgotten in the same breath as its loading starts. So there is no second handover
+has shown it, and is forgotten in the step in which its loading starts. So there is no second handover
 whatever the disk forgets, and a handover waits for no disk and no mirror: the ledger is told afterwards. If
 that is lost, the next scan shows the parcel gone, and the eject station names the carrier when it arrives.
+
+    a parcel that is   becomes      when
+    saved              held back    its row is committed, and a scan shows it (`_admit`)
+    held back          on offer     it is open, its label is right, and its eject station is not withheld
+    on offer           held back    one of those three is no longer true
+    on offer           awarded      a berth is free, and the auctioneer pairs it with a robot (`load`)
+    awarded            on offer     the robot leaves, or the belt refuses for too long (`_still_stands`)
+    awarded            handed over  the belt starts loading (`_hand_over`)
+    on the belt        diverted     an outcome is committed, such as a cancellation
 """
 
 from dataclasses import dataclass
@@ -51,6 +60,8 @@ class _Award:
 
 
 class HandoverControl:
+    """Keeps the belt, the auctioneer's offers and the ledger in agreement, and starts each loading."""
+
     def __init__(
         self,
         context: NodeContext,
@@ -74,10 +85,8 @@ class HandoverControl:
         self._award: _Award | None = None
         self._berths_free_at = [-inf] * context.equipment.berths  # the soonest first
         self.parcels: dict[str, _Parcel] = {}
-        self.robots: dict[NodeId, _Waiter] = {}  # longest first
-        self.undecided = (
-            False  # the dock is free, with robots and parcels, but the auctioneer has named no pair
-        )
+        self.robots: dict[NodeId, _Waiter] = {}  # the one that has waited longest comes first
+        self.undecided = False  # a berth is free, with robots and parcels, but the auctioneer named no pair
 
     @property
     def _free_at(self) -> float:
@@ -92,9 +101,9 @@ class HandoverControl:
         labels = sorted(
             self._belt.scan(), key=lambda label: rows[label.task].serial if label.task in rows else 0
         )
-        for place, label in enumerate(labels):  # when they came is forgotten, but not in what order
+        for index, label in enumerate(labels):  # when they came is forgotten, but not in what order
             self.parcels[label.task] = _Parcel(
-                now - (len(labels) - place) * self._context.handling_s, label.eject
+                now - (len(labels) - index) * self._context.handling_s, label.eject
             )
         return [label for label in labels if label.task not in rows]
 
@@ -170,12 +179,7 @@ class HandoverControl:
     def load(self, now: float, *, halted: bool = False) -> float:
         """Starts a loading if one can start, and says when to try next."""
         self.undecided = False
-        if self._withheld == self._to_withhold:
-            self._switch_by = inf
-        else:
-            self._switch_by = now + _SWITCH_S if halted else min(self._switch_by, now + _SWITCH_S)
-            if now >= self._switch_by or (now >= self._free_at and self._candidates(now)):
-                self._switch(now)
+        self._switch_if_due(now, halted=halted)
         for task in self.parcels if self.robots or self._award else ():
             if (row := self._ledger.rows.get(task)) and (not row.open or self._is_redirecting(row)):
                 self._take_off_offer(task, now)
@@ -218,7 +222,16 @@ class HandoverControl:
             self.parcels[task].rank_s = None
             self._auctioneer.close(task, now)
 
+    def _switch_if_due(self, now: float, *, halted: bool) -> None:
+        if self._withheld == self._to_withhold:
+            self._switch_by = inf
+        else:
+            self._switch_by = now + _SWITCH_S if halted else min(self._switch_by, now + _SWITCH_S)
+            if now >= self._switch_by or (now >= self._free_at and self._candidates(now)):
+                self._switch(now)
+
     def _switch(self, now: float) -> None:
+        """Puts the calls of `withhold` into effect."""
         changed, self._withheld, self._switch_by = self._withheld ^ self._to_withhold, self._to_withhold, inf
         for task in list(self.parcels) if changed else ():
             if (row := self._ledger.rows.get(task)) and row.eject in changed:
@@ -228,13 +241,14 @@ class HandoverControl:
     def _hand_over(self, award: _Award, now: float) -> float:
         task, robot = award.task, award.robot
         row = self._ledger.rows[task]
+        assert self.parcels[task].rank_s is not None, "only a parcel on offer is handed over"
         if not self._belt.hand_over(task, robot, token := row.token(robot)):
             self._recorder.count("belt_refused")
             return now + _RETRY_S
         self._award = None
         self._berths_free_at = [*self._berths_free_at[1:], now + self._context.handling_s]
         del self.parcels[task], self.robots[robot]
-        for waiter in self.robots.values():  # so it was the dock that had been blocked
+        for waiter in self.robots.values():  # earlier refusals were the dock's fault, not theirs
             waiter.failed_at = -inf
         self._auctioneer.close(task, now)
         self._dock.send(robot, Grant(task, token))

@@ -1,16 +1,24 @@
 """How the sequencer finds out what became of a parcel whose receipt doesn't come.
 
-    carried --late--> overdue --very late, and not at the eject station--> void --Voided--> undeliverable
-       ^-----------------' seen waiting there                               `--Receipt--> delivered
+The *carrier* is the robot that has the parcel. The parcel's state is in its row, so it survives a restart.
+
+    a parcel that is   becomes        when
+    carried            overdue        its carrier is late, or its eject station has long been silent (`step`)
+    overdue            carried        the eject station reports the carrier waiting (`on_report`)
+    overdue            void           it is very late, and the station reports it absent (`on_report`)
+    void               carrier_lost   the station answers `Voided`, and no permit can have been used
+    void               unconfirmed    the station answers `Voided`, but a permit may have been used
+    overdue or void    unconfirmed    the eject station is gone (`_on_silence`)
+    on the belt        eject_down     likewise
+    carried or later   delivered      a receipt comes (`delivery.py`)
 
 The void is committed first, so no unload permit is granted after it, and all earlier ones show in the row.
-Then the eject station is asked. Its `Voided` speaks for its present incarnation only: if an earlier
-incarnation was cleared and left no note that it didn't use the unload permit, it may have taken the parcel
-and lost the receipt, and the outcome is `unconfirmed`, unless the carrier says that it used the reject lane.
-It is `unconfirmed` too when the eject station is gone. Parcels still on the belt for it are then diverted.
+Only then is the eject station asked. Its `Voided` speaks for its present incarnation. An earlier incarnation
+may have used its permit and lost the receipt, unless it recorded the permit as unused, or the carrier says
+that it used the reject lane.
 
-Only a ledger that can commit loses patience. While a parcel is late or an eject station is silent, the
-sequencer tests that every second, and after a failed test all its patience begins anew.
+Waiting counts against a parcel only while the ledger can commit. While a parcel is late or an eject station
+is silent, the sequencer tests that every second, and after a failed test all its waits begin anew.
 """
 
 from collections.abc import Callable, Container
@@ -41,15 +49,11 @@ _TICK_S = 1.0
 _STALL_S = 2.5  # a commit that takes longer is not merely held up by loss or by a change of generation
 _ASK_AHEAD_S = 10.0  # so that a robot in a long queue is seen there before it counts as overdue
 _ABSENT_S = 3.0  # an eject station that has just started or woken has yet to hear who is waiting
-_NEW_INCARNATION_S = (
-    15.0  # one that has restarted needs a handshake with each of them, on a link that may be bad
-)
+_NEW_INCARNATION_S = 15.0  # one that has restarted needs a handshake with each robot, perhaps on a bad link
 _ANSWER_COUNTS_S = 4.0  # the time between questions: an answer shows that the station ran for no longer
 _RESTARTS_S = 8.0  # added to any wait that is spread over several incarnations of an eject station
 _LOST_S = 8.0  # a silence may begin with questions that the wire lost while the eject station still ran
-_WATCHED_S = (
-    24.0  # even one that has long been silent is watched closely for this long before a task is ended
-)
+_WATCHED_S = 24.0  # even a long-silent station is watched closely for this long before a task is ended
 
 
 @dataclass(slots=True)
@@ -57,14 +61,14 @@ class _OverdueTimer:
     overdue_at: float
     late_at: float  # the end of its trip and its grace, if the fleet never stands still
     void_from: float
-    stood_s: float = 0.0
+    halted_s: float = 0.0
     absent_since: float = inf
     eject_incarnation: int = NO_INCARNATION
     incarnation_since: float = inf
     answered_at: float = -inf
     answered_s: float = 0.0  # for how long the eject station has been answering, summed over its incarnations
 
-    def meet(self, eject_incarnation: int, now: float) -> None:
+    def on_answer(self, eject_incarnation: int, now: float) -> None:
         """The eject station has answered. One that keeps restarting must not put off the outcome for ever."""
         self.answered_s += min(now - self.answered_at, _ANSWER_COUNTS_S)
         self.answered_at = now
@@ -73,10 +77,12 @@ class _OverdueTimer:
 
     @property
     def void_at(self) -> float:
-        return max(self.late_at + self.stood_s, self.void_from)
+        return max(self.late_at + self.halted_s, self.void_from)
 
 
 class OverdueTracker:
+    """Keeps a timer for each carried parcel of one ledger, and ends the tasks that get no receipt."""
+
     def __init__(
         self,
         context: NodeContext,
@@ -96,9 +102,7 @@ class OverdueTracker:
         self._belt = belt
         self._withhold = withhold
         self._open: dict[str, None] = {}
-        self._timers: dict[
-            str, _OverdueTimer
-        ] = {}  # for those that have left the belt, or whose station is retired
+        self._timers: dict[str, _OverdueTimer] = {}  # of carried parcels, and all of a retired station
         self._due = self._ticked_at = -inf
         self._tested_at = inf  # when the last test of the ledger began; infinite while none is needed
         self.eject_monitor = EjectMonitor(context, wire, self._ask)
@@ -133,34 +137,26 @@ class OverdueTracker:
             return self._eject_prober.due if self._eject_prober else inf
         if now < self._due:
             return self._due
-        stood_s, self._ticked_at = min(now - self._ticked_at, _TICK_S) if halted else 0.0, now
-        for stopped in self._timers.values():
-            stopped.stood_s = min(stopped.stood_s + stood_s, self._config.standstill_max_s)
+        halted_s, self._ticked_at = min(now - self._ticked_at, _TICK_S) if halted else 0.0, now
+        for timer in self._timers.values():
+            timer.halted_s = min(timer.halted_s + halted_s, self._config.standstill_max_s)
         rows = self.open_rows()
         for row in rows:
-            timer = self._timers.get(row.task)
-            stranded = self.eject_monitor.silent_s(row.eject) >= self._config.withhold_s
-            if (
-                timer
-                and row.picked
-                and not row.carrier_status.overdue
-                and (now >= timer.overdue_at or stranded)
-            ):
+            if self._has_become_overdue(row, now):
                 self._recorder.count("overdue")
                 self._recorder.event("overdue", task=row.task, robot=_name(row.carrier))
-                self._sight(row, overdue=True, at_eject=row.carrier_status.at_eject)
+                self._write_status(row, overdue=True, at_eject=row.carrier_status.at_eject)
         wanted = {row.eject for row in rows}
-        keen = {row.eject for row in rows if self._is_late(row, now)}
-        silent, wake = self.eject_monitor.step(now, wanted, keen, self._ledger.peers)
-        self._test_ledger(now, needed=bool(keen) or self.eject_monitor.misses_any(wanted))
+        urgent = {row.eject for row in rows if self._is_late(row, now)}
+        silent, wake = self.eject_monitor.step(now, wanted, urgent, self._ledger.peers)
+        self._test_ledger(now, needed=bool(urgent) or self.eject_monitor.misses_any(wanted))
         for eject in silent:
             self._on_silence(eject, rows)
         self._due = min(wake, now + _TICK_S)
         return self._due
 
     def on_plan(self) -> None:
-        """Every deadline stands, and so does what the eject monitor knows of eject stations that still
-        exist."""
+        """Every deadline stands, and so does what is known of the eject stations that still exist."""
         self.eject_monitor.forget(self._context.floor.removed - {row.eject for row in self.open_rows()})
         if self._eject_prober:
             self._eject_prober.on_plan(self._context)
@@ -186,9 +182,9 @@ class OverdueTracker:
                 self._recorder.count("carrier_seen_waiting")
                 self._timers[task] = self._timer(0.0, now)
                 if row.carrier_status.overdue or not row.carrier_status.at_eject:
-                    self._sight(row, overdue=False, at_eject=True)
+                    self._write_status(row, overdue=False, at_eject=True)
                 continue
-            timer.meet(incarnation, now)
+            timer.on_answer(incarnation, now)
             timer.absent_since = min(timer.absent_since, now)
             if now < timer.void_at:
                 timer.answered_s = 0.0
@@ -210,7 +206,7 @@ class OverdueTracker:
         if (unaccounted or len(row.cleared) >= INCARNATIONS_MAX) and not row.rejected:
             if timer := self._timers.get(row.task):
                 # A carrier that gave up just before this incarnation began is still on its way to a dock.
-                timer.meet(incarnation, now)
+                timer.on_answer(incarnation, now)
                 wait_s = self._drive_s(row) + self._config.overdue_s
                 if now < timer.incarnation_since + wait_s and timer.answered_s < wait_s + _RESTARTS_S:
                     return
@@ -280,6 +276,11 @@ class OverdueTracker:
         late_s = max(trip_s + max(config.grace_s, trip_s / 4), overdue_s + _ASK_AHEAD_S)
         return _OverdueTimer(now + overdue_s, now + late_s, now + config.give_up_s)
 
+    def _has_become_overdue(self, row: Row, now: float) -> bool:
+        if (timer := self._timers.get(row.task)) is None or not row.picked or row.carrier_status.overdue:
+            return False
+        return now >= timer.overdue_at or self.eject_monitor.silent_s(row.eject) >= self._config.withhold_s
+
     def _is_late(self, row: Row, now: float) -> bool:
         timer = self._timers.get(row.task)
         return timer is not None and (row.void or now >= timer.overdue_at - _ASK_AHEAD_S)
@@ -287,7 +288,7 @@ class OverdueTracker:
     def _is_void(self, task: str) -> bool:
         return task in self._ledger.committed and self._ledger.committed[task].void
 
-    def _sight(self, row: Row, *, overdue: bool, at_eject: bool) -> None:
+    def _write_status(self, row: Row, *, overdue: bool, at_eject: bool) -> None:
         self._ledger.write(
             replace(row, carrier_status=CarrierStatus(row.carrier_status.version + 1, overdue, at_eject))
         )
