@@ -6,10 +6,12 @@ from random import Random
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec import msgpack
 
 from skerry.ledger.placement import Placement, shortfall
 from skerry.ledger.quorum import commit_size, disks_borne, read_size, recovery_size
 from skerry.ledger.state_transfer import Snapshot, Transfer
+from skerry.ledger.storage import Metadata
 from skerry.model.ledger_rows import LedgerHeader, Row, Terms
 from skerry.model.node_names import Kind
 from skerry.net.wire.replication import Ballot
@@ -79,3 +81,8 @@ def test_a_transfer_is_exact_whatever_is_lost_repeated_or_reordered(seed: int) -
         for _ in range(dice.randint(0, len(on_the_way))):
             transfer.on_page(on_the_way.pop())
     assert (transfer.result.header, transfer.result.rows) == (source.header, source.rows)
+
+
+def test_the_header_keeps_its_key_on_the_disk() -> None:
+    stored = msgpack.encode({"format": 2, "head": LedgerHeader(epoch=7)})
+    assert msgpack.decode(stored, type=Metadata).header.epoch == 7

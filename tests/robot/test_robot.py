@@ -2,13 +2,15 @@
 
 import math
 from typing import Any
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
+from msgspec import msgpack
 
 from skerry.model.ports import Label
 from skerry.model.tasks import StatusCode
 from skerry.robot import RobotNode
+from skerry.robot.store import RobotStore
 from tests.induct.fakes import FakeHardware, PowerCut
 from tests.induct.hall import EJECT, FIRST, HOME, Hall
 
@@ -176,3 +178,8 @@ def test_a_witness_speaks_as_soon_as_it_comes_to_a_dock() -> None:
         for now, station in ((0.0, None), (0.3, FIRST), (0.5, FIRST), (0.6, None), (0.9, HOME)):
             drop_reporter.speak(station, now)
     assert sent == [(FIRST, label), (HOME, label)]
+
+
+def test_the_version_of_its_service_state_keeps_its_key_on_the_disk() -> None:
+    disk = Mock(load=lambda: {"pocket": msgpack.encode({"notice": 3})})
+    assert not RobotStore(disk, Mock()).heed(3, drained=True)

@@ -7,7 +7,7 @@ the replica neither sends nor acknowledges anything.
 
 from collections.abc import Iterable, Mapping
 
-from msgspec import DecodeError, Struct, msgpack
+from msgspec import DecodeError, Struct, field, msgpack
 from msgspec.structs import replace
 
 from skerry.ledger.state_transfer import Snapshot
@@ -26,7 +26,7 @@ _DELETIONS_MAX = 4096
 
 class Metadata(Struct, frozen=True, kw_only=True):
     format: int = FORMAT
-    header: LedgerHeader = LedgerHeader()
+    header: LedgerHeader = field(default=LedgerHeader(), name="head")
     generation: Generation | None = None  # the latest that is known
     installed: Ballot = NO_BALLOT  # the generation that the head and the rows belong to
     promised: Ballot = NO_BALLOT  # it takes no part in any generation before this one

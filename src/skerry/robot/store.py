@@ -1,6 +1,6 @@
 """The little that a robot keeps on its disk. It can lose all of it and still finish its job."""
 
-from msgspec import DecodeError, Struct, msgpack
+from msgspec import DecodeError, Struct, field, msgpack
 from msgspec.structs import replace
 
 from skerry.model.ports import Disk, DiskError, Label, Recorder
@@ -13,7 +13,7 @@ class _Kept(Struct, frozen=True):
     task: str = ""
     token: str = ""
     drained: bool = False
-    service_state: int = 0
+    service_state: int = field(default=0, name="notice")
     drops: tuple[Label, ...] = ()
 
 
