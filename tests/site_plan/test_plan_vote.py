@@ -35,7 +35,7 @@ class Station:
     def vote_on(self, ballot, key=KEY):
         """Says whether it took the ballot."""
         signed = SignedBallot.sign(ballot, key)
-        answer = self.acceptor.answer(transfer.Canvass(signed.digest), BASE)
+        answer = self.acceptor.answer(transfer.RequestVote(signed.digest), BASE)
         while isinstance(answer, transfer.FetchPiece):
             answer = self.acceptor.answer(transfer.cut(signed.data, answer), BASE)
         return answer is not None and answer.promised == signed.digest

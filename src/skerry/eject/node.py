@@ -50,7 +50,7 @@ class _Visit:
     ask_at: float = -inf
     backoff: Backoff = field(default_factory=lambda: Backoff(_FIRST_RETRY_S, _LAST_RETRY_S))
     echoed: bool = False  # the robot has answered since the visit began
-    cleared: bool = False
+    permitted: bool = False
     aboard: bool = False  # the robot is sure that it had the parcel after this incarnation began
     battery_low: bool = False
 
@@ -70,7 +70,7 @@ class EjectNode:
         self._visits: dict[NodeId, _Visit] = {}  # in the order of arrival
         self._placement = Placement(config.hosts)
         self._visited = self._passed_on = 0
-        self._line = BerthQueue(context)
+        self._berth_queue = BerthQueue(context)
         self._free_at = -inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
@@ -91,7 +91,7 @@ class EjectNode:
         match received.message:
             case said.Arrived(label, token, outlasted, number) as arrived:
                 self._telemetry.on_report(robot, arrived.status, now)
-                self._line.heard(now)
+                self._berth_queue.heard(now)
                 if visit := self._arrived(robot, label, token, now):
                     visit.echoed |= number == visit.number
                     visit.aboard |= outlasted == self._dock.incarnation
@@ -117,7 +117,7 @@ class EjectNode:
             case wired.UnloadPermit() as permit:
                 self._answered(permit, now)
             case wired.ReceiptAck(label, robot):
-                self._receipts.file(label, now)
+                self._receipts.on_committed(label, now)
                 self._dock.send(robot, said.ReceiptCommitted(label.task))
             case wired.Inquiry(owner, tasks):
                 self._report(sender, owner, tasks, now)
@@ -169,7 +169,7 @@ class EjectNode:
             if not visit.echoed:  # its words may have lain in a buffer since before it died
                 continue
             visit.turn_at = min(visit.turn_at, now)
-            if not visit.cleared:
+            if not visit.permitted:
                 wake = min(wake, self._ask(robot, visit, now))
             elif now < self._free_at:
                 return self._free_at
@@ -187,9 +187,9 @@ class EjectNode:
             if visit.battery_low and visit.backoff.tries >= _ASKS_FOR_A_LOW_BATTERY:
                 self._turn_away(robot, visit.label, "battery_too_low_to_wait", now)
                 return inf
-            self._receipts.sign()
-            clear = wired.UnloadRequest(visit.label, robot, visit.token, visit.number)
-            self._tell_replicas(visit.label, clear, visit.backoff.tries)
+            self._receipts.record_incarnation()
+            request = wired.UnloadRequest(visit.label, robot, visit.token, visit.number)
+            self._tell_replicas(visit.label, request, visit.backoff.tries)
             visit.ask_at = now + visit.backoff.count_try()
         return visit.ask_at
 
@@ -197,7 +197,7 @@ class EjectNode:
         for robot, visit in self._visits.items():
             if (self._wire.incarnation, visit.number) == (permit.incarnation, permit.number):
                 if permit.granted:
-                    visit.cleared = True
+                    visit.permitted = True
                 else:
                     self._turn_away(
                         robot, visit.label, "voided_token" if permit.void else "uncleared_parcel", now
@@ -236,7 +236,7 @@ class EjectNode:
                 self._wire.send(sequencer, self._receipt(label, robot))
             elif label in waiting:
                 present.append(task)
-            elif not self._line.may_hide_a_robot(now):
+            elif not self._berth_queue.may_hide_a_robot(now):
                 absent.append(task)
         self._wire.send(sequencer, wired.Report(owner, tuple(present), tuple(absent)))
 
@@ -258,10 +258,10 @@ class EjectNode:
     def _has_ledger(self, label: Label) -> bool:
         return kind_of(label.induct) is Kind.INDUCT and self._context.floor.knows(label.induct)
 
-    def _pass_on(self, label: Label, word: wired.Message) -> None:
+    def _pass_on(self, label: Label, report: wired.Message) -> None:
         """A robot repeats its word until that is filed, and each repeat goes to other stations."""
         self._passed_on += 1
-        self._tell_replicas(label, word, EVERYWHERE + self._passed_on)
+        self._tell_replicas(label, report, EVERYWHERE + self._passed_on)
 
     def _tell_replicas(self, label: Label, message: wired.Message, tries: int) -> None:
         if self._has_ledger(label):

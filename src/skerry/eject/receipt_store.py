@@ -32,7 +32,7 @@ class ReceiptEntry(Struct, frozen=True, array_like=True):
     label: Label
     taken_from: NodeId | None = None
     reported_by_robot: bool = False  # on the robot's word, after a crash
-    filed: bool = False
+    committed: bool = False  # in the ledger
     void: bool = False
     unused: UnloadPermits = ()
     outlasted: tuple[int, ...] = ()  # lives that had ended when the parcel was seen on its robot
@@ -56,18 +56,18 @@ class ReceiptStore:
         self.retention_s = retention_s
         self._incarnation = incarnation
         self._earlier_incarnations: tuple[int, ...] = ()
-        self._signed = False
+        self._recorded = False
         self._entries = {entry.label: entry for entry in self._load()}
-        self.unfiled = {
+        self.uncommitted = {
             label: _Uncommitted(entry.taken_from)
             for label, entry in self._entries.items()
-            if entry.taken_from is not None and not entry.filed
+            if entry.taken_from is not None and not entry.committed
         }
         self._expiry: dict[Label, float] = {}  # of all the others, soonest first
         self._undecided_until: dict[Label, float] = {}  # of those that are kept past the retention time
         self._unwritten: dict[str, bytes | None] = {}
-        if self.unfiled:
-            recorder.count("receipt_recovered", len(self.unfiled))
+        if self.uncommitted:
+            recorder.count("receipt_recovered", len(self.uncommitted))
 
     def __len__(self) -> int:
         return len(self._entries)
@@ -77,55 +77,59 @@ class ReceiptStore:
 
     @property
     def full(self) -> bool:
-        return len(self.unfiled) >= ENTRIES_MAX
+        return len(self.uncommitted) >= ENTRIES_MAX
 
-    def sign(self) -> None:
+    def record_incarnation(self) -> None:
         """Before its first request for unload permit, so that later lives can account for this one."""
-        if not self._signed:
-            self._signed = True
+        if not self._recorded:
+            self._recorded = True
             self._unwritten[_INCARNATIONS_KEY] = msgpack.encode(
                 (*self._earlier_incarnations, self._incarnation)[-_INCARNATIONS_KEPT:]
             )
-            self._commit()
+            self._write()
 
     def take(self, label: Label, robot: NodeId, now: float, *, reported_by_robot: bool = False) -> None:
-        self.unfiled[label] = _Uncommitted(robot)
+        self.uncommitted[label] = _Uncommitted(robot)
         self._put(
-            replace(self[label], taken_from=robot, reported_by_robot=reported_by_robot, filed=False), now
+            replace(self[label], taken_from=robot, reported_by_robot=reported_by_robot, committed=False), now
         )
-        self._commit()
+        self._write()
 
-    def file(self, label: Label, now: float) -> None:
+    def on_committed(self, label: Label, now: float) -> None:
         """Written with the next commit: if it is forgotten, the receipt is only sent once more."""
-        if self.unfiled.pop(label, None):
+        if self.uncommitted.pop(label, None):
             entry = self[label]  # hearsay is only passed on: the ledger may not have believed it
             self._put(
-                replace(entry, filed=True, taken_from=None if entry.reported_by_robot else entry.taken_from),
+                replace(
+                    entry, committed=True, taken_from=None if entry.reported_by_robot else entry.taken_from
+                ),
                 now,
             )
 
     def void(self, label: Label, now: float) -> None:
         self._put(replace(self[label], void=True), now)
-        self._commit()
+        self._write()
 
     def leave_unused(self, label: Label, number: int, now: float, *, aboard: bool) -> None:
         if (entry := self[label]).taken_from is None:
             unused = join_permits(entry.unused, ((self._incarnation, number),))
             outlasted = self._earlier_incarnations if aboard else entry.outlasted
             self._put(replace(entry, unused=unused, outlasted=outlasted), now)
-            self._commit()
+            self._write()
 
     def due(self, now: float) -> Iterator[tuple[Label, NodeId, int]]:
         """The receipts to send now, each with how often it has been sent before."""
-        for label, unfiled in self.unfiled.items():
-            if now >= unfiled.due:
-                yield label, unfiled.robot, unfiled.backoff.tries
-                unfiled.due = now + unfiled.backoff.count_try()
+        for label, uncommitted in self.uncommitted.items():
+            if now >= uncommitted.due:
+                yield label, uncommitted.robot, uncommitted.backoff.tries
+                uncommitted.due = now + uncommitted.backoff.count_try()
 
     def tidy(self, now: float) -> float:
         """Prunes, and says when there is next something to send or to prune."""
-        if len(self._expiry) + len(self.unfiled) < len(self._entries):  # read from the disk, of unknown age
-            loaded = (label for label in self._entries if label not in self.unfiled)
+        if len(self._expiry) + len(self.uncommitted) < len(
+            self._entries
+        ):  # read from the disk, of unknown age
+            loaded = (label for label in self._entries if label not in self.uncommitted)
             self._expiry = dict.fromkeys(loaded, now + self.retention_s)
         pruned, prune_at = False, inf
         while self._expiry:
@@ -135,7 +139,7 @@ class ReceiptStore:
                 break
             del self._expiry[label]
             entry, until = self._entries[label], self._undecided_until.pop(label, now + _UNDECIDED_KEPT_S)
-            decided = entry.void or entry.filed
+            decided = entry.void or entry.committed
             if not decided and now < until and len(self._expiry) < ENTRIES_MAX:
                 self._expiry[label], self._undecided_until[label] = now + self.retention_s, until
                 continue
@@ -143,17 +147,17 @@ class ReceiptStore:
             self._unwritten[_key(label)] = None
             pruned = True
         if pruned and not self._expiry:  # otherwise a later commit takes the deletions along
-            self._commit()
-        return min([prune_at, *(unfiled.due for unfiled in self.unfiled.values())])
+            self._write()
+        return min([prune_at, *(uncommitted.due for uncommitted in self.uncommitted.values())])
 
     def _put(self, entry: ReceiptEntry, now: float) -> None:
         self._entries[entry.label] = entry
         self._unwritten[_key(entry.label)] = msgpack.encode(entry)
         self._expiry.pop(entry.label, None)
-        if entry.label not in self.unfiled:
+        if entry.label not in self.uncommitted:
             self._expiry[entry.label] = now + self.retention_s
 
-    def _commit(self) -> None:
+    def _write(self) -> None:
         """A failing disk stops nothing: the ledger knows that this incarnation was cleared, and won't
         guess."""
         try:

@@ -1,7 +1,7 @@
 """What every replica of a ledger does for eject stations: it grants unload permits and commits receipts.
 
 Since any replica can do this, parcels on their way are delivered while their induct station is down.
-A row's `cleared` field lists the incarnations of the eject station that were permitted to unload the parcel.
+A row's `permits` are the incarnations of the eject station that were permitted to unload the parcel.
 """
 
 from collections.abc import Callable, Generator
@@ -38,7 +38,7 @@ class Delivery:
             self._start(report.label, partial(self._commit_rejection, report, acknowledge), now, probe=True)
         else:
             known = self._ledger.rows.get(report.label.task)
-            probe = report.reported_by_robot or not (known and known.cleared)
+            probe = report.reported_by_robot or not (known and known.permits)
             self._start(report.label, partial(self._commit_receipt, report, acknowledge), now, probe=probe)
 
     def _start(
@@ -71,14 +71,14 @@ class Delivery:
         asked, committed = (incarnation, request.number), self._ledger.committed.get(row.task)
         if (
             committed
-            and len(committed.cleared) >= INCARNATIONS_MAX
-            and incarnation > committed.cleared[-1][0]
+            and len(committed.permits) >= INCARNATIONS_MAX
+            and incarnation > committed.permits[-1][0]
         ):
             self._ledger.probe(row.task, partial(self._grant_unlisted, incarnation, request))
         elif row.deliverable:
-            self._ledger.write(replace(row, picked=True, carrier=request.robot, cleared=(asked,)))
+            self._ledger.write(replace(row, picked=True, carrier=request.robot, permits=(asked,)))
         committed = yield from self._until_committed(
-            row, lambda row: not row.deliverable or asked in row.cleared
+            row, lambda row: not row.deliverable or asked in row.permits
         )
         if committed.deliverable and self._me != self._ledger.owner:
             self._recorder.count("cleared_by_mirror")
@@ -108,7 +108,7 @@ class Delivery:
         self, report: RejectReport, acknowledge: Callable[[], None], row: Row | None
     ) -> Steps:
         """A parcel in the reject lane proves that no incarnation of the eject station used its permit."""
-        if row and row.open and row.cleared and row.carrier == report.robot:
+        if row and row.open and row.permits and row.carrier == report.robot:
             if not row.rejected:
                 self._recorder.count("rejection_from_robot")
                 self._ledger.write(replace(row, rejected=True))
@@ -124,10 +124,10 @@ class Delivery:
         """No parcel is unloaded without a permit, so a receipt for a row that lists none is false."""
         if not receipt.reported_by_robot:
             may_have_forgotten = not self._ledger.peers or self._ledger.header.doubt_epoch > 0
-            return bool(row.cleared) or may_have_forgotten
+            return bool(row.permits) or may_have_forgotten
         # A robot's report counts only where evidence is lacking.
         doubtful = row.end.kind in (OutcomeKind.OPEN, OutcomeKind.UNCONFIRMED, OutcomeKind.DELIVERED)
-        return doubtful and bool(row.cleared) and row.carrier == receipt.robot
+        return doubtful and bool(row.permits) and row.carrier == receipt.robot
 
     def _count(self, row: Row, receipt: Receipt) -> None:
         if receipt.reported_by_robot:

@@ -15,7 +15,7 @@ from skerry.model.ports import NodeContext
 from skerry.net.wire.messages import Ping, Wire
 
 _QUIET_S = 10.0  # between questions to a station that answers
-_KEEN_S = 4.0  # to one that doesn't, or that a late parcel is expected at
+_URGENT_S = 4.0  # to one that doesn't, or that a late parcel is expected at
 _ANSWER_S = 0.5
 _CALL_GAP_S = 0.1  # the first answer of a new incarnation takes six messages, any of which may be lost
 _REFERENCES = 2
@@ -28,7 +28,7 @@ class _Watch:
     missed: bool = False
     silent_s: float = 0.0
     watched_s: float = 0.0  # the last part of that, in which it had open tasks
-    surveyed: bool = False  # it has had no task, so one answer ends the watch
+    probe_only: bool = False  # it has had no task, so one answer ends the watch
     unproven_s: float = 0.0  # the first part of the silence, before it had any task or the ledger worked
     reported_s: float = 0.0  # how much longer another station has found it silent
 
@@ -65,7 +65,7 @@ class EjectMonitor:
 
     def watch(self, eject: NodeId, reported_s: float = 0.0) -> None:
         """Asks it at the next step, and from then on until it answers."""
-        watch = self._watches.setdefault(eject, _Watch(surveyed=True))
+        watch = self._watches.setdefault(eject, _Watch(probe_only=True))
         watch.reported_s = max(watch.reported_s, reported_s - watch.silent_s)
 
     def watched_s(self, eject: NodeId) -> float:
@@ -81,7 +81,7 @@ class EjectMonitor:
             return False
         was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
         watch.watched_s = watch.unproven_s = watch.reported_s = 0.0
-        if watch.surveyed:
+        if watch.probe_only:
             del self._watches[eject]
         return was_silent
 
@@ -94,29 +94,29 @@ class EjectMonitor:
             watch.judge_at = inf
 
     def step(
-        self, now: float, wanted: set[NodeId], keen: set[NodeId], references: Iterable[NodeId]
+        self, now: float, wanted: set[NodeId], urgent: set[NodeId], references: Iterable[NodeId]
     ) -> tuple[list[NodeId], float]:
         """Asks those that are due. Returns those just found silent once more, and when to look again."""
         silent, wake, in_doubt = [], inf, False
         for eject in sorted(wanted - self._watches.keys()):
             self._watches[eject] = _Watch()
         for eject, watch in list(self._watches.items()):
-            watch.surveyed &= eject not in wanted
+            watch.probe_only &= eject not in wanted
             if now >= watch.judge_at:
                 if watch.missed and self._wire_heard_at >= watch.asked_at:
-                    watch.silent_s += _KEEN_S
-                    watch.unproven_s += _KEEN_S if watch.surveyed else 0.0
-                    watch.watched_s = watch.watched_s + _KEEN_S if eject in wanted else 0.0
+                    watch.silent_s += _URGENT_S
+                    watch.unproven_s += _URGENT_S if watch.probe_only else 0.0
+                    watch.watched_s = watch.watched_s + _URGENT_S if eject in wanted else 0.0
                     silent.append(eject)
                 watch.judge_at, watch.missed = inf, True
-            if now >= watch.asked_at + (_KEEN_S if watch.missed or eject in keen else _QUIET_S):
-                if eject not in wanted and not (watch.missed or watch.surveyed):
+            if now >= watch.asked_at + (_URGENT_S if watch.missed or eject in urgent else _QUIET_S):
+                if eject not in wanted and not (watch.missed or watch.probe_only):
                     del self._watches[eject]
                     continue
                 watch.asked_at, watch.judge_at = now, now + _ANSWER_S
                 in_doubt |= watch.missed
                 self._ask(eject, now)
-            wake = min(wake, watch.judge_at, watch.asked_at + _KEEN_S if watch.missed else inf)
+            wake = min(wake, watch.judge_at, watch.asked_at + _URGENT_S if watch.missed else inf)
         if missing := [eject for eject, watch in self._watches.items() if watch.missed and eject in wanted]:
             if now >= self._call_at:
                 self._call_at = now + _CALL_GAP_S

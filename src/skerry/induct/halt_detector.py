@@ -34,7 +34,7 @@ class HaltDetector:
                 if station != self._context.me:
                     self._wire.send(station, FleetHalted())
 
-    def on_word(self, now: float) -> None:
+    def on_fleet_halted(self, now: float) -> None:
         self._told_at = now
 
     def _moving(self, now: float) -> bool:

@@ -66,14 +66,14 @@ class HeldLedger:
         ledger: Replica,
         pending: PendingRequests,
         config: InductConfig,
-        front: tuple[HandoverControl, Auctioneer] | None,
+        own_parts: tuple[HandoverControl, Auctioneer] | None,
     ) -> None:
-        """`front` is given for the station's own ledger."""
+        """`own_parts` is given for the station's own ledger."""
         self._context = context
         self._wire = wire
         self._config = config
-        self._handover = front[0] if front else None
-        self._auctioneer = front[1] if front else None
+        self._handover = own_parts[0] if own_parts else None
+        self._auctioneer = own_parts[1] if own_parts else None
         self.ledger = ledger
         self.delivery = Delivery(context, wire, ledger, pending)
         self.role: Role = Recovering()

@@ -75,9 +75,9 @@ class InductNode:
         self._halt_detector = HaltDetector(context, channel)
         self._due = -inf
         self._passed_on = 0
-        self._parted: set[NodeId] = set()
+        self._known_retired: set[NodeId] = set()
         self._greeted: dict[NodeId, None] = {}  # robots that are owed a welcome
-        self._part_with_retired()
+        self._apply_retirements()
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         context = self._context
@@ -190,7 +190,7 @@ class InductNode:
             case wired.ServiceStates() if kind_of(sender) is Kind.INDUCT:
                 self._registry.on_service_states(sender, content)
                 for state in content.service_states:  # a client that gave this station up has asked another
-                    self.requests.stamps.dock_sync(state.node)
+                    self.requests.stamps.mark(state.node)
             case wired.AskGenerations(owners):
                 self._wire.send(sender, self._census.known_here(owners))
             case wired.KnownGenerations() if kind_of(sender) is Kind.INDUCT:
@@ -198,7 +198,7 @@ class InductNode:
             case wired.FleetHalted() if kind_of(sender) is Kind.EJECT:
                 self._halt_detector.on_robot(True, now)
             case wired.FleetHalted():
-                self._halt_detector.on_word(now)
+                self._halt_detector.on_fleet_halted(now)
             case wired.Suspect() if kind_of(sender) is Kind.INDUCT and self._own.overdue_tracker:
                 self._own.overdue_tracker.on_suspect(content)
             case wired.Ping(is_reply=False):
@@ -233,15 +233,15 @@ class InductNode:
             if kind_of(removed) is Kind.INDUCT:
                 self._registry.learn(ServiceState(removed, 1, ServiceMode.RETIRED))
 
-    def _pass_on(self, word: wired.Receipt | wired.RejectReport, now: float) -> None:
+    def _pass_on(self, report: wired.Receipt | wired.RejectReport, now: float) -> None:
         """From a robot at the dock to the replicas of the parcel's ledger, of which this may be one."""
-        owner, self._passed_on = word.label.induct, self._passed_on + 1
+        owner, self._passed_on = report.label.induct, self._passed_on + 1
         for replica in self._ledgers.placement.whom_to_ask(owner, EVERYWHERE + self._passed_on):
             if replica != self._context.me:
-                self._wire.send(replica, word)
+                self._wire.send(replica, report)
         if (held := self._held.get(owner)) and not self._readiness.retired:
             held.delivery.commit(
-                word, now, partial(self._dock.send, word.robot, said.ReceiptCommitted(word.label.task))
+                report, now, partial(self._dock.send, report.robot, said.ReceiptCommitted(report.label.task))
             )
 
     def _hold_new_ledgers(self) -> None:
@@ -264,7 +264,7 @@ class InductNode:
     def _turn(self, now: float) -> None:
         """Does all that is due. The dock comes before any disk, since belt wait is what counts."""
         self._wake_up(now)
-        self._part_with_retired()
+        self._apply_retirements()
         self._due = self._turn_retired(now) if self._readiness.retired else self._turn_in_service(now)
         for robot in self._greeted:
             self._welcome(robot, now)
@@ -301,8 +301,8 @@ class InductNode:
                 return wake
 
     def _turn_retired(self, now: float) -> float:
-        if self._context.me not in self._parted:
-            self._parted.add(self._context.me)
+        if self._context.me not in self._known_retired:
+            self._known_retired.add(self._context.me)
             self._context.recorder.count("learned_of_own_retirement")
             self._handover.shut(now)
         return min(self._registry.step(now), self._pending.poll(now))
@@ -311,9 +311,9 @@ class InductNode:
         for held in self._held.values():
             held.react(now)
 
-    def _part_with_retired(self) -> None:
-        for node in sorted(self._registry.retired - self._parted - {self._context.me}):
-            self._parted.add(node)
+    def _apply_retirements(self) -> None:
+        for node in sorted(self._registry.retired - self._known_retired - {self._context.me}):
+            self._known_retired.add(node)
             self._ledgers.retire(node)
         self._ledgers.write_off(self._registry.written_off)
 

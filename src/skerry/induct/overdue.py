@@ -201,9 +201,9 @@ class OverdueTracker:
             return
         unused = dict(voided.unused)
         unaccounted = any(
-            other != incarnation and unused.get(other, 0) < number for other, number in row.cleared
+            other != incarnation and unused.get(other, 0) < number for other, number in row.permits
         )
-        if (unaccounted or len(row.cleared) >= INCARNATIONS_MAX) and not row.rejected:
+        if (unaccounted or len(row.permits) >= INCARNATIONS_MAX) and not row.rejected:
             if timer := self._timers.get(row.task):
                 # A carrier that gave up just before this incarnation began is still on its way to a dock.
                 timer.on_answer(incarnation, now)

@@ -21,14 +21,14 @@ _PROBE_S = 0.25
 
 class QuorumRead:
     def __init__(self, held: HeldLedger, wanted: TaskId, now: float) -> None:
-        self._office = held
+        self._held = held
         self._wanted = wanted
         self._probe_at = now
         self._probes = 0
         self._answered = False
 
     def poll(self, now: float) -> TaskResponse | None:
-        held, ledger = self._office, self._office.ledger
+        held, ledger = self._held, self._held.ledger
         task = ledger.index.find(self._wanted.barcode, self._wanted.attempt) or ""
         committed = ledger.committed.get(task)
         # Only the station itself saves tasks, so only it knows that there is no newer attempt.
@@ -50,7 +50,7 @@ class QuorumRead:
         return None
 
     def _found(self, task: str) -> TaskResponse:
-        held, ledger = self._office, self._office.ledger
+        held, ledger = self._held, self._held.ledger
         tasks = list(ledger.index.attempts(self._wanted.barcode).values())
         earlier = [other for other in tasks[: tasks.index(task)] if other in ledger.committed][-EARLIER_MAX:]
         return TaskResponse(

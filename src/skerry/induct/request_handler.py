@@ -86,13 +86,13 @@ class RequestHandler:
         if fault := fault_in(task_request, self._context.floor):
             reply(TaskResponse(StatusCode.INVALID, detail=fault))
         else:
-            self._ask_intake(now, self.stamps.noting(task_request.barcode, reply), self._polled(poll))
+            self._ask_intake(now, self.stamps.marking(task_request.barcode, reply), self._polled(poll))
 
     def cancel(
         self, barcode: str, now: float, reply: Reply, attempt: int = NEWEST, stamp: str | None = None
     ) -> None:
         """200 cancelled (also on a repeat), 409 too late, 404, 503."""
-        admit, reply = partial(self.stamps.admit, barcode, stamp), self.stamps.noting(barcode, reply)
+        admit, reply = partial(self.stamps.admit, barcode, stamp), self.stamps.marking(barcode, reply)
 
         def change(task: str) -> _Answers:
             while True:
@@ -119,7 +119,7 @@ class RequestHandler:
                 yield refusal or self._intake.prioritise(task, priority)
 
         if priority in PRIORITIES:
-            self._ask_about(barcode, attempt, now, self.stamps.noting(barcode, reply), change)
+            self._ask_about(barcode, attempt, now, self.stamps.marking(barcode, reply), change)
         else:
             reply(TaskResponse(StatusCode.INVALID, detail="priority: expected 0 to 9"))
 
@@ -140,7 +140,7 @@ class RequestHandler:
             while True:
                 yield refusal or self._intake.redirect(task, eject)
 
-        self._ask_about(barcode, attempt, now, self.stamps.noting(barcode, reply), change)
+        self._ask_about(barcode, attempt, now, self.stamps.marking(barcode, reply), change)
 
     def read(self, induct: NodeId, barcode: str, now: float, reply: Reply, attempt: int = NEWEST) -> None:
         """A task of this station or of one that it mirrors: 200, 404, 422 (no mirror of it) or 503."""
@@ -152,9 +152,9 @@ class RequestHandler:
             quorum_read = QuorumRead(held, TaskId(barcode, attempt, induct), now)
 
             def tell(answer: TaskResponse) -> None:
-                # If every read were noted, a client that polls a task could keep others from changing it.
+                # If every read were marked, a client that polls a task could keep others from changing it.
                 if answer.code is StatusCode.NOT_FOUND:
-                    self.stamps.dock_sync(barcode)
+                    self.stamps.mark(barcode)
                 reply(answer)
 
             self._ask_about(barcode, attempt, now, tell, lambda task: self._polled(quorum_read.poll))

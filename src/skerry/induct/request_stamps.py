@@ -28,34 +28,34 @@ class Stamps:
         self._prefix = f"{incarnation:x}-"
         self._recorder = recorder
         self._count = 0
-        self._noted_at = [0] * BUCKETS  # the count at the last note of any subject in each bucket
+        self._marked_at = [0] * BUCKETS  # for each bucket, the count when a subject in it was last marked
 
     @property
     def latest(self) -> str:
         return f"{self._prefix}{self._count}"
 
-    def dock_sync(self, subject: Subject) -> None:
+    def mark(self, subject: Subject) -> None:
         """Makes every stamp so far stale for this subject."""
         self._count += 1
-        self._noted_at[_bucket(subject)] = self._count
+        self._marked_at[_bucket(subject)] = self._count
 
     def admit(self, subject: Subject, stamp: str | None) -> bool:
-        """Whether a write may act now. If so, it is noted. One with no stamp is taken as new."""
-        if stamp is not None and self._count_in(stamp) < self._noted_at[_bucket(subject)]:
+        """Whether a write may act now. If so, its subject is marked. One with no stamp is taken as new."""
+        if stamp is not None and self._count_in(stamp) < self._marked_at[_bucket(subject)]:
             self._recorder.count("write_stale")
             return False
-        self.dock_sync(subject)
+        self.mark(subject)
         return True
 
-    def noting(self, subject: Subject, reply: Reply) -> Reply:
-        """An answer that changed nothing, such as a 429, can be contradicted too. "Repeat it" can't."""
+    def marking(self, subject: Subject, reply: Reply) -> Reply:
+        """Marks the subject at any final answer, since a late copy could contradict even a 429."""
 
-        def note_and_reply(answer: TaskResponse) -> None:
+        def mark_and_reply(answer: TaskResponse) -> None:
             if answer.code not in (StatusCode.STALE, StatusCode.UNAVAILABLE):
-                self.dock_sync(subject)
+                self.mark(subject)
             reply(answer)
 
-        return note_and_reply
+        return mark_and_reply
 
     def _count_in(self, stamp: str) -> int:
         """-1 for a stamp that this incarnation has not given out."""

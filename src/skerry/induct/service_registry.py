@@ -64,9 +64,9 @@ class ServiceRegistry:
         """Always a new version: the node may have been drained by other means since the last."""
         self.learn(ServiceState(node, self.about(node).version + 1, service))
 
-    def learn(self, service_state: ServiceState) -> None:
-        node = service_state.node
-        if (joined := self.about(node).join(service_state)) != self.about(node):
+    def learn(self, state: ServiceState) -> None:
+        node = state.node
+        if (joined := self.about(node).join(state)) != self.about(node):
             self._service_states[node] = joined
             self._unwritten.add(node)
             if joined.service >= ServiceMode.RETIRED:
@@ -85,16 +85,14 @@ class ServiceRegistry:
                 self._due = -inf
 
     def on_service_states(self, sender: NodeId, message: ServiceStates) -> None:
-        for service_state in message.service_states:
-            self.learn(service_state)
-            if sender in self._owed and service_state == self.about(service_state.node):
-                self._owed[sender].discard(service_state.node)
+        for state in message.service_states:
+            self.learn(state)
+            if sender in self._owed and state == self.about(state.node):
+                self._owed[sender].discard(state.node)
         if not message.is_reply:
             self._wire.send(
                 sender,
-                ServiceStates(
-                    True, tuple(self.about(service_state.node) for service_state in message.service_states)
-                ),
+                ServiceStates(True, tuple(self.about(state.node) for state in message.service_states)),
             )
 
     def dismiss(self, retired: NodeId) -> None:

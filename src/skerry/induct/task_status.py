@@ -16,7 +16,7 @@ def status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None 
     barcode, attempt, _, _ = parse_task(task) or TaskId(task, 1, ledger.owner)
     state = _state(row, committed.end.kind, claimant)
     robot = claimant if state is State.CLAIMED else row.carrier
-    seen_at = committed.eject if row.carrier_status.at_eject or row.cleared else ledger.owner
+    seen_at = committed.eject if row.carrier_status.at_eject or row.permits else ledger.owner
     # A mirror whose plan is older than the task may not know where the eject station is.
     seen = state in (State.PICKED_UP, State.UNDELIVERABLE) and floor.knows(seen_at)
     return TaskStatus(

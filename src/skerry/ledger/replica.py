@@ -66,7 +66,7 @@ class Replica:
         self._commits = Commits()
         self._acceptor = Acceptor(env, owner, storage, self._send)
         self._replication: Replication | None = None
-        self._change: Proposer | None = None
+        self._proposer: Proposer | None = None
         self._offer: _Offer | None = None
         self._established = NO_BALLOT
         self._may_found = False
@@ -189,8 +189,8 @@ class Replica:
         """Its generation stays until the ledger belongs elsewhere. But whom a founding or a recovery has to
         ask depends on the plan, so those begin again."""
         self._may_found, self._placed_at, self._due = False, None, -inf
-        if self._change and not self._replication:
-            self._change.abandon()
+        if self._proposer and not self._replication:
+            self._proposer.abandon()
 
     def on_retired(self) -> None:
         self._due = -inf
@@ -201,8 +201,8 @@ class Replica:
         if self.generation and (station == self.owner or station in self.generation.members):
             self._acceptor.tell(station)
             self._send(station, Poll(self.owner))
-        if self._change:
-            self._change.on_greeting(station)
+        if self._proposer:
+            self._proposer.on_greeting(station)
             self._due = -inf
 
     def answer_probe(self, sender: NodeId, message: Replicate) -> bool:
@@ -222,14 +222,14 @@ class Replica:
             case Polled(_, generation):
                 if generation:
                     self._learn(generation)
-                if self._change:
-                    self._change.on_polled(sender, incarnation, message)
+                if self._proposer:
+                    self._proposer.on_polled(sender, incarnation, message)
             case Prepare() if self._acceptor.accept(sender, message, now):
                 self._leave_generations_before_promise()
                 if self._flush(now):
                     self._acceptor.promise(sender, message, recovered=self.sequencer is not None)
-            case Promise() if self._change:
-                self._change.on_promise(sender, message)
+            case Promise() if self._proposer:
+                self._proposer.on_promise(sender, message)
             case Install(_, generation):
                 self._acceptor.on_install(sender, generation, now)
             case FetchRows(initial=False):
@@ -240,12 +240,12 @@ class Replica:
                     self._send(sender, page)
             case RowPage(initial=True):
                 self._acceptor.on_page(message, now)
-            case RowPage() if self._change:
-                self._change.on_page(sender, message, now)
+            case RowPage() if self._proposer:
+                self._proposer.on_page(sender, message, now)
 
     def step(self, now: float) -> float:
         revision = self._env.detector.revision, len(self._env.retired)
-        if now < self._due and (self._placed_at == revision or not self._replication or self._change):
+        if now < self._due and (self._placed_at == revision or not self._replication or self._proposer):
             return self._due
         wake = self._advance(now, revision)
         while self._to_self or wake <= now:
@@ -267,7 +267,7 @@ class Replica:
             if replication.established and self._established != replication.generation.ballot:
                 self._on_established(replication.generation)
         wake = min(wake, self._step_offer(now))
-        return min(wake, self._step_change(now) if self._change else self._consider_change(now, revision))
+        return min(wake, self._step_proposer(now) if self._proposer else self._consider_change(now, revision))
 
     def _on_replicate(self, sender: NodeId, message: Replicate, now: float) -> None:
         replication, known = self._replication, self.generation.ballot if self.generation else NO_BALLOT
@@ -288,8 +288,8 @@ class Replica:
             return
         self._storage.learn(generation)
         self._replication = self._offer = None
-        if self._change and self._change.ballot != generation.ballot:
-            self._change = None
+        if self._proposer and self._proposer.ballot != generation.ballot:
+            self._proposer = None
         if not self.is_member:
             self._storage.discard()
             self._collect()
@@ -299,8 +299,8 @@ class Replica:
         promised = self._storage.metadata.promised
         if self._replication and self._replication.generation.ballot < promised:
             self._replication = self._offer = None
-        if self._change and self._change.ballot != promised:
-            self._change = None
+        if self._proposer and self._proposer.ballot != promised:
+            self._proposer = None
 
     def _consider_change(self, now: float, revision: tuple[int, int]) -> float:
         env, generation = self._env, self.generation
@@ -321,7 +321,7 @@ class Replica:
             return inf
         if now < (start_at := max(self._propose_at, self._acceptor.busy_until)):
             return start_at
-        self._change = Proposer(
+        self._proposer = Proposer(
             env,
             self.owner,
             generation,
@@ -333,12 +333,12 @@ class Replica:
         )
         return now
 
-    def _step_change(self, now: float) -> float:
-        change = self._change
-        assert change is not None
-        wake = change.step(now, self._acceptor.patience_s)
-        if formed := change.result:
-            self._change = None
+    def _step_proposer(self, now: float) -> float:
+        proposer = self._proposer
+        assert proposer is not None
+        wake = proposer.step(now, self._acceptor.patience_s)
+        if formed := proposer.result:
+            self._proposer = None
             self._env.context.recorder.count("generation_formed")
             if self.generation and self.generation.previous and not formed.generation.previous:
                 self._env.context.recorder.count("ledger_moved")
@@ -348,9 +348,9 @@ class Replica:
             self._install(formed.generation, formed.initial)
             self._offer = _Offer(formed, now + self._acceptor.patience_s, now)
             return now
-        if change.phase is ProposalPhase.FAILED:
-            self._change = None
-            if change.ballot == self._storage.metadata.promised:
+        if proposer.phase is ProposalPhase.FAILED:
+            self._proposer = None
+            if proposer.ballot == self._storage.metadata.promised:
                 self._acceptor.finish()
             rest_s = _REST_S if self._replication else _RETRY_S
             self._propose_at = now + rest_s * self._env.context.random.uniform(0.25, 1)

@@ -114,10 +114,10 @@ class Sequencer:
             cursor != after for cursor, _ in self._queue
         ):
             start = 0
-        for place in range(start, len(self._published)):
+        for index in range(start, len(self._published)):
             if len(rows) >= limit:
                 break
-            cursor, task = self._published[place]
+            cursor, task = self._published[index]
             row = self._ledger.committed.get(task)
             if row and row.end.cursor == cursor and row.end.kind is not OutcomeKind.SUPERSEDED:
                 rows.append(row)

@@ -83,7 +83,7 @@ class Row(Struct, frozen=True, array_like=True):
     carrier: NodeId = NOBODY
     speed_m_s: float = 0.0  # the carrier's; 0 if it isn't known
     carrier_status: CarrierStatus = CarrierStatus()
-    cleared: UnloadPermits = ()
+    permits: UnloadPermits = ()
     void: bool = False
     end: RowOutcome = RowOutcome()
     rejected: bool = False  # its carrier has put it into a reject lane
@@ -131,7 +131,7 @@ class Row(Struct, frozen=True, array_like=True):
             min(self.carrier, other.carrier),
             max(self.speed_m_s, other.speed_m_s),
             max(self.carrier_status, other.carrier_status),
-            join_permits(self.cleared, other.cleared),
+            join_permits(self.permits, other.permits),
             self.void or other.void,
             max(self.end, other.end),
             self.rejected or other.rejected,
@@ -188,5 +188,5 @@ class ServiceState(NamedTuple):
         return max(
             self,
             other,
-            key=lambda service_state: (max(service_state.service, ServiceMode.DRAINED), service_state),
+            key=lambda state: (max(state.service, ServiceMode.DRAINED), state),
         )

@@ -78,11 +78,11 @@ class _Peer:
 class Channel(Generic[M]):
     """`name` keys the tags and prefixes the counters. `peers` bounds the tickets and messages remembered."""
 
-    def __init__(self, context: NodeContext, line: Link, name: str, decoder: Decoder[M], peers: int) -> None:
+    def __init__(self, context: NodeContext, link: Link, name: str, decoder: Decoder[M], peers: int) -> None:
         self._me = context.me
         self._random = context.random
         self._recorder = context.recorder
-        self._line = line
+        self._link = link
         self._name = name
         self._decoder = decoder
         self._plan_port = context.plan_port
@@ -223,7 +223,7 @@ class Channel(Generic[M]):
 
     def _emit(self, to: NodeId, signed: bytes) -> None:
         if tag := self._tag(to, signed):
-            self._line.send(to, signed + tag)
+            self._link.send(to, signed + tag)
 
     def _peer(self, node: NodeId) -> _Peer:
         """Forgetting the least recent peer is safe: it costs that peer one more challenge."""

@@ -41,7 +41,7 @@ class Ready(_Message, frozen=True, tag=1):
 class Welcome(_Message, frozen=True, tag=2):
     open: bool  # False: no parcel is to be had here for now
     dock_sync: bytes
-    service_state: int  # the version of the operator's last word on this robot; 0 if there is none
+    service_version: int  # the version of the operator's last word on this robot; 0 if there is none
     drained: bool
 
 
@@ -118,5 +118,5 @@ Dock = Channel[Message]
 _DECODER: Decoder[Message] = Decoder(Message)
 
 
-def open_dock(context: NodeContext, line: Link, peers: int) -> Dock:
-    return Channel(context, line, "dock", _DECODER, peers)
+def open_dock(context: NodeContext, link: Link, peers: int) -> Dock:
+    return Channel(context, link, "dock", _DECODER, peers)

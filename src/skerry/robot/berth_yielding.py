@@ -22,7 +22,7 @@ _DRAINED_TURN_S = 1.0
 _DRAINED_AWAY_S = 30.0
 
 
-class _Errand(NamedTuple):
+class _Intent(NamedTuple):
     target: Cell | None
     deck: Label | None
     parking: bool
@@ -31,10 +31,10 @@ class _Errand(NamedTuple):
 class _Aside(NamedTuple):
     cell: Cell
     until: float
-    errand: _Errand  # it ends early if this changes
+    intent: _Intent  # it ends early if this changes
 
 
-class Yielding:
+class BerthYielding:
     def __init__(self, floor: Floor) -> None:
         self._floor = floor
         self._aside: _Aside | None = None
@@ -45,15 +45,15 @@ class Yielding:
     def steer(self, state: VehicleState, target: Cell | None, now: float, *, parking: bool) -> Cell | None:
         """Where to drive in place of `target`, if anywhere. `parking`: it goes there only because it is
         drained."""
-        self.due, errand = inf, _Errand(target, state.deck, parking)
+        self.due, intent = inf, _Intent(target, state.deck, parking)
         if (aside := self._aside) is not None:
             there = state.goal is None and state.cell == aside.cell
-            if aside.errand == errand and not (there and now >= aside.until):
+            if aside.intent == intent and not (there and now >= aside.until):
                 self.due = aside.until if there else inf
                 return aside.cell
             self._aside = None
         if state.docking is not Docking.NONE and target is None:
-            return self._step_aside(state, errand, now)
+            return self._step_aside(state, intent, now)
         in_turn = state.docking is Docking.IN_BERTH and state.cell == target and bool(state.deck or parking)
         if not in_turn or state.handling or state.halted:
             self._turn_ends_at = inf
@@ -62,9 +62,9 @@ class Yielding:
         self.due = self._turn_ends_at = min(self._turn_ends_at, now + turn_s)
         if now < self._turn_ends_at:
             return None
-        return self._step_aside(state, errand, now if state.deck else now + _DRAINED_AWAY_S)
+        return self._step_aside(state, intent, now if state.deck else now + _DRAINED_AWAY_S)
 
-    def _step_aside(self, state: VehicleState, errand: _Errand, until: float) -> Cell:
-        self._aside = _Aside(self._floor.beside(state.cell), until, errand)
+    def _step_aside(self, state: VehicleState, intent: _Intent, until: float) -> Cell:
+        self._aside = _Aside(self._floor.beside(state.cell), until, intent)
         self.due = self._turn_ends_at = inf
         return self._aside.cell

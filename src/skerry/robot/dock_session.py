@@ -19,7 +19,7 @@ class DockSession:
         self.due = now
         self.turned_away = False
         self.interrupted = False  # it has left the berth, and will come back to it
-        self._incarnation = self._words = (
+        self._incarnation = self._sent = (
             0  # the station's, and what the robot has said since it first heard it
         )
         self.visit = 0  # the station's number for this stay
@@ -30,18 +30,18 @@ class DockSession:
 
     @property
     def outlasted(self) -> int:
-        return self._incarnation if self._words >= _SURE_AFTER - 1 else 0
+        return self._incarnation if self._sent >= _SURE_AFTER - 1 else 0
 
     def held_by(self, incarnation: int, now: float) -> None:
         self.answered()
         if incarnation != self._incarnation:
-            self._incarnation, self._words, self.due = incarnation, 0, now + _SURE_GAP_S
+            self._incarnation, self._sent, self.due = incarnation, 0, now + _SURE_GAP_S
 
     def spoke(self, now: float) -> None:
         """The first repeats come quickly, as a lost greeting would leave the dock idle."""
-        self._words += 1
+        self._sent += 1
         gap_s = self._backoff.count_try()
-        if self._incarnation and self._words < _SURE_AFTER:
+        if self._incarnation and self._sent < _SURE_AFTER:
             gap_s = _SURE_GAP_S
         self.due = now + gap_s
         self.silent_s += gap_s

@@ -13,7 +13,7 @@ from skerry.net import dock as said
 from skerry.net.dock import REPEAT_S, Dock
 from skerry.robot.store import RobotStore
 
-_ONLY_WITNESS_GAP_S = 0.25  # an eject station that has crashed once may not be back for long
+_STAYING_GAP_S = 0.25  # an eject station that has crashed once may not be back for long
 
 
 class DropReporter:
@@ -26,15 +26,15 @@ class DropReporter:
         self._store = store
         self._patience_s = patience_s
         self._ordered_reject: Label | None = None  # only the vehicle knows whether a take came first
-        self._unfiled_reject: Label | None = None
+        self._uncommitted_reject: Label | None = None
         self.staying_for: Label | None = None  # the last drop, until its eject station has noted it
         self._stay_until = self._spoke_at = -inf
         self._hearer: NodeId | None = None
-        self._noted = ""
+        self._stored = ""
 
     @property
-    def has_word(self) -> bool:
-        return bool(self._store.drops or self._unfiled_reject)
+    def has_report(self) -> bool:
+        return bool(self._store.drops or self._uncommitted_reject)
 
     def on_plan(self, floor: Floor, patience_s: float) -> None:
         self._floor, self._patience_s = floor, patience_s
@@ -43,7 +43,7 @@ class DropReporter:
 
     def on_vehicle(self, before: VehicleState | None, state: VehicleState, now: float) -> None:
         if state.rejected and not (before and before.rejected == state.rejected):
-            self._unfiled_reject = state.rejected
+            self._uncommitted_reject = state.rejected
         gone = before.deck if before and before.deck != state.deck else None
         if gone and gone != self._ordered_reject and self._floor.station_at(state.cell) == gone.eject:
             self._store.keep_drop(gone)
@@ -57,24 +57,24 @@ class DropReporter:
         return is_first
 
     def on_receipt_stored(self, task: str) -> None:
-        self._noted = task
+        self._stored = task
 
     def on_receipt_committed(self, task: str) -> None:
         self._store.forget_drop(task)
-        if self._unfiled_reject and self._unfiled_reject.task == task:
-            self._unfiled_reject = None
+        if self._uncommitted_reject and self._uncommitted_reject.task == task:
+            self._uncommitted_reject = None
 
     def release(self, now: float) -> bool:
         """True at the moment when the robot need stay no longer. Had it driven on, it could be lost too."""
         if (label := self.staying_for) is None:
             return False
-        if label not in self._store.drops or label.task == self._noted or now >= self._stay_until:
+        if label not in self._store.drops or label.task == self._stored or now >= self._stay_until:
             self.staying_for = None
         return self.staying_for is None
 
     def speak(self, station: NodeId | None, now: float) -> float:
         """To the station that it stands at, if any. Says when to be called again."""
-        gap_s = _ONLY_WITNESS_GAP_S if self.staying_for else REPEAT_S
+        gap_s = _STAYING_GAP_S if self.staying_for else REPEAT_S
         # A robot may be at a dock for less than the time between two reminders, so it speaks as it arrives.
         arrived, self._hearer = station not in (None, self._hearer), station
         if arrived or now >= self._spoke_at + gap_s:
@@ -84,6 +84,6 @@ class DropReporter:
                 for label in self._store.drops:
                     self._recorder.count("robot_vouched")
                     self._dock.send(station, said.Dropped(label))
-                if self._unfiled_reject:
-                    self._dock.send(station, said.Rejected(self._unfiled_reject))
+                if self._uncommitted_reject:
+                    self._dock.send(station, said.Rejected(self._uncommitted_reject))
         return self._spoke_at + gap_s

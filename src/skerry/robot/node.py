@@ -18,7 +18,7 @@ from skerry.model.strategy import Availability, Bidder
 from skerry.model.telemetry import REPORT_EVERY_S
 from skerry.net import dock as said
 from skerry.net.dock import REPEAT_S, open_dock
-from skerry.robot.berth_yielding import Yielding
+from skerry.robot.berth_yielding import BerthYielding
 from skerry.robot.dock_session import SILENT_S, DockSession
 from skerry.robot.drop_reporter import DropReporter
 from skerry.robot.store import RobotStore
@@ -46,8 +46,8 @@ class RobotNode:
         config: RobotConfig | None = None,
     ) -> None:
         self._context = context
-        self._read_setting()
-        self._yielding = Yielding(context.floor)
+        self._read_context()
+        self._yielding = BerthYielding(context.floor)
         self._recorder = context.recorder
         self._bidder = bidder
         self._vehicle = vehicle
@@ -68,7 +68,7 @@ class RobotNode:
         self._reporter = Reporter(context, self._dock.incarnation)
         self._report_at = -inf
 
-    def _read_setting(self) -> None:
+    def _read_context(self) -> None:
         context = self._context
         self._floor = context.floor
         self._travel = context.travel
@@ -79,8 +79,8 @@ class RobotNode:
     def _on_plan(self, now: float) -> None:
         """Its stay, and so its patience with a station that doesn't answer, goes on while that exists."""
         if self._floor is not self._context.floor:
-            self._yielding = Yielding(self._context.floor)
-        self._read_setting()
+            self._yielding = BerthYielding(self._context.floor)
+        self._read_context()
         if self._session and not self._floor.has(self._session.station):
             self._session = None
         self._dock.on_plan()
@@ -181,7 +181,7 @@ class RobotNode:
         """Sends the dock messages that need no session. `here` is the station with which it has a link."""
         if state.halted:
             self._say_halted(state, now)
-        if self._drop_reporter.has_word:
+        if self._drop_reporter.has_report:
             hearer = self._station_at(state.cell) if state.handling else here
             self._due = min(self._due, self._drop_reporter.speak(hearer, now))
         if state.deck and state.handling and self._store.token(state.deck.task) == "":
@@ -321,7 +321,7 @@ class RobotNode:
             self._bidder.on_dock_sync(welcome.dock_sync, now)
         if session and welcome.open:
             session.answered()
-        if self._store.heed(welcome.service_state, welcome.drained):
+        if self._store.heed(welcome.service_version, welcome.drained):
             self._tell_availability(now)
 
     def _tell_availability(self, now: float) -> None:

@@ -13,7 +13,7 @@ class _Kept(Struct, frozen=True):
     task: str = ""
     token: str = ""
     drained: bool = False
-    service_state: int = field(default=0, name="notice")
+    service_version: int = field(default=0, name="notice")
     drops: tuple[Label, ...] = ()
 
 
@@ -21,7 +21,7 @@ class RobotStore:
     def __init__(self, disk: Disk, recorder: Recorder) -> None:
         self._disk = disk
         self._recorder = recorder
-        self._filed = ""
+        self._committed = ""
         try:
             stored = disk.load().get(_KEY)
             self._kept = msgpack.decode(stored, type=_Kept) if stored else _Kept()
@@ -37,11 +37,11 @@ class RobotStore:
     def set_drained(self, on: bool) -> None:
         self._keep(replace(self._kept, drained=on))
 
-    def heed(self, service_state: int, drained: bool) -> bool:
+    def heed(self, service_version: int, drained: bool) -> bool:
         """Takes an operator's word from a station. True if it was news."""
-        if service_state <= self._kept.service_state:
+        if service_version <= self._kept.service_version:
             return False
-        self._keep(replace(self._kept, service_state=service_state, drained=drained))
+        self._keep(replace(self._kept, service_version=service_version, drained=drained))
         return True
 
     def token(self, task: str) -> str:
@@ -51,11 +51,11 @@ class RobotStore:
         self._keep(replace(self._kept, task=task, token=token))
 
     def keep_drop(self, label: Label) -> None:
-        if label.task != self._filed:  # the station's word can overtake the vehicle's report
+        if label.task != self._committed:  # the station's word can overtake the vehicle's report
             self.drops = (*self.drops, label)[-_DROPS:]
 
     def forget_drop(self, task: str) -> None:
-        self._filed = task
+        self._committed = task
         self.drops = tuple(label for label in self.drops if label.task != task)
         if self._kept.drops:
             self.write_drops()

@@ -22,7 +22,7 @@ from skerry.model.ports import DiskError
 from skerry.site_plan.labelled_disk import LabelledDisk
 from skerry.site_plan.signed_plan import SignedPlan, digest_of, read_body, site_of
 from skerry.site_plan.succession import check_acceptable
-from skerry.site_plan.transfer import Canvass, Downloads, FetchPiece, Message, Piece, Vote, cut
+from skerry.site_plan.transfer import Downloads, FetchPiece, Message, Piece, RequestVote, Vote, cut
 
 _PURPOSE = b"skerry ballot\n"  # signed with each ballot, so that its signature is never that of a plan
 _KEY_BYTES = 32
@@ -71,9 +71,9 @@ class PlanAcceptor:
 
     def answer(self, message: Message, running: SignedPlan) -> Message | None:
         match message:
-            case Canvass() if message.digest != self._vote().promised:
+            case RequestVote() if message.digest != self._vote().promised:
                 return self._downloads.resume(message.digest)
-            case Canvass():
+            case RequestVote():
                 return self._vote()
             case FetchPiece():
                 held = (data for data in self._disk.ballots if digest_of(data) == message.digest)

@@ -20,12 +20,12 @@ from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
 from skerry.site_plan.signed_plan import SignedPlan
 from skerry.site_plan.succession import descends_from
 from skerry.site_plan.transfer import (
-    Canvass,
     Downloads,
     FetchPiece,
     Message,
     Piece,
     PlanStamp,
+    RequestVote,
     Vote,
     cut,
     decode,
@@ -98,14 +98,14 @@ class Rollout:
         def released() -> SignedPlan | None:
             return next((signed for signed in self.heads() if signed.version >= own.version), None)
 
-        def canvass(ballot: PlanBallot) -> Exchanges[list[SignedBallot] | None]:
+        def collect_votes(ballot: PlanBallot) -> Exchanges[list[SignedBallot] | None]:
             """What its voters had accepted, once they are enough. None if it has lost, or time is up."""
             signed = SignedBallot.sign(ballot, key)
             self._ballots[signed.digest] = signed
             while not (released() or self._highest(own.version) > ballot):
                 if next(repeats, None) is None:
                     break
-                yield [stamp, encode(Canvass(signed.digest))]
+                yield [stamp, encode(RequestVote(signed.digest))]
                 votes = self._votes.get(signed.digest, {})
                 votes = {node: held for node, held in votes.items() if not held or held in self._ballots}
                 if all(len(votes.keys() & set(voters)) >= needed for voters, needed in electorates):
@@ -114,10 +114,10 @@ class Rollout:
 
         while not released() and next(repeats, None) is not None:
             number = self._highest(own.version).round + 1
-            if (found := (yield from canvass(PlanBallot(own.version, number, proposer)))) is not None:
+            if (found := (yield from collect_votes(PlanBallot(own.version, number, proposer)))) is not None:
                 body = max(signed.ballot for signed in found).body if found else own.body
                 proposed |= body == own.body
-                if (yield from canvass(PlanBallot(own.version, number, proposer, body))) is not None:
+                if (yield from collect_votes(PlanBallot(own.version, number, proposer, body))) is not None:
                     return Agreement(SignedPlan.sign_body(body, key), proposed)
             for _ in zip(range(random.randint(1, _BACKOFF_REPEATS_MAX)), repeats, strict=False):
                 yield [stamp]

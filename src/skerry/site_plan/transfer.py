@@ -41,7 +41,7 @@ class Piece(Struct, frozen=True, array_like=True, tag=3):
     data: bytes
 
 
-class Canvass(Struct, frozen=True, array_like=True, tag=4):
+class RequestVote(Struct, frozen=True, array_like=True, tag=4):
     """Asks an induct station to fetch this ballot, and to say how it has voted."""
 
     digest: bytes
@@ -55,7 +55,7 @@ class Vote(Struct, frozen=True, array_like=True, tag=5):
     accepted: bytes
 
 
-Message = PlanStamp | FetchPiece | Piece | Canvass | Vote
+Message = PlanStamp | FetchPiece | Piece | RequestVote | Vote
 
 _DECODER: msgpack.Decoder[Message] = msgpack.Decoder(Message)
 

@@ -145,5 +145,5 @@ Wire = Channel[Message]
 _DECODER: Decoder[Message] = Decoder(Message)
 
 
-def open_wire(context: NodeContext, line: Link) -> Wire:
-    return Channel(context, line, "wire", _DECODER, CAPACITY[Kind.INDUCT] + CAPACITY[Kind.EJECT])
+def open_wire(context: NodeContext, link: Link) -> Wire:
+    return Channel(context, link, "wire", _DECODER, CAPACITY[Kind.INDUCT] + CAPACITY[Kind.EJECT])
