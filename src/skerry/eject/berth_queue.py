@@ -1,7 +1,7 @@
 """What an eject station can tell of the robots that wait for its berth.
 
-Where there is a swap time, only the robot in the berth has the dock link, so the station can't see the line.
-It does know that there is no line once nobody has used the berth for a while, since the first in line would
+Where there is a swap time, only the robot in the berth has the dock link, so the station can't see the queue.
+It does know that there is no queue once nobody has used the berth for a while, since the first in it would
 have.
 """
 
@@ -26,7 +26,7 @@ class BerthQueue:
         if self._heard_at == inf:  # the station has just started
             self._heard_at = now
         swap_s = self._context.equipment.swap_s
-        # The longest silence with robots in line: one is unloaded, and crashes; the next crashes as it
+        # The longest silence with robots queued: one is unloaded, and crashes; the next crashes as it
         # arrives.
         longest_gap_s = self._context.handling_s + 2 * (PUSH_CLEAR_S + swap_s) + _GREETING_S
         return swap_s > 0 and now < self._heard_at + longest_gap_s

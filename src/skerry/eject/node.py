@@ -2,8 +2,8 @@
 
 Its disk may come back old or empty, and it can't tell. So it doesn't trust the disk to remember that a token
 is void: just before each unloading it asks the parcel's ledger, which any of its replicas can answer.
-The ledger notes which incarnation of this station it has cleared, and so knows later whether this station's
-"I never took it" covers all the time in which it could have (docs/ledger.md).
+The ledger records which incarnations of this station got a permit. So when the station later says that it
+never took the parcel, the ledger can tell whether an earlier incarnation might have (docs/ledger.md).
 """
 
 from collections.abc import Sequence
@@ -37,7 +37,7 @@ _ASKS_FOR_A_LOW_BATTERY = 6  # they take 3.5 s, which is within a robot's turn i
 class EjectConfig(Struct, kw_only=True, forbid_unknown_fields=True):
     hosts: Hosts
     retention_s: float = 900.0
-    """How long filed receipts and voids are kept."""
+    """How long committed receipts and voids are kept."""
 
 
 @dataclass(slots=True)
@@ -56,6 +56,8 @@ class _Visit:
 
 
 class EjectNode:
+    """Unloads the robots at its dock in turn, and answers the ledgers' questions about their parcels."""
+
     def __init__(
         self, context: NodeContext, chute: Chute, dock: Link, wire: Link, disk: Disk, config: EjectConfig
     ) -> None:
@@ -156,8 +158,7 @@ class EjectNode:
         return None
 
     def _serve(self, now: float) -> float:
-        """Gives robots their turns in order. Unload permit is asked late, so few are cleared but not
-        taken."""
+        """Gives robots their turns in order. It asks for a permit late, so that few go unused."""
         for robot in [robot for robot, visit in self._visits.items() if now >= visit.heard_at + PRESENT_S]:
             self._end_visit(robot, now)
         if not self._visits:
@@ -166,7 +167,7 @@ class EjectNode:
             return self._free_at - _ASK_AHEAD_S
         wake = min(visit.heard_at for visit in self._visits.values()) + PRESENT_S
         for robot, visit in list(self._visits.items()):
-            if not visit.echoed:  # its words may have lain in a buffer since before it died
+            if not visit.echoed:  # its messages may have lain in a buffer since before it died
                 continue
             visit.turn_at = min(visit.turn_at, now)
             if not visit.permitted:
@@ -221,8 +222,7 @@ class EjectNode:
         self._dock.send(robot, said.TurnedAway(label.task))
 
     def _end_visit(self, robot: NodeId, now: float) -> None:
-        """With no unloading. An unload permit for it is worth nothing from now on, and the receipt store says
-        so."""
+        """Ends a visit without an unloading, and records that its permit will never be used."""
         if (visit := self._visits.pop(robot, None)) and (visit.backoff.tries or visit.aboard):
             self._recorder.count("clearance_unused")
             self._receipts.leave_unused(visit.label, visit.number, now, aboard=visit.aboard)
@@ -259,7 +259,7 @@ class EjectNode:
         return kind_of(label.induct) is Kind.INDUCT and self._context.floor.knows(label.induct)
 
     def _pass_on(self, label: Label, report: wired.Message) -> None:
-        """A robot repeats its word until that is filed, and each repeat goes to other stations."""
+        """A robot repeats its report until that is committed, and each repeat goes to other stations."""
         self._passed_on += 1
         self._tell_replicas(label, report, EVERYWHERE + self._passed_on)
 

@@ -1,10 +1,9 @@
-"""An eject station's receipt store: the parcels that it took, the tokens that it voided, the unload permits
-left unused.
+"""What an eject station keeps on its disk: the parcels that it took, voided tokens, and unused permits.
 
-A receipt is sent to the ledger's replicas until one says that it is filed, and is never dropped before.
-Everything else stays for the retention time, and a note on a parcel that is still undecided for an hour at
-least. The receipt store only ever states what did happen, and nothing is concluded from what it lacks, so an
-old or empty disk can make an outcome `unconfirmed` but never untrue.
+A receipt is sent to the ledger's replicas until one says that it is committed, and is never dropped before.
+Everything else stays for the retention time, or for an hour at least if the parcel has no outcome yet. The
+store only ever states what did happen, and nothing is concluded from what it lacks, so an old or empty disk
+can make an outcome `unconfirmed` but never untrue.
 """
 
 from collections.abc import Iterator
@@ -31,11 +30,11 @@ _EVERY_REQUEST = 1 << 62
 class ReceiptEntry(Struct, frozen=True, array_like=True):
     label: Label
     taken_from: NodeId | None = None
-    reported_by_robot: bool = False  # on the robot's word, after a crash
+    reported_by_robot: bool = False  # the station crashed, and only the robot knew
     committed: bool = False  # in the ledger
     void: bool = False
     unused: UnloadPermits = ()
-    outlasted: tuple[int, ...] = ()  # lives that had ended when the parcel was seen on its robot
+    outlasted: tuple[int, ...] = ()  # incarnations that had ended when the parcel was seen on its robot
 
     @property
     def accounted(self) -> UnloadPermits:
@@ -50,6 +49,8 @@ class _Uncommitted:
 
 
 class ReceiptStore:
+    """One entry for each parcel, and the timers for repeating receipts and pruning entries."""
+
     def __init__(self, disk: Disk, recorder: Recorder, retention_s: float, incarnation: int) -> None:
         self._disk = disk
         self._recorder = recorder
@@ -80,7 +81,7 @@ class ReceiptStore:
         return len(self.uncommitted) >= ENTRIES_MAX
 
     def record_incarnation(self) -> None:
-        """Before its first request for unload permit, so that later lives can account for this one."""
+        """Called before it asks for a permit, so that later incarnations can account for this one."""
         if not self._recorded:
             self._recorded = True
             self._unwritten[_INCARNATIONS_KEY] = msgpack.encode(
@@ -96,9 +97,9 @@ class ReceiptStore:
         self._write()
 
     def on_committed(self, label: Label, now: float) -> None:
-        """Written with the next commit: if it is forgotten, the receipt is only sent once more."""
+        """It goes with the next write: if it is forgotten, the receipt is only sent once more."""
         if self.uncommitted.pop(label, None):
-            entry = self[label]  # hearsay is only passed on: the ledger may not have believed it
+            entry = self[label]  # a robot's report is only passed on: the ledger may not have believed it
             self._put(
                 replace(
                     entry, committed=True, taken_from=None if entry.reported_by_robot else entry.taken_from
@@ -146,7 +147,7 @@ class ReceiptStore:
             del self._entries[label]
             self._unwritten[_key(label)] = None
             pruned = True
-        if pruned and not self._expiry:  # otherwise a later commit takes the deletions along
+        if pruned and not self._expiry:  # otherwise a later write takes the deletions along
             self._write()
         return min([prune_at, *(uncommitted.due for uncommitted in self.uncommitted.values())])
 
@@ -158,8 +159,7 @@ class ReceiptStore:
             self._expiry[entry.label] = now + self.retention_s
 
     def _write(self) -> None:
-        """A failing disk stops nothing: the ledger knows that this incarnation was cleared, and won't
-        guess."""
+        """A failing disk stops nothing, since the ledger knows that this incarnation got a permit."""
         try:
             self._disk.commit(self._unwritten)
         except DiskError:

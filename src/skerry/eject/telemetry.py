@@ -10,6 +10,8 @@ _PHASES = 97
 
 
 class StatusSender:
+    """Sends the status to each of the station's collectors in turn."""
+
     def __init__(self, context: NodeContext, wire: Wire) -> None:
         self._wire = wire
         self._collectors = collectors_of(context.me, context.floor)

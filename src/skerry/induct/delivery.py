@@ -20,6 +20,8 @@ _PATIENCE_S = 1.0  # the other end asks again
 
 
 class Delivery:
+    """Answers eject stations for one ledger, each time once the answer is committed."""
+
     def __init__(self, context: NodeContext, wire: Wire, ledger: Replica, pending: PendingRequests) -> None:
         self._me = context.me
         self._wall = context.wall

@@ -1,9 +1,9 @@
-"""For how long has each eject station been silent? It is asked while it has open tasks or fails to answer.
+"""Measures for how long each eject station has been silent, by asking it while it has open tasks.
 
 Silence proves nothing to a station that is itself cut off or paused. So it is not measured by the clock, but
-summed over questions that went unanswered *while somebody else on the wire did answer*. While tasks
-hang on it, a silent station is also called ten times a second, lest loss hide a brief return. Only a silence
-throughout which the ledger could commit decides an outcome.
+summed over questions that went unanswered *while somebody else on the wire did answer*. While it has
+open tasks, a silent station is also pinged ten times a second, so that loss can't hide a brief return. Only a
+silence throughout which the ledger could commit decides an outcome.
 """
 
 from collections.abc import Callable, Iterable
@@ -34,6 +34,8 @@ class _Watch:
 
 
 class EjectMonitor:
+    """Asks eject stations whether they are there, and sums up their silences."""
+
     def __init__(self, context: NodeContext, wire: Wire, ask: Callable[[NodeId, float], None]) -> None:
         self._context = context
         self._wire = wire
@@ -48,7 +50,7 @@ class EjectMonitor:
         return self._watches[eject].silent_s if eject in self._watches else 0.0
 
     def suspected_s(self, eject: NodeId) -> float:
-        """Takes other stations' word too, so it may delay a parcel but must never decide an outcome."""
+        """Includes other stations' reports, so it may delay a parcel but must never decide an outcome."""
         return self.silent_s(eject) + (self._watches[eject].reported_s if eject in self._watches else 0.0)
 
     def proven_s(self, eject: NodeId) -> float:

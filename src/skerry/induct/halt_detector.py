@@ -1,7 +1,7 @@
-"""Is the fleet under an emergency stop? Then carriers are late through no fault of theirs.
+"""Tells whether the fleet is under an emergency stop, during which carriers are late but not lost.
 
 Stations hear only the robots on their docks. An induct station that learns of a halted one tells the others.
-A robot on its own dock that can drive overrules them all, since the stop may be one vehicle's.
+A station that has a robot on its own dock that can drive ignores them, since the stop may be one vehicle's.
 Being wrong costs only time: parcels are given up on later, by `InductConfig.standstill_max_s` at most.
 """
 
@@ -16,6 +16,8 @@ _VALID_S = 6.0
 
 
 class HaltDetector:
+    """Believes in a halt for a few seconds after each report of one."""
+
     def __init__(self, context: NodeContext, wire: Wire) -> None:
         self._wire = wire
         self._context = context

@@ -1,7 +1,6 @@
-"""Saving, cancelling, reordering and redirecting tasks. Each is retried (see `pending_requests`): None means
-"not yet".
+"""Saving, cancelling, reordering and redirecting tasks. A method that returns None is called again later.
 
-A 429 must be true twice over: the belt is full of tasks whose clients have been told so, and this task will
+A 429 promises two things: the belt is full of tasks whose clients know they are saved, and this task will
 never be picked up. So a task that has a row, even one that is not committed, is never refused, and while the
 last places are held by saves in flight the request waits to see how they end. A client that has given up
 is never told, so its task counts once it has had a few seconds to ask again.
@@ -32,11 +31,11 @@ STALE = TaskResponse(
 )
 
 Admit = Callable[[], bool]
-"""Is asked just before a request changes anything. False: the request is stale (see `request_stamps`)."""
+"""Called just before a request changes anything. It returns False for a stale one (`request_stamps`)."""
 
 
 def fault_in(task_request: TaskRequest, floor: Floor) -> str | None:
-    """What is wrong with an order, if no station could ever have saved it.
+    """What is wrong with a request, if no station could ever have saved it.
 
     An eject station that this plan lacks is no such fault: until it has caught up, its plan may be old.
     """
@@ -59,6 +58,8 @@ def _fault_in_eject(eject: NodeId, floor: Floor) -> str | None:
 
 
 class Intake:
+    """Decides each client's write against the ledger and the room on the belt."""
+
     def __init__(
         self,
         context: NodeContext,

@@ -19,6 +19,8 @@ class LedgerReport(NamedTuple):
 
 
 class LedgerCensus:
+    """Asks the other induct stations for the latest generation of every ledger, and notes who answers."""
+
     def __init__(
         self, context: NodeContext, wire: Wire, ledgers: LocalReplicas, registry: ServiceRegistry
     ) -> None:

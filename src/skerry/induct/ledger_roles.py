@@ -4,9 +4,9 @@
         ^            |                           |
         '------------'<--------------------------'   the ledger, or its sequencer, has moved
 
-Every replica that has recovered clears unloadings and files receipts. The generation's first replica is also
-the sequencer: it commits a new epoch, and is then the primary, which pursues lost parcels. Only the owner has
-a bay and an intake. They all react to the ledger's changes, one task at a time.
+Every replica that has recovered permits unloadings and commits receipts. The generation's first replica is
+also the sequencer: it commits a new epoch, and is then the primary, which tracks overdue parcels. Only the
+owner has a handover and an intake. They all react to the ledger's changes, one task at a time.
 """
 
 from dataclasses import dataclass
@@ -38,7 +38,7 @@ class Recovering:
 
 @dataclass(frozen=True, slots=True)
 class Mirror:
-    """It answers reads, clears unloadings and files receipts."""
+    """It answers reads, permits unloadings and commits receipts."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +59,8 @@ Role = Recovering | Mirror | TakingOver | Primary
 
 
 class HeldLedger:
+    """A replica on this station, together with the parts that its present role needs."""
+
     def __init__(
         self,
         context: NodeContext,

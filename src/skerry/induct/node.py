@@ -1,8 +1,8 @@
-"""The induct station's node: it routes messages to its parts, and turns them all in one loop.
+"""The induct station's node: it routes messages to its parts, and runs them all in one loop.
 
-A parcel's way through it: `submit` (counter, intake) writes a row; the ledger commits it on its mirrors; the
-bay admits and offers the parcel, and hands it over; a replica clears its unloading and files its receipt; the
-sequencer publishes the outcome. If no receipt comes, the overdue tracker finds out why.
+A parcel passes through the parts in this order. `request_handler` and `intake` write its row, and the ledger
+commits that. `handover` admits the parcel to the belt, offers it, and hands it to a robot. `delivery`, on any
+replica, permits its unloading and commits its receipt. If no receipt comes, `overdue` finds out why.
 """
 
 from collections.abc import Mapping, Sequence
@@ -319,7 +319,7 @@ class InductNode:
 
 
 def _is_robots_report(message: object) -> bool:
-    """A retired station has no say, but a robot may be standing there with the only evidence of a parcel."""
+    """A retired station is ignored, but a robot may be standing there with the only evidence of a parcel."""
     return isinstance(message, wired.RejectReport) or (
         isinstance(message, wired.Receipt) and message.reported_by_robot
     )

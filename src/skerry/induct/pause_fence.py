@@ -1,8 +1,8 @@
-"""A station that wakes from a pause does nothing until a mirror has answered it afresh.
+"""Stops a station that wakes from a pause until a mirror has answered it again.
 
-It may have been retired meanwhile, and its tasks given their outcomes; the mirror then says so instead. A
-retirement takes `RETIRE_S` of silence, so shorter pauses needn't be noticed. After a short one the fence
-also lifts by itself, since a station cut from the wire has to go on handing out parcels.
+The station may have been retired meanwhile, and its tasks given their outcomes; the mirror then says so. A
+retirement takes `RETIRE_S` of silence, so shorter pauses needn't be noticed. After a pause of under 30 s the
+fence also lifts by itself, since a station cut from the wire has to go on handing out parcels.
 """
 
 from math import inf
@@ -19,6 +19,8 @@ _FIRST_RETRY_S = 0.05
 
 
 class PauseFence:
+    """Notices a pause by the gap between two calls, and is `up` while the station must do nothing."""
+
     def __init__(self, ledger: Replica, recorder: Recorder) -> None:
         self._ledger = ledger
         self._recorder = recorder

@@ -2,7 +2,7 @@
 
 Any replica may lag, the owner's too: while it was paused, its mirrors may have filed a receipt and told a
 client. A final outcome is told at once. Anything less is told after a read quorum has answered, since that
-has all that was committed. So is a mirror's word on which attempt of a barcode is the newest.
+has all that was committed. A mirror also asks one before it says which attempt of a barcode is the newest.
 """
 
 from math import inf
@@ -20,6 +20,8 @@ _PROBE_S = 0.25
 
 
 class QuorumRead:
+    """One client's read of one task."""
+
     def __init__(self, held: HeldLedger, wanted: TaskId, now: float) -> None:
         self._held = held
         self._wanted = wanted

@@ -20,6 +20,8 @@ _NAMED_MAX = 6
 
 
 class Readiness:
+    """Reads the station's other parts, and has no state of its own."""
+
     def __init__(
         self,
         own: HeldLedger,

@@ -1,4 +1,4 @@
-"""The counter at which clients and operators are served: the side of an induct station that the API sees.
+"""The side of an induct station that the API sees: the requests of clients and operators.
 
 Every call is answered exactly once. One that has to wait, for a commit or for the station to catch up,
 is tried again until `answer_s` has passed, and then gets a 503 that says what it was waiting for.

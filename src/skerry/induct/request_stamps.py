@@ -24,6 +24,8 @@ Subject = str | NodeId
 
 
 class Stamps:
+    """Gives out stamps, and remembers when each subject was last written."""
+
     def __init__(self, incarnation: int, recorder: Recorder) -> None:
         self._prefix = f"{incarnation:x}-"
         self._recorder = recorder

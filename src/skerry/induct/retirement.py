@@ -29,6 +29,8 @@ DECIDED_WITHIN_S = RETIRE_S + 4 * _PING_S
 
 
 class Retirement:
+    """One such request, from its first ping to its answer."""
+
     def __init__(
         self,
         context: NodeContext,

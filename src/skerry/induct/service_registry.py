@@ -1,8 +1,7 @@
-"""Operators' notices (drained, back in service, retired, written off), spread to every induct station.
+"""Spreads each node's *service state* (in service, drained, retired or written off) to every induct station.
 
-Each station passes news to its neighbours in the ring, among whom are those with whom it shares a
-ledger, until they echo it. A neighbour that has restarted is told everything again. There is at most one
-notice a node, and a site without notices sends nothing.
+Each station passes changes to its neighbours in the ring of `ledger/placement.py`, until they echo them. A
+neighbour that has restarted is told everything again. A site whose operators have set no state sends nothing.
 """
 
 from collections.abc import Mapping
@@ -24,6 +23,8 @@ _RING_REACH = 5
 
 
 class ServiceRegistry:
+    """Keeps the latest service state of each node on the disk, and tells the neighbours."""
+
     def __init__(
         self, context: NodeContext, wire: Wire, disk: Disk, stored: Mapping[str, bytes], placement: Placement
     ) -> None:

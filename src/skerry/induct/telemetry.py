@@ -23,6 +23,8 @@ class HeardEject(NamedTuple):
 
 
 class Telemetry:
+    """Collects status reports from the radio, the dock and the wire."""
+
     def __init__(self, context: NodeContext, auctioneer: Auctioneer) -> None:
         self._context = context
         self._auctioneer = auctioneer

@@ -1,4 +1,4 @@
-"""The other side of a proposal: a replica promises, lends its rows, and fetches the initial state."""
+"""The acceptor's side of forming a generation. `proposer.py` describes the rounds."""
 
 from collections.abc import Callable
 from math import inf
@@ -24,6 +24,8 @@ _PATIENCE_S = (1.0, 1.0, 2.0, 4.0, 8.0)  # by the number of promises that have c
 
 
 class Acceptor:
+    """Promises a ballot, lends its rows to the proposer, and fetches the new initial state."""
+
     def __init__(
         self,
         env: ReplicaEnvironment,

@@ -5,7 +5,7 @@ from skerry.model.ledger_rows import LedgerHeader, Row
 
 
 class Commits:
-    """It is kept in memory only, and outlasts changes of generation: what is committed stays so."""
+    """Each row's latest committed value. It is kept in memory only, and outlasts a generation."""
 
     def __init__(self) -> None:
         self.rows: dict[str, Row] = {}

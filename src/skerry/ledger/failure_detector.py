@@ -16,6 +16,8 @@ _GREETINGS_AT_ONCE = 32
 
 
 class FailureDetector:
+    """Sorts the stations that owe an answer into the silent and the absent."""
+
     def __init__(self, wire: Wire, replace_after_s: float) -> None:
         self._wire = wire
         self.replace_after_s = replace_after_s

@@ -30,6 +30,8 @@ _PLAN_CHECK_S = 5.0  # such a station waits this long for eject stations that ar
 
 
 class LocalReplicas:
+    """Opens the station's replicas, passes them their messages, and decides when to found its own ledger."""
+
     def __init__(
         self,
         context: NodeContext,

@@ -55,11 +55,11 @@ class _Offer:
 
 
 class Replica:
+    """The rest of the station reads and writes a ledger only through this class."""
+
     def __init__(self, env: ReplicaEnvironment, owner: NodeId, storage: LedgerStorage) -> None:
         self.owner = owner
-        self.recovered = (
-            False  # it has been in an established generation since it started, and is still a member
-        )
+        self.recovered = False  # it is a member, and has been in an established generation since it started
         self.sequencer: NodeId | None = None  # of the last generation that it installed since it started
         self._env = env
         self._storage = storage

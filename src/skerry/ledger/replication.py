@@ -27,7 +27,7 @@ from skerry.model.node_names import NodeId
 from skerry.net.backoff import Backoff
 from skerry.net.wire.replication import Generation, Purpose, Replicate
 
-_HEADER = ""  # stands for the head among the tasks
+_HEADER = ""  # stands for the header among the tasks
 _FIRST_RETRY_S = 0.05
 _LAST_RETRY_S = 1.0
 _IN_FLIGHT = 32
@@ -90,6 +90,8 @@ class _Probe:
 
 
 class Replication:
+    """Sends changed rows to the generation's other members, and counts who holds each value."""
+
     def __init__(
         self,
         env: ReplicaEnvironment,

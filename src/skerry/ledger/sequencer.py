@@ -32,6 +32,8 @@ _KEPT_AT_LEAST_S = 60.0  # a full ledger refuses new tasks sooner than forget an
 
 
 class Sequencer:
+    """Creates rows, and publishes and prunes their outcomes, for one epoch."""
+
     def __init__(
         self, context: NodeContext, ledger: Replica, incarnation: int, retention_s: float, rows_max: int
     ) -> None:

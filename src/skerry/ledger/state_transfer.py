@@ -44,7 +44,7 @@ def in_batches(rows: Iterable[Row]) -> Iterator[tuple[Row, ...]]:
 
 
 class Snapshot:
-    """A ledger's head and rows at one moment."""
+    """A ledger's header and rows at one moment."""
 
     def __init__(self, header: LedgerHeader, rows: Mapping[str, Row]) -> None:
         self.header = header

@@ -1,6 +1,6 @@
 """One ledger's part of a station's disk.
 
-Memory leads: a change is made there first and written by the next `flush`. A commit that failed may still
+A change is made in memory first, and written by the next `flush`. A commit that failed may still
 have reached the disk, so nothing is ever taken back. It is written again until it succeeds, and until then
 the replica neither sends nor acknowledges anything.
 """
@@ -28,7 +28,7 @@ class Metadata(Struct, frozen=True, kw_only=True):
     format: int = FORMAT
     header: LedgerHeader = field(default=LedgerHeader(), name="head")
     generation: Generation | None = None  # the latest that is known
-    installed: Ballot = NO_BALLOT  # the generation that the head and the rows belong to
+    installed: Ballot = NO_BALLOT  # the generation that the header and the rows belong to
     promised: Ballot = NO_BALLOT  # it takes no part in any generation before this one
     first_promise: Ballot = NO_BALLOT
     version: DiskVersion = DiskVersion()
@@ -45,6 +45,8 @@ def owners_in(stored: Iterable[str]) -> set[NodeId]:
 
 
 class LedgerStorage:
+    """A replica's rows and metadata, in memory and on the disk."""
+
     def __init__(self, recorder: Recorder, disk: Disk, stored: Mapping[str, bytes], owner: NodeId) -> None:
         self._recorder = recorder
         self._disk = disk

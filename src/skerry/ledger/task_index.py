@@ -15,6 +15,8 @@ class _Use(NamedTuple):
 
 
 class TaskIndex:
+    """The tasks of each barcode, in the order of their attempts."""
+
     def __init__(self) -> None:
         self._uses: dict[str, list[_Use]] = {}  # by barcode, oldest first
 

@@ -1,1 +1,1 @@
-"""The words that every part of Skerry shares: names, the floor, ports, orders and strategies."""
+"""The types that every part of Skerry shares: names, the floor, ports, tasks and strategies."""

@@ -30,6 +30,8 @@ _FLOODS_AT_ONCE = 64  # bounds the memory
 
 
 class Floor:
+    """The grid and its stations, with their distance fields."""
+
     def __init__(
         self,
         free: NDArray[np.bool_],

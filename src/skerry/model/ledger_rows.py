@@ -1,4 +1,4 @@
-"""What a ledger is made of: a row for each task, and a head.
+"""What a ledger is made of: a row for each task, and a header.
 
 Every field only ever grows, and `join` keeps the greater of each. The join is commutative, associative and
 idempotent, so copies may be exchanged in any order, any number of times, and any replica may write.
@@ -19,7 +19,7 @@ NO_INCARNATION = 0
 
 
 class OutcomeKind(IntEnum):
-    """The sequencer writes at most one of those in between; a receipt, from any replica, beats them all."""
+    """The greater wins a join. Any replica may write DELIVERED, and only the sequencer the others."""
 
     OPEN = 0
     UNCONFIRMED = 1
@@ -62,10 +62,10 @@ class CarrierStatus(NamedTuple):
 
 
 UnloadPermits = tuple[tuple[int, int], ...]
-"""Lives of an eject station, each with the number of its latest request to unload the parcel."""
+"""Incarnations of an eject station, each with the number of its latest request to unload the parcel."""
 
 INCARNATIONS_MAX = 4
-"""A row with this many may have had more."""
+"""A row's `permits` list at most this many. Once it is full, any incarnation may have had a permit."""
 
 
 def join_permits(some: UnloadPermits, others: UnloadPermits) -> UnloadPermits:
@@ -178,7 +178,7 @@ class ServiceMode(IntEnum):
 
 
 class ServiceState(NamedTuple):
-    """An operator's word on a node. The later version wins, except that retirement is for good."""
+    """What an operator has set for a node. The later version wins, except that retirement is for good."""
 
     node: NodeId
     version: int = 0

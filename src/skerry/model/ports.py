@@ -100,7 +100,7 @@ class PlanPort(Protocol):
     def adopt(self, cell: Cell | None) -> bool:
         """Goes over to a newer plan, if one has been fetched. `cell` is where the node is, if it knows.
 
-        True if it did. The node's `NodeContext` and rules have then been changed in place, and the node has
+        True if it did. The node's `NodeContext` and config have then been changed in place, and the node has
         to bring whatever it has derived from them up to date, before it does anything else.
         """
 
@@ -215,14 +215,13 @@ class Recorder(Protocol):
     """Where a node says what it did. Nothing is ever read back from it."""
 
     def view(self, task_key: int, claimant: NodeId) -> None:
-        """This node now names that claimant, or NOBODY, for a task key: a strategy's 64-bit name for a
-        task."""
+        """This node now names that claimant, or NOBODY. A task key is a strategy's 64-bit name for a task."""
 
     def task_key(self, task_key: int, task: str) -> None:
-        """A station says which task a task key stands for, before any node can hear of the task key."""
+        """A station says which task a task key stands for, before any node can hear of the key."""
 
     def bid(self, task_key: int, cost_s: float | None, *, halted: bool) -> None:
-        """This robot now bids that it can be at a task key's dock in so long; None takes its bid back."""
+        """This robot now bids that it can be at a parcel's dock in so long; None takes its bid back."""
 
     def event(self, ev: str, **fields: object) -> None: ...
 

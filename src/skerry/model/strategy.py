@@ -1,6 +1,6 @@
 """The seam between carrying parcels, which is always the same, and deciding who fetches which.
 
-A strategy is a `Bidder` in each robot and a `Auctioneer` in each induct station. They own the radio and the
+A strategy is a `Bidder` in each robot and an `Auctioneer` in each induct station. They own the radio and the
 node's view. Safety does not rest on them: whatever they decide, the station's ledger gives one token.
 
 A class that inherits from `Bidder` or `Auctioneer` may leave out the methods that return nothing, and
@@ -44,7 +44,7 @@ class Participant(Protocol):
         return b""
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
-        """The other end's note, already authenticated."""
+        """The other end's `dock_sync`, already authenticated."""
 
     def on_plan(self, now: float) -> None:
         """The node has adopted a new plan, which may have changed its `NodeContext`. Whatever was derived
@@ -75,8 +75,7 @@ class Bidder(Participant, Protocol):
 
 class Auctioneer(Participant, Protocol):
     def open(self, epoch: int, now: float) -> None:
-        """The ledger has caught up, in an epoch above all earlier ones. Until then an auctioneer only
-        relays."""
+        """The ledger has caught up, in a new highest epoch. Until then an auctioneer only relays."""
 
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
         """A saved parcel waits on the belt. Parcels go in the order of `rank_s`, a time on this node's

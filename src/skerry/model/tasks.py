@@ -1,4 +1,4 @@
-"""What a client can ask of an induct station, and what it can be told. The HTTP API is a thin coat on it."""
+"""What a client can ask of an induct station, and what it can be told. The HTTP API only wraps these."""
 
 from enum import IntEnum, StrEnum
 
@@ -11,8 +11,7 @@ STATION_HEADER = "Skerry-Station"
 """In a request: the station that it is meant for."""
 
 STAMP_HEADER = "Skerry-Stamp"
-"""In an answer: the station's stamp (see `induct.request_stamps`). In a write: the last one that its client
-saw."""
+"""In an answer: the station's stamp (`induct.request_stamps`). In a write: the last that its client saw."""
 
 NO_STAMP = "none"
 """What a client sends until it has seen a stamp. It is always stale."""

@@ -20,6 +20,8 @@ Seconds = NDArray[np.float64]
 
 
 class TravelTimes:
+    """Applies that formula to one floor's tables."""
+
     __slots__ = ("_equipment", "_floor", "_has_body")
 
     def __init__(self, floor: Floor, equipment: Equipment) -> None:
@@ -36,8 +38,7 @@ class TravelTimes:
             self.to_chargers_s(0, 1.0)
 
     def to_inducts_s(self, cell: Cell | list[Cell], speed_m_s: float | Seconds) -> Seconds:
-        """One time for each of `floor.inducts`; for a list of cells, and a column of speeds, a row for
-        each."""
+        """One time for each of `floor.inducts`. A list of cells and a column of speeds give a row each."""
         legs = self._floor.legs_to_inducts[cell] if self._has_body else None
         return self._times_s(self._floor.to_inducts[cell], legs, speed_m_s)
 

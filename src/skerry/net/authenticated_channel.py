@@ -105,7 +105,7 @@ class Channel(Generic[M]):
         self.now = now
 
     def on_plan(self) -> None:
-        """The keys change. Lives and tickets stay, so no peer takes this node for restarted."""
+        """The keys change. Incarnations and tickets stay, so no peer takes this node for restarted."""
         self._binding = self._plan_port.binding
         self._macs.clear()
 

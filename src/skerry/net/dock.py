@@ -4,14 +4,13 @@
     robot: Ready     each second              robot: Arrived   each second
     station: Welcome                          station: Hold    until it may unload, or
     station: Grant   as loading starts        station: TurnedAway, and the robot uses the reject lane
-                                              station: Noted   once its own disk has the receipt
-                                              station: Filed   once the ledger has the receipt
+                                              station: ReceiptStored     once its own disk has the receipt
+                                              station: ReceiptCommitted  once the ledger has it
 
-A robot that unloaded but heard no `ReceiptCommitted` says `Dropped` at every station that it stands on, until
-it does, and it stays at the eject station until it has heard one of the two. One that used the reject lane
-says `Rejected` wherever it stands, until it hears `ReceiptCommitted`. One that an emergency stop has caught
-on a station's cell says `Halted`. Robots repeat themselves and stations only answer, so any message may be
-lost.
+A robot that was unloaded stays at the eject station until it has heard one of those two. Until it hears
+`ReceiptCommitted`, it says `Dropped` at every station, or `Rejected` if it used the reject lane. One that an
+emergency stop has caught on a station's cell says `Halted`. Robots repeat themselves and stations only
+answer, so any message may be lost.
 """
 
 from msgspec import Struct
@@ -41,7 +40,7 @@ class Ready(_Message, frozen=True, tag=1):
 class Welcome(_Message, frozen=True, tag=2):
     open: bool  # False: no parcel is to be had here for now
     dock_sync: bytes
-    service_version: int  # the version of the operator's last word on this robot; 0 if there is none
+    service_version: int  # of this robot's `ServiceState`; 0 if there is none
     drained: bool
 
 
@@ -61,10 +60,8 @@ class Grant(_Message, frozen=True, tag=5):
 class Arrived(_Message, frozen=True, tag=6):
     label: Label
     token: str  # empty if the robot has lost its disk; the ledger then goes by its name
-    outlasted: int = (
-        0  # an incarnation of this station that began while the parcel was certainly still aboard
-    )
-    visit: int = 0  # echoed from the last `Hold`, to show that these are no old words
+    outlasted: int = 0  # an incarnation of this station that began while the parcel was certainly aboard
+    visit: int = 0  # echoed from the last `Hold`, to show that this message is recent
     status: bytes = b""  # as in `Ready`
     battery_low: bool = False  # if it waited much longer, it could no longer reach a charger
 

@@ -5,7 +5,7 @@ behind it. So a robot stays only while it can be served:
 
     it has nowhere to go     it steps aside and stays there
     it is drained            it asks whether it is wanted again, steps aside, and returns after a while
-    it can't be unloaded     after a short turn it steps aside and joins the line again, at the back
+    it can't be unloaded     after a short turn it steps aside and joins the queue again, at the back
 
 An empty robot that waits for a parcel keeps its berth, since it can take whichever parcel comes.
 """
@@ -35,6 +35,8 @@ class _Aside(NamedTuple):
 
 
 class BerthYielding:
+    """Overrides the robot's target with a cell beside the berth while it has to give way."""
+
     def __init__(self, floor: Floor) -> None:
         self._floor = floor
         self._aside: _Aside | None = None

@@ -1,4 +1,4 @@
-"""A robot's stay at one station: when to speak next, and for how long it has gone unanswered."""
+"""A robot's exchange with the station at which it stands: when to speak next, and how long it has waited."""
 
 from skerry.model.node_names import NodeId
 from skerry.net.backoff import Backoff
@@ -8,28 +8,30 @@ SILENT_S = 3.0
 """A station that has not answered for this long is taken to be down."""
 
 _FIRST_REPEAT_S = 0.1
-_SURE_AFTER = 2  # words of its own, by when the vehicle has reported any unloading that came before
+_SURE_AFTER = 2  # messages of its own, by when the vehicle has reported any earlier unloading
 _SURE_GAP_S = 0.4
 
 
 class DockSession:
+    """One wait to load, or to unload one parcel. `silent_s` is for how long it has gone unanswered."""
+
     def __init__(self, station: NodeId, task: str | None, now: float) -> None:
         self.station = station
         self.task = task  # what it has come to unload; None if it has come to load
         self.due = now
         self.turned_away = False
         self.interrupted = False  # it has left the berth, and will come back to it
-        self._incarnation = self._sent = (
-            0  # the station's, and what the robot has said since it first heard it
-        )
-        self.visit = 0  # the station's number for this stay
+        self._incarnation = 0  # the station's
+        self._sent = 0  # messages since the robot first heard that incarnation
+        self.visit = 0  # the station's number for this session
         self.was_answered = False
         self._backoff = Backoff(_FIRST_REPEAT_S, REPEAT_S)
-        # Summed from the waits between its own words, so a pause of the robot isn't held against the station.
+        # Summed from the waits between its own messages, so that the robot's own pause doesn't count.
         self.silent_s = 0.0
 
     @property
     def outlasted(self) -> int:
+        """The station's incarnation, once the parcel has certainly been aboard during it. Otherwise 0."""
         return self._incarnation if self._sent >= _SURE_AFTER - 1 else 0
 
     def held_by(self, incarnation: int, now: float) -> None:
@@ -63,7 +65,7 @@ class DockSession:
 
     def resume(self, now: float, most_s: float) -> None:
         """It has a berth again, after it gave way to others. If the station was silent before, the time in
-        between counts as silence too, up to `most_s`. Otherwise each robot in the line of a dead station
+        between counts as silence too, up to `most_s`. Otherwise each robot in the queue of a dead station
         would have to use up all its patience alone in the berth."""
         if self.silent_s >= SILENT_S:
             self.silent_s += max(min(now - self.due, most_s), 0.0)

@@ -1,7 +1,7 @@
-"""What a robot alone may know: that it was unloaded, or used the reject lane. It says so at every dock.
+"""Reports what only the robot may know: that it was unloaded (a *drop*), or that it used the reject lane.
 
 An eject station can't take a parcel and write that down in one step. So a robot stays there until the
-station has noted the drop, and repeats its word wherever it stands until one of the replicas has filed it.
+station has stored the receipt, and repeats its report at every dock until the ledger has committed it.
 """
 
 from math import inf
@@ -17,6 +17,8 @@ _STAYING_GAP_S = 0.25  # an eject station that has crashed once may not be back 
 
 
 class DropReporter:
+    """Notices drops and rejections in the vehicle's reports, and repeats them to stations."""
+
     def __init__(
         self, floor: Floor, recorder: Recorder, dock: Dock, store: RobotStore, patience_s: float
     ) -> None:
@@ -27,7 +29,7 @@ class DropReporter:
         self._patience_s = patience_s
         self._ordered_reject: Label | None = None  # only the vehicle knows whether a take came first
         self._uncommitted_reject: Label | None = None
-        self.staying_for: Label | None = None  # the last drop, until its eject station has noted it
+        self.staying_for: Label | None = None  # the last drop, until its eject station has stored it
         self._stay_until = self._spoke_at = -inf
         self._hearer: NodeId | None = None
         self._stored = ""
@@ -48,7 +50,7 @@ class DropReporter:
         if gone and gone != self._ordered_reject and self._floor.station_at(state.cell) == gone.eject:
             self._store.keep_drop(gone)
             self.staying_for, self._stay_until = gone, now + self._patience_s
-            self._spoke_at = now  # the eject station's own word normally comes before the first reminder
+            self._spoke_at = now  # the eject station's own message normally comes before the first reminder
             self._hearer = gone.eject
 
     def on_reject_ordered(self, label: Label) -> bool:

@@ -27,7 +27,7 @@ from skerry.robot.telemetry import Reporter
 _STATIONS_REMEMBERED = 16
 _REORDER_S = 0.5
 _OUTWAITING = 1.5
-_RESERVE = 0.03  # of a battery, for the line at the berth and the line at a charger
+_RESERVE = 0.03  # of a battery, for the queues at the berth and at a charger
 
 
 class RobotConfig(Struct, kw_only=True, forbid_unknown_fields=True):
@@ -36,6 +36,8 @@ class RobotConfig(Struct, kw_only=True, forbid_unknown_fields=True):
 
 
 class RobotNode:
+    """Turns the vehicle's reports and the bidder's goal into drive orders and dock messages."""
+
     def __init__(
         self,
         context: NodeContext,
@@ -77,7 +79,7 @@ class RobotNode:
         self._swaps = context.equipment.swap_s > 0
 
     def _on_plan(self, now: float) -> None:
-        """Its stay, and so its patience with a station that doesn't answer, goes on while that exists."""
+        """The dock session goes on if its station still exists, so the robot's patience is not renewed."""
         if self._floor is not self._context.floor:
             self._yielding = BerthYielding(self._context.floor)
         self._read_context()
@@ -264,8 +266,8 @@ class RobotNode:
         session.spoke(now)
 
     def _patience_s(self, session: DockSession) -> float:
-        # A station that answered may have been cleared to unload it, and the parcel on the deck is the best
-        # proof that it didn't. So the robot tries to outwait the ledger.
+        # A station that answered may hold a permit, and the parcel on the deck is the best proof that it
+        # didn't use it. So the robot tries to wait longer than the ledger does.
         return self._config.eject_patience_s * (_OUTWAITING if session.was_answered else 1)
 
     def _wait_to_unload(self, session: DockSession, label: Label, now: float) -> None:

@@ -18,6 +18,8 @@ class _Kept(Struct, frozen=True):
 
 
 class RobotStore:
+    """Its token, whether it is drained, and its uncommitted drops."""
+
     def __init__(self, disk: Disk, recorder: Recorder) -> None:
         self._disk = disk
         self._recorder = recorder
@@ -38,7 +40,7 @@ class RobotStore:
         self._keep(replace(self._kept, drained=on))
 
     def heed(self, service_version: int, drained: bool) -> bool:
-        """Takes an operator's word from a station. True if it was news."""
+        """Takes the robot's service state from a station. True if it was a newer version."""
         if service_version <= self._kept.service_version:
             return False
         self._keep(replace(self._kept, service_version=service_version, drained=drained))
@@ -51,7 +53,7 @@ class RobotStore:
         self._keep(replace(self._kept, task=task, token=token))
 
     def keep_drop(self, label: Label) -> None:
-        if label.task != self._committed:  # the station's word can overtake the vehicle's report
+        if label.task != self._committed:  # the station's message can overtake the vehicle's report
             self.drops = (*self.drops, label)[-_DROPS:]
 
     def forget_drop(self, task: str) -> None:
@@ -61,7 +63,7 @@ class RobotStore:
             self.write_drops()
 
     def write_drops(self) -> None:
-        """Nearly every drop is filed within moments, so one is written only when that hasn't happened."""
+        """Nearly every drop is committed within moments, so one is written only when that hasn't happened."""
         self._keep(replace(self._kept, drops=self.drops))
 
     def _keep(self, kept: _Kept) -> None:

@@ -5,6 +5,8 @@ from skerry.model.telemetry import TICK_S, TICKS, Activity, RobotReport
 
 
 class Reporter:
+    """Packs the vehicle's state into a report."""
+
     def __init__(self, context: NodeContext, incarnation: int) -> None:
         self._context = context
         # The incarnation is random. Starting the clock from it keeps two incarnations' stamps far apart.

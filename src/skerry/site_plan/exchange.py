@@ -5,8 +5,8 @@ plan fails its tag, and comes here:
 
     behind (version 3)                        ahead (version 5)
     any packet                  ------>
-                                <------       Stamp(5)
-    Fetch(0)                    ------>
+                                <------       PlanStamp(5)
+    FetchPiece(0)               ------>
                                 <------       Piece(0), and so on to the end
 
 If the node that is ahead speaks first, it gets `PlanStamp(3)` and answers with its own. This needs no timer:
@@ -62,8 +62,8 @@ class _Fetched:
 
 
 class PlanExchange:
-    """A node's `PlanPort` port. `install` is the driver's part of adopting a plan: it writes the plan to
-    the disk, and changes the node's setting, rules and addresses, or else raises."""
+    """A node's `PlanPort`. `install` is the driver's part of adopting a plan: it writes the plan to
+    the disk, and changes the node's context, config and addresses, or else raises."""
 
     can_change = True
 
@@ -179,9 +179,8 @@ class PlanExchange:
 
     def _broadcast(self, radio: Radio, now: float) -> None:
         if self._next_piece == 0:
-            radio.send(
-                encode(stamp_of(self._signed, self._me, is_reply=True))
-            )  # opens the hearers' downloads
+            # The stamp opens the hearers' downloads.
+            radio.send(encode(stamp_of(self._signed, self._me, is_reply=True)))
         for _ in range(_PIECES_A_STEP):
             if (piece := piece_of(self._signed, FetchPiece(self._signed.digest, self._next_piece))) is None:
                 self._next_piece, self._broadcast_at, self._quiet_until = 0, inf, now + _ROUND_S

@@ -34,7 +34,7 @@ class _Label(Struct, frozen=True):
     format: int
     site: str
     node: NodeId
-    holds: str  # "state", or which piece of machinery it stands in for
+    holds: str  # "state", or which piece of hardware it stands in for
 
 
 class LabelledDisk:

@@ -8,7 +8,7 @@ Each node has one secret, an X25519 key, and the plan lists its public half.
   and each induct station (RFC 3394). A node that is no longer in the plan can read the plan, but not the key.
 
 The radio's key is derived from the key that signs plans and from the plan's `radio_key_id`. So the operator
-keeps one secret, and the radio's key stays the same from plan to plan until that id changes (`change.py`).
+keeps one secret, and the radio's key stays the same from plan to plan until that id changes (`succession`).
 Public-key work is done once for each peer, never for a message.
 """
 

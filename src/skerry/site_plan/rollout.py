@@ -53,6 +53,8 @@ class Agreement(NamedTuple):
 
 
 class Rollout:
+    """What one command has learned from the stations, and its three steps: `survey`, `agree`, `spread`."""
+
     def __init__(self, local: SignedPlan) -> None:
         self.plans = {local.digest: local}
         """The operator's own plan, and every one of this site's that a station has been found to hold."""
@@ -73,9 +75,8 @@ class Rollout:
 
     def survey(self) -> Exchanges[None]:
         """Ends when every station has answered and its plan has been fetched. It changes nothing."""
-        question = encode(
-            PlanStamp(self._site, NOBODY, 0, b"", "", is_reply=False)
-        )  # so nobody asks for ours
+        # The stamp names no plan, so that nobody asks for ours.
+        question = encode(PlanStamp(self._site, NOBODY, 0, b"", "", is_reply=False))
         for _ in _repeats(SURVEY_S):
             yield [question]
             stamps = map(self.stamps.get, self.heads()[0].plan.existing(Kind.INDUCT, Kind.EJECT))

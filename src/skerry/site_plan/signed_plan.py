@@ -44,7 +44,7 @@ class Member(Struct, frozen=True, kw_only=True, omit_defaults=True):
     dock: str = ""
     wire: str = ""
     http: str = ""
-    cell: Cell | None = None  # a station's, for life
+    cell: Cell | None = None  # a station's; it never changes
     status: MemberStatus = MemberStatus.OPEN
     public_key: bytes = b""
     radio_key: bytes = b""  # wrapped for this node (see `link_keys`)
@@ -65,7 +65,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     handling_s: float
     strategy: str
     equipment: Equipment = Equipment()
-    # Those fields of each kind of node's rules that differ from their defaults.
+    # Those fields of each kind of node's config that differ from their defaults.
     robot: Mapping[str, Any] = {}
     induct: Mapping[str, Any] = {}
     eject: Mapping[str, Any] = {}
@@ -108,7 +108,7 @@ class SitePlan(Struct, frozen=True, kw_only=True):
     radio_key_id: bytes = b""
     wrapper_key: bytes = b""  # the public key with which nodes unwrap the radio's key
     induct_counts: tuple[int, ...] = ()  # how many induct stations had been named, in each version so far
-    draft_id: str = ""  # a hash of all that `site.toml` and the map say (see `change.id_of_draft`)
+    draft_id: str = ""  # a hash of all that `site.toml` and the map say (see `succession.id_of_draft`)
     replaces: tuple[tuple[int, bytes], ...] = ()  # the `identity` of each recent plan that came before it
     revoked: tuple[bytes, ...] = ()  # a hash of each token and node's key that the site has ever given up
 

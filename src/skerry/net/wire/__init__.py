@@ -1,1 +1,1 @@
-"""The wired network between stations: what they say to each other, and what a ledger is made of."""
+"""The wired network between stations, and what they say to each other on it."""

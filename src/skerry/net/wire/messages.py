@@ -39,11 +39,11 @@ class UnloadPermit(_Message, frozen=True, tag=7):
 class Receipt(_Message, frozen=True, tag=8):
     label: Label
     robot: NodeId
-    reported_by_robot: bool = False  # the robot's word, passed on by whichever station it stands at
+    reported_by_robot: bool = False  # it comes from the robot, passed on by whichever station it stands at
 
 
 class RejectReport(_Message, frozen=True, tag=17):
-    """The robot's word that the parcel is in a reject lane. Any station passes it on."""
+    """A robot's report that the parcel is in a reject lane. Any station passes it on."""
 
     label: Label
     robot: NodeId

@@ -140,7 +140,7 @@ class Purpose(IntEnum):
 
 
 class Replicate(_About, frozen=True, tag=59):
-    """Rows and a head that are on the sender's disk, in one generation."""
+    """Rows and a header that are on the sender's disk, in one generation."""
 
     ballot: Ballot
     purpose: Purpose
