@@ -15,9 +15,9 @@ import pytest
 
 from skerry.induct.handover import HandoverControl, _Parcel
 from skerry.induct.overdue import OverdueTracker
-from skerry.ledger.committed_values import Commits
 from skerry.ledger.proposer import Proposer
 from skerry.ledger.replica import Replica
+from skerry.ledger.replication import Commits
 from skerry.ledger.state_transfer import Snapshot
 from skerry.model.ledger_rows import OutcomeKind, Row
 from tests.induct import explorer

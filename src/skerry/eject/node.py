@@ -12,10 +12,10 @@ from math import inf
 
 from msgspec import Struct
 
-from skerry.eject.berth_queue import BerthQueue
 from skerry.eject.receipt_store import ReceiptStore
 from skerry.eject.telemetry import StatusSender
 from skerry.ledger.placement import EVERYWHERE, Hosts, Placement
+from skerry.model.equipment import PUSH_CLEAR_S
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import Chute, Disk, Label, Link, NodeContext
 from skerry.net import dock as said
@@ -32,6 +32,7 @@ _FIRST_RETRY_S = 0.1
 _LAST_RETRY_S = 1.0
 _CHUTE_RETRY_S = 0.02
 _ASKS_FOR_A_LOW_BATTERY = 6  # they take 3.5 s, which is within a robot's turn in the berth
+_GREETING_S = 2.0  # for a robot that has got the berth to be heard
 
 
 class EjectConfig(Struct, kw_only=True, forbid_unknown_fields=True):
@@ -53,6 +54,30 @@ class _Visit:
     permitted: bool = False
     aboard: bool = False  # the robot is sure that it had the parcel after this incarnation began
     battery_low: bool = False
+
+
+class BerthQueue:
+    """Tells whether a robot may be waiting behind the berth, where it has no dock link.
+
+    That needs a swap time. The queue is known to be empty once nobody has used the berth for a while.
+    """
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._heard_at = inf
+
+    def heard(self, now: float) -> None:
+        """A robot has spoken from the berth."""
+        self._heard_at = now
+
+    def may_hide_a_robot(self, now: float) -> bool:
+        if self._heard_at == inf:  # the station has just started
+            self._heard_at = now
+        swap_s = self._context.equipment.swap_s
+        # The longest silence with robots queued: one is unloaded, and crashes; the next crashes as it
+        # arrives.
+        longest_gap_s = self._context.handling_s + 2 * (PUSH_CLEAR_S + swap_s) + _GREETING_S
+        return swap_s > 0 and now < self._heard_at + longest_gap_s
 
 
 class EjectNode:

@@ -12,13 +12,15 @@ from math import inf
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
-from skerry.net.wire.messages import Ping, Wire
+from skerry.net.wire.messages import Ping, Suspect, Wire
 
 _QUIET_S = 10.0  # between questions to a station that answers
 _URGENT_S = 4.0  # to one that doesn't, or that a late parcel is expected at
 _ANSWER_S = 0.5
 _CALL_GAP_S = 0.1  # the first answer of a new incarnation takes six messages, any of which may be lost
 _REFERENCES = 2
+MONITORS = 3
+ROUND_S = 20.0
 
 
 @dataclass(slots=True)
@@ -130,3 +132,40 @@ class EjectMonitor:
             for node in (*references, *others):
                 self._wire.send(node, Ping())
         return silent, wake
+
+
+class EjectProber:
+    """Notices a dead eject station before any parcel for it has come.
+
+    Otherwise every induct station would hand out a minute's parcels for one that has been dead for an hour.
+    It would cost too much for all to ask all, so each eject station is probed by three induct stations. One
+    that gets no answer tells the others, and each then watches for itself.
+    """
+
+    def __init__(self, context: NodeContext, wire: Wire, eject_monitor: EjectMonitor) -> None:
+        self._wire = wire
+        self._eject_monitor = eject_monitor
+        self._turn = 0
+        self.on_plan(context)
+
+    def on_plan(self, context: NodeContext) -> None:
+        inducts = context.floor.induct_ids
+        self._others = [induct for induct in inducts if induct != context.me]
+        stride = max(len(inducts) // MONITORS, 1)  # neighbours in the list are likely to share a host
+        self._monitored: list[NodeId] = [
+            eject
+            for number, eject in enumerate(context.floor.eject_ids)
+            if context.me in (inducts[(number + k * stride) % len(inducts)] for k in range(MONITORS))
+        ]
+        self.due = -inf if self._monitored else inf
+
+    def step(self, now: float) -> None:
+        if now < self.due:
+            return
+        self.due = now + ROUND_S / len(self._monitored)
+        eject = self._monitored[self._turn % len(self._monitored)]
+        self._turn += 1
+        self._eject_monitor.watch(eject)
+        if silent_s := self._eject_monitor.silent_s(eject):
+            for induct in self._others:
+                self._wire.send(induct, Suspect(eject, silent_s))

@@ -29,8 +29,7 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.induct.config import InductConfig
-from skerry.induct.eject_monitor import EjectMonitor
-from skerry.induct.eject_prober import EjectProber
+from skerry.induct.eject_monitor import EjectMonitor, EjectProber
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.ledger_rows import (

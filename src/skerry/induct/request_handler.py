@@ -14,13 +14,12 @@ from msgspec.structs import replace
 
 from skerry.induct.config import InductConfig
 from skerry.induct.intake import PRIORITIES, STALE, Intake, fault_in
-from skerry.induct.ledger_census import LedgerCensus
 from skerry.induct.ledger_roles import HeldLedger, Primary
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.quorum_read import QuorumCheck, QuorumRead, unknown
 from skerry.induct.readiness import RETIRED, Readiness
 from skerry.induct.request_stamps import Stamps
-from skerry.induct.retirement import DECIDED_WITHIN_S, Retirement
+from skerry.induct.retirement import DECIDED_WITHIN_S, LedgerCensus, Retirement
 from skerry.induct.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.model.ledger_rows import ServiceMode

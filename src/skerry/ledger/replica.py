@@ -15,11 +15,10 @@ from dataclasses import dataclass
 from math import inf
 
 from skerry.ledger.acceptor import Acceptor
-from skerry.ledger.committed_values import Commits
 from skerry.ledger.environment import ReplicaEnvironment
 from skerry.ledger.proposer import NewGeneration, ProposalPhase, Proposer, marked_damaged
 from skerry.ledger.quorum import can_commit
-from skerry.ledger.replication import Replication
+from skerry.ledger.replication import Commits, Replication
 from skerry.ledger.state_transfer import Snapshot
 from skerry.ledger.storage import LedgerStorage
 from skerry.ledger.task_index import TaskIndex

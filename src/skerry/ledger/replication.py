@@ -17,12 +17,11 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.ledger.committed_values import Commits
 from skerry.ledger.environment import ReplicaEnvironment
 from skerry.ledger.quorum import can_commit, can_read
 from skerry.ledger.state_transfer import Snapshot, in_batches
 from skerry.ledger.storage import LedgerStorage
-from skerry.model.ledger_rows import Row
+from skerry.model.ledger_rows import LedgerHeader, Row
 from skerry.model.node_names import NodeId
 from skerry.net.backoff import Backoff
 from skerry.net.wire.replication import Generation, Purpose, Replicate
@@ -34,6 +33,40 @@ _IN_FLIGHT = 32
 _ANNOUNCE_S = 1.0
 _TAKE_UP_S = 3.0
 _PROBES_MAX = 1024
+
+
+class Commits:
+    """Each row's latest committed value. It is kept in memory only, and outlasts a generation."""
+
+    def __init__(self) -> None:
+        self.rows: dict[str, Row] = {}
+        self._changed: dict[str, None] = {}
+        self.header = LedgerHeader()
+
+    def add(self, row: Row) -> None:
+        """Committed values form a chain, so their join is the later of the two."""
+        held = self.rows.get(row.task)
+        if held != row and (joined := held.join(row) if held else row) != held:
+            self.rows[row.task] = joined
+            self._changed[row.task] = None
+
+    def add_header(self, header: LedgerHeader) -> None:
+        self.header = self.header.join(header)
+
+    def forget(self, task: str) -> None:
+        self.rows.pop(task, None)
+
+    def take_changes(self) -> dict[str, None]:
+        changed, self._changed = self._changed, {}
+        return changed
+
+    def all_in(self, state: Snapshot) -> bool:
+        """False only if more disks were lost than the quorums can bear."""
+        for task, row in self.rows.items():
+            found = state.rows.get(task)
+            if found != row and (found.join(row) != found if found else row.position >= state.header.horizon):
+                return False
+        return state.header.epoch >= self.header.epoch
 
 
 class _Outbox:
