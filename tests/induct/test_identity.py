@@ -2,8 +2,8 @@
 
 import pytest
 
-from skerry.induct import Query
 from skerry.model.ledger_rows import Row
+from skerry.model.requests import Query
 from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fakes import DiskFate, Point, PowerCut

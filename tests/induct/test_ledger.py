@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from skerry.induct import Protection, Query
+from skerry.model.requests import Protection, Query
 from skerry.model.task_id import barcode_of
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse
 from tests.induct.fakes import DiskFate, Point

@@ -4,8 +4,8 @@ import math
 
 import pytest
 
-from skerry.induct import Query
 from skerry.model.node_names import Kind
+from skerry.model.requests import Query
 from skerry.model.task_id import barcode_of
 from skerry.model.tasks import State, StatusCode, TaskRequest
 from tests.induct.fakes import DiskFate

@@ -14,8 +14,8 @@ from functools import partial
 from multiprocessing import Pool
 from random import Random
 
-from skerry.induct import Protection
 from skerry.model.node_names import NodeId
+from skerry.model.requests import Protection
 from skerry.model.task_id import barcode_of
 from skerry.model.tasks import OUTCOMES, StatusCode, TaskRequest, TaskResponse
 from tests.induct.fakes import Point

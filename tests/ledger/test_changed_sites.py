@@ -5,9 +5,9 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from skerry.induct import Protection
 from skerry.model.ledger_rows import ServiceMode
 from skerry.model.node_names import NodeId
+from skerry.model.requests import Protection
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse
 from tests.induct.hall import EJECT, HOME, Hall
 from tests.ledger.test_generations import all_take_tasks, code, protections, replicas, restart_all

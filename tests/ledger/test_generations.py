@@ -5,9 +5,9 @@ from random import Random
 import pytest
 from msgspec import msgpack
 
-from skerry.induct import Protection, Query
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NodeId
+from skerry.model.requests import Protection, Query
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fakes import DiskFate
 from tests.induct.hall import EJECT, HOME, Hall

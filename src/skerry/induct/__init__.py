@@ -2,15 +2,5 @@
 
 from skerry.induct.config import InductConfig
 from skerry.induct.node import InductNode
-from skerry.model.requests import Health, NumberedOutcome, OutcomeListing, Protection, Query, TaskListing
 
-__all__ = [
-    "Health",
-    "InductConfig",
-    "InductNode",
-    "NumberedOutcome",
-    "OutcomeListing",
-    "Protection",
-    "Query",
-    "TaskListing",
-]
+__all__ = ["InductConfig", "InductNode"]

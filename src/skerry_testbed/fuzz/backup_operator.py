@@ -12,10 +12,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from skerry.induct import InductNode, Protection
+from skerry.induct import InductNode
 from skerry.ledger.placement import Placement
 from skerry.ledger.quorum import disks_borne
 from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.requests import Protection
 from skerry.site_plan import Member, SignedPlan
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.random_scenario import Case

@@ -10,10 +10,10 @@ eject stations are not bound.
 import math
 from collections.abc import Sequence
 
-from skerry.induct import InductNode, Protection
+from skerry.induct import InductNode
 from skerry.ledger.placement import ENOUGH_REPLICAS
 from skerry.model.node_names import NodeId
-from skerry.model.requests import Query
+from skerry.model.requests import Protection, Query
 from skerry.model.tasks import StatusCode
 from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.sim import Simulation

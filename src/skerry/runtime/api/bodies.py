@@ -6,10 +6,10 @@ from typing import Annotated, Self
 
 from pydantic import AfterValidator, AwareDatetime, BaseModel, BeforeValidator, ConfigDict, Field
 
-from skerry.induct import Protection
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor
 from skerry.model.node_names import id_of, name_of
+from skerry.model.requests import Protection
 from skerry.model.task_id import ATTEMPT_MAX
 from skerry.model.tasks import State, TaskRequest, TaskStatus
 

@@ -16,9 +16,10 @@ from prometheus_client import (
     generate_latest,
 )
 
-from skerry.induct import Health, InductConfig
+from skerry.induct import InductConfig
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
+from skerry.model.requests import Health
 
 MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 

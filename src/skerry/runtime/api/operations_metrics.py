@@ -10,10 +10,9 @@ from collections.abc import Iterator
 from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 
-from skerry.induct import Query
 from skerry.model.node_names import name_of
 from skerry.model.ports import NodeContext
-from skerry.model.requests import PAGE_MAX
+from skerry.model.requests import PAGE_MAX, Query
 from skerry.model.strategy import Strategy
 from skerry.model.tasks import OUTCOMES, State, TaskStatus
 from skerry.model.telemetry import SILENT_AFTER_S, Activity
