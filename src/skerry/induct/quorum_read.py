@@ -22,12 +22,10 @@ _PROBE_S = 0.25
 class QuorumRead:
     """One client's read of one task."""
 
-    def __init__(self, held: HeldLedger, wanted: TaskId, now: float) -> None:
+    def __init__(self, held: HeldLedger, wanted: TaskId) -> None:
         self._held = held
         self._wanted = wanted
-        self._probe_at = now
-        self._probes = 0
-        self._answered = False
+        self._quorum = QuorumCheck(held.ledger, wanted.name)
 
     def poll(self, now: float) -> TaskResponse | None:
         held, ledger = self._held, self._held.ledger
@@ -37,13 +35,11 @@ class QuorumRead:
         identified = self._wanted.attempt != NEWEST or held.intake is not None
         if identified and committed and committed.end.kind > OutcomeKind.UNCONFIRMED:
             return self._found(task)
-        if not self._answered and now >= self._probe_at:
-            self._probe_at, self._probes = now + _PROBE_S, self._probes + 1
-            ledger.probe(self._wanted.name, self._hear)
+        answered = self._quorum.passed(now)
         # Nothing is committed without an only mirror. The station itself may have been retired unawares.
         members = ledger.generation.members if ledger.generation else ()
         needs_nobody = len(members) == 2 and ledger.owner in ledger.peers
-        if not ledger.recovered or not (self._answered or (needs_nobody and self._probes > 1)):
+        if not ledger.recovered or not (answered or (needs_nobody and self._quorum.probes > 1)):
             return None
         if (row := ledger.rows.get(task)) is None:
             return unknown(held)
@@ -59,22 +55,21 @@ class QuorumRead:
             StatusCode.OK, held.status(task), earlier=tuple(map(held.status, reversed(earlier)))
         )
 
-    def _hear(self) -> None:
-        self._answered = True
-
 
 class QuorumCheck:
     """Asks until a read quorum has answered. The replicas that have retired a station don't answer it."""
 
-    def __init__(self, ledger: Replica) -> None:
+    def __init__(self, ledger: Replica, task: str | None = None) -> None:
         self._ledger = ledger
+        self._task = task  # whose row the replicas are to send
+        self.probes = 0
         self._probe_at = -inf
         self._answered = False
 
     def passed(self, now: float) -> bool:
         if not self._answered and now >= self._probe_at:
-            self._probe_at = now + _PROBE_S
-            self._ledger.probe(None, self._hear)
+            self._probe_at, self.probes = now + _PROBE_S, self.probes + 1
+            self._ledger.probe(self._task, self._hear)
         return self._answered
 
     def _hear(self) -> None:

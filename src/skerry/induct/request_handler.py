@@ -144,22 +144,22 @@ class RequestHandler:
     def read(self, induct: NodeId, barcode: str, now: float, reply: Reply, attempt: int = NEWEST) -> None:
         """A task of this station or of one that it mirrors: 200, 404, 422 (no mirror of it) or 503."""
         if (held := self._held_for(induct)) is None:
-            reply(self._no_mirror_of(induct))
-        elif not is_barcode(barcode):
+            reply(TaskResponse(StatusCode.INVALID, detail=self._no_mirror_of(induct)))
+            return
+        answers = self._polled(QuorumRead(held, TaskId(barcode, attempt, induct)).poll)
+
+        def tell(answer: TaskResponse) -> None:
+            # If every read were marked, a client that polls a task could keep others from changing it.
+            if answer.code is StatusCode.NOT_FOUND:
+                self.stamps.mark(barcode)
+            reply(answer)
+
+        if not is_barcode(barcode):
             reply(TaskResponse(StatusCode.NOT_FOUND, detail="no task can have this id"))
         elif held is self._own:
-            quorum_read = QuorumRead(held, TaskId(barcode, attempt, induct), now)
-
-            def tell(answer: TaskResponse) -> None:
-                # If every read were marked, a client that polls a task could keep others from changing it.
-                if answer.code is StatusCode.NOT_FOUND:
-                    self.stamps.mark(barcode)
-                reply(answer)
-
-            self._ask_about(barcode, attempt, now, tell, lambda task: self._polled(quorum_read.poll))
+            self._ask_about(barcode, attempt, now, tell, lambda task: answers)
         else:
-            quorum_read = QuorumRead(held, TaskId(barcode, attempt, induct), now)
-            self._ask(now, reply, self._polled(quorum_read.poll), held=held)
+            self._ask(now, reply, answers, held=held)
 
     def retire(
         self, induct: NodeId, now: float, reply: Reply, accept_loss: bool = False, stamp: str | None = None
@@ -215,7 +215,7 @@ class RequestHandler:
     def page(self, query: Query, now: float) -> TaskListing:
         held = self._held_for(self._context.me if query.induct is None else query.induct)
         if held is None:
-            return TaskListing(StatusCode.INVALID, detail=self._no_mirror_of(query.induct or 0).detail)
+            return TaskListing(StatusCode.INVALID, detail=self._no_mirror_of(query.induct or 0))
         if self._readiness.retired or not (
             self._readiness.serving if held is self._own else held.ledger.recovered
         ):
@@ -234,7 +234,7 @@ class RequestHandler:
         """Outcomes with a cursor above `after` (0: all that are retained). Cheap when there are none."""
         held = self._held_for(self._context.me if induct is None else induct)
         if held is None:
-            return OutcomeListing(StatusCode.INVALID, detail=self._no_mirror_of(induct or 0).detail)
+            return OutcomeListing(StatusCode.INVALID, detail=self._no_mirror_of(induct or 0))
         if (known := held.ledger.generation) and (sequencer := known.replicas[0]) != self._context.me:
             return OutcomeListing(
                 StatusCode.UNAVAILABLE, detail=f"these outcomes are streamed by {name_of(sequencer)}"
@@ -323,7 +323,5 @@ class RequestHandler:
             yield None
         yield TaskResponse(StatusCode.OK)
 
-    def _no_mirror_of(self, induct: NodeId) -> TaskResponse:
-        return TaskResponse(
-            StatusCode.INVALID, detail=f"{name_of(self._context.me)} is no mirror of {name_of(induct)}"
-        )
+    def _no_mirror_of(self, induct: NodeId) -> str:
+        return f"{name_of(self._context.me)} is no mirror of {name_of(induct)}"
