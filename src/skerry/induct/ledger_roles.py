@@ -24,7 +24,7 @@ from skerry.induct.task_status import status_of
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.errors import MustStop
-from skerry.model.node_names import NodeId, name_of
+from skerry.model.node_names import name_of
 from skerry.model.ports import Label, NodeContext
 from skerry.model.strategy import Auctioneer
 from skerry.model.tasks import TaskStatus
@@ -74,8 +74,7 @@ class HeldLedger:
         self._context = context
         self._wire = wire
         self._config = config
-        self._handover = own_parts[0] if own_parts else None
-        self._auctioneer = own_parts[1] if own_parts else None
+        self._handover, self._auctioneer = own_parts or (None, None)
         self.ledger = ledger
         self.delivery = Delivery(context, wire, ledger, pending)
         self.role: Role = Recovering()
@@ -157,10 +156,7 @@ class HeldLedger:
             intake = Intake(self._context, ledger, sequencer, handover, self._config, self.status)
         else:
             self._context.recorder.count("ledger_inherited")
-        belt, withhold = (handover.parcels, handover.withhold) if handover else ({}, _withhold_nothing)
-        overdue_tracker = OverdueTracker(
-            self._context, self._wire, ledger, sequencer, self._config, belt, withhold
-        )
+        overdue_tracker = OverdueTracker(self._context, self._wire, ledger, sequencer, self._config, handover)
         return Primary(sequencer, overdue_tracker, intake)
 
     def _on_change(self, primary: Primary, task: str, now: float) -> None:
@@ -175,7 +171,3 @@ class HeldLedger:
         sequencer.adopt(label)
         if self.ledger.peers:
             self.ledger.write_header(replace(self.ledger.header, gap_epoch=sequencer.epoch))
-
-
-def _withhold_nothing(eject: NodeId, on: bool) -> None:
-    pass

@@ -21,7 +21,6 @@ Waiting counts against a parcel only while the ledger can commit. While a parcel
 is silent, the sequencer tests that every second, and after a failed test all its waits begin anew.
 """
 
-from collections.abc import Callable, Container
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -30,6 +29,7 @@ from msgspec.structs import replace
 
 from skerry.induct.config import InductConfig
 from skerry.induct.eject_monitor import EjectMonitor, EjectProber
+from skerry.induct.handover import HandoverControl
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.ledger_rows import (
@@ -89,8 +89,7 @@ class OverdueTracker:
         ledger: Replica,
         sequencer: Sequencer,
         config: InductConfig,
-        belt: Container[str],
-        withhold: Callable[[NodeId, bool], None],
+        handover: HandoverControl | None,
     ) -> None:
         self._context = context
         self._recorder = context.recorder
@@ -98,8 +97,7 @@ class OverdueTracker:
         self._ledger = ledger
         self._sequencer = sequencer
         self._config = config
-        self._belt = belt
-        self._withhold = withhold
+        self._handover = handover  # None for the ledger of a retired station
         self._open: dict[str, None] = {}
         self._timers: dict[str, _OverdueTimer] = {}  # of carried parcels, and all of a retired station
         self._due = self._ticked_at = -inf
@@ -143,7 +141,8 @@ class OverdueTracker:
         for row in rows:
             if self._has_become_overdue(row, now):
                 self._recorder.count("overdue")
-                self._recorder.event("overdue", task=row.task, robot=_name(row.carrier))
+                robot = None if row.carrier == NOBODY else name_of(row.carrier)
+                self._recorder.event("overdue", task=row.task, robot=robot)
                 self._write_status(row, overdue=True, at_eject=row.carrier_status.at_eject)
         wanted = {row.eject for row in rows}
         urgent = {row.eject for row in rows if self._is_late(row, now)}
@@ -167,7 +166,8 @@ class OverdueTracker:
     def on_heard(self, eject: NodeId, now: float) -> None:
         if self.eject_monitor.heard(eject):
             self._ask(eject, now)  # it may not be back for long
-            self._withhold(eject, False)
+            if self._handover:
+                self._handover.withhold(eject, False)
             for row in self.open_rows():
                 if row.eject == eject and row.task in self._timers:
                     self._timers[row.task].absent_since = inf
@@ -230,13 +230,13 @@ class OverdueTracker:
 
     def _on_silence(self, eject: NodeId, rows: list[Row]) -> None:
         silent_s = self.eject_monitor.proven_s(eject)
-        if self.eject_monitor.suspected_s(eject) >= self._config.withhold_s:
-            self._withhold(eject, True)
+        if self._handover and self.eject_monitor.suspected_s(eject) >= self._config.withhold_s:
+            self._handover.withhold(eject, True)
         if silent_s >= self._config.give_up_s + _LOST_S and self.eject_monitor.watched_s(eject) >= _WATCHED_S:
             for row in rows:
                 if row.eject != eject:
                     continue
-                if row.task in self._belt:
+                if self._handover and row.task in self._handover.parcels:
                     self._end(row, OutcomeKind.EJECT_DOWN, "eject_down")
                 elif row.task in self._timers and (row.carrier_status.overdue or not row.picked):
                     self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_gone")
@@ -298,7 +298,3 @@ class OverdueTracker:
 
     def _label(self, row: Row) -> Label:
         return Label(row.task, self._ledger.owner, row.eject)
-
-
-def _name(robot: NodeId) -> str | None:
-    return None if robot == NOBODY else name_of(robot)
