@@ -125,12 +125,11 @@ class EjectNode:
                     visit.battery_low = arrived.battery_low
             case said.Halted():
                 self._wire.send(self._context.random.choice(sorted(self._config.hosts)), wired.FleetHalted())
-            case said.Dropped(label) if label.eject == self._context.me and self._has_ledger(label):
-                if self._receipts[label].taken_from is None and not self._receipts.full:
-                    self._receipts.take(label, robot, now, reported_by_robot=True)
-                self._dock.send(robot, said.ReceiptStored(label.task))
-                self._pass_on(label, wired.Receipt(label, robot, reported_by_robot=True))
             case said.Dropped(label):
+                if label.eject == self._context.me and self._has_ledger(label):
+                    if self._receipts[label].taken_from is None and not self._receipts.full:
+                        self._receipts.take(label, robot, now, reported_by_robot=True)
+                    self._dock.send(robot, said.ReceiptStored(label.task))
                 self._pass_on(label, wired.Receipt(label, robot, reported_by_robot=True))
             case said.Rejected(label):
                 self._pass_on(label, wired.RejectReport(label, robot))

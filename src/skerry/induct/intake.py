@@ -89,7 +89,8 @@ class Intake:
     ) -> TaskResponse | None:
         """`obstacle` is why no new task can be saved now, if there is such a reason."""
         ledger = self._ledger
-        _expire(self._untold, now - _UNTOLD_S)
+        while self._untold and self._untold[oldest := next(iter(self._untold))] < now - _UNTOLD_S:
+            del self._untold[oldest]
         if task := ledger.index.find(task_request.barcode, task_request.attempt):
             if task not in ledger.committed and self._untold.pop(task, None) is not None:
                 self._untold[task] = now  # its client is still asking, and there is nothing to tell yet
@@ -204,8 +205,3 @@ class Intake:
         return TaskResponse(
             StatusCode.CONFLICT, status, f"this id has been saved as attempt {status.task_request.attempt}"
         )
-
-
-def _expire(times: dict[str, float], before: float) -> None:
-    while times and times[oldest := next(iter(times))] < before:
-        del times[oldest]

@@ -278,7 +278,7 @@ class InductNode:
         self._dock.send(robot, said.Welcome(is_open, dock_sync, state.version, drained))
 
     def _turn_in_service(self, now: float) -> float:
-        ledgers = self._held.values()
+        ledgers, halted = self._held.values(), self._halt_detector.holds(now)
         while True:
             wake = self._fence.step(now)
             self._react(now)
@@ -286,13 +286,11 @@ class InductNode:
                 for robot in list(self._handover.robots):  # it may have been drained while it waited here
                     if self._registry.about(robot).service is not ServiceMode.IN_SERVICE:
                         self._handover.on_leaving(robot)
-                wake = min(wake, self._handover.load(now, halted=self._halt_detector.holds(now)))
+                wake = min(wake, self._handover.load(now, halted=halted))
             else:
                 self._handover.suspend(now)
             if not self._fence.up:
-                wake = min(
-                    wake, *(held.track_overdue(now, self._halt_detector.holds(now)) for held in ledgers)
-                )
+                wake = min(wake, *(held.track_overdue(now, halted) for held in ledgers))
             wake = min(wake, self._registry.step(now))
             self._react(now)
             wake = min(wake, self._pending.poll(now))

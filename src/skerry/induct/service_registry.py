@@ -92,8 +92,7 @@ class ServiceRegistry:
                 self._owed[sender].discard(state.node)
         if not message.is_reply:
             self._wire.send(
-                sender,
-                ServiceStates(True, tuple(self.about(state.node) for state in message.service_states)),
+                sender, ServiceStates(True, tuple(self.about(state.node) for state in message.service_states))
             )
 
     def dismiss(self, retired: NodeId) -> None:

@@ -97,11 +97,8 @@ class Acceptor:
     def on_install(self, sender: NodeId, generation: Generation, now: float) -> None:
         if self._holds(generation.ballot) and not self._installing:
             self.busy_until = now + self.patience_s
-            base = self.snapshot()
-            self._installing = (
-                generation,
-                Transfer(self._owner, generation.ballot, sender, base, initial=True),
-            )
+            transfer = Transfer(self._owner, generation.ballot, sender, self.snapshot(), initial=True)
+            self._installing = generation, transfer
 
     def on_page(self, page: RowPage, now: float) -> None:
         if self._installing and self._holds(page.ballot):

@@ -185,8 +185,4 @@ class ServiceState(NamedTuple):
     service: ServiceMode = ServiceMode.IN_SERVICE
 
     def join(self, other: "ServiceState") -> "ServiceState":
-        return max(
-            self,
-            other,
-            key=lambda state: (max(state.service, ServiceMode.DRAINED), state),
-        )
+        return max(self, other, key=lambda state: (max(state.service, ServiceMode.DRAINED), state))

@@ -140,17 +140,13 @@ class Channel(Generic[M]):
         peer = self._peer(sender)
         if incarnation in peer.superseded and kind_of(self._me) is not Kind.ROBOT:
             # If that incarnation has ended, as is usual, then nobody heeds this.
-            self._emit(
-                sender, _HEADER.pack(self._me, sender, FORMAT, _SUPERSEDED, incarnation, _NO_TICKET, counter)
-            )
+            self._emit(sender, _SUPERSEDED, incarnation, _NO_TICKET, counter)
             return self._drop("stale")
         if ticket == peer.offer != _NO_TICKET:
             self._accept_incarnation(sender, peer, incarnation)
         if ticket == _NO_TICKET or (ticket, incarnation) != (peer.ours, peer.incarnation):
             peer.offer = peer.offer or self._fresh()
-            self._emit(
-                sender, _HEADER.pack(self._me, sender, FORMAT, _CHALLENGE, incarnation, peer.offer, counter)
-            )
+            self._emit(sender, _CHALLENGE, incarnation, peer.offer, counter)
             return self._drop("unticketed" if ticket == _NO_TICKET else "stale")
         if not _first_time(peer, counter):
             return self._drop("replayed")
@@ -181,13 +177,8 @@ class Channel(Generic[M]):
         if peer.incarnation not in (0, incarnation):
             earlier = (other for other in peer.superseded if other != incarnation)
             peer.superseded = (*earlier, peer.incarnation)[-_SUPERSEDED_KEPT:]
-        peer.ours, peer.offer, peer.incarnation, peer.highest, peer.seen = (
-            peer.offer,
-            _NO_TICKET,
-            incarnation,
-            0,
-            0,
-        )
+        peer.ours, peer.offer, peer.incarnation = peer.offer, _NO_TICKET, incarnation
+        peer.highest = peer.seen = 0
 
     def _stop_if_superseded(self, sender: NodeId, incarnation: int) -> Received[M] | None:
         if incarnation != self.incarnation or kind_of(sender) is Kind.ROBOT:
@@ -217,11 +208,12 @@ class Channel(Generic[M]):
         ticket = self._peer(to).theirs
         self._sent[self._counter] = _Sent(to, body, at)
         self._sent.pop(self._counter - min(self._room, _WINDOW), None)
-        self._emit(
-            to, _HEADER.pack(self._me, to, FORMAT, _MESSAGE, self.incarnation, ticket, self._counter) + body
-        )
+        self._emit(to, _MESSAGE, self.incarnation, ticket, self._counter, body)
 
-    def _emit(self, to: NodeId, signed: bytes) -> None:
+    def _emit(
+        self, to: NodeId, kind: int, incarnation: int, ticket: int, counter: int, body: bytes = b""
+    ) -> None:
+        signed = _HEADER.pack(self._me, to, FORMAT, kind, incarnation, ticket, counter) + body
         if tag := self._tag(to, signed):
             self._link.send(to, signed + tag)
 
