@@ -230,6 +230,7 @@ class EjectNode:
                 return
 
     def _take(self, robot: NodeId, label: Label, now: float) -> bool:
+        assert self._visits[robot].permitted, "no parcel is unloaded without a permit"
         if self._receipts.full or not self._chute.take(label.task, robot):
             self._recorder.count("chute_refused")
             return False

@@ -260,7 +260,7 @@ class Replication:
             self._env.wire.send(sender, self._message(Purpose.REPLY, rows, request.probe))
 
     def step(self, now: float) -> float:
-        """Only to be called while everything is on the disk."""
+        assert self._storage.clean, "a replica sends only what is on its disk"
         if now >= self._take_up_at:
             for task in [task for task, pending in self._pending.items() if now >= pending.take_up_at]:
                 self.send(task)

@@ -158,6 +158,7 @@ class Sequencer:
             self._published = [entry for entry in self._published if entry[1] in ledger.rows]
 
     def _stamp(self, row: Row, end: RowOutcome) -> None:
+        assert end.kind is not OutcomeKind.OPEN, "only an outcome gets a cursor"
         cursor = self._number()
         self._ledger.write(replace(row, end=end._replace(cursor=cursor), renewed=cursor))
         self._queue.append((cursor, row.task))
