@@ -74,7 +74,8 @@ class HeldLedger:
         self._context = context
         self._wire = wire
         self._config = config
-        self._handover, self._auctioneer = own_parts or (None, None)
+        self._handover = own_parts[0] if own_parts else None
+        self._auctioneer = own_parts[1] if own_parts else None
         self.ledger = ledger
         self.delivery = Delivery(context, wire, ledger, pending)
         self.role: Role = Recovering()

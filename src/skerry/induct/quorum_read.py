@@ -1,6 +1,6 @@
 """Reading one task, at its station or at a mirror, without ever going back on an outcome.
 
-Any replica may lag, the owner's too: while it was paused, its mirrors may have filed a receipt and told a
+Any replica may lag, the owner's too: while it was paused, its mirrors may have committed a receipt and told a
 client. A final outcome is told at once. Anything less is told after a read quorum has answered, since that
 has all that was committed. A mirror also asks one before it says which attempt of a barcode is the newest.
 """
