@@ -2,9 +2,8 @@
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
-from skerry.model.telemetry import unpack_report
+from skerry.model.telemetry import EJECT_STATUS_EVERY_S, collectors_of, unpack_report
 from skerry.net.wire.messages import SIGHTINGS_A_MESSAGE, EjectStatus, Wire
-from skerry.net.wire.telemetry import EJECT_STATUS_EVERY_S, collectors_of
 
 _PHASES = 97
 

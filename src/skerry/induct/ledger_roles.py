@@ -20,15 +20,19 @@ from skerry.induct.handover import HandoverControl
 from skerry.induct.intake import Intake
 from skerry.induct.overdue import OverdueTracker
 from skerry.induct.pending_requests import PendingRequests
-from skerry.induct.task_status import status_of
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.errors import MustStop
-from skerry.model.node_names import name_of
+from skerry.model.floor import Floor
+from skerry.model.ledger_rows import OutcomeKind, Row
+from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Label, NodeContext
 from skerry.model.strategy import Auctioneer
-from skerry.model.tasks import TaskStatus
+from skerry.model.task_id import TaskId, parse_task
+from skerry.model.tasks import State, TaskRequest, TaskStatus
 from skerry.net.wire.messages import Wire
+
+_STATES = {OutcomeKind.DELIVERED: State.DELIVERED, OutcomeKind.CANCELLED: State.CANCELLED}
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,7 +98,7 @@ class HeldLedger:
 
     def status(self, task: str) -> TaskStatus:
         claimant = self._auctioneer.claimant(task) if self._auctioneer and self.intake else None
-        return status_of(self.ledger, task, self._context.floor, claimant)
+        return _status_of(self.ledger, task, self._context.floor, claimant)
 
     def on_plan(self) -> None:
         if isinstance(self.role, Primary | TakingOver):
@@ -172,3 +176,35 @@ class HeldLedger:
         sequencer.adopt(label)
         if self.ledger.peers:
             self.ledger.write_header(replace(self.ledger.header, gap_epoch=sequencer.epoch))
+
+
+def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None = None) -> TaskStatus:
+    """A committed task as a client sees it. Its outcome and eject station are the committed ones."""
+    row, committed = ledger.rows[task], ledger.committed[task]
+    barcode, attempt, _, _ = parse_task(task) or TaskId(task, 1, ledger.owner)
+    state = _state(row, committed.end.kind, claimant)
+    robot = claimant if state is State.CLAIMED else row.carrier
+    seen_at = committed.eject if row.carrier_status.at_eject or row.permits else ledger.owner
+    # A mirror whose plan is older than the task may not know where the eject station is.
+    seen = state in (State.PICKED_UP, State.UNDELIVERABLE) and floor.knows(seen_at)
+    return TaskStatus(
+        TaskRequest(barcode, committed.eject, row.terms.cutoff, row.level, attempt),
+        ledger.owner,
+        state,
+        robot=None if robot == NOBODY else robot,
+        overdue=state is State.PICKED_UP and row.carrier_status.overdue,
+        last_seen=floor.cell_of(seen_at) if seen else None,
+        reason=committed.end.kind.name.lower() if state is State.UNDELIVERABLE else None,
+        task=task,
+        saved_at=row.saved_at or None,
+        picked_up_at=row.picked_up_at or None,
+        ended_at=committed.end.at or None,
+    )
+
+
+def _state(row: Row, kind: OutcomeKind, claimant: NodeId | None) -> State:
+    if kind is not OutcomeKind.OPEN:
+        return _STATES.get(kind, State.UNDELIVERABLE)
+    if row.picked:
+        return State.PICKED_UP
+    return State.WAITING if claimant in (None, NOBODY) else State.CLAIMED

@@ -10,9 +10,8 @@ from typing import NamedTuple
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.model.strategy import Auctioneer
-from skerry.model.telemetry import SILENT_AFTER_S, Sighting, latest, unpack_report
+from skerry.model.telemetry import SILENT_AFTER_S, Sighting, collectors_of, latest, unpack_report
 from skerry.net.wire.messages import EjectStatus
-from skerry.net.wire.telemetry import collectors_of
 
 _COLLECT_EVERY_S = 0.5
 

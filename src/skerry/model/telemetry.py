@@ -14,8 +14,9 @@ import struct
 from enum import StrEnum
 from typing import NamedTuple
 
-from skerry.model.floor import Cell
-from skerry.model.node_names import Kind, NodeId
+from skerry.model.floor import Cell, Floor
+from skerry.model.node_names import Kind, NodeId, number_of
+from skerry.model.ports import Docking, NodeContext, VehicleState
 
 REPORT_EVERY_S = 6.0
 """A robot reports this often."""
@@ -38,6 +39,10 @@ _FULL_CHARGE = 200
 _NO_BATTERY = 255
 _LONGEST_DELAY_S = 600.0
 _CLOCK_DRIFT = 1e-3
+EJECT_STATUS_EVERY_S = 10.0
+"""An eject station sends its status this often, to each of its collectors in turn."""
+
+_COLLECTORS = 4  # any one of them hears it every 40 s, which is within `SILENT_AFTER_S`
 
 
 class Activity(StrEnum):
@@ -99,3 +104,46 @@ def latest(one: Sighting, other: Sighting) -> Sighting:
         return max(one, other, key=lambda sighting: sighting.made_by)
     implied = older.made_by + apart_s * (1 + _CLOCK_DRIFT) + TICK_S
     return newer if newer.made_by <= implied else Sighting(newer.report, implied)
+
+
+def collectors_of(eject: NodeId, floor: Floor) -> list[NodeId]:
+    """The induct stations that get its status. They are spread out, since neighbours may fail together."""
+    inducts = floor.induct_ids
+    count = min(_COLLECTORS, len(inducts))
+    return [inducts[(number_of(eject) + n * len(inducts) // count) % len(inducts)] for n in range(count)]
+
+
+class Reporter:
+    """Makes one robot's reports from its vehicle's state."""
+
+    def __init__(self, context: NodeContext, incarnation: int) -> None:
+        self._context = context
+        # The incarnation is random. Starting the clock from it keeps two incarnations' stamps far apart.
+        self._first_tick, self._incarnation = divmod(incarnation, 256)
+
+    def packed(self, state: VehicleState, drained: bool, now: float) -> bytes:
+        return RobotReport(
+            robot=self._context.me,
+            stamp=(self._first_tick + int(now / TICK_S)) % TICKS,
+            incarnation=self._incarnation,
+            charge=state.charge if self._context.equipment.battery else None,
+            cell=state.cell,
+            loaded=state.deck is not None,
+            activity=_activity(state, drained),
+        ).pack()
+
+
+def _activity(state: VehicleState, drained: bool) -> Activity:
+    if state.charge <= 0:
+        return Activity.FLAT
+    if state.halted:
+        return Activity.ESTOPPED
+    if state.handling:
+        return Activity.HANDLING
+    if state.docking is Docking.ON_CHARGER:
+        return Activity.CHARGING
+    if state.docking in (Docking.WAITING_FOR_BERTH, Docking.WAITING_FOR_CHARGER):
+        return Activity.QUEUING
+    if state.goal is not None:
+        return Activity.DRIVING
+    return Activity.DRAINED if drained else Activity.IDLE

@@ -15,14 +15,13 @@ from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Disk, Docking, Label, Link, NodeContext, Vehicle, VehicleState
 from skerry.model.strategy import Availability, Bidder
-from skerry.model.telemetry import REPORT_EVERY_S
+from skerry.model.telemetry import REPORT_EVERY_S, Reporter
 from skerry.net import dock as said
 from skerry.net.dock import REPEAT_S, open_dock
 from skerry.robot.berth_yielding import BerthYielding
 from skerry.robot.dock_session import SILENT_S, DockSession
 from skerry.robot.drop_reporter import DropReporter
 from skerry.robot.store import RobotStore
-from skerry.robot.telemetry import Reporter
 
 _STATIONS_REMEMBERED = 16
 _REORDER_S = 0.5

@@ -10,8 +10,7 @@ floor's tables, and any other goal is flooded only in a box around the trip.
 
 from typing import NamedTuple
 
-from skerry.model.distance_fields import Field, count_legs, count_steps
-from skerry.model.floor import UNREACHABLE, Cell, Floor
+from skerry.model.floor import UNREACHABLE, Cell, Field, Floor, count_legs, count_steps
 from skerry.model.node_names import Kind, kind_of, number_of
 
 _STEPS = ((0, -1), (-1, 0), (1, 0), (0, 1))  # a move is an index; 3 - move is its reverse
