@@ -23,8 +23,7 @@ class Delivery:
     """Answers eject stations for one ledger, each time once the answer is committed."""
 
     def __init__(self, context: NodeContext, wire: Wire, ledger: Replica, pending: PendingRequests) -> None:
-        self._me = context.me
-        self._wall = context.wall
+        self._context = context
         self._recorder = context.recorder
         self._wire = wire
         self._ledger = ledger
@@ -82,7 +81,7 @@ class Delivery:
         committed = yield from self._until_committed(
             row, lambda row: not row.deliverable or asked in row.permits
         )
-        if committed.deliverable and self._me != self._ledger.owner:
+        if committed.deliverable and self._context.me != self._ledger.owner:
             self._recorder.count("cleared_by_mirror")
         void = not committed.deliverable and committed.end.kind is not OutcomeKind.DELIVERED
         self._answer(incarnation, request, granted=committed.deliverable, void=void)
@@ -101,7 +100,7 @@ class Delivery:
         else:
             if row.end.kind is not OutcomeKind.DELIVERED:
                 self._count(row, receipt)
-                end = RowOutcome(OutcomeKind.DELIVERED, at=self._wall())
+                end = RowOutcome(OutcomeKind.DELIVERED, at=self._context.wall())
                 self._ledger.write(replace(row, picked=True, carrier=receipt.robot, end=end))
             yield from self._until_committed(row, lambda row: row.end.kind is OutcomeKind.DELIVERED)
         acknowledge()
@@ -134,7 +133,7 @@ class Delivery:
     def _count(self, row: Row, receipt: Receipt) -> None:
         if receipt.reported_by_robot:
             self._recorder.count("receipt_from_robot")
-        if self._me != self._ledger.owner:
+        if self._context.me != self._ledger.owner:
             self._recorder.count("receipt_at_mirror")
         if not row.open:
             late = row.end.kind is OutcomeKind.UNCONFIRMED

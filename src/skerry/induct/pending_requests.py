@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 PENDING_MAX = 512
 _POLL_S = 0.1
+_ENDED = True
 
 Steps = Iterator[None]
 
@@ -30,7 +31,7 @@ class PendingRequests:
         return len(self._pending)
 
     def start(self, steps: Steps, until: float, give_up: Callable[[], None] = lambda: None) -> None:
-        if _resume(steps):
+        if next(steps, _ENDED):
             return
         if len(self._pending) < PENDING_MAX:
             self._pending.append(_PendingRequest(steps, until, give_up))
@@ -43,11 +44,6 @@ class PendingRequests:
             # Time comes first: after a pause, a client that has long gone must not have its task saved.
             if now >= request.until:
                 request.give_up()
-            elif not _resume(request.steps):
+            elif not next(request.steps, _ENDED):
                 self._pending.append(request)
         return min(now + _POLL_S, *(request.until for request in self._pending)) if self._pending else inf
-
-
-def _resume(steps: Steps) -> bool:
-    """True if the request has ended."""
-    return next(steps, True) is not None

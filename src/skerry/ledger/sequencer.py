@@ -37,10 +37,7 @@ class Sequencer:
     def __init__(
         self, context: NodeContext, ledger: Replica, incarnation: int, retention_s: float, rows_max: int
     ) -> None:
-        self._me = context.me
-        self._random = context.random
-        self._wall = context.wall
-        self._recorder = context.recorder
+        self._context = context
         self._ledger = ledger
         self.retention_s = retention_s
         self.rows_max = rows_max
@@ -66,14 +63,14 @@ class Sequencer:
     @property
     def deposed(self) -> bool:
         """A change of generation has chosen another sequencer, or has dropped this one's epoch."""
-        return self._ledger.sequencer != self._me or self._ledger.header.term != self._term
+        return self._ledger.sequencer != self._context.me or self._ledger.header.term != self._term
 
     def save(self, task_request: TaskRequest) -> str:
         """Writes the row of a new task, and returns its id."""
-        nonce = self._random.randbytes(NONCE_BYTES).hex()
+        nonce = self._context.random.randbytes(NONCE_BYTES).hex()
         task = str(TaskId(task_request.barcode, task_request.attempt, self._ledger.owner, nonce))
         terms = Terms(task_request.eject, task_request.cutoff, task_request.priority)
-        self._ledger.write(Row(task, terms, self._number(), self._salt(), saved_at=self._wall()))
+        self._ledger.write(Row(task, terms, self._number(), self._salt(), saved_at=self._context.wall()))
         return task
 
     def adopt(self, label: Label) -> None:
@@ -82,7 +79,7 @@ class Sequencer:
 
     def end(self, task: str, kind: OutcomeKind) -> None:
         if (row := self._ledger.rows[task]).open:
-            self._stamp(row, RowOutcome(kind, at=self._wall()))
+            self._stamp(row, RowOutcome(kind, at=self._context.wall()))
 
     def on_change(self, task: str) -> None:
         if (row := self._ledger.rows.get(task)) is None:
@@ -90,7 +87,7 @@ class Sequencer:
         elif not row.open and not row.end.cursor:
             self._stamp(row, row.end)
         elif row.open and not row.picked and self._ledger.index.superseded(task):
-            self._recorder.count("row_superseded")
+            self._context.recorder.count("row_superseded")
             self.end(task, OutcomeKind.SUPERSEDED)
 
     def step(self, now: float) -> None:
@@ -149,11 +146,11 @@ class Sequencer:
             horizon = horizon if in_the_way else row.position + 1
         for row in in_the_way[:to_renew]:
             if row.open and row == ledger.committed.get(row.task):
-                self._recorder.count("row_renewed")
+                self._context.recorder.count("row_renewed")
                 ledger.write(replace(row, renewed=self._number()))
                 self._prune_at = now + _PRUNE_AGAIN_S
         if horizon:
-            self._recorder.count("ledger_pruned")
+            self._context.recorder.count("ledger_pruned")
             ledger.write_header(LedgerHeader(horizon=horizon))
             self._published = [entry for entry in self._published if entry[1] in ledger.rows]
 
@@ -164,7 +161,7 @@ class Sequencer:
         self._queue.append((cursor, row.task))
 
     def _salt(self) -> bytes:
-        return self._random.randbytes(_SALT_BYTES)
+        return self._context.random.randbytes(_SALT_BYTES)
 
     def _number(self) -> int:
         self._numbered += 1

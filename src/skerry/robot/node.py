@@ -47,7 +47,7 @@ class RobotNode:
         config: RobotConfig | None = None,
     ) -> None:
         self._context = context
-        self._read_context()
+        self._floor = context.floor
         self._yielding = BerthYielding(context.floor)
         self._recorder = context.recorder
         self._bidder = bidder
@@ -69,19 +69,11 @@ class RobotNode:
         self._reporter = Reporter(context, self._dock.incarnation)
         self._report_at = -inf
 
-    def _read_context(self) -> None:
-        context = self._context
-        self._floor = context.floor
-        self._travel = context.travel
-        self._handling_s = context.handling_s
-        self._battery = context.equipment.battery
-        self._swaps = context.equipment.swap_s > 0
-
     def _on_plan(self, now: float) -> None:
         """The dock session goes on if its station still exists, so the robot's patience is not renewed."""
         if self._floor is not self._context.floor:
             self._yielding = BerthYielding(self._context.floor)
-        self._read_context()
+        self._floor = self._context.floor
         if self._session and not self._floor.has(self._session.station):
             self._session = None
         self._dock.on_plan()
@@ -113,7 +105,7 @@ class RobotNode:
     def on_vehicle(self, state: VehicleState, now: float) -> None:
         before, self._state = self._state, state
         if state.handling and not (before and before.handling):
-            self._handled_at = now + self._handling_s
+            self._handled_at = now + self._context.handling_s
         if before is None and state.deck:
             self._recorder.count("robot_started_loaded")
         self._drop_reporter.on_vehicle(before, state, now)
@@ -246,7 +238,12 @@ class RobotNode:
     def _leave(self, state: VehicleState) -> None:
         if self._session and self._session.task is None and state.deck is None:
             self._dock.send(self._session.station, said.Leaving())
-        if self._swaps and self._session and state.deck and self._session.task == state.deck.task:
+        if (
+            self._context.equipment.swap_s > 0
+            and self._session
+            and state.deck
+            and self._session.task == state.deck.task
+        ):
             self._session.interrupt()
         else:
             self._session = None
@@ -286,17 +283,17 @@ class RobotNode:
 
     def _battery_is_low(self) -> bool:
         """Whether little more is left than it takes to plug in at the nearest charger."""
-        if self._battery is None or (state := self._state) is None:
+        if (battery := self._context.equipment.battery) is None or (state := self._state) is None:
             return False
-        drive_s = min(self._travel.to_chargers_s(state.cell, state.speed_m_s).tolist(), default=0.0)
-        return state.charge <= self._battery.used(drive_s, self._battery.plug_s) + _RESERVE
+        drive_s = min(self._context.travel.to_chargers_s(state.cell, state.speed_m_s).tolist(), default=0.0)
+        return state.charge <= battery.used(drive_s, battery.plug_s) + _RESERVE
 
     def _status(self, now: float) -> bytes:
         return b"" if self._state is None else self._reporter.packed(self._state, self.drained, now)
 
     def _ask_token(self, label: Label, now: float) -> None:
         """The grant is normally here within moments of the parcel. It is asked for again half way."""
-        ask_at = self._handled_at - self._handling_s / 2
+        ask_at = self._handled_at - self._context.handling_s / 2
         if now < ask_at:
             self._due = min(self._due, ask_at)
         elif self._state and self._floor.station_at(self._state.cell) == label.induct:
@@ -334,8 +331,8 @@ class RobotNode:
             if state.goal == free_cell or state.cell == free_cell or not self._floor.has(state.deck.induct):
                 to_go_s = state.to_go_m / state.speed_m_s if state.to_go_s is None else state.to_go_s
             else:  # the vehicle has no route yet
-                to_go_s = self._travel.induct_s(free_cell, state.deck.induct, state.speed_m_s)
-            free_in_s = max(0.0, self._handled_at - now) + to_go_s + self._handling_s
+                to_go_s = self._context.travel.induct_s(free_cell, state.deck.induct, state.speed_m_s)
+            free_in_s = max(0.0, self._handled_at - now) + to_go_s + self._context.handling_s
         stuck = state.deck is not None and self._session is not None and self._session.silent_s >= SILENT_S
         stuck = stuck or (self._drop_reporter.staying_for is not None and not state.handling)
         available = not (stuck or self._store.drained) and state.charge > 0
