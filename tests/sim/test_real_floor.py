@@ -168,7 +168,9 @@ def test_a_drained_robot_leaves_its_berth_to_others_and_still_hears_that_it_is_w
 
     def operate(second):
         if second in (2, 25):
-            station.call(lambda node, now: node.drain_robot(0, second == 2, now, lambda answer: None))
+            station.call(
+                lambda node, now: node.requests.drain_robot(0, second == 2, now, lambda answer: None)
+            )
         if second == 12:
             assert robot.node.drained
             simulation.strike(FaultSpec(for_s=1), [0])

@@ -194,7 +194,7 @@ class CommandOperator(SiteOperator):
                 simulation.writer.write(events.Retire(inducts[0], simulation.fleet.mirrors[inducts[0]]))
 
         host = simulation.hosts[self._own_dice.choice(near)]
-        host.call(lambda station, now: station.retire(inducts[0], now, reply))
+        host.call(lambda station, now: station.requests.retire(inducts[0], now, reply))
         for _ in range(_RETIRE_REPEATS):
             yield ()
             if codes:

@@ -48,7 +48,7 @@ class TaskOperator:
         self.hurried.add(arrival.task)
         if self._reachable(arrival.induct):
             self._simulation.hosts[arrival.induct].call(
-                lambda station, now: station.prioritise(
+                lambda station, now: station.requests.prioritise(
                     arrival.barcode, priority, now, _ignore, arrival.attempt
                 )
             )
@@ -73,7 +73,7 @@ class TaskOperator:
         if isinstance(host.node, RobotNode) and host.node.drained != drained:
             host.call(lambda robot, now: robot.drain(drained, now))
         elif isinstance(host.node, InductNode) and host.node.requests.health(host.clock()).drained != drained:
-            host.call(lambda station, now: station.drain(drained, now, _ignore))
+            host.call(lambda station, now: station.requests.drain(drained, now, _ignore))
 
     def _reachable(self, node: NodeId) -> bool:
         active_faults = self._simulation.physics.active_faults

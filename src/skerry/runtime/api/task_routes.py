@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 from fastapi import APIRouter, Depends, Header, Query, Request, Response
 
-from skerry import induct as logic
+from skerry.model import requests
 from skerry.model.node_names import NodeId, id_of, name_of
 from skerry.model.ports import NodeContext
 from skerry.model.requests import PAGE_MAX
@@ -96,7 +96,7 @@ def add_task_routes(router: APIRouter, async_station: AsyncStation, context: Nod
         limit: Annotated[int, Query(ge=1, le=PAGE_MAX)] = 100,
     ) -> TaskPage:
         """One station's tasks, in the order of their barcodes and attempts."""
-        query = logic.Query(
+        query = requests.Query(
             induct=node_or_none(induct),
             state=state,
             eject=node_or_none(eject),
