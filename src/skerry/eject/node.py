@@ -224,9 +224,8 @@ class EjectNode:
                 if permit.granted:
                     visit.permitted = True
                 else:
-                    self._turn_away(
-                        robot, visit.label, "voided_token" if permit.void else "uncleared_parcel", now
-                    )
+                    why = "voided_token" if permit.void else "uncleared_parcel"
+                    self._turn_away(robot, visit.label, why, now)
                 return
 
     def _take(self, robot: NodeId, label: Label, now: float) -> bool:

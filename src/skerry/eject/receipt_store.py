@@ -84,9 +84,8 @@ class ReceiptStore:
         """Called before it asks for a permit, so that later incarnations can account for this one."""
         if not self._recorded:
             self._recorded = True
-            self._unwritten[_INCARNATIONS_KEY] = msgpack.encode(
-                (*self._earlier_incarnations, self._incarnation)[-_INCARNATIONS_KEPT:]
-            )
+            incarnations = (*self._earlier_incarnations, self._incarnation)[-_INCARNATIONS_KEPT:]
+            self._unwritten[_INCARNATIONS_KEY] = msgpack.encode(incarnations)
             self._write()
 
     def take(self, label: Label, robot: NodeId, now: float, *, reported_by_robot: bool = False) -> None:
@@ -100,12 +99,8 @@ class ReceiptStore:
         """It goes with the next write: if it is forgotten, the receipt is only sent once more."""
         if self.uncommitted.pop(label, None):
             entry = self[label]  # a robot's report is only passed on: the ledger may not have believed it
-            self._put(
-                replace(
-                    entry, committed=True, taken_from=None if entry.reported_by_robot else entry.taken_from
-                ),
-                now,
-            )
+            taken_from = None if entry.reported_by_robot else entry.taken_from
+            self._put(replace(entry, committed=True, taken_from=taken_from), now)
 
     def void(self, label: Label, now: float) -> None:
         self._put(replace(self[label], void=True), now)

@@ -102,9 +102,8 @@ class HandoverControl:
             self._belt.scan(), key=lambda label: rows[label.task].serial if label.task in rows else 0
         )
         for index, label in enumerate(labels):  # when they came is forgotten, but not in what order
-            self.parcels[label.task] = _Parcel(
-                now - (len(labels) - index) * self._context.handling_s, label.eject
-            )
+            arrived_at = now - (len(labels) - index) * self._context.handling_s
+            self.parcels[label.task] = _Parcel(arrived_at, label.eject)
         return [label for label in labels if label.task not in rows]
 
     def shut(self, now: float) -> None:
@@ -138,14 +137,11 @@ class HandoverControl:
             self._take_off_offer(task, now)
             self._belt.admit(Label(task, self._context.me, row.eject))
             parcel.eject = row.eject
+        in_transition = row.end.kind is OutcomeKind.EJECT_DOWN or self._is_redirecting(row)
         if routed and row.eject not in self._withheld and self._context.floor.has(row.eject):
             if parcel.rank_s is None or parcel.level != row.level:
                 self._offer(row, parcel, now)
-        elif not (
-            committed
-            and committed.open
-            and (row.end.kind is OutcomeKind.EJECT_DOWN or self._is_redirecting(row))
-        ):
+        elif not (committed and committed.open and in_transition):
             # One that is being given up or redirected stays in the views until that is committed, or a robot
             # comes (`load`). So the views of a fleet that stands still change no sooner than the belt does.
             self._take_off_offer(task, now)

@@ -95,9 +95,8 @@ class Intake:
             if task not in ledger.committed and self._untold.pop(task, None) is not None:
                 self._untold[task] = now  # its client is still asking, and there is nothing to tell yet
             return self._repeat(task, task_request)
-        if (newest := ledger.index.find(task_request.barcode)) and task_request.attempt < max(
-            ledger.index.attempts(task_request.barcode)
-        ):
+        newest = ledger.index.find(task_request.barcode)
+        if newest and task_request.attempt < max(ledger.index.attempts(task_request.barcode)):
             return self._too_late(newest)
         if ledger.header.has_gap:  # it may be a repeat of a task that has been forgotten
             return TaskResponse(StatusCode.UNAVAILABLE, detail=obstacle or "")
@@ -187,10 +186,9 @@ class Intake:
             return None
         same = row.terms == Terms(task_request.eject, task_request.cutoff, task_request.priority)
         if not same and not (row.adopted and row.terms.eject == task_request.eject):
-            if not self._context.floor.knows(task_request.eject):
-                return TaskResponse(
-                    StatusCode.INVALID, detail=_fault_in_eject(task_request.eject, self._context.floor) or ""
-                )
+            floor, eject = self._context.floor, task_request.eject
+            if not floor.knows(eject):
+                return TaskResponse(StatusCode.INVALID, detail=_fault_in_eject(eject, floor) or "")
             detail = "this id was saved with other contents; a parcel that comes again needs a higher attempt"
             return TaskResponse(StatusCode.CONFLICT, self._status(task), detail)
         first = self._untold.pop(task, None) is not None

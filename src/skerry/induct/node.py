@@ -240,17 +240,15 @@ class InductNode:
             if replica != self._context.me:
                 self._wire.send(replica, report)
         if (held := self._held.get(owner)) and not self._readiness.retired:
-            held.delivery.commit(
-                report, now, partial(self._dock.send, report.robot, said.ReceiptCommitted(report.label.task))
-            )
+            tell = partial(self._dock.send, report.robot, said.ReceiptCommitted(report.label.task))
+            held.delivery.commit(report, now, tell)
 
     def _hold_new_ledgers(self) -> None:
-        if len(self._held) < len(self._ledgers.replicas):
+        context, held = self._context, self._held
+        if len(held) < len(self._ledgers.replicas):
             for owner, ledger in self._ledgers.replicas.items():
-                if owner not in self._held:
-                    self._held[owner] = HeldLedger(
-                        self._context, self._wire, ledger, self._pending, self._config, None
-                    )
+                if owner not in held:
+                    held[owner] = HeldLedger(context, self._wire, ledger, self._pending, self._config, None)
 
     def _heard(self, sender: NodeId, incarnation: int, now: float) -> None:
         self._registry.heard(sender, incarnation)

@@ -103,9 +103,7 @@ class OverdueTracker:
         self._due = self._ticked_at = -inf
         self._tested_at = inf  # when the last test of the ledger began; infinite while none is needed
         self.eject_monitor = EjectMonitor(context, wire, self._ask)
-        self._eject_prober = (
-            EjectProber(context, wire, self.eject_monitor) if ledger.owner == context.me else None
-        )
+        self._eject_prober = EjectProber(context, wire, self.eject_monitor) if handover else None
 
     @property
     def size(self) -> int:
@@ -288,9 +286,8 @@ class OverdueTracker:
         return task in self._ledger.committed and self._ledger.committed[task].void
 
     def _write_status(self, row: Row, *, overdue: bool, at_eject: bool) -> None:
-        self._ledger.write(
-            replace(row, carrier_status=CarrierStatus(row.carrier_status.version + 1, overdue, at_eject))
-        )
+        status = CarrierStatus(row.carrier_status.version + 1, overdue, at_eject)
+        self._ledger.write(replace(row, carrier_status=status))
 
     def _end(self, row: Row, kind: OutcomeKind, counter: str) -> None:
         self._recorder.count(counter)

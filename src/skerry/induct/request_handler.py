@@ -69,9 +69,8 @@ class RequestHandler:
         """201 saved, 200 a repeat, 409 other contents, 422, 429 full, 503 unknown."""
         quorum = QuorumCheck(self._own.ledger)
         # Even a request with no stamp is new only as it arrives: its repeat may get a 429 while it waits.
-        admit = partial(
-            self.stamps.admit, task_request.barcode, self.stamps.latest if stamp is None else stamp
-        )
+        since = self.stamps.latest if stamp is None else stamp
+        admit = partial(self.stamps.admit, task_request.barcode, since)
 
         def poll(now: float) -> TaskResponse | None:
             answer = self._intake.submit(task_request, now, self._readiness.obstacle(), admit)
@@ -216,9 +215,8 @@ class RequestHandler:
         held = self._held_for(self._context.me if query.induct is None else query.induct)
         if held is None:
             return TaskListing(StatusCode.INVALID, detail=self._no_mirror_of(query.induct or 0))
-        if self._readiness.retired or not (
-            self._readiness.serving if held is self._own else held.ledger.recovered
-        ):
+        ready = self._readiness.serving if held is self._own else held.ledger.recovered
+        if self._readiness.retired or not ready:
             return TaskListing(StatusCode.UNAVAILABLE, detail=self._readiness.trouble(held))
         found: list[TaskStatus] = []
         for task in held.ledger.index.listed(query.after):

@@ -83,9 +83,8 @@ class LedgerCensus:
             generation = self._latest.get(owner) or Generation(
                 NO_BALLOT, placement.choose(owner, self._registry.retired, stations.__contains__)
             )
-            yield LedgerReport(
-                owner, generation, {node for node in stations if self._has_answered(node, owner, since)}
-            )
+            heard = {node for node in stations if self._has_answered(node, owner, since)}
+            yield LedgerReport(owner, generation, heard)
 
     def _has_answered(self, station: NodeId, owner: NodeId, since: float) -> bool:
         return self._answered_at.get((station, owner), -inf) >= since

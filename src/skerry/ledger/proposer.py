@@ -114,9 +114,7 @@ class Proposer:
         elif polled.refused == self.ballot != NO_BALLOT:
             self.phase = ProposalPhase.FAILED
         elif polled.nonce == self._nonce + 1 and self.phase in (ProposalPhase.PREPARE, ProposalPhase.CONFIRM):
-            self.phase = (
-                ProposalPhase.FAILED
-            )  # a member without which there is no quorum is back: start again
+            self.abandon()  # a member without which there is no quorum is back: start again
 
     def on_greeting(self, station: NodeId) -> None:
         """A station that has just started need not wait for the next repeat of the poll."""

@@ -20,16 +20,13 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import CAPACITY, Kind, NodeId, kind_of, number_of
 
 Cell = int
+Field = NDArray[np.uint16]
+
+UNREACHABLE = 0xFFFF
 
 _FIELD_CACHE_BYTES = 1 << 30
 _HEADER_LINES = 4
 _FLOODS_AT_ONCE = 64  # bounds the memory
-
-import numpy as np
-
-Field = NDArray[np.uint16]
-
-UNREACHABLE = 0xFFFF
 
 
 class Floor:

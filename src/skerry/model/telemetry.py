@@ -21,6 +21,9 @@ from skerry.model.ports import Docking, NodeContext, VehicleState
 REPORT_EVERY_S = 6.0
 """A robot reports this often."""
 
+EJECT_STATUS_EVERY_S = 10.0
+"""An eject station sends its status this often, to each of its collectors in turn."""
+
 SILENT_AFTER_S = 50.0
 """A robot or an eject station whose last report is older than this is shown as silent."""
 
@@ -39,9 +42,6 @@ _FULL_CHARGE = 200
 _NO_BATTERY = 255
 _LONGEST_DELAY_S = 600.0
 _CLOCK_DRIFT = 1e-3
-EJECT_STATUS_EVERY_S = 10.0
-"""An eject station sends its status this often, to each of its collectors in turn."""
-
 _COLLECTORS = 4  # any one of them hears it every 40 s, which is within `SILENT_AFTER_S`
 
 

@@ -130,7 +130,9 @@ class Channel(Generic[M]):
         if addressee != self._me:
             return self._drop("misaddressed")
         if their_format != FORMAT:
-            return self._other_format(sender, their_format)
+            difference = f"{name_of(sender)} sends format {their_format}, and this node reads format {FORMAT}"
+            self._complain("other_format", difference, "run one version of Skerry")
+            return self._drop("other_format")
         if not self._plan_port.has(sender):
             return self._drop("not_in_plan")
         if kind == _CHALLENGE:
@@ -157,11 +159,6 @@ class Channel(Generic[M]):
 
     def _unauthentic(self, packet: bytes, why: str) -> Received[M] | None:
         return None if self._plan_port.on_unauthentic(packet) else self._drop(why)
-
-    def _other_format(self, sender: NodeId, theirs: int) -> Received[M] | None:
-        difference = f"{name_of(sender)} sends format {theirs}, and this node reads format {FORMAT}"
-        self._complain("other_format", difference, "run one version of Skerry")
-        return self._drop("other_format")
 
     def _complain(self, ev: str, difference: str, remedy: str) -> None:
         if self.now >= self._complain_at:

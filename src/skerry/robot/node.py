@@ -236,15 +236,11 @@ class RobotNode:
         return self._floor.station_at(cell)
 
     def _leave(self, state: VehicleState) -> None:
-        if self._session and self._session.task is None and state.deck is None:
-            self._dock.send(self._session.station, said.Leaving())
-        if (
-            self._context.equipment.swap_s > 0
-            and self._session
-            and state.deck
-            and self._session.task == state.deck.task
-        ):
-            self._session.interrupt()
+        session, swaps = self._session, self._context.equipment.swap_s > 0
+        if session and session.task is None and state.deck is None:
+            self._dock.send(session.station, said.Leaving())
+        if swaps and session and state.deck and session.task == state.deck.task:
+            session.interrupt()
         else:
             self._session = None
 
@@ -255,10 +251,8 @@ class RobotNode:
             session.answered()
         # A drained robot goes on asking, with no speed, so that it hears when it is put back.
         speed_m_s = 0.0 if self._store.drained else state.speed_m_s
-        self._dock.send(
-            session.station,
-            said.Ready(speed_m_s, self._bidder.dock_sync(now), state.halted, self._status(now)),
-        )
+        ready = said.Ready(speed_m_s, self._bidder.dock_sync(now), state.halted, self._status(now))
+        self._dock.send(session.station, ready)
         session.spoke(now)
 
     def _patience_s(self, session: DockSession) -> float:
