@@ -13,7 +13,7 @@ from skerry_testbed.fuzz.random_scenario import HASTY
 from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
-from tests.induct.hall import FIRST, HOME, Hall
+from tests.induct.fake_site import FIRST, HOME, FakeSite
 from tests.world.floors import fleet_setup_of
 
 
@@ -80,25 +80,25 @@ def test_a_new_epoch_is_learnt_even_if_at_first_no_bucket_shows_it(monkeypatch):
 
 @pytest.mark.parametrize("picked_up", [False, True])
 def test_a_station_that_was_retired_behind_its_back_does_not_answer_alone(picked_up):
-    hall = Hall(inducts=2)
+    site = FakeSite(inducts=2)
     if not picked_up:
-        hall.crash(0)
-    hall.submit("p")
-    hall.run(1)
-    hall.cut.add(HOME)
-    assert hall.ask(FIRST, "retire", HOME, accept_loss=True).code is StatusCode.OK
-    hall.run(20)
-    assert hall.status("p", FIRST).state in OUTCOMES
-    hall.crash(FIRST)
-    hall.cut.clear()
-    assert hall.ask(HOME, "read", HOME, "p").code is StatusCode.UNAVAILABLE
+        site.crash(0)
+    site.submit("p")
+    site.run(1)
+    site.cut.add(HOME)
+    assert site.ask(FIRST, "retire", HOME, accept_loss=True).code is StatusCode.OK
+    site.run(20)
+    assert site.status("p", FIRST).state in OUTCOMES
+    site.crash(FIRST)
+    site.cut.clear()
+    assert site.ask(HOME, "read", HOME, "p").code is StatusCode.UNAVAILABLE
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_deaf_neighbours_do_not_draw_all_the_questions_of_a_node_that_has_just_started(seed):
     rig, deaf = Rig(seed=seed), range(1, 13)
     station = rig.station()
-    rig.station(OTHER_INDUCT)  # restarted below; in a whole hall, parcels are listed with a bid
+    rig.station(OTHER_INDUCT)  # restarted below; in a whole site, parcels are listed with a bid
     for robot in (0, *deaf):
         rig.robot(robot, 5 + 4 * robot)
     rig.offer(*"abcdefgh")

@@ -1,6 +1,6 @@
 """Every way to strike a story with a few faults, on the real logic.
 
-A story is deterministic, so its *points* (see `hall.Point`) can be numbered. It is run once for each fault
+A story is deterministic, so its *points* (see `site.Point`) can be numbered. It is run once for each fault
 at each point, and each of those runs again for each fault at each later point, to the depth asked for.
 Messages are lost or held up. The power is cut before and after each write and each act of a belt or chute,
 and of any station between two scenes; the disk comes back kept, old or empty.
@@ -19,8 +19,8 @@ from typing import NamedTuple
 from skerry.model.node_names import NodeId
 from skerry.model.tasks import OUTCOMES, StatusCode, TaskRequest, TaskResponse
 from skerry.robot import RobotConfig
+from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
 from tests.induct.fakes import DiskFate, Point, PowerCut
-from tests.induct.hall import EJECT, FIRST, HOME, OTHER_EJECT, Hall
 
 TASK = "p"
 _SPARE = 1  # a second robot, which only some stories start
@@ -39,7 +39,7 @@ Plan = Mapping[int, Fault]
 
 class Run:
     def __init__(self, plan: Plan, inducts: int = 3, *, all_ledgers: bool = False) -> None:
-        self.hall = Hall(
+        self.site = FakeSite(
             inducts,
             robots=2,
             late=[_SPARE],
@@ -51,8 +51,8 @@ class Run:
             give_up_s=16.0,
             robot_config=RobotConfig(eject_patience_s=20.0),
         )
-        self.hall.back_up()
-        self.hall.fate = self._fate
+        self.site.back_up()
+        self.site.fate = self._fate
         self.plan = plan
         self._all_ledgers = all_ledgers  # whether messages about other stations' ledgers are struck too
         self.points: list[Point] = []
@@ -68,11 +68,11 @@ class Run:
         """Of a stream of messages, such as a robot's repeats, only a burst every few seconds is numbered."""
         if {OTHER_EJECT, _SPARE} & {point.node, point.to} or (point.other_ledger and not self._all_ledgers):
             return 0.0
-        if len(self.hall.inducts) > 3 and not self.numbering:
+        if len(self.site.inducts) > 3 and not self.numbering:
             return 0.0
         if point.to is not None:
-            since_s = self.hall.now - self._recent.get(point, -math.inf)
-            self._recent[point] = self.hall.now
+            since_s = self.site.now - self._recent.get(point, -math.inf)
+            self._recent[point] = self.site.now
             if 0.2 < since_s < 1.2:
                 return 0.0
         fault = self.plan.get(len(self.points), Fault())
@@ -80,45 +80,45 @@ class Run:
         if fault.disk is None:
             return fault.delay_s
         disk = fault.disk
-        if disk != "kept" and point.node in self.hall.inducts:
+        if disk != "kept" and point.node in self.site.inducts:
             disk = disk if self.may_lose(point.node) else "kept"
         self.struck.append((point.node, Fault(disk=disk)))
         raise PowerCut(disk)
 
     def may_lose(self, replica: NodeId) -> bool:
         """The failure bound: one of three replicas' disks a story, or two of six, as often as they like."""
-        if len(self._lost) < (1 if len(self.hall.inducts) == 3 else 2):
+        if len(self._lost) < (1 if len(self.site.inducts) == 3 else 2):
             self._lost.add(replica)
         return replica in self._lost
 
     def save(self, eject: NodeId = EJECT) -> None:
         for _ in range(30):
-            if self.hall.submit(TASK, eject) in (StatusCode.SAVED, StatusCode.OK):
+            if self.site.submit(TASK, eject) in (StatusCode.SAVED, StatusCode.OK):
                 self.acked = True
-                self.hall.back_up(*(node for node in self.hall.hardware if node != HOME))
+                self.site.back_up(*(node for node in self.site.hardware if node != HOME))
                 return
-            self.hall.run(0.25)
+            self.site.run(0.25)
         raise AssertionError("the task was never saved")
 
     def watch(self, until: Callable[[], object]) -> None:
         """Reads at one replica after another. Reading is not struck: it changes nothing."""
-        hall, end = self.hall, self.hall.now + _PATIENCE_S
+        site, end = self.site, self.site.now + _PATIENCE_S
         while not until():
-            assert hall.now < end, f"it never ends: told {self.told}"
-            hall.run(2.0, until)
-            hall.fate = lambda point: 0.0 if point.to is not None else self._fate(point)
-            for replica in hall.inducts:
-                answers = hall.send(replica, "read", HOME, TASK)
-                hall.run(0.004)
+            assert site.now < end, f"it never ends: told {self.told}"
+            site.run(2.0, until)
+            site.fate = lambda point: 0.0 if point.to is not None else self._fate(point)
+            for replica in site.inducts:
+                answers = site.send(replica, "read", HOME, TASK)
+                site.run(0.004)
                 for answer in answers:
                     self.hear(answer)
-            hall.fate = self._fate
-        for station in (*hall.inducts, EJECT):
+            site.fate = self._fate
+        for station in (*site.inducts, EJECT):
             try:
-                if hall.running(station):
+                if site.running(station):
                     self._fate(Point(station, "between scenes"))
             except PowerCut as cut:
-                hall.crash(station, cut.disk, cut.for_s)
+                site.crash(station, cut.disk, cut.for_s)
 
     def hear(self, answer: TaskResponse) -> None:
         assert not (self.acked and answer.code is StatusCode.NOT_FOUND), "a saved task was lost"
@@ -133,81 +133,81 @@ class Run:
         self.check()
 
     def check(self) -> None:
-        hall = self.hall
+        site = self.site
         for said in self.told:
             if said == "unconfirmed":
                 assert any(node == EJECT for node, _ in self.struck), "unconfirmed, with the evidence at hand"
             else:
-                assert (said == "delivered") == bool(hall.delivered), f"{said} is untrue"
-            assert not (said == "cancelled" and hall.handovers), "cancelled, yet picked up"
+                assert (said == "delivered") == bool(site.delivered), f"{said} is untrue"
+            assert not (said == "cancelled" and site.handovers), "cancelled, yet picked up"
 
     def finish(self) -> None:
-        self.watch(lambda: self.told and not any(vehicle.deck for vehicle in self.hall.vehicles.values()))
-        end = self.hall.now + 4.0
-        self.watch(lambda: self.hall.now > end)
+        self.watch(lambda: self.told and not any(vehicle.deck for vehicle in self.site.vehicles.values()))
+        end = self.site.now + 4.0
+        self.watch(lambda: self.site.now > end)
         self.check()
 
 
 def delivery(run: Run) -> None:
     """A second robot stands ready, and would take the parcel if it were offered again."""
-    run.hall.start(_SPARE)
+    run.site.start(_SPARE)
     run.save()
     run.finish()
 
 
 def no_witness(run: Run) -> None:
     """The carrier dies as it is unloaded, so it can't vouch for the delivery."""
-    hall = run.hall
+    site = run.site
     run.save()
-    hall.run(_PATIENCE_S, until=lambda: hall.delivered)
-    hall.crash(0, "empty")
+    site.run(_PATIENCE_S, until=lambda: site.delivered)
+    site.crash(0, "empty")
     run.finish()
 
 
 def late_carrier(run: Run) -> None:
     """The carrier stops on its way, and goes on once it has been given up on."""
-    hall = run.hall
+    site = run.site
     run.save()
-    run.watch(lambda: hall.handovers)
-    hall.crash(0)
+    run.watch(lambda: site.handovers)
+    site.crash(0)
     run.watch(lambda: run.told)
-    hall.start(0)
+    site.start(0)
     run.finish()
 
 
 def photo_finish(run: Run) -> None:
     """The carrier is at the eject station's dock in the very moment of the void."""
-    hall = run.hall
+    site = run.site
     run.save()
-    run.watch(lambda: hall.handovers)
-    hall.crash(0)
-    hall.vehicles[0].cell = hall.floor.cell_of(EJECT)
-    run.watch(lambda: hall.counts["token_voided"] or run.told or hall.delivered)
-    hall.start(0)
+    run.watch(lambda: site.handovers)
+    site.crash(0)
+    site.vehicles[0].cell = site.floor.cell_of(EJECT)
+    run.watch(lambda: site.counts["token_voided"] or run.told or site.delivered)
+    site.start(0)
     run.finish()
 
 
 def cancel_race(run: Run) -> None:
     """The robot comes to the dock a moment after the cancellation."""
-    hall = run.hall
-    hall.crash(0)
-    hall.run(2.0)
+    site = run.site
+    site.crash(0)
+    site.run(2.0)
     run.save()
-    hall.at(hall.now + 0.001, lambda: hall.start(0))
-    run.hear(hall.ask(HOME, "cancel", TASK))
+    site.at(site.now + 0.001, lambda: site.start(0))
+    run.hear(site.ask(HOME, "cancel", TASK))
     run.finish()
 
 
 def redirect_race(run: Run) -> None:
     """The robot comes to the dock a moment after the redirection. It goes where the client is told."""
-    hall = run.hall
-    hall.crash(0)
-    hall.run(2.0)
+    site = run.site
+    site.crash(0)
+    site.run(2.0)
     run.save(OTHER_EJECT)
-    hall.at(hall.now + 0.001, lambda: hall.start(0))
-    answer = hall.ask(HOME, "redirect", TASK, EJECT)
-    run.watch(lambda: hall.vehicles[0].deck)
-    label = hall.vehicles[0].deck
+    site.at(site.now + 0.001, lambda: site.start(0))
+    answer = site.ask(HOME, "redirect", TASK, EJECT)
+    run.watch(lambda: site.vehicles[0].deck)
+    label = site.vehicles[0].deck
     assert label.eject == {StatusCode.OK: EJECT, StatusCode.CONFLICT: OTHER_EJECT}.get(
         answer.code, label.eject
     )
@@ -217,54 +217,54 @@ def redirect_race(run: Run) -> None:
 
 def retirement(run: Run) -> None:
     """The station is cut off and retired. It hands the parcel out all the same."""
-    hall = run.hall
-    hall.crash(0)
-    hall.run(2.0)
+    site = run.site
+    site.crash(0)
+    site.run(2.0)
     run.may_lose(HOME)
     run.save()
-    hall.run(2.0)
-    hall.cut.add(HOME)
-    while hall.ask(FIRST, "retire", HOME).code is not StatusCode.OK:
-        hall.run(0.25)
-    hall.start(0)
+    site.run(2.0)
+    site.cut.add(HOME)
+    while site.ask(FIRST, "retire", HOME).code is not StatusCode.OK:
+        site.run(0.25)
+    site.start(0)
     run.finish()
 
 
 def refusal(run: Run) -> None:
     """A task races others for the last place. If it gets a 429 in the end, it is never picked up."""
-    hall = run.hall
-    hall.crash(0)
-    hall.run(2.0)
-    while hall.submit("filler") is StatusCode.UNAVAILABLE:
-        hall.run(0.25)
-    hall.back_up()
+    site = run.site
+    site.crash(0)
+    site.run(2.0)
+    while site.submit("filler") is StatusCode.UNAVAILABLE:
+        site.run(0.25)
+    site.back_up()
     codes = {TASK: StatusCode.UNAVAILABLE, "rival": StatusCode.UNAVAILABLE}
     for task_request in ([TASK, "rival"], *[["rival", TASK]] * 10):
         for task in task_request:
             if codes[task] is StatusCode.UNAVAILABLE:
-                codes[task] = hall.ask(HOME, "submit", TaskRequest(task, EJECT)).code
-    hall.run(5.0)
+                codes[task] = site.ask(HOME, "submit", TaskRequest(task, EJECT)).code
+    site.run(5.0)
     refused = {task for task, code in codes.items() if code is StatusCode.FULL}
     assert len(refused) == 1 and StatusCode.UNAVAILABLE not in codes.values(), codes
-    assert codes.keys() & hall.hardware[HOME].belt.keys() == codes.keys() - refused
+    assert codes.keys() & site.hardware[HOME].belt.keys() == codes.keys() - refused
 
 
 def change_of_replicas(run: Run) -> None:
     """Of seven stations, a mirror is cut off and replaced. Later it is back, and the owner's disk is gone."""
-    hall = run.hall
-    hall.crash(0)
-    hall.run(2.0)
-    hall.cut.add(FIRST)
+    site = run.site
+    site.crash(0)
+    site.run(2.0)
+    site.cut.add(FIRST)
     run.may_lose(HOME)
     run.save()
     run.numbering = True
-    run.hear(hall.ask(HOME, "cancel", TASK))
-    hall.run(20.0, until=lambda: hall.counts["ledger_moved"])
+    run.hear(site.ask(HOME, "cancel", TASK))
+    site.run(20.0, until=lambda: site.counts["ledger_moved"])
     run.numbering = False
-    hall.run(1.0)
-    hall.crash(HOME, "old", for_s=1.0)
-    hall.cut.clear()
-    hall.start(0)
+    site.run(1.0)
+    site.crash(HOME, "old", for_s=1.0)
+    site.cut.clear()
+    site.start(0)
     run.finish()
 
 

@@ -1,4 +1,4 @@
-"""What stands in for hardware and for the auction in a `Hall`."""
+"""What stands in for hardware and for the auction in a `FakeSite`."""
 
 import math
 from collections.abc import Mapping, Sequence
@@ -15,7 +15,7 @@ from skerry.net.wire.messages import _DECODER
 from skerry.net.wire.replication import ReplicaMessage
 
 if TYPE_CHECKING:
-    from tests.induct.hall import Hall
+    from tests.induct.fake_site import FakeSite
 
 HOME = Kind.INDUCT + 0
 HANDLING_S = 3.0
@@ -80,7 +80,7 @@ class FakeAuctioneer:
         return math.inf
 
     def dock_sync(self, now: float) -> bytes:
-        return b"desk"
+        return b"auctioneer"
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
         assert dock_sync == b"bidder"
@@ -109,15 +109,15 @@ class FakeBidder:
         return b"bidder"
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
-        assert dock_sync == b"desk"
+        assert dock_sync == b"auctioneer"
 
 
 class FakeVehicle:
     """It stays where it is for as long as the trip takes, and then is at its goal."""
 
-    def __init__(self, hall: "Hall", robot: NodeId) -> None:
-        self.hall, self.robot = hall, robot
-        self.cell = hall.floor.cell_of(HOME)
+    def __init__(self, site: "FakeSite", robot: NodeId) -> None:
+        self.site, self.robot = site, robot
+        self.cell = site.floor.cell_of(HOME)
         self.goal: Cell | None = None
         self.deck: Label | None = None
         self.busy_until = 0.0
@@ -129,9 +129,9 @@ class FakeVehicle:
     def drive(self, goal: Cell) -> None:
         self.trips += 1
         self.goal = None if goal == self.cell else goal
-        drive_s = int(self.hall.floor.field(goal)[self.cell]) / self.speed_m_s
-        self.hall.at(max(self.hall.now, self.busy_until) + drive_s, partial(self._arrive, self.trips))
-        self.hall.at(self.hall.now, self.report)
+        drive_s = int(self.site.floor.field(goal)[self.cell]) / self.speed_m_s
+        self.site.at(max(self.site.now, self.busy_until) + drive_s, partial(self._arrive, self.trips))
+        self.site.at(self.site.now, self.report)
 
     def stop(self) -> None:
         self.trips += 1
@@ -139,26 +139,26 @@ class FakeVehicle:
 
     def reject(self, task: str) -> None:
         if self.deck and self.deck.task == task:
-            self.hall.rejected.append(barcode_of(task))
+            self.site.rejected.append(barcode_of(task))
             self.handle(None, rejected=self.deck)
 
     def handle(self, deck: Label | None, rejected: Label | None = None) -> None:
         self.rejected = rejected
-        self.deck, self.busy_until = deck, self.hall.now + HANDLING_S
-        self.hall.at(self.hall.now, self.report)
-        self.hall.at(self.busy_until, self.report)
+        self.deck, self.busy_until = deck, self.site.now + HANDLING_S
+        self.site.at(self.site.now, self.report)
+        self.site.at(self.busy_until, self.report)
 
     def stands_at(self, station: NodeId) -> bool:
-        here = self.goal is None and self.cell == self.hall.floor.cell_of(station)
-        return here and self.hall.now >= self.busy_until and self.hall.running(self.robot)
+        here = self.goal is None and self.cell == self.site.floor.cell_of(station)
+        return here and self.site.now >= self.busy_until and self.site.running(self.robot)
 
     def report(self) -> None:
-        handling = self.hall.now < self.busy_until
+        handling = self.site.now < self.busy_until
         state = VehicleState(
             self.cell, self.goal, 0.0, self.speed_m_s, self.deck, handling, self.halted, self.rejected
         )
-        if self.hall.running(self.robot):
-            self.hall.call(self.robot, lambda robot, now: robot.on_vehicle(state, now))
+        if self.site.running(self.robot):
+            self.site.call(self.robot, lambda robot, now: robot.on_vehicle(state, now))
 
     def _arrive(self, trip: int) -> None:
         if trip == self.trips and self.goal is not None:
@@ -169,8 +169,8 @@ class FakeVehicle:
 class FakeHardware:
     """One node's disk, belt, chute and recorder. They outlast its incarnations."""
 
-    def __init__(self, hall: "Hall", node: NodeId) -> None:
-        self.hall, self.node = hall, node
+    def __init__(self, site: "FakeSite", node: NodeId) -> None:
+        self.site, self.node = site, node
         self.table: Table = {}
         self.backup: Table = {}
         self.failing: Literal["", "unwritten", "written"] = ""
@@ -196,7 +196,7 @@ class FakeHardware:
             raise DiskError
 
     def admit(self, label: Label) -> None:
-        if all(task != label.task for _, task, _, _ in self.hall.handovers):
+        if all(task != label.task for _, task, _, _ in self.site.handovers):
             self.parcels[label.task] = label
         self._pass("after belt")
 
@@ -208,33 +208,33 @@ class FakeHardware:
         return list(self.parcels.values())
 
     def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
-        hall, vehicle = self.hall, self.hall.vehicles[robot]
-        if hall.now < self.busy_until or not vehicle.stands_at(self.node) or vehicle.deck:
+        site, vehicle = self.site, self.site.vehicles[robot]
+        if site.now < self.busy_until or not vehicle.stands_at(self.node) or vehicle.deck:
             return False
         self._pass("before belt")
         assert task in self.parcels, f"{task} was handed over twice"
-        assert hall.auctioneers[self.node].claimant(task) == robot
-        hall.handovers.append((hall.now, task, robot, token))
-        self.busy_until = hall.now + HANDLING_S
+        assert site.auctioneers[self.node].claimant(task) == robot
+        site.handovers.append((site.now, task, robot, token))
+        self.busy_until = site.now + HANDLING_S
         vehicle.handle(self.parcels.pop(task))
         self._pass("after belt")
         return True
 
     def take(self, task: str, robot: NodeId) -> bool:
-        vehicle = self.hall.vehicles[robot]
-        if self.hall.now < self.busy_until or not vehicle.stands_at(self.node):
+        vehicle = self.site.vehicles[robot]
+        if self.site.now < self.busy_until or not vehicle.stands_at(self.node):
             return False
         if not vehicle.deck or vehicle.deck.task != task:
             return False
         self._pass("before chute")
-        self.hall.delivered.append(barcode_of(task))
-        self.busy_until = self.hall.now + HANDLING_S
+        self.site.delivered.append(barcode_of(task))
+        self.busy_until = self.site.now + HANDLING_S
         vehicle.handle(None)
         self._pass("after chute")
         return True
 
     def count(self, counter: str, by: int = 1) -> None:
-        self.hall.counts[counter] += by
+        self.site.counts[counter] += by
 
     def bid(self, task_key: int, cost_s: float | None, *, halted: bool) -> None: ...
 
@@ -245,7 +245,7 @@ class FakeHardware:
     def task_key(self, task_key: int, task: str) -> None: ...
 
     def _pass(self, what: str) -> None:
-        self.hall.fate(Point(self.node, what))
+        self.site.fate(Point(self.node, what))
 
 
 def _is_about_another_ledger(packet: bytes) -> bool:
@@ -255,18 +255,18 @@ def _is_about_another_ledger(packet: bytes) -> bool:
 
 
 class FakeLink:
-    def __init__(self, hall: "Hall", node: NodeId, name: str) -> None:
-        self.hall, self.node, self.name = hall, node, name
+    def __init__(self, site: "FakeSite", node: NodeId, name: str) -> None:
+        self.site, self.node, self.name = site, node, name
 
     def send(self, to: NodeId, message: bytes) -> None:
-        hall = self.hall
-        hall.counts[f"sent on the {self.name}"] += 1
+        site = self.site
+        site.counts[f"sent on the {self.name}"] += 1
         if self.name == "wire":
-            linked = not {self.node, to} & hall.cut and frozenset((self.node, to)) not in hall.parted
+            linked = not {self.node, to} & site.cut and frozenset((self.node, to)) not in site.parted
         else:
             robot, station = sorted((self.node, to))
-            linked = hall.vehicles[robot].cell == hall.floor.cell_of(station)
+            linked = site.vehicles[robot].cell == site.floor.cell_of(station)
         point = Point(self.node, self.name, to, self.name == "wire" and _is_about_another_ledger(message))
-        if linked and (delay_s := hall.fate(point)) < math.inf:
-            receive = partial(hall.call, to, lambda node, now: getattr(node, f"on_{self.name}")(message, now))
-            hall.at(hall.now + 0.001 + delay_s, receive)
+        if linked and (delay_s := site.fate(point)) < math.inf:
+            receive = partial(site.call, to, lambda node, now: getattr(node, f"on_{self.name}")(message, now))
+            site.at(site.now + 0.001 + delay_s, receive)

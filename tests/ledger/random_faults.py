@@ -4,7 +4,7 @@ Stations crash, lose their disks (two at a time at most), pause, are parted in p
 retired, on a wire that loses and delays. A client saves and cancels tasks at `HOME`, robots fetch them, and
 every answer of every replica is held against what happened. At the end all is mended and must work again.
 
-    python -m tests.ledger.ordeal FIRST_SEED SEEDS [JOBS]
+    python -m tests.ledger.random_faults FIRST_SEED SEEDS [JOBS]
 """
 
 import math
@@ -18,8 +18,8 @@ from skerry.model.node_names import NodeId
 from skerry.model.requests import Protection
 from skerry.model.task_id import barcode_of
 from skerry.model.tasks import OUTCOMES, StatusCode, TaskRequest, TaskResponse
+from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.fakes import Point
-from tests.induct.hall import EJECT, HOME, Hall
 
 _STEPS = 120
 _LOST_MAX = 2
@@ -28,12 +28,12 @@ _HOSTS = ("abcdefgh", "aabcdefb", "aaabcdee", "aaaaaaaa")
 
 class RandomFaults:
     def __init__(self, seed: int) -> None:
-        self.dice = dice = Random(seed)
-        self.hall = Hall(
-            8, robots=dice.randint(0, 2), trip_m=8, queue=1000, replace_after_s=dice.choice((2, 20))
+        self.rng = rng = Random(seed)
+        self.site = FakeSite(
+            8, robots=rng.randint(0, 2), trip_m=8, queue=1000, replace_after_s=rng.choice((2, 20))
         )
-        self.loss, self.delay_s = dice.choice((0, 0.02, 0.15)), dice.choice((0, 0.01, 0.3))
-        self.hall.fate = self._fate
+        self.loss, self.delay_s = rng.choice((0, 0.02, 0.15)), rng.choice((0, 0.01, 0.3))
+        self.site.fate = self._fate
         self.submitted = 0
         self.saved: set[str] = set()
         self.told: dict[str, str] = {}
@@ -42,72 +42,72 @@ class RandomFaults:
         self.calm_since = 0.0
 
     def run(self) -> Counter[str]:
-        hall, dice = self.hall, self.dice
+        site, rng = self.site, self.rng
         faults = [self._crash, self._crash, self._lose_disk, self._pause, self._part, self._cut]
-        faults = dice.sample([*faults, self._lose_disk, self._replan, self._retire], dice.randint(2, 6))
+        faults = rng.sample([*faults, self._lose_disk, self._replan, self._retire], rng.randint(2, 6))
         for _ in range(_STEPS):
-            if dice.random() < 0.25:
-                dice.choice(faults)(dice.choice([HOME, *hall.inducts]))
-                self.calm_since = hall.now
-            dice.choice((self._submit, self._submit, self._cancel, self._back_up))()
+            if rng.random() < 0.25:
+                rng.choice(faults)(rng.choice([HOME, *site.inducts]))
+                self.calm_since = site.now
+            rng.choice((self._submit, self._submit, self._cancel, self._back_up))()
             for _ in range(3):
-                self._read(dice.choice(hall.inducts), self._some_task())
-            hall.run(dice.choice((0.002, 0.02, 0.3, 1.5)))
-            if hall.now > self.calm_since + 3 and self._all_protected():
+                self._read(rng.choice(site.inducts), self._some_task())
+            site.run(rng.choice((0.002, 0.02, 0.3, 1.5)))
+            if site.now > self.calm_since + 3 and self._all_protected():
                 self.lost.clear()
         self._mend()
-        return hall.counts + Counter(saved=len(self.saved), outcomes=len(self.told))
+        return site.counts + Counter(saved=len(self.saved), outcomes=len(self.told))
 
     def _fate(self, point: Point) -> float:
         if point.what != "wire":
             return 0.0
-        return math.inf if self.dice.random() < self.loss else self.delay_s * self.dice.random() ** 8
+        return math.inf if self.rng.random() < self.loss else self.delay_s * self.rng.random() ** 8
 
     def _a_while_s(self) -> float:
-        return self.dice.choice((0.01, 0.3, 3, 8)) * self.dice.random()
+        return self.rng.choice((0.01, 0.3, 3, 8)) * self.rng.random()
 
     def _crash(self, station: NodeId) -> None:
-        for node in self.hall.inducts if self.dice.random() < 0.15 else [station]:
-            self.hall.crash(node, for_s=self._a_while_s())
+        for node in self.site.inducts if self.rng.random() < 0.15 else [station]:
+            self.site.crash(node, for_s=self._a_while_s())
 
     def _lose_disk(self, station: NodeId) -> None:
         if len(self.lost | self.retired | {station}) <= _LOST_MAX:
             self.lost.add(station)
-            self.hall.counts["lost two at once"] += len(self.lost | self.retired) == _LOST_MAX
-            self.hall.crash(station, self.dice.choice(("old", "empty")), self._a_while_s())
+            self.site.counts["lost two at once"] += len(self.lost | self.retired) == _LOST_MAX
+            self.site.crash(station, self.rng.choice(("old", "empty")), self._a_while_s())
 
     def _pause(self, station: NodeId) -> None:
-        if self.hall.running(station):
-            self.hall.pause(station)
-            self.hall.at(self.hall.now + self._a_while_s(), partial(self.hall.resume, station))
+        if self.site.running(station):
+            self.site.pause(station)
+            self.site.at(self.site.now + self._a_while_s(), partial(self.site.resume, station))
 
     def _part(self, station: NodeId) -> None:
-        for other in self.dice.sample(self.hall.inducts, self.dice.randint(1, 4)):
-            self.hall.parted.add(pair := frozenset((station, other)))
-            self.hall.at(self.hall.now + self._a_while_s(), partial(self.hall.parted.discard, pair))
+        for other in self.rng.sample(self.site.inducts, self.rng.randint(1, 4)):
+            self.site.parted.add(pair := frozenset((station, other)))
+            self.site.at(self.site.now + self._a_while_s(), partial(self.site.parted.discard, pair))
 
     def _cut(self, station: NodeId) -> None:
-        self.hall.cut.add(station)
-        self.hall.at(self.hall.now + self._a_while_s(), partial(self.hall.cut.discard, station))
+        self.site.cut.add(station)
+        self.site.at(self.site.now + self._a_while_s(), partial(self.site.cut.discard, station))
 
     def _replan(self, station: NodeId) -> None:
         """Stations hold different plans for a while, which a real site doesn't even allow."""
-        self.hall.replan("".join(self.dice.sample(self.dice.choice(_HOSTS), 8)))
+        self.site.replan("".join(self.rng.sample(self.rng.choice(_HOSTS), 8)))
         self._crash(station)
 
     def _retire(self, station: NodeId) -> None:
         """It is only cut off, and goes on running."""
         if station != HOME and len(self.lost | self.retired | {station}) <= _LOST_MAX:
             self.retired.add(station)
-            self.hall.cut.add(station)
-            self.hall.at(self.hall.now + 2 + self._a_while_s(), partial(self.hall.cut.discard, station))
-            self.hall.send(self.dice.choice(self.hall.inducts), "retire", station)
+            self.site.cut.add(station)
+            self.site.at(self.site.now + 2 + self._a_while_s(), partial(self.site.cut.discard, station))
+            self.site.send(self.rng.choice(self.site.inducts), "retire", station)
 
     def _back_up(self) -> None:
-        self.hall.back_up(self.dice.choice(self.hall.inducts))
+        self.site.back_up(self.rng.choice(self.site.inducts))
 
     def _some_task(self) -> str:
-        return f"p{max(self.submitted - int(self.dice.expovariate(0.3)), 0)}"
+        return f"p{max(self.submitted - int(self.rng.expovariate(0.3)), 0)}"
 
     def _submit(self) -> None:
         self.submitted += 1
@@ -122,7 +122,7 @@ class RandomFaults:
     def _ask(self, station: NodeId, barcode: str, verb: str, *arguments: object) -> None:
         """An answer is held to all that had been said before it was asked for."""
         hear = partial(self._hear, barcode, barcode in self.saved, self.told.get(barcode))
-        self.hall.call(station, lambda node, now: getattr(node.requests, verb)(*arguments, now, hear))
+        self.site.call(station, lambda node, now: getattr(node.requests, verb)(*arguments, now, hear))
 
     def _hear(self, barcode: str, was_saved: bool, was_told: str | None, answer: TaskResponse) -> None:
         assert not (was_saved and answer.code is StatusCode.NOT_FOUND), f"{barcode} was lost"
@@ -134,27 +134,27 @@ class RandomFaults:
             assert self.told.setdefault(barcode, status.state.value) == status.state.value, barcode
 
     def _all_protected(self) -> bool:
-        hall = self.hall
-        stations = [node for node in hall.inducts if hall.running(node)]
-        healths = [health for node in stations if (health := hall.get(node, "health")).phase != "retired"]
+        site = self.site
+        stations = [node for node in site.inducts if site.running(node)]
+        healths = [health for node in stations if (health := site.get(node, "health")).phase != "retired"]
         ledgers = [ledger for health in healths for ledger in health.ledgers]
         return (
-            len(stations) == len(hall.inducts)
+            len(stations) == len(site.inducts)
             and all(health.ready for health in healths)
             and all(ledger.protection is not Protection.DEGRADED for ledger in ledgers)
         )
 
     def _mend(self) -> None:
-        hall = self.hall
-        hall.run(12)
+        site = self.site
+        site.run(12)
         self.loss = self.delay_s = 0
-        hall.run(10)
-        assert not hall.counts["ledger_damaged"]
+        site.run(10)
+        assert not site.counts["ledger_damaged"]
         assert self._all_protected(), "it did not recover"
         for barcode in sorted(self.saved):
-            self._hear(barcode, True, self.told.get(barcode), answer := hall.ask(HOME, "read", HOME, barcode))
+            self._hear(barcode, True, self.told.get(barcode), answer := site.ask(HOME, "read", HOME, barcode))
             assert answer.code is StatusCode.OK, f"{barcode} can't be read"
-        picked = [barcode_of(task) for _, task, _, _ in hall.handovers]
+        picked = [barcode_of(task) for _, task, _, _ in site.handovers]
         assert len(picked) == len(set(picked)), "picked up twice"
         assert all(self.told.get(barcode) != "cancelled" for barcode in picked), "cancelled, yet picked up"
 
@@ -163,7 +163,7 @@ def undergo(seed: int) -> Counter[str]:
     try:
         return RandomFaults(seed).run()
     except Exception as error:
-        error.add_note(f"in ordeal {seed}")
+        error.add_note(f"in seed {seed}")
         raise
 
 
@@ -171,7 +171,7 @@ def _tally(seed: int) -> Counter[str]:
     try:
         return undergo(seed) + Counter(passed=1)
     except Exception as error:
-        print(f"ordeal {seed}: {error!r}", flush=True)
+        print(f"seed {seed}: {error!r}", flush=True)
         return Counter(failed=1)
 
 

@@ -64,21 +64,21 @@ def test_whoever_keeps_asking_for_a_ledger_asks_every_station() -> None:
 
 @pytest.mark.parametrize("seed", range(20))
 def test_a_transfer_is_exact_whatever_is_lost_repeated_or_reordered(seed: int) -> None:
-    dice = Random(seed)
+    rng = Random(seed)
     rows = [Row(f"p{serial}", Terms(Kind.EJECT), serial // 2, bytes(99)) for serial in range(400)]
 
     def snapshot() -> Snapshot:
-        share = dice.choice((0, 0.5, 0.99, 1))
+        share = rng.choice((0, 0.5, 0.99, 1))
         return Snapshot(
-            LedgerHeader(dice.randrange(9)), {row.task: row for row in rows if dice.random() < share}
+            LedgerHeader(rng.randrange(9)), {row.task: row for row in rows if rng.random() < share}
         )
 
     source, transfer = snapshot(), Transfer(1, Ballot(1, 1), 2, snapshot(), initial=True)
     on_the_way = []
     while transfer.result is None:
-        on_the_way += [page for page in source.answer(transfer.request(0)) for _ in range(dice.randint(0, 2))]
-        dice.shuffle(on_the_way)
-        for _ in range(dice.randint(0, len(on_the_way))):
+        on_the_way += [page for page in source.answer(transfer.request(0)) for _ in range(rng.randint(0, 2))]
+        rng.shuffle(on_the_way)
+        for _ in range(rng.randint(0, len(on_the_way))):
             transfer.on_page(on_the_way.pop())
     assert (transfer.result.header, transfer.result.rows) == (source.header, source.rows)
 

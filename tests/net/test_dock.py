@@ -9,8 +9,8 @@ from hypothesis import strategies as st
 from skerry.model.ports import Label, NodeContext
 from skerry.model.strategy import DOCK_SYNC_BYTES
 from skerry.net import dock as said
+from tests.induct.fake_site import EJECT, HOME, KEY, FakeSite
 from tests.induct.fakes import FakeLink
-from tests.induct.hall import EJECT, HOME, KEY, Hall
 
 texts = st.one_of(st.text(max_size=4), st.just("p"), st.integers(1050, 1150).map(lambda size: "x" * size))
 nodes = st.one_of(st.sampled_from([HOME, EJECT]), st.integers(-(2**63), 2**63))
@@ -27,17 +27,17 @@ messages = st.one_of(
 
 @given(st.sampled_from([HOME, EJECT]), st.lists(messages, min_size=1, max_size=4))
 def test_nonsense_crashes_nothing_and_delivers_nothing(station: int, nonsense: list[said.Message]) -> None:
-    hall = Hall(late=[0])
-    hall.submit("p")
-    hall.vehicles[0].cell = hall.floor.cell_of(station)
+    site = FakeSite(late=[0])
+    site.submit("p")
+    site.vehicles[0].cell = site.floor.cell_of(station)
     dock = said.open_dock(
-        NodeContext(0, hall.floor, 3.0, KEY, Random(0), Mock(), Mock()), FakeLink(hall, 0, "dock"), 8
+        NodeContext(0, site.floor, 3.0, KEY, Random(0), Mock(), Mock()), FakeLink(site, 0, "dock"), 8
     )
-    hall.nodes[0] = Mock(on_dock=dock.receive, step=lambda now, frames: now + 60)
-    hall._origins[0] = -hall.now
-    hall.vehicles[0].busy_until = 60
+    site.nodes[0] = Mock(on_dock=dock.receive, step=lambda now, frames: now + 60)
+    site._origins[0] = -site.now
+    site.vehicles[0].busy_until = 60
     for message in nonsense:
         dock.send(station, message)
-        hall.run(0.1)
-    assert not hall.counts["dock_stale"]
-    assert hall.outcome("p") != "delivered"
+        site.run(0.1)
+    assert not site.counts["dock_stale"]
+    assert site.outcome("p") != "delivered"

@@ -30,11 +30,11 @@ class Node:
         self.start(plan)
 
     def start(self, plan):
-        self.plan, dice = plan, Random(_incarnations.random())
-        self.exchange = PlanExchange(self.me, plan, self, dice, partial(setattr, self, "plan"))
+        self.plan, rng = plan, Random(_incarnations.random())
+        self.exchange = PlanExchange(self.me, plan, self, rng, partial(setattr, self, "plan"))
         self.exchange.use_radio(Radio(self.frames))
         context = NodeContext(
-            self.me, plan.plan.floor(), 1.0, b"key", dice, float, self, plan_port=self.exchange
+            self.me, plan.plan.floor(), 1.0, b"key", rng, float, self, plan_port=self.exchange
         )
         self.channel = Channel(context, self, "link", Decoder(str), 8)
 
@@ -79,13 +79,13 @@ def nodes(*names_and_plans):
 
 def on_the_air(fleet, neighbours, seconds, loss=0.3):
     """Returns how many bytes were sent."""
-    dice, sent = Random(1), 0
+    rng, sent = Random(1), 0
     for _ in range(5 * seconds):
         frames = [[*node.frames] for node in fleet]
         for place, node in enumerate(fleet):
             sent += sum(map(len, node.frames))
             node.frames.clear()
-            heard = [frame for other in neighbours(place) for frame in frames[other] if dice.random() > loss]
+            heard = [frame for other in neighbours(place) for frame in frames[other] if rng.random() > loss]
             assert node.exchange.step(node.ticks / 5, [*heard, b"a bid"]) == [b"a bid"]
             node.adopt()
             node.ticks += 1  # its clock runs on from one call to the next
@@ -110,9 +110,9 @@ def test_a_station_learns_of_a_new_robot_from_that_robot():
 
 def test_a_transfer_resumes_after_a_loss():
     robot, station = nodes(("robot-0", FIRST), ("eject-0", SECOND))
-    dice = Random(0)
+    rng = Random(0)
     for _ in range(200):
-        robot.say(station, "hello", lose=lambda: dice.random() < 0.4)
+        robot.say(station, "hello", lose=lambda: rng.random() < 0.4)
     assert robot.plan == SECOND and robot.counts["plan_fetched"] == 1
 
 

@@ -42,9 +42,9 @@ class Station:
 
 
 class Command:
-    def __init__(self, plan, dice):
+    def __init__(self, plan, rng):
         self.rollout, self.agreement = Rollout(BASE), None
-        self.steps = self.rollout.agree(plan, [Electorate(VOTERS, 2)], KEY, dice, patience_s=20)
+        self.steps = self.rollout.agree(plan, [Electorate(VOTERS, 2)], KEY, rng, patience_s=20)
 
     def step(self, stations, lose=lambda: False):
         try:
@@ -67,12 +67,12 @@ def stations():
 
 def test_commands_that_interleave_under_loss_and_restarts_all_find_the_same_plan():
     winners = set()
-    for dice in map(Random, range(150)):
-        stations, commands = list(map(Station, VOTERS)), [Command(plan, dice) for plan in RIVALS]
-        for _ in range(dice.randint(0, 40)):
-            dice.choice(commands).step(dice.sample(stations, 2), lambda dice=dice: dice.random() < 0.05)
-            dice.choice(stations).restart()
-        (winner,) = {command.finish(dice.sample(stations, 2)).chosen.digest for command in commands}
+    for rng in map(Random, range(150)):
+        stations, commands = list(map(Station, VOTERS)), [Command(plan, rng) for plan in RIVALS]
+        for _ in range(rng.randint(0, 40)):
+            rng.choice(commands).step(rng.sample(stations, 2), lambda rng=rng: rng.random() < 0.05)
+            rng.choice(stations).restart()
+        (winner,) = {command.finish(rng.sample(stations, 2)).chosen.digest for command in commands}
         winners.add(winner)
     assert winners == {plan.digest for plan in RIVALS}
 

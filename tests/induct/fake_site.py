@@ -1,7 +1,7 @@
-"""A hall for stories: real robots and stations on a small floor, with the simplest world round them.
+"""A fake site for stories: real robots and stations on a small floor, with the simplest world round them.
 
 Every message takes a millisecond. Each write, each act of a belt or chute and each message passes through
-`Hall.fate`, where a story can lose it, hold it up, or cut the power.
+`FakeSite.fate`, where a story can lose it, hold it up, or cut the power.
 """
 
 import heapq
@@ -45,7 +45,7 @@ def on_time(point: Point) -> float:
     return 0.0
 
 
-class Hall:
+class FakeSite:
     def __init__(
         self,
         inducts: int = 3,
@@ -85,7 +85,7 @@ class Hall:
         self._timers: dict[NodeId, float] = {}
         self._origins: dict[NodeId, float] = {}
         self._agenda: list[tuple[float, int, Callable[[], object]]] = []
-        self._task_request = itertools.count()
+        self._serial = itertools.count()
         for node in everyone:
             if node not in late:
                 self.start(node)
@@ -101,7 +101,7 @@ class Hall:
     # Time.
 
     def at(self, when: float, act: Callable[[], object]) -> None:
-        heapq.heappush(self._agenda, (when, next(self._task_request), act))
+        heapq.heappush(self._agenda, (when, next(self._serial), act))
 
     def run(self, for_s: float, until: Callable[[], object] = bool) -> None:
         end = self.now + for_s
@@ -112,14 +112,14 @@ class Hall:
             act()
         self.now = self.now if until() else end
 
-    def call(self, node: NodeId, errand: Callable[[Any, float], object] | None = None) -> None:
+    def call(self, node: NodeId, action: Callable[[Any, float], object] | None = None) -> None:
         if node in self._paused:
-            self._paused[node] += [errand] if errand else []
+            self._paused[node] += [action] if action else []
         elif logic := self.nodes.get(node):
             now = self.now + self._origins[node]
             try:
-                if errand:
-                    errand(logic, now)
+                if action:
+                    action(logic, now)
                 wake = max(logic.step(now, ()) - self._origins[node], self.now) + 1e-6
             except PowerCut as cut:
                 self.crash(node, cut.disk, cut.for_s)
@@ -142,18 +142,18 @@ class Hall:
         if node in self.nodes:
             return
         hardware, dock, wire = self.hardware[node], FakeLink(self, node, "dock"), FakeLink(self, node, "wire")
-        dice = Random(next(self._task_request))
+        rng = Random(next(self._serial))
         context = NodeContext(
             node,
             self.floor,
             HANDLING_S,
             KEY,
-            dice,
+            rng,
             lambda: UNIX_S + self.now + self.wall_error_s,
             hardware,
             robots=self.vehicles.keys(),
         )
-        self._origins[node] = dice.randrange(1000) - self.now
+        self._origins[node] = rng.randrange(1000) - self.now
         if kind_of(node) is Kind.INDUCT:
             auctioneer = self.auctioneers[node] = FakeAuctioneer()
             self.nodes[node] = InductNode(context, auctioneer, hardware, dock, wire, hardware, self.config)
@@ -194,8 +194,8 @@ class Hall:
             self.vehicles[node].stop()
 
     def resume(self, node: NodeId) -> None:
-        for errand in self._paused.pop(node, ()):
-            self.call(node, errand)
+        for action in self._paused.pop(node, ()):
+            self.call(node, action)
         if node in self.vehicles:
             self.vehicles[node].report()
         self.call(node)
