@@ -68,11 +68,13 @@ class Site:
         return answers[0] if answers else None
 
     def submit(self, barcode, eject):
-        answer = self.ask(lambda station, now, reply: station.submit(TaskRequest(barcode, eject), now, reply))
+        answer = self.ask(
+            lambda station, now, reply: station.requests.submit(TaskRequest(barcode, eject), now, reply)
+        )
         return answer.code if answer else StatusCode.UNAVAILABLE
 
     def read(self, barcode, at=HOME):
-        return self.ask(lambda station, now, reply: station.read(HOME, barcode, now, reply), at)
+        return self.ask(lambda station, now, reply: station.requests.read(HOME, barcode, now, reply), at)
 
     def _off_s(self, error):
         return None if "removed" in str(error) else 1.0
@@ -162,7 +164,9 @@ def test_a_station_that_is_added_as_one_of_five_founds_its_ledger_while_another_
     site.simulation.strike(FaultSpec(kind="crash", for_s=60), [HOME + 1])
     site.apply()
     site.run(15)
-    answer = site.ask(lambda station, now, reply: station.submit(TaskRequest("P", EJECT), now, reply), newest)
+    answer = site.ask(
+        lambda station, now, reply: station.requests.submit(TaskRequest("P", EJECT), now, reply), newest
+    )
     assert answer.code is StatusCode.SAVED
 
 
@@ -215,7 +219,10 @@ def test_a_retirement_that_leaves_two_stations_with_old_disks_makes_them_ask_for
     for node, backup in backups.items():
         disks[node], site.machines[node].plan_file = backup, site.plans[0]
     site.run(0.011)
-    assert site.ask(lambda station, now, reply: station.retire(HOME + 2, now, reply)).code is StatusCode.OK
+    assert (
+        site.ask(lambda station, now, reply: station.requests.retire(HOME + 2, now, reply)).code
+        is StatusCode.OK
+    )
     assert site.submit("P", EJECT) is StatusCode.UNAVAILABLE
     site.run(30)
     assert site.submit("P", EJECT) is StatusCode.OK

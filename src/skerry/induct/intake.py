@@ -1,7 +1,6 @@
-"""Saving, cancelling, reordering and redirecting tasks. Each is retried (see `pending_requests`): None means
-"not yet".
+"""Saving, cancelling, reordering and redirecting tasks. A method that returns None is called again later.
 
-A 429 must be true twice over: the belt is full of tasks whose clients have been told so, and this task will
+A 429 promises two things: the belt is full of tasks whose clients know they are saved, and this task will
 never be picked up. So a task that has a row, even one that is not committed, is never refused, and while the
 last places are held by saves in flight the request waits to see how they end. A client that has given up
 is never told, so its task counts once it has had a few seconds to ask again.
@@ -32,11 +31,11 @@ STALE = TaskResponse(
 )
 
 Admit = Callable[[], bool]
-"""Is asked just before a request changes anything. False: the request is stale (see `request_stamps`)."""
+"""Called just before a request changes anything. It returns False for a stale one (`request_stamps`)."""
 
 
 def fault_in(task_request: TaskRequest, floor: Floor) -> str | None:
-    """What is wrong with an order, if no station could ever have saved it.
+    """What is wrong with a request, if no station could ever have saved it.
 
     An eject station that this plan lacks is no such fault: until it has caught up, its plan may be old.
     """
@@ -59,6 +58,8 @@ def _fault_in_eject(eject: NodeId, floor: Floor) -> str | None:
 
 
 class Intake:
+    """Decides each client's write against the ledger and the room on the belt."""
+
     def __init__(
         self,
         context: NodeContext,
@@ -88,14 +89,14 @@ class Intake:
     ) -> TaskResponse | None:
         """`obstacle` is why no new task can be saved now, if there is such a reason."""
         ledger = self._ledger
-        _expire(self._untold, now - _UNTOLD_S)
+        while self._untold and self._untold[oldest := next(iter(self._untold))] < now - _UNTOLD_S:
+            del self._untold[oldest]
         if task := ledger.index.find(task_request.barcode, task_request.attempt):
             if task not in ledger.committed and self._untold.pop(task, None) is not None:
                 self._untold[task] = now  # its client is still asking, and there is nothing to tell yet
             return self._repeat(task, task_request)
-        if (newest := ledger.index.find(task_request.barcode)) and task_request.attempt < max(
-            ledger.index.attempts(task_request.barcode)
-        ):
+        newest = ledger.index.find(task_request.barcode)
+        if newest and task_request.attempt < max(ledger.index.attempts(task_request.barcode)):
             return self._too_late(newest)
         if ledger.header.has_gap:  # it may be a repeat of a task that has been forgotten
             return TaskResponse(StatusCode.UNAVAILABLE, detail=obstacle or "")
@@ -185,10 +186,9 @@ class Intake:
             return None
         same = row.terms == Terms(task_request.eject, task_request.cutoff, task_request.priority)
         if not same and not (row.adopted and row.terms.eject == task_request.eject):
-            if not self._context.floor.knows(task_request.eject):
-                return TaskResponse(
-                    StatusCode.INVALID, detail=_fault_in_eject(task_request.eject, self._context.floor) or ""
-                )
+            floor, eject = self._context.floor, task_request.eject
+            if not floor.knows(eject):
+                return TaskResponse(StatusCode.INVALID, detail=_fault_in_eject(eject, floor) or "")
             detail = "this id was saved with other contents; a parcel that comes again needs a higher attempt"
             return TaskResponse(StatusCode.CONFLICT, self._status(task), detail)
         first = self._untold.pop(task, None) is not None
@@ -203,8 +203,3 @@ class Intake:
         return TaskResponse(
             StatusCode.CONFLICT, status, f"this id has been saved as attempt {status.task_request.attempt}"
         )
-
-
-def _expire(times: dict[str, float], before: float) -> None:
-    while times and times[oldest := next(iter(times))] < before:
-        del times[oldest]

@@ -1,14 +1,15 @@
-"""A station that wakes from a pause does nothing until a mirror has answered it afresh.
+"""Stops a station that wakes from a pause until a mirror has answered it again.
 
-It may have been retired meanwhile, and its tasks given their outcomes; the mirror then says so instead. A
-retirement takes `RETIRE_S` of silence, so shorter pauses needn't be noticed. After a short one the fence
-also lifts by itself, since a station cut from the wire has to go on handing out parcels.
+The station may have been retired meanwhile, and its tasks given their outcomes; the mirror then says so. A
+retirement takes `RETIRE_S` of silence, so shorter pauses needn't be noticed. After a pause of under 30 s the
+fence also lifts by itself, since a station cut from the wire has to go on handing out parcels.
 """
 
 from math import inf
 
 from skerry.ledger.replica import Replica
 from skerry.model.ports import Recorder
+from skerry.net.backoff import Backoff
 
 RETIRE_S = 1.5
 HEARTBEAT_S = 0.5
@@ -18,13 +19,15 @@ _FIRST_RETRY_S = 0.05
 
 
 class PauseFence:
+    """Notices a pause by the gap between two calls, and is `up` while the station must do nothing."""
+
     def __init__(self, ledger: Replica, recorder: Recorder) -> None:
         self._ledger = ledger
         self._recorder = recorder
         self._ran_at = inf
         self._lift_at = -inf
         self._probe_at = inf
-        self._retry_s = _FIRST_RETRY_S
+        self._backoff = Backoff(_FIRST_RETRY_S, HEARTBEAT_S)
         self._pauses = 0
         self.up = False
 
@@ -36,7 +39,8 @@ class PauseFence:
         self._recorder.count("fenced")
         for_good = gap_s > _SHORT_PAUSE_S or (self.up and self._lift_at == inf)
         self._lift_at = inf if for_good else now + _LIFT_S
-        self._probe_at, self._retry_s, self.up = now, _FIRST_RETRY_S, True
+        self._probe_at, self.up = now, True
+        self._backoff.reset()
         self._pauses += 1
         return True
 
@@ -45,8 +49,7 @@ class PauseFence:
             self._recorder.count("fence_lifted_unanswered")
             self.up = False
         if self.up and now >= self._probe_at:
-            self._probe_at = now + self._retry_s
-            self._retry_s = min(2 * self._retry_s, HEARTBEAT_S)
+            self._probe_at = now + self._backoff.count_try()
             pause = self._pauses
 
             def answered() -> None:

@@ -1,8 +1,7 @@
-"""Operators' notices (drained, back in service, retired, written off), spread to every induct station.
+"""Spreads each node's *service state* (in service, drained, retired or written off) to every induct station.
 
-Each station passes news to its neighbours in the ring, among whom are those with whom it shares a
-ledger, until they echo it. A neighbour that has restarted is told everything again. There is at most one
-notice a node, and a site without notices sends nothing.
+Each station passes changes to its neighbours in the ring of `ledger/placement.py`, until they echo them. A
+neighbour that has restarted is told everything again. A site whose operators have set no state sends nothing.
 """
 
 from collections.abc import Mapping
@@ -24,6 +23,8 @@ _RING_REACH = 5
 
 
 class ServiceRegistry:
+    """Keeps the latest service state of each node on the disk, and tells the neighbours."""
+
     def __init__(
         self, context: NodeContext, wire: Wire, disk: Disk, stored: Mapping[str, bytes], placement: Placement
     ) -> None:
@@ -64,9 +65,9 @@ class ServiceRegistry:
         """Always a new version: the node may have been drained by other means since the last."""
         self.learn(ServiceState(node, self.about(node).version + 1, service))
 
-    def learn(self, service_state: ServiceState) -> None:
-        node = service_state.node
-        if (joined := self.about(node).join(service_state)) != self.about(node):
+    def learn(self, state: ServiceState) -> None:
+        node = state.node
+        if (joined := self.about(node).join(state)) != self.about(node):
             self._service_states[node] = joined
             self._unwritten.add(node)
             if joined.service >= ServiceMode.RETIRED:
@@ -85,16 +86,13 @@ class ServiceRegistry:
                 self._due = -inf
 
     def on_service_states(self, sender: NodeId, message: ServiceStates) -> None:
-        for service_state in message.service_states:
-            self.learn(service_state)
-            if sender in self._owed and service_state == self.about(service_state.node):
-                self._owed[sender].discard(service_state.node)
+        for state in message.service_states:
+            self.learn(state)
+            if sender in self._owed and state == self.about(state.node):
+                self._owed[sender].discard(state.node)
         if not message.is_reply:
             self._wire.send(
-                sender,
-                ServiceStates(
-                    True, tuple(self.about(service_state.node) for service_state in message.service_states)
-                ),
+                sender, ServiceStates(True, tuple(self.about(state.node) for state in message.service_states))
             )
 
     def dismiss(self, retired: NodeId) -> None:

@@ -19,6 +19,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.storage import LedgerStorage, owners_in
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, NodeContext
+from skerry.net.backoff import Backoff
 from skerry.net.wire.messages import Ping, Wire
 from skerry.net.wire.replication import Hello, HelloReply, LedgerMessage, Replicate
 
@@ -29,6 +30,8 @@ _PLAN_CHECK_S = 5.0  # such a station waits this long for eject stations that ar
 
 
 class LocalReplicas:
+    """Opens the station's replicas, passes them their messages, and decides when to found its own ledger."""
+
     def __init__(
         self,
         context: NodeContext,
@@ -71,7 +74,7 @@ class LocalReplicas:
         self._plan_check_ends = inf
         self._greeted_back: set[NodeId] = set()
         self._greet_at = -inf
-        self._retry_s = _FIRST_RETRY_S
+        self._backoff = Backoff(_FIRST_RETRY_S, _LAST_RETRY_S)
         self._consider_checking_plan()
         self._consider_founding()
 
@@ -176,13 +179,12 @@ class LocalReplicas:
             self._awaited[station] = self._awaited.pop(station)
             self._env.wire.send(station, Hello())
             self._env.detector.expect(station, now)
-        self._greet_at = now + self._retry_s
-        self._retry_s = self._retry_s if many else min(2 * self._retry_s, _LAST_RETRY_S)
+        self._greet_at = now + (self._backoff.wait_s if many else self._backoff.count_try())
 
     def _consider_checking_plan(self) -> None:
         context = self._env.context
         hosts = {self.placement.hosts[station] for station in self._env.in_service()}
-        if not self.own.recovered and context.plan_port and len(hosts) <= LOST_DISKS_BORNE:
+        if not self.own.recovered and context.plan_port.can_change and len(hosts) <= LOST_DISKS_BORNE:
             self._plan_witnesses = set(context.floor.eject_ids[:_GREETINGS_AT_ONCE])
             self._plan_check_ends, self._greet_at = inf, -inf
 
@@ -198,8 +200,11 @@ class LocalReplicas:
         Stations that were added after this one don't count: its ledger may be from before their time.
         """
         context, hosts = self._env.context, self.placement.hosts
-        as_old = context.plan_port.inducts_as_old_as(context.me) if context.plan_port else hosts.keys()
-        return Placement({station: hosts[station] for station in as_old}).size() >= ENOUGH_REPLICAS
+        as_old = context.plan_port.inducts_as_old_as(context.me)
+        return (
+            Placement({station: hosts[station] for station in hosts if station in as_old}).size()
+            >= ENOUGH_REPLICAS
+        )
 
     def _open(self, owner: NodeId, stored: Mapping[str, bytes]) -> Replica:
         storage = LedgerStorage(self._env.context.recorder, self._disk, stored, owner)

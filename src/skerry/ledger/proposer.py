@@ -114,9 +114,7 @@ class Proposer:
         elif polled.refused == self.ballot != NO_BALLOT:
             self.phase = ProposalPhase.FAILED
         elif polled.nonce == self._nonce + 1 and self.phase in (ProposalPhase.PREPARE, ProposalPhase.CONFIRM):
-            self.phase = (
-                ProposalPhase.FAILED
-            )  # a member without which there is no quorum is back: start again
+            self.abandon()  # a member without which there is no quorum is back: start again
 
     def on_greeting(self, station: NodeId) -> None:
         """A station that has just started need not wait for the next repeat of the poll."""
@@ -136,6 +134,9 @@ class Proposer:
         if self._transfer and sender == self._transfer.source:
             self._transfer.on_page(page)
             self._since = now
+
+    def abandon(self) -> None:
+        self.phase = ProposalPhase.FAILED
 
     def step(self, now: float, patience_s: float) -> float:
         if self.phase is ProposalPhase.POLL:

@@ -12,10 +12,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from skerry.induct import InductNode, Protection
+from skerry.induct import InductNode
 from skerry.ledger.placement import Placement
 from skerry.ledger.quorum import disks_borne
 from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.requests import Protection
 from skerry.site_plan import Member, SignedPlan
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.random_scenario import Case
@@ -147,7 +148,7 @@ class BackupOperator(SiteOperator):
         host, size = self._simulation.hosts[node], Placement(self.plans[-1].plan.hosts()).size()
         if host.paused or not isinstance(host.node, InductNode):
             return False
-        active_faults, signed = host.node.health(host.clock()), self._deployment.plan_of(node)
+        active_faults, signed = host.node.requests.health(host.clock()), self._deployment.plan_of(node)
         return (
             signed is not None
             and signed.digest == self.plans[-1].digest
@@ -163,7 +164,7 @@ class BackupOperator(SiteOperator):
         host = self._simulation.hosts[at]
         if host.paused or not isinstance(host.node, InductNode):
             return True
-        return any(node in ledger.replicas for ledger in host.node.health(host.clock()).ledgers)
+        return any(node in ledger.replicas for ledger in host.node.requests.health(host.clock()).ledgers)
 
     def _inducts(self) -> list[NodeId]:
         return sorted(node for node in self._nodes if kind_of(node) is Kind.INDUCT)

@@ -199,7 +199,7 @@ class CommandOperator(SiteOperator):
 
         self._later(_RETIRE_REPEATS * REPEAT_S, record_if_unknown)
         host = simulation.hosts[self._own_dice.choice(near)]
-        host.call(lambda station, now: station.retire(inducts[0], now, reply))
+        host.call(lambda station, now: station.requests.retire(inducts[0], now, reply))
         for _ in range(_RETIRE_REPEATS):
             yield ()
             if codes:

@@ -10,10 +10,9 @@ from collections.abc import Iterator
 from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 
-from skerry.induct import Query
 from skerry.model.node_names import name_of
 from skerry.model.ports import NodeContext
-from skerry.model.requests import PAGE_MAX
+from skerry.model.requests import PAGE_MAX, Query
 from skerry.model.strategy import Strategy
 from skerry.model.tasks import OUTCOMES, State, TaskStatus
 from skerry.model.telemetry import SILENT_AFTER_S, Activity
@@ -49,7 +48,7 @@ class OperationsMetrics:
 
     def page(self) -> bytes:
         for _ in range(_BATCHES_A_PAGE):
-            for outcome in self._async_station.station.outcomes(
+            for outcome in self._async_station.station.requests.outcomes(
                 self._cursor, PAGE_MAX, self._async_station.clock()
             ).outcomes:
                 self._cursor = outcome.cursor
@@ -73,7 +72,7 @@ class OperationsMetrics:
             self._missed.inc(task.state is State.UNDELIVERABLE or (task.ended_at or 0.0) > cutoff)
 
     def _open_tasks(self) -> Iterator[GaugeMetricFamily]:
-        tasks = self._async_station.station.page(
+        tasks = self._async_station.station.requests.page(
             Query(open=True, limit=PAGE_MAX), self._async_station.clock()
         ).tasks
         wall = self._context.wall()
