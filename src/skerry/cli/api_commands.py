@@ -17,7 +17,7 @@ import click
 from skerry.cli.barcode_lookup import find_tasks, show, tasks_in_words, the_one_meant
 from skerry.cli.hub_status import hub_in_words, read_hub
 from skerry.client import Client, Found, Refused, Reply
-from skerry.client.api import task_path
+from skerry.client.transport import task_path
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, id_of, kind_of
 

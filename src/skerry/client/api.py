@@ -7,14 +7,14 @@ from collections.abc import Iterator, Sequence
 from datetime import datetime
 from http import HTTPStatus
 from typing import NamedTuple
-from urllib.parse import quote, urlencode
+from urllib.parse import urlencode
 
 from msgspec import Struct
 
 from skerry.client.outcome_stream import Outcome, hub_outcomes
 from skerry.client.records import FloorPlan, Task
 from skerry.client.status_poller import HubStatus, StatusPoller
-from skerry.client.transport import Refused, Reply, Transport
+from skerry.client.transport import Reply, Transport, task_path
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.task_id import NEWEST
@@ -121,12 +121,11 @@ class Client(Transport):
             raise BadInput(f"{induct}: expected an induct station of a site that has another")
         # The others know only that it is silent on the wire. One that runs would go on handing out parcels.
         own = self.ask(induct, "GET", "/v1/station") if induct in self.inducts else None
+        path = f"/v1/nodes/{induct}/retire"
         if own and own.ok and own.body["name"] == induct and own.body["phase"] != "retired":
-            raise Refused(
-                HTTPStatus.CONFLICT, f"{induct} is alive, for its API answers: drain it, or switch it off"
-            )
-        query = "?accept_loss=true" if accept_loss else ""
-        return self.insist_at_any(others, "POST", f"/v1/nodes/{induct}/retire{query}")
+            detail = f"{induct} is alive, for its API answers: drain it, or switch it off"
+            return self.unless_in_doubt(Reply(409, {"status": 409, "detail": detail}), others, path)
+        return self.insist_at_any(others, "POST", path + ("?accept_loss=true" if accept_loss else ""))
 
     def floor(self) -> FloorPlan:
         return self.insist_at_any(self.inducts, "GET", "/v1/floor").as_type(FloorPlan)
@@ -153,8 +152,3 @@ class Client(Transport):
 
     def _page(self, induct: str, query: str, among: Among) -> _Page:
         return self.patiently(lambda: self.ask_ledger(induct, f"/v1/tasks?{query}", among)).as_type(_Page)
-
-
-def task_path(barcode: str, attempt: int = NEWEST, action: str = "") -> str:
-    # A barcode that is only dots would be taken for a relative path.
-    return f"/v1/tasks/{quote(barcode, safe='').replace('.', '%2E')}{action}?attempt={attempt}"

@@ -1,7 +1,10 @@
 """Requests to the induct stations. It keeps a client's side of the contract: it repeats what is unknown.
 
 Every request names its station, and has the last stamp that this station gave (see `induct.request_stamps`).
-So it acts nowhere else, and a copy of it that arrives late changes nothing.
+So it acts nowhere else, and a late copy changes nothing once that station has answered a repeat of it.
+
+Until then the write is *in doubt* at that station: it may have acted, or may yet. No other station's refusal
+is reported as final meanwhile, and neither is a mirror's "no such task".
 """
 
 import re
@@ -13,12 +16,14 @@ from contextlib import suppress
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, NamedTuple, Self, TypeVar
+from urllib.parse import quote
 
 import httpx
 import msgspec
 
 from skerry.client.records import Station
 from skerry.model.errors import BadInput
+from skerry.model.task_id import NEWEST
 from skerry.model.tasks import NO_STAMP, STAMP_HEADER, STATION_HEADER
 
 T = TypeVar("T")
@@ -32,6 +37,9 @@ _PAUSE_S = 0.5
 _STALE_TRIES = 4  # a second try fails only if another write about the same thing has come between
 _AT_ONCE = 64
 _NETWORK_ERRORS = (httpx.HTTPError, httpx.InvalidURL, OSError, ValueError)
+_NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
+# These are answered before the station's logic sees the request, so they say nothing of an earlier try.
+_TURNED_AWAY = (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN, HTTPStatus.MISDIRECTED_REQUEST)
 # A 412 or a 421 changes nothing, but an earlier try of the same request may have.
 _UNKNOWN = (
     NO_ANSWER,
@@ -106,6 +114,7 @@ class Transport:
         self._path = Path(site) / "endpoints.json" if Path(site).is_dir() else Path(site)
         self._given_token = None if token is None else _checked_token(token, "token")
         self._endpoints = self._read_endpoints()
+        self._addresses = self._endpoints.inducts  # and of removed stations, which a call may have listed
         try:
             self._tls = ssl.create_default_context(cafile=ca_file)
         except OSError as error:
@@ -113,6 +122,7 @@ class Transport:
         self._pools: dict[str, httpx.Client] = {}
         self._replica_that_answered: dict[str, str] = {}
         self._stamps: dict[str, str] = {}
+        self._in_doubt: set[tuple[str, str]] = set()  # stations, each with the `_subject` of a write
 
     def __enter__(self) -> Self:
         return self
@@ -135,26 +145,41 @@ class Transport:
     def reload(self) -> None:
         """Takes up stations and a token that a new plan has written to the file. A bad file is ignored."""
         with suppress(BadInput):
-            self._endpoints = self._read_endpoints()
+            endpoints = self._read_endpoints()
+            self._addresses = self._addresses | endpoints.inducts
+            self._endpoints = endpoints
 
     def insist(self, induct: str, method: str, path: str, body: Mapping[str, object] | None = None) -> Reply:
         """Repeats a request while its outcome is unknown, for as long as its patience lasts."""
+        if induct not in self._endpoints.inducts:
+            raise self._no_such_station(induct)
         return self.insist_at_any([induct], method, path, body)
 
     def insist_at_any(
         self, inducts: Sequence[str], method: str, path: str, body: Mapping[str, object] | None = None
     ) -> Reply:
         """The first success; else, once all have refused or patience ends, the most telling answer."""
+        subject = _subject(path, body)
 
         def attempt() -> Reply:
-            replies = []
+            replies, conflict = [], None
             for induct in inducts:
-                replies.append(reply := self.ask(induct, method, path, body))
-                if reply.ok or reply.status == HTTPStatus.CONFLICT:
-                    return reply
-            return _most_telling(replies)
+                if conflict is None or (induct, subject) in self._in_doubt:
+                    replies.append(reply := self.ask(induct, method, path, body))
+                    if reply.ok:
+                        return reply
+                    conflict = reply if reply.status == HTTPStatus.CONFLICT else conflict
+            return self.unless_in_doubt(conflict or _most_telling(replies), inducts, subject)
 
         return self.patiently(attempt)
+
+    def unless_in_doubt(self, refusal: Reply, inducts: Sequence[str], subject: str) -> Reply:
+        """The refusal, or "unknown" if an earlier write about the subject is in doubt at one of these."""
+        doubtful = [induct for induct in inducts if (induct, subject) in self._in_doubt]
+        if refusal.unknown or not doubtful:
+            return refusal
+        detail = f"an earlier try at {', '.join(doubtful)} may still take effect, though {refusal.detail}"
+        return Reply(NO_ANSWER, {"status": NO_ANSWER, "detail": detail})
 
     def patiently(self, attempt: Callable[[], Reply]) -> Reply:
         deadline = time.monotonic() + self.patience_s
@@ -172,6 +197,7 @@ class Transport:
     ) -> Reply:
         """One attempt. If the station finds its stamp stale, it is sent again at once with the new one."""
         pool, url = self._route(induct, path)
+        write, sent = (induct, _subject(path, body)), True
         try:
             for _ in range(_STALE_TRIES):
                 headers = self._headers(induct) | {STAMP_HEADER: self._stamps.get(induct, NO_STAMP)}
@@ -179,16 +205,23 @@ class Transport:
                 self._stamps[induct] = answer.headers.get(STAMP_HEADER, NO_STAMP)
                 if answer.status_code != HTTPStatus.PRECONDITION_FAILED:
                     break
-            return Reply(answer.status_code, msgspec.json.decode(answer.content))
+            reply = Reply(answer.status_code, msgspec.json.decode(answer.content))
         except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
-            return _no_answer(induct, error)
+            reply, sent = _no_answer(induct, error), not isinstance(error, _NEVER_SENT)
+        if method != "GET" and sent and reply.status not in (*_TURNED_AWAY, HTTPStatus.PRECONDITION_FAILED):
+            (self._in_doubt.add if reply.unknown else self._in_doubt.discard)(write)
+        return reply
 
     def ask_ledger(self, induct: str, path: str, among: Sequence[str] | None = None) -> Reply:
         """One attempt to read from a station's ledger: at the station, or else at one that has a replica."""
         path += f"{'&' if '?' in path else '?'}induct={induct}"
-        replies = []
+        replies, subject = [], _subject(path)
         for station in self.candidates(induct, among):
             replies.append(reply := self.ask(station, "GET", path))
+            if reply.status == HTTPStatus.NOT_FOUND and (induct, subject) in self._in_doubt:
+                if station != induct and not self._is_retired(induct, station):
+                    return self.unless_in_doubt(reply, [induct], subject)
+                self._in_doubt.discard((induct, subject))
             if reply.ok or reply.status == HTTPStatus.NOT_FOUND:
                 self.note_replica(induct, station)
                 return reply
@@ -241,9 +274,17 @@ class Transport:
         with ThreadPoolExecutor(_AT_ONCE) as threads:
             return dict(zip(names, threads.map(call, names), strict=True))
 
+    def _is_retired(self, induct: str, mirror: str) -> bool:
+        reply = self.ask(mirror, "GET", "/v1/station")
+        ledgers = reply.as_type(Station).ledgers if reply.ok else ()
+        return any(ledger.induct == induct and induct not in ledger.replicas for ledger in ledgers)
+
+    def _no_such_station(self, induct: str) -> BadInput:
+        return BadInput(f"{induct}: {self._path} has no such induct station")
+
     def _route(self, induct: str, path: str) -> tuple[httpx.Client, str]:
-        if (address := self._endpoints.inducts.get(induct)) is None:
-            raise BadInput(f"{induct}: {self._path} has no such induct station")
+        if (address := self._addresses.get(induct)) is None:
+            raise self._no_such_station(induct)
         if induct not in self._pools:
             # Stations are on the site's own network, and a proxy has no business seeing the token.
             self._pools.setdefault(induct, httpx.Client(verify=self._tls, trust_env=False))
@@ -263,6 +304,16 @@ class Transport:
             raise BadInput(f"{self._path}: inducts: expected at least one station")
         _checked_token(endpoints.token, f"{self._path}: token")
         return endpoints
+
+
+def task_path(barcode: str, attempt: int = NEWEST, action: str = "") -> str:
+    # A barcode that is only dots would be taken for a relative path.
+    return f"/v1/tasks/{quote(barcode, safe='').replace('.', '%2E')}{action}?attempt={attempt}"
+
+
+def _subject(path: str, body: Mapping[str, object] | None = None) -> str:
+    """What a request is about: its path without the query. That of a submission is its task's path."""
+    return (task_path(str(body["id"])) if body and "id" in body else path).partition("?")[0]
 
 
 def _checked_token(token: str, place: str) -> str:
