@@ -5,9 +5,15 @@ import signal
 import socket
 from contextlib import suppress
 
+import click
 import httpx
 import pytest
+from click.testing import CliRunner
 
+from skerry.admin.plan_draft import read_draft
+from skerry.admin.site_folder import SiteFolder
+from skerry.cli import skerry as command_line
+from skerry.cli.plan_change import SiteChange
 from tests.runtime.bench import bench, eventually, own_address, skerry
 
 
@@ -261,3 +267,41 @@ def test_requests_that_a_new_address_cuts_off_lose_their_connections_and_leave_n
                 assert slow.recv(100) == b""
         site.await_ready()
         assert "Traceback" not in site.log("induct-0") and '"error"' not in site.log("induct-0")
+
+
+def move_the_api_ports(site):
+    with site.editing("site") as config:
+        for name in site.urls:
+            host, _, port = config["nodes"][name]["http"].partition(":")
+            config["nodes"][name]["http"] = f"{host}:{int(port) + 1000}"
+
+
+def test_an_abandoned_plan_is_completed_only_if_it_is_still_safe(tmp_path):
+    with bench(tmp_path, inducts=3) as site:
+        site.start(*site.names)
+        site.await_ready()
+        move_the_api_ports(site)
+        folder = SiteFolder(site.folder)
+        draft = read_draft(folder.draft_file)._replace(edited_from=folder.edited_from())
+        SiteChange(folder, patience_s=90).decide(draft, None)  # chosen, and never published
+        site.kill("induct-2")
+
+        refused = skerry("keys", "rotate", "--site", site.folder)
+        assert refused.returncode == 1 and "--accept stop:induct-0" in refused.stdout, refused.stderr
+        assert "induct-0: version 2," in plan(site, "status")
+        assert site.submit("P").status_code == 201
+
+        site.start("induct-2")
+        site.await_ready()
+        assert "another command came first" in skerry("keys", "rotate", "--site", site.folder).stderr
+
+
+def test_a_plan_is_checked_again_once_the_operator_has_said_yes(tmp_path, monkeypatch):
+    with bench(tmp_path, inducts=3) as site:
+        site.start(*site.names)
+        site.await_ready()
+        move_the_api_ports(site)
+        monkeypatch.setattr(click, "confirm", lambda *_, **__: site.kill("induct-2"))
+        done = CliRunner().invoke(command_line, ["plan", "apply", "--site", str(site.folder)])
+        assert done.exit_code == 1 and "--accept stop:induct-0" in done.output, done.output
+        assert "induct-0: version 2," in plan(site, "status")

@@ -37,7 +37,7 @@ class Review(NamedTuple):
 def review(
     draft: Draft, rollout: Rollout, find_task: FindTask, accepted: Collection[str], *, new_site: bool = False
 ) -> Review:
-    """`wire_client` has made its survey. `new_site` says that no station has ever started."""
+    """`rollout` has made its survey. `new_site` says that no station has ever started."""
     heads, running = [signed.plan for signed in rollout.heads()], rollout.answering()
     new_site = new_site and not running
     found = []
@@ -45,16 +45,13 @@ def review(
         why = "no station answers: check this machine's link to the wire, or start the site"
         found.append(Objection(why, "site-stopped"))
 
-    def standing() -> list[Objection]:
-        return [each for each in dict.fromkeys(found) if not (each.risk and each.risk in accepted)]
-
     if _is_stale(draft, heads):
         why = (
             f"the site runs version {heads[0].version}, and site.toml was edited from another plan, so it "
             "would undo somebody's change: run `skerry plan pull`, and make your edits again"
         )
         found.append(Objection(why))
-        return Review(standing())
+        return Review(_standing(found, accepted))
     new = successor(draft, heads)
     changes = list(dict.fromkeys(line for old in heads for line in describe(old, new)))
     if len(heads) > 1:
@@ -64,19 +61,41 @@ def review(
         )
         found.append(Objection(why, "rival-plans"))
     elif not changes:
-        return Review(standing())
+        return Review(_standing(found, accepted))
     electorates = []
     for old in heads:
-        found += _to_growing(old, new)
         if running:
             electorate, objections = _electorate(old, running)
             electorates.append(electorate)
-            found += [*objections, *_to_stopping(old, new, running)]
-        for node in () if new_site else old.existing(*Kind):
-            if not new.has(node):
-                found += _to_removing(node, old, running, find_task)
+            found += objections
+        found += _to_changing(old, new, running, None if new_site else find_task)
     leaving = {node for old in heads for node in old.existing(Kind.INDUCT) if not new.has(node)}
-    return Review(standing(), new, changes, electorates, () if new_site else sorted(leaving))
+    return Review(_standing(found, accepted), new, changes, electorates, () if new_site else sorted(leaving))
+
+
+def objections_to_completing(
+    new: SitePlan, rollout: Rollout, find_task: FindTask, accepted: Collection[str]
+) -> list[Objection]:
+    """For the plan of an abandoned command, which was reviewed when the site may have been otherwise."""
+    earlier = [signed.plan for signed in rollout.heads() if signed.version < new.version]
+    found = [each for old in earlier for each in _to_changing(old, new, rollout.answering(), find_task)]
+    return _standing(found, accepted)
+
+
+def _standing(found: Sequence[Objection], accepted: Collection[str]) -> list[Objection]:
+    return [each for each in dict.fromkeys(found) if not (each.risk and each.risk in accepted)]
+
+
+def _to_changing(
+    old: SitePlan, new: SitePlan, running: Collection[NodeId], find_task: FindTask | None
+) -> Iterator[Objection]:
+    """`find_task` is None for a site that has never started, and so has no task."""
+    yield from _to_growing(old, new)
+    if running:
+        yield from _to_stopping(old, new, running)
+    for node in old.existing(*Kind):
+        if find_task and not new.has(node):
+            yield from _to_removing(node, old, running, find_task)
 
 
 def _is_stale(draft: Draft, heads: Sequence[SitePlan]) -> bool:

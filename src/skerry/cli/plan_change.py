@@ -2,7 +2,7 @@
 
     survey    ask the stations which plan they hold                            `site_plan/rollout.py`
     review    refuse what is stale or unsafe                                   `admin/preflight.py`
-    confirm   ask the operator
+    confirm   ask the operator; then survey and review again
     retire    have the stations retire each induct station that is to leave    `induct/retirement.py`
     agree     have a majority of the induct stations choose the plan           `site_plan/plan_vote.py`
     publish   write it into the folder, and give it to every station
@@ -21,13 +21,13 @@ from urllib.parse import urlencode
 import click
 
 from skerry.admin.new_site import has_never_started
-from skerry.admin.preflight import Review, review
+from skerry.admin.preflight import Objection, Review, objections_to_completing, review
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.client import Client
 from skerry.model.node_names import Kind, NodeId, name_of
 from skerry.runtime.config_files import blaming
-from skerry.site_plan import Draft, SignedPlan, describe
+from skerry.site_plan import Draft, SignedPlan, SitePlan, describe
 from skerry.site_plan.rollout import Rollout
 from skerry.site_plan.succession import descends_from
 
@@ -85,17 +85,12 @@ class SiteChange:
 
     def check(self, draft: Draft) -> Review:
         """Prints the changes, and ends the command if any objection to them stands."""
-        running, new_site = self.running, not self._rollout.answering() and has_never_started(self.folder)
-        with blaming(self.folder.draft_file):
-            found = review(draft, self._rollout, self._find_task, self._accepted, new_site=new_site)
+        running, found = self.running, self._review(draft)
         if found.proposed:
             click.echo("\n  ".join([f"Version {found.proposed.version} would:", *found.changes]))
         elif not found.objections:
             click.echo(f"No change: {self.folder.draft_file} and its map are plan version {running.version}.")
-        for why, risk in found.objections:
-            click.echo(f"Unsafe: {why}" + (f" (or `--accept {risk}`)" if risk else ""))
-        if found.objections:
-            _fail(REFUSED, "nothing was changed")
+        _refuse_if_any(found.objections)
         return found
 
     def decide(self, draft: Draft, question: str | None) -> SignedPlan:
@@ -106,9 +101,16 @@ class SiteChange:
         own, key = self.folder.sign(found.proposed, self.running.site), self.folder.signing_key(None)
         if question:
             click.confirm(question, abort=True)
+            del self._rollout  # the operator may have taken minutes, so the stations are surveyed again
+            confirmed, found = found, self._review(draft)
+            _refuse_if_any(found.objections)
+            if found.proposed != confirmed.proposed:
+                _fail(REFUSED, "another command came first. Your change was not made: repeat it")
         for station in found.to_retire:
             self._retire(name_of(station))
-        step = self._rollout.agree(own, found.electorates, key, SystemRandom(), self._patience_s)
+        step = self._rollout.agree(
+            own, found.electorates, key, SystemRandom(), self._patience_s, self._check_abandoned
+        )
         chosen, proposed = over_the_wire(self._rollout, step)
         if chosen is None and proposed:
             _fail(UNFINISHED, "too few stations answered in time. The change may yet take effect: repeat it")
@@ -161,6 +163,19 @@ class SiteChange:
     def _client(self) -> Client:
         return Client(self.folder.endpoints_file, self._ca, self._patience_s)
 
+    def _review(self, draft: Draft) -> Review:
+        new_site = not self._rollout.answering() and has_never_started(self.folder)
+        with blaming(self.folder.draft_file):
+            return review(draft, self._rollout, self._find_task, self._accepted, new_site=new_site)
+
+    def _check_abandoned(self, theirs: SitePlan, own_was_proposed: bool) -> None:
+        if objections := objections_to_completing(theirs, self._rollout, self._find_task, self._accepted):
+            changes = describe(self.running.plan, theirs)
+            click.echo(
+                "\n  ".join(["Another command's unfinished plan must come first. It would:", *changes])
+            )
+            _refuse_if_any(objections, UNFINISHED if own_was_proposed else REFUSED)
+
     def _find_task(self, inducts: Collection[NodeId], states: Sequence[str], only: Mapping[str, str]) -> str:
         for induct in map(name_of, inducts):
             stations = sorted(self._answering(), key=lambda name: name != induct)  # a mirror can answer too
@@ -186,6 +201,13 @@ class SiteChange:
     def _answering(self) -> list[str]:
         names = set(map(name_of, self._rollout.answering()))
         return [name for name in self._client.inducts if name in names]
+
+
+def _refuse_if_any(objections: Sequence[Objection], status: int = REFUSED) -> None:
+    for why, risk in objections:
+        click.echo(f"Unsafe: {why}" + (f" (or `--accept {risk}`)" if risk else ""))
+    if objections:
+        _fail(status, "nothing was changed" if status == REFUSED else "the change may yet take effect")
 
 
 def _fail(status: int, why: str) -> NoReturn:

@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
-from skerry.site_plan.signed_plan import SignedPlan
+from skerry.site_plan.signed_plan import SignedPlan, SitePlan, read_body
 from skerry.site_plan.succession import descends_from
 from skerry.site_plan.transfer import (
     Canvass,
@@ -89,8 +89,13 @@ class Rollout:
         key: Ed25519PrivateKey,
         random: Random,
         patience_s: float,
+        check_other: Callable[[SitePlan, bool], None] = lambda _plan, _proposed: None,
     ) -> Exchanges[Agreement]:
-        """Finds the one plan that has this version. `own` is given to nobody, with its signature, before."""
+        """Finds the one plan that has this version. `own` is given to nobody, with its signature, before.
+
+        A station may have accepted another command's plan, which must then be proposed instead of `own`.
+        `check_other` is first given that plan and `Agreement.proposed` so far, and may raise to stop it.
+        """
         repeats, proposer, proposed = iter(_repeats(patience_s)), random.randbytes(16), False
         # With this stamp a station that is behind catches up, and one that is ahead says so.
         stamp = encode(stamp_of(self.heads()[0], NOBODY, is_reply=False))
@@ -116,6 +121,8 @@ class Rollout:
             number = self._highest(own.version).round + 1
             if (found := (yield from canvass(PlanBallot(own.version, number, proposer)))) is not None:
                 body = max(signed.ballot for signed in found).body if found else own.body
+                if body != own.body:
+                    check_other(read_body(body), proposed)
                 proposed |= body == own.body
                 if (yield from canvass(PlanBallot(own.version, number, proposer, body))) is not None:
                     return Agreement(SignedPlan.sign_body(body, key), proposed)
