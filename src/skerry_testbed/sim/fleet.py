@@ -91,19 +91,8 @@ class SimFleet:
         self._incarnations[node] += 1
         dice = self._fleet_setup.scenario.dice(f"life/{node}/{self._incarnations[node]}")
         self._witnesses[node] = witness = SimRecorder(node, self._writer)
-        fleet_setup = self._fleet_setup
-        context = NodeContext(
-            node,
-            fleet_setup.floor,
-            fleet_setup.scenario.fleet.handling_s,
-            self._site_key,
-            dice,
-            self._wall(node),
-            witness,
-            self._memo,
-            fleet_setup.equipment,
-            robots=fleet_setup.robots,
-        )
+        context = self._fleet_setup.node_context(node, self._site_key, dice, self._wall(node), witness)
+        context.memo = self._memo
         self._network.hosts[node].boot(partial(self._build, context), dice.uniform(0, _LATEST_CLOCK_START_S))
 
     def stop(self, change: FaultChange) -> None:

@@ -1,5 +1,7 @@
 """Who is in a run: the nodes, where each robot starts, its speed and charge, and how wrong each clock is."""
 
+from random import Random
+
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
@@ -9,6 +11,7 @@ from skerry.induct import InductConfig
 from skerry.ledger.placement import Hosts
 from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import Kind, NodeId
+from skerry.model.ports import NodeContext, Recorder, WallClock
 from skerry.model.travel_times import TravelTimes
 from skerry_testbed.world.csv_arrivals import read_arrivals
 from skerry_testbed.world.scenario import Scenario
@@ -50,6 +53,14 @@ class FleetSetup:
             )
             for node in self.nodes
         }
+
+    def node_context(
+        self, node: NodeId, site_key: bytes, random: Random, wall: WallClock, recorder: Recorder
+    ) -> NodeContext:
+        handling_s = self.scenario.fleet.handling_s
+        context = NodeContext(node, self.floor, handling_s, site_key, random, wall, recorder)
+        context.equipment, context.robots = self.equipment, self.robots
+        return context
 
     def induct_config(self, hosts: Hosts) -> InductConfig:
         stations = self.scenario.stations
