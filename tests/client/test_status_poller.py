@@ -1,7 +1,7 @@
 """Who is flagged, and when, with scripted stations and a clock that the test moves."""
 
+from skerry.api_schema import Ledger, Station
 from skerry.client.diagnosis import problems_of
-from skerry.client.records import Ledger, Station
 from skerry.client.status_poller import StatusPoller
 from skerry.client.transport import Reply
 
@@ -104,7 +104,7 @@ def test_batteries_and_drained_robots():
 
 def test_a_retired_station_is_a_problem_only_while_tasks_may_be_missing_from_its_ledger():
     def texts(has_gap):
-        ledgers = (Ledger("induct-1", ("induct-0",), has_gap),)
+        ledgers = (Ledger(induct="induct-1", replicas=("induct-0",), has_gap=has_gap),)
         heir = Station(name="induct-0", phase="serving", ready=True, queue=16, ledgers=ledgers)
         return [p.text for p in problems_of([heir, Station(name="induct-1", phase="retired")], [], [])]
 

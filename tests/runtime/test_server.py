@@ -6,17 +6,21 @@ from contextlib import suppress
 
 from starlette.responses import PlainTextResponse
 
+from skerry.http_server import HttpServer
 from skerry.runtime.api import server
+from skerry_testbed.process.network_cable import UnpluggableServer
 
 REQUEST = b"GET / HTTP/1.1\r\nHost: x\r\n\r\n"
 
 
-def talk(story, plugged=lambda: True):
+def talk(story, plugged=None):
     async def main():
-        listener = socket.create_server(("127.0.0.1", 0))
-        serving = asyncio.create_task(
-            server.serve(PlainTextResponse("hi"), server.Api(listener, {}), plugged)
-        )
+        listener, app = socket.create_server(("127.0.0.1", 0)), PlainTextResponse("hi")
+        if plugged:
+            http = UnpluggableServer(app, listener, plugged)
+        else:
+            http = HttpServer(app, listener, http=server.BoundedConnection)
+        serving = asyncio.create_task(http.serve_until_cancelled())
 
         async def say(data):
             reader, writer = await asyncio.open_connection(*listener.getsockname())

@@ -9,10 +9,8 @@ from http import HTTPStatus
 from typing import NamedTuple
 from urllib.parse import urlencode
 
-from msgspec import Struct
-
+from skerry.api_schema import FloorPlan, Task, TaskAndEarlier, TaskPage
 from skerry.client.outcome_stream import Outcome, hub_outcomes
-from skerry.client.records import FloorPlan, Task
 from skerry.client.status_poller import HubStatus, StatusPoller
 from skerry.client.transport import Reply, Transport, task_path
 from skerry.model.errors import BadInput
@@ -28,15 +26,6 @@ Among = Sequence[str] | None
 class Found(NamedTuple):
     tasks: list[Task]  # by station, and there the newest attempt first
     unanswered: list[str]  # stations whose ledgers could not be read, and which may have the barcode too
-
-
-class _Earlier(Struct):
-    earlier: list[Task] = []
-
-
-class _Page(Struct):
-    tasks: list[Task]
-    next: str | None
 
 
 class Client(Transport):
@@ -74,7 +63,7 @@ class Client(Transport):
             if reply.unknown:
                 found.unanswered.append(induct)
             elif reply.status != HTTPStatus.NOT_FOUND:
-                found.tasks.extend([reply.as_type(Task), *reply.as_type(_Earlier).earlier])
+                found.tasks.extend([reply.as_type(Task), *reply.as_type(TaskAndEarlier).earlier])
         return found
 
     def tasks(self, induct: str, among: Among = None, **filters: str | bool) -> Iterator[Task]:
@@ -150,5 +139,5 @@ class Client(Transport):
         """A write names its attempt, or a repeat of it might find a newer one than its first try did."""
         return task_path(barcode, attempt or self.task(barcode, induct, among=[induct]).attempt, action)
 
-    def _page(self, induct: str, query: str, among: Among) -> _Page:
-        return self.patiently(lambda: self.ask_ledger(induct, f"/v1/tasks?{query}", among)).as_type(_Page)
+    def _page(self, induct: str, query: str, among: Among) -> TaskPage:
+        return self.patiently(lambda: self.ask_ledger(induct, f"/v1/tasks?{query}", among)).as_type(TaskPage)

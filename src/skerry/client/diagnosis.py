@@ -5,7 +5,8 @@ from enum import StrEnum
 
 from msgspec import Struct
 
-from skerry.client.records import Eject, Robot, Station
+from skerry.api_schema import Station
+from skerry.client.fleet_records import Eject, Robot
 from skerry.model.telemetry import Activity
 
 

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from skerry.client.records import Task
+from skerry.api_schema import Task
 from skerry.client.transport import Refused, Transport, Unknown
 from skerry.model.errors import BadInput
 

@@ -13,11 +13,12 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from skerry.api_schema import EjectList, FloorPlan, Place, RobotList, Station
 from skerry.client.diagnosis import Problem, problems_of
-from skerry.client.records import Eject, FloorPlan, Place, Robot, Station
+from skerry.client.fleet_records import Eject, Robot
 from skerry.client.transport import Refused, Transport, Unknown
 from skerry.model.node_names import id_of
-from skerry.model.telemetry import SILENT_AFTER_S, Activity, RobotReport, Sighting, latest
+from skerry.model.telemetry import SILENT_AFTER_S, RobotReport, Sighting, latest
 
 _ANSWER_S = 2.0
 _RECENT_S = 60.0
@@ -31,41 +32,11 @@ class HubStatus(Struct, frozen=True):
     problems: list[Problem]  # the worst first
 
 
-class _RobotSighting(Struct):
-    name: str
-    age_s: float
-    place: Place
-    activity: Activity
-    loaded: bool
-    charge: float | None
-    stamp: int
-    incarnation: int
-
-
-class _RobotList(Struct):
-    listening_s: float
-    silent_after_s: float
-    floor_version: str
-    robots: list[_RobotSighting]
-    drained: list[str]
-
-
-class _EjectSighting(Struct):
-    name: str
-    age_s: float | None
-    queue: int | None
-
-
-class _EjectList(Struct):
-    listening_s: float
-    ejects: list[_EjectSighting]
-
-
 class _Answers(NamedTuple):
     station: Station
-    robots: _RobotList
+    robots: RobotList
     robots_at: float
-    ejects: _EjectList
+    ejects: EjectList
     ejects_at: float
 
 
@@ -139,8 +110,8 @@ class StatusPoller:
         try:
             station = ask(name, "GET", "/v1/station", None, _ANSWER_S).as_type(Station)
             path = f"/v1/robots?within_s={_RECENT_S:g}" if is_known else "/v1/robots"
-            robots, robots_at = ask(name, "GET", path, None, _ANSWER_S).as_type(_RobotList), self._clock()
-            ejects = ask(name, "GET", "/v1/ejects", None, _ANSWER_S).as_type(_EjectList)
+            robots, robots_at = ask(name, "GET", path, None, _ANSWER_S).as_type(RobotList), self._clock()
+            ejects = ask(name, "GET", "/v1/ejects", None, _ANSWER_S).as_type(EjectList)
         except Refused as refusal:
             self.refusal = refusal
             return Station(name=name, phase="down", detail=f"it refuses this client: {refusal}")

@@ -21,7 +21,7 @@ from urllib.parse import quote
 import httpx
 import msgspec
 
-from skerry.client.records import Station
+from skerry.api_schema import Station
 from skerry.model.errors import BadInput
 from skerry.model.task_id import NEWEST
 from skerry.model.tasks import NO_STAMP, STAMP_HEADER, STATION_HEADER

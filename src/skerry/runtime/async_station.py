@@ -1,10 +1,10 @@
 """An induct station's logic on asyncio, in the same thread as the HTTP server.
 
-The async station is to an induct station what `event_loop` is to a robot, and it also turns the station's
+It does for an induct station what `event_loop` does for the other nodes, and it also turns the station's
 callbacks into something that a request can await. All that arrives in one turn of the event loop is followed
 by one step, so twenty requests at once can share a write to the disk.
 
-If the logic raises, its state can no longer be trusted. The async station then ends the process, which the
+If the logic raises, its state can no longer be trusted. This module then ends the process, which the
 protocol survives like any crash, and clients see a lost connection: "unknown, repeat the request".
 """
 
@@ -22,17 +22,19 @@ _GONE = TaskResponse(StatusCode.UNAVAILABLE, detail="the station is stopping")
 
 
 class AsyncStation:
+    """Steps the station whenever input arrives or its alarm is due."""
+
     station: InductNode  # from `start` on, so a route must not read it before its first request
 
     def __init__(self, clock: Clock) -> None:
         self.clock = clock
-        self._loop = asyncio.get_running_loop()
-        self.failure: asyncio.Future[None] = self._loop.create_future()
         self._step_queued = False
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at = math.inf
 
     def start(self, station: InductNode, radio: RadioInbox, feeds: Sequence[Feed]) -> None:
+        self._loop = asyncio.get_running_loop()
+        self.failure: asyncio.Future[None] = self._loop.create_future()
         self.station = station
         self._radio = radio
         for fd, sharing in by_descriptor(feeds).items():

@@ -2,71 +2,59 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Mapping
 from typing import NoReturn
 
+from skerry.http_server import HttpServer
 from skerry.induct import InductConfig, InductNode
+from skerry.model.api_tokens import ApiToken
 from skerry.model.errors import RunFailed
-from skerry.model.node_names import NodeId
 from skerry.model.ports import Belt, Disk, NodeContext
 from skerry.model.strategy import Strategy
 from skerry.runtime.api.app import build_app
+from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.metrics import Metrics
-from skerry.runtime.api.server import Api, serve
+from skerry.runtime.api.server import warm_up
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver
 from skerry.runtime.event_loop import Feed
 
-__all__ = ["Api", "run_induct"]
 
+class InductProcess:
+    """Builds the API first and starts the station afterwards, since building takes a tenth of a second, in
+    which a running station would hear nothing."""
 
-def run_induct(
-    context: NodeContext,
-    strategy: Strategy,
-    config: InductConfig,
-    api: Api,
-    *,
-    radio: RadioDriver,
-    belt: Belt,
-    dock: LinkDriver,
-    wire: LinkDriver,
-    disk: Disk,
-    clock: Clock = time.monotonic,
-    plugged: Callable[[], bool] = lambda: True,
-    before_start: Callable[[], None] = lambda: None,
-) -> NoReturn:
-    """While `plugged()` is false the station is off the wired network, for stations and clients alike.
+    def __init__(
+        self,
+        context: NodeContext,
+        strategy: Strategy,
+        config: InductConfig,
+        tokens: Mapping[str, ApiToken],
+        clock: Clock = time.monotonic,
+    ) -> None:
+        context.recorder = metrics = Metrics(context, config)
+        self._backend = Backend(AsyncStation(clock), context, strategy, config)
+        self.app = build_app(self._backend, metrics, tokens)
 
-    Building the API takes a tenth of a second, in which the station would hear nothing. So it comes first,
-    and then `before_start`, which may block. Only after that is any of the hardware touched.
-    """
-    context.recorder = metrics = Metrics(context, config)
-    cable = _Cable(wire, plugged)
+    def run(
+        self,
+        server: HttpServer,
+        *,
+        radio: RadioDriver,
+        belt: Belt,
+        dock: LinkDriver,
+        wire: LinkDriver,
+        disk: Disk,
+    ) -> NoReturn:
+        """`server` is to serve `app`."""
+        backend, context = self._backend, self._backend.context
 
-    async def main() -> None:
-        async_station = AsyncStation(clock)
-        app = build_app(async_station, context, strategy, config, metrics, api.tokens)
-        before_start()
-        station = InductNode(context, strategy.auctioneer(context, radio), belt, dock, cable, disk, config)
-        async_station.start(station, radio, [Feed(dock, station.on_dock), Feed(cable, station.on_wire)])
-        await asyncio.gather(async_station.failure, serve(app, api, plugged))
+        async def main() -> None:
+            auctioneer = backend.strategy.auctioneer(context, radio)
+            station = InductNode(context, auctioneer, belt, dock, wire, disk, backend.config)
+            backend.runner.start(station, radio, [Feed(dock, station.on_dock), Feed(wire, station.on_wire)])
+            await warm_up(self.app)
+            await asyncio.gather(backend.runner.failure, server.serve_until_cancelled())
 
-    asyncio.run(main())
-    raise RunFailed("the station's HTTP server stopped")
-
-
-class _Cable:
-    def __init__(self, wire: LinkDriver, plugged: Callable[[], bool]) -> None:
-        self._wire = wire
-        self._plugged = plugged
-
-    def fileno(self) -> int:
-        return self._wire.fileno()
-
-    def drain(self) -> Sequence[bytes]:
-        messages = self._wire.drain()
-        return messages if self._plugged() else ()
-
-    def send(self, to: NodeId, message: bytes) -> None:
-        if self._plugged():
-            self._wire.send(to, message)
+        asyncio.run(main())
+        raise RunFailed("the station's HTTP server stopped")

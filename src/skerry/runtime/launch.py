@@ -140,19 +140,21 @@ def launch_robot(path: Path, on_plan_file: OnPlanFile | None = None) -> NoReturn
 
 def launch_induct(path: Path, on_plan_file: OnPlanFile | None = None) -> NoReturn:
     # Only an induct station pays for importing the web framework.
-    from skerry.runtime.induct_process import Api, run_induct
+    from skerry.http_server import HttpServer
+    from skerry.runtime.api.server import BoundedConnection
+    from skerry.runtime.induct_process import InductProcess
 
     node = read_file(path, InductFile)
     process = _Process(path, node, Kind.INDUCT, on_plan_file)
     with blaming(path, "tls"):
-        tls = () if node.tls is None else _checked(node.tls)
+        tls = {} if node.tls is None else _checked(node.tls)
     memory = process.open_disk(node.belt_memory, "belt")
 
     def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
         context = config.context
         config.exchange.use_acceptor(PlanAcceptor(context.me, process.disk))
         http = resolve(config.signed.plan.nodes[context.me].http)
-        api = Api(opened.enter_context(_listen(http)), config.tokens, *tls)
+        listener = opened.enter_context(_listen(http))
         dock, wire = _links(config, opened)
         belt = StandBelt(opened.enter_context(closing(TransferStand(context, config.docks))), memory)
         radio = _radio(config, node, opened)
@@ -160,17 +162,9 @@ def launch_induct(path: Path, on_plan_file: OnPlanFile | None = None) -> NoRetur
         log.info("started", extra={"url": url, "plan_version": config.signed.version})
         _warn_of_lacking_protection(config)
         config.drivers_on_plan.append(lambda: _warn_of_lacking_protection(config))
-        run_induct(
-            context,
-            config.strategy,
-            config.induct_config,
-            api,
-            radio=radio,
-            belt=belt,
-            dock=dock,
-            wire=wire,
-            disk=process.disk,
-        )
+        induct = InductProcess(context, config.strategy, config.induct_config, config.tokens)
+        server = HttpServer(induct.app, listener, http=BoundedConnection, **tls)
+        induct.run(server, radio=radio, belt=belt, dock=dock, wire=wire, disk=process.disk)
 
     process.run(incarnation)
 
@@ -231,9 +225,10 @@ def _listen(address: Address) -> socket.socket:
         raise cannot_listen("TCP", address, error) from None
 
 
-def _checked(tls: Tls) -> tuple[Path, Path]:
+def _checked(tls: Tls) -> dict[str, Path]:
+    """The server's options for TLS."""
     try:
         ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(tls.certificate, tls.private_key, password="")
     except OSError as error:
         raise BadInput(f"can't use {tls.certificate} with {tls.private_key}: {error}") from None
-    return tls.certificate, tls.private_key
+    return {"ssl_certfile": tls.certificate, "ssl_keyfile": tls.private_key}

@@ -83,28 +83,26 @@ class _Incarnation:
 
     def as_induct(self) -> NoReturn:
         # Only the induct stations' fork server has loaded the web framework.
-        from skerry.runtime.induct_process import Api, run_induct
+        from skerry.runtime.induct_process import InductProcess
+        from skerry_testbed.process.network_cable import UnpluggableServer, UnpluggableWire
 
         run_context, node = self._run_context, self._node
         listener = bind_tcp((run_context.machines.listen, run_context.http[node][1]))
         listener.listen(_BACKLOG)
         radio, belt = EmulatedRadio(run_context, node), WorldClient(run_context, node, listens=False)
         dock = EmulatedDock(self._world_client, alone=True)
-        unplugged, place = run_context.shared_memory.unplugged, self._place
-        run_induct(
-            self._context(InductRecorder(self._writer, node, belt.tell), SystemRandom()),
-            run_context.strategy,
-            run_context.induct_config,
-            Api(listener, {"operator": ApiToken.of(run_context.machines.token, Role.OPERATE)}),
-            radio=radio,
-            belt=Conveyor(belt),
-            dock=dock,
-            wire=self._wire,
-            disk=self._disk,
-            clock=self._clock,
-            plugged=lambda: not unplugged[place],
-            before_start=self._await_leave,
-        )
+        unplugged, node_index = run_context.shared_memory.unplugged, self._place
+
+        def plugged() -> bool:
+            return not unplugged[node_index]
+
+        context = self._context(InductRecorder(self._writer, node, belt.tell), SystemRandom())
+        tokens = {"operator": ApiToken.of(run_context.machines.token, Role.OPERATE)}
+        induct = InductProcess(context, run_context.strategy, run_context.induct_config, tokens, self._clock)
+        server = UnpluggableServer(induct.app, listener, plugged)
+        wire = UnpluggableWire(self._wire, plugged)
+        self._await_leave()
+        induct.run(server, radio=radio, belt=Conveyor(belt), dock=dock, wire=wire, disk=self._disk)
 
     def as_eject(self) -> NoReturn:
         chute = Conveyor(WorldClient(self._run_context, self._node, listens=False))
@@ -136,21 +134,12 @@ class _Incarnation:
         return UdpLink(socket.socket(fileno=self._run_context.wire_fds[self._node]), self._run_context.wire)
 
     def _context(self, recorder: Recorder, random: Random) -> NodeContext:
-        fleet_setup, jump_s, place = (
-            self._run_context.fleet_setup,
-            self._run_context.shared_memory.jump_s,
-            self._place,
-        )
-        true, error = self._writer.clock, fleet_setup.clocks[self._node]
-        start_unix = self._run_context.shared_memory.start_unix  # known only once the run begins
-        return NodeContext(
-            me=self._node,
-            floor=fleet_setup.floor,
-            handling_s=fleet_setup.scenario.fleet.handling_s,
-            site_key=self._run_context.machines.key("site"),
-            random=random,
-            wall=lambda: start_unix[0] + error.skew_s + error.rate * true() + jump_s[place],
-            recorder=recorder,
-            equipment=fleet_setup.equipment,
-            robots=fleet_setup.robots,
-        )
+        fleet_setup, shared_memory = self._run_context.fleet_setup, self._run_context.shared_memory
+        true_clock, error = self._writer.clock, fleet_setup.clocks[self._node]
+        start_unix, jump_s = shared_memory.start_unix, shared_memory.jump_s  # both are set as the run goes
+
+        def wall() -> float:
+            return float(start_unix[0] + error.skew_s + error.rate * true_clock() + jump_s[self._place])
+
+        site_key = self._run_context.machines.key("site")
+        return fleet_setup.node_context(self._node, site_key, random, wall, recorder)

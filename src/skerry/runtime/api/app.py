@@ -1,26 +1,19 @@
-"""Puts the routes together behind the gate, and completes the generated OpenAPI document."""
+"""Puts the routes together behind the middleware, and completes the generated OpenAPI document."""
 
 from collections.abc import Mapping
 
-from fastapi import APIRouter, FastAPI
-from fastapi.exceptions import RequestValidationError
-from starlette.exceptions import HTTPException
+from fastapi import FastAPI
 
-from skerry.induct import InductConfig
+from skerry.http_server import new_app
 from skerry.model.api_tokens import ApiToken
 from skerry.model.node_names import name_of
-from skerry.model.ports import NodeContext
-from skerry.model.strategy import Strategy
 from skerry.model.tasks import STAMP_HEADER, STATION_HEADER
-from skerry.runtime.api.errors import ProblemDetails, documented, on_bad_input, on_refusal
-from skerry.runtime.api.fleet_routes import add_fleet_routes
+from skerry.runtime.api import fleet_routes, outcome_stream, station_routes, task_routes
+from skerry.runtime.api.backend import Backend
+from skerry.runtime.api.errors import ProblemDetails, documented
 from skerry.runtime.api.metrics import Metrics
 from skerry.runtime.api.middleware import OPEN_PATHS, AccessMiddleware, role_for
 from skerry.runtime.api.operations_metrics import OperationsMetrics
-from skerry.runtime.api.outcome_stream import EVENT_CONTENT, add_outcome_routes
-from skerry.runtime.api.station_routes import add_probe_routes, add_station_routes
-from skerry.runtime.api.task_routes import add_task_routes
-from skerry.runtime.async_station import AsyncStation
 
 _MEANT_FOR = {
     "name": STATION_HEADER,
@@ -30,44 +23,31 @@ _MEANT_FOR = {
 }
 
 
-def build_app(
-    async_station: AsyncStation,
-    context: NodeContext,
-    strategy: Strategy,
-    config: InductConfig,
-    metrics: Metrics,
-    tokens: Mapping[str, ApiToken],
-) -> FastAPI:
-    app = FastAPI(
+def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]) -> FastAPI:
+    app = new_app(
         title="Skerry induct station",
         version="1",
         description="Submit parcels to the station on whose belt they lie, and follow them to their outcome.",
-        docs_url=None,  # both viewers load from a CDN
-        redoc_url=None,
-        redirect_slashes=False,
         generate_unique_id_function=lambda route: route.name,
-        exception_handlers={HTTPException: on_refusal, RequestValidationError: on_bad_input},
     )
-    v1 = APIRouter(prefix="/v1", responses=documented(401, 403, 413, 421, 422, 503))
-    add_task_routes(v1, async_station, context)
-    add_outcome_routes(v1, async_station, context)
-    add_station_routes(v1, async_station, context, config)
-    add_fleet_routes(v1, async_station, context, strategy, config)
-    app.include_router(v1)
-    add_probe_routes(app.router, async_station, metrics, OperationsMetrics(async_station, context, strategy))
+    app.state.backend, app.state.metrics = backend, metrics
+    app.state.operations_metrics = OperationsMetrics(backend)
+    for routes in (task_routes, outcome_stream, station_routes, fleet_routes):
+        app.include_router(routes.router, prefix="/v1", responses=documented(401, 403, 413, 421, 422, 503))
+    app.include_router(station_routes.probes)
     app.add_middleware(
         AccessMiddleware,
         tokens=tokens,
         metrics=metrics,
-        name=name_of(context.me),
-        stamp=lambda: async_station.station.stamps.latest,
+        name=name_of(backend.context.me),
+        stamp=lambda: backend.station.stamps.latest,
     )
 
     # Generated now, because later it would stall the station's logic for as long as it takes.
     document = app.openapi()
     document["components"]["schemas"]["Problem"] = ProblemDetails.model_json_schema()
     document["components"]["securitySchemes"] = {"token": {"type": "http", "scheme": "bearer"}}
-    document["paths"]["/v1/outcomes"]["get"]["responses"]["200"]["content"] = EVENT_CONTENT
+    document["paths"]["/v1/outcomes"]["get"]["responses"]["200"]["content"] = outcome_stream.EVENT_CONTENT
     for path, operations in document["paths"].items():
         for method, operation in operations.items():
             operation["security"] = [] if path in OPEN_PATHS else [{"token": []}]

@@ -1,25 +1,14 @@
-"""Every error is an RFC 9457 problem. None is a 500: what the station can't vouch for is a 503."""
+"""What each of the API's error statuses means. None is a 500: what the station can't vouch for is a 503."""
 
-import json
-from collections.abc import Mapping
 from http import HTTPStatus
 from typing import Any
 
-from fastapi import Request, Response
-from fastapi.exceptions import RequestValidationError
 from pydantic import BaseModel
 from starlette.exceptions import HTTPException
 
+from skerry.http_server import PROBLEM_HEADERS, PROBLEM_MEDIA_TYPE
 from skerry.model.tasks import StatusCode
 
-MEDIA_TYPE = "application/problem+json"
-
-_DETAIL_CHARS = 500
-_HEADERS = {
-    401: {"WWW-Authenticate": "Bearer"},
-    429: {"Retry-After": "3"},  # about the time in which a dock frees one place
-    503: {"Retry-After": "1"},
-}
 _MEANINGS = {
     401: "The bearer token is missing or wrong.",
     403: "The token's role does not allow this request.",
@@ -41,20 +30,10 @@ class ProblemDetails(BaseModel):
     detail: str
 
 
-def problem(status: int, detail: str, headers: Mapping[str, str] | None = None) -> Response:
-    body = {
-        "type": "about:blank",
-        "title": HTTPStatus(status).phrase,
-        "status": status,
-        "detail": detail[:_DETAIL_CHARS] or _MEANINGS.get(status, ""),
-    }
-    return Response(json.dumps(body), status, {**_HEADERS.get(status, {}), **(headers or {})}, MEDIA_TYPE)
-
-
 def require(code: StatusCode, detail: str) -> None:
     """Turns the station's refusal into a problem."""
     if code >= HTTPStatus.BAD_REQUEST:
-        raise HTTPException(int(code), detail)
+        raise HTTPException(int(code), detail or _MEANINGS.get(code, ""))
 
 
 def documented(*statuses: int) -> dict[int | str, dict[str, Any]]:
@@ -62,19 +41,8 @@ def documented(*statuses: int) -> dict[int | str, dict[str, Any]]:
     return {
         status: {
             "description": _MEANINGS[status],
-            "content": {MEDIA_TYPE: {"schema": {"$ref": "#/components/schemas/Problem"}}},
-            "headers": {name: {"schema": {"type": "string"}} for name in _HEADERS.get(status, ())},
+            "content": {PROBLEM_MEDIA_TYPE: {"schema": {"$ref": "#/components/schemas/Problem"}}},
+            "headers": {name: {"schema": {"type": "string"}} for name in PROBLEM_HEADERS.get(status, ())},
         }
         for status in statuses
     }
-
-
-async def on_refusal(_: Request, error: HTTPException) -> Response:
-    # The framework calls a body that isn't UTF-8 a 400. To a client it is bad input like any other.
-    status = StatusCode.INVALID if error.status_code == HTTPStatus.BAD_REQUEST else error.status_code
-    return problem(int(status), error.detail, error.headers)
-
-
-async def on_bad_input(_: Request, error: RequestValidationError) -> Response:
-    faults = (f"{'.'.join(map(str, fault['loc']))}: {fault['msg']}" for fault in error.errors())
-    return problem(422, "; ".join(faults))

@@ -12,9 +12,9 @@ from collections.abc import Callable, Mapping
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from skerry.http_server import problem
 from skerry.model.api_tokens import ApiToken, Role, token_hash
 from skerry.model.tasks import STAMP_HEADER, STATION_HEADER
-from skerry.runtime.api.errors import problem
 from skerry.runtime.api.metrics import Metrics
 
 log = logging.getLogger(__name__)

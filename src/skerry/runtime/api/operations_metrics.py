@@ -12,23 +12,23 @@ from prometheus_client.core import GaugeMetricFamily
 
 from skerry.induct import Query
 from skerry.model.node_names import name_of
-from skerry.model.ports import NodeContext
 from skerry.model.requests import PAGE_MAX
-from skerry.model.strategy import Strategy
 from skerry.model.tasks import OUTCOMES, State, TaskStatus
 from skerry.model.telemetry import SILENT_AFTER_S, Activity
-from skerry.runtime.api.fleet_routes import robots_silent_after_s
-from skerry.runtime.async_station import AsyncStation
+from skerry.runtime.api.backend import Backend
 
 _BATCHES_A_PAGE = 4  # bounds how long a page holds up the station; the next page counts the rest
 
 
 class OperationsMetrics:
-    def __init__(self, async_station: AsyncStation, context: NodeContext, strategy: Strategy) -> None:
-        self._async_station = async_station
-        self._context = context
-        self._silent_after_s = robots_silent_after_s(strategy)
-        self._started_at: float | None = context.wall()  # None once the earlier outcomes have been skipped
+    """Counts the tasks that have ended since it was last asked, and reads the gauges from the station."""
+
+    def __init__(self, backend: Backend) -> None:
+        self._backend = backend
+        self._context = backend.context
+        self._started_at: float | None = (
+            self._context.wall()
+        )  # None once the earlier outcomes have been skipped
         self._cursor = 0
         self._registry = registry = CollectorRegistry()
         self._outcomes = Counter("skerry_outcomes", "Tasks that ended.", ["state"], registry=registry)
@@ -49,8 +49,8 @@ class OperationsMetrics:
 
     def page(self) -> bytes:
         for _ in range(_BATCHES_A_PAGE):
-            for outcome in self._async_station.station.outcomes(
-                self._cursor, PAGE_MAX, self._async_station.clock()
+            for outcome in self._backend.station.outcomes(
+                self._cursor, PAGE_MAX, self._backend.now()
             ).outcomes:
                 self._cursor = outcome.cursor
                 self._count(outcome.status)
@@ -73,9 +73,7 @@ class OperationsMetrics:
             self._missed.inc(task.state is State.UNDELIVERABLE or (task.ended_at or 0.0) > cutoff)
 
     def _open_tasks(self) -> Iterator[GaugeMetricFamily]:
-        tasks = self._async_station.station.page(
-            Query(open=True, limit=PAGE_MAX), self._async_station.clock()
-        ).tasks
+        tasks = self._backend.station.page(Query(open=True, limit=PAGE_MAX), self._backend.now()).tasks
         wall = self._context.wall()
         waits = [
             wall - task.saved_at for task in tasks if task.saved_at and task.state is not State.PICKED_UP
@@ -87,7 +85,7 @@ class OperationsMetrics:
         yield GaugeMetricFamily("skerry_tasks_past_cutoff", "Open tasks whose cutoff has passed.", late)
 
     def _robots(self) -> Iterator[GaugeMetricFamily]:
-        station, now = self._async_station.station, self._async_station.clock()
+        station, now = self._backend.station, self._backend.now()
         silence = GaugeMetricFamily(
             "skerry_robot_silence_seconds", "Since this station last heard a robot.", labels=["robot"]
         )
@@ -104,12 +102,14 @@ class OperationsMetrics:
         in_service = len(self._context.robots) - len(drained)
         yield GaugeMetricFamily("skerry_robots", "Robots of the site that are not drained.", in_service)
         yield GaugeMetricFamily(
-            "skerry_robot_silence_limit_seconds", "A robot is silent after this.", self._silent_after_s
+            "skerry_robot_silence_limit_seconds",
+            "A robot is silent after this.",
+            self._backend.robots_silent_after_s,
         )
         yield from (silence, charge)
 
     def _ejects(self) -> Iterator[GaugeMetricFamily]:
-        telemetry, now = self._async_station.station.telemetry, self._async_station.clock()
+        telemetry, now = self._backend.station.telemetry, self._backend.now()
         silence = GaugeMetricFamily(
             "skerry_eject_silence_seconds",
             "Since this station last heard an open eject station that reports to it, or since it started.",

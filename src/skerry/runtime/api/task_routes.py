@@ -9,153 +9,144 @@ from functools import partial
 from typing import Annotated, Any
 from urllib.parse import quote
 
-from fastapi import APIRouter, Depends, Header, Query, Request, Response
+from fastapi import APIRouter, Depends, Query, Request, Response
 
 from skerry import induct as logic
+from skerry.api_schema import Task, TaskAndEarlier, TaskPage
 from skerry.model.node_names import NodeId, id_of, name_of
-from skerry.model.ports import NodeContext
 from skerry.model.requests import PAGE_MAX
 from skerry.model.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
-from skerry.model.tasks import STAMP_HEADER, State, StatusCode, TaskResponse
-from skerry.runtime.api.bodies import (
+from skerry.model.tasks import State, StatusCode, TaskResponse
+from skerry.runtime.api.backend import Backend, GivenBackend
+from skerry.runtime.api.errors import documented, require
+from skerry.runtime.api.request_bodies import (
     EjectName,
     InductName,
     NewPriority,
     NewRoute,
     NewTask,
     RobotName,
-    Task,
-    TaskAndEarlier,
+    Stamp,
     TaskId,
-    TaskPage,
+    node_or_none,
 )
-from skerry.runtime.api.errors import documented, require
-from skerry.runtime.async_station import AsyncStation
 
 Whose = Annotated[InductName | None, Query(description="Ask about a station that this one mirrors.")]
 Attempt = Annotated[int, Query(ge=0, le=ATTEMPT_MAX, description="Which use of the barcode. 0: the newest.")]
-Stamp = Annotated[
-    str | None,
-    Header(
-        alias=STAMP_HEADER,
-        description="The last stamp that this station gave the client, or `none`. With it, a late copy of the"
-        " request changes nothing. Without it, the request is taken as new whenever it arrives.",
-    ),
-]
+
+router = APIRouter()
 
 
-def node_or_none(name: str | None) -> NodeId | None:
-    return None if name is None else id_of(name)
+def _task_in(backend: Backend, answer: TaskResponse) -> Task:
+    require(answer.code, answer.detail)
+    assert answer.status is not None
+    return backend.task_of(answer.status)
 
 
-def add_task_routes(router: APIRouter, async_station: AsyncStation, context: NodeContext) -> None:
-    def task_in(answer: TaskResponse) -> Task:
-        require(answer.code, answer.detail)
-        assert answer.status is not None
-        return Task.of(answer.status, context.floor)
+def _accepting(*parameters: str) -> list[Any]:
+    """A write refuses a query that it would ignore, since the client may then mean another task."""
 
-    def accepting(*parameters: str) -> list[Any]:
-        """A write refuses a query that it would ignore, since the client may then mean another task."""
+    async def check(backend: GivenBackend, request: Request) -> None:
+        me = name_of(backend.context.me)
+        for name, value in request.query_params.multi_items():
+            if name == "induct" and value != me:
+                require(StatusCode.INVALID, f"query.induct: {me} changes only its own tasks; ask {value}")
+            elif name not in ("induct", *parameters):
+                require(StatusCode.INVALID, f"query.{name}: this request has no such parameter")
 
-        async def check(request: Request) -> None:
-            me = name_of(context.me)
-            for name, value in request.query_params.multi_items():
-                if name == "induct" and value != me:
-                    require(StatusCode.INVALID, f"query.induct: {me} changes only its own tasks; ask {value}")
-                elif name not in ("induct", *parameters):
-                    require(StatusCode.INVALID, f"query.{name}: this request has no such parameter")
+    return [Depends(check)]
 
-        return [Depends(check)]
 
-    @router.post(
-        "/tasks",
-        dependencies=accepting(),
-        status_code=201,
-        response_description="Saved.",
-        responses={200: {"model": Task, "description": "Saved earlier."}, **documented(409, 412, 429)},
+@router.post(
+    "/tasks",
+    dependencies=_accepting(),
+    status_code=201,
+    response_description="Saved.",
+    responses={200: {"model": Task, "description": "Saved earlier."}, **documented(409, 412, 429)},
+)
+async def submit_task(backend: GivenBackend, task: NewTask, response: Response, stamp: Stamp = None) -> Task:
+    """Saves a task. It is safe to repeat the request, and after a 503 or no answer you must."""
+    answer = await backend.runner.ask(partial(backend.station.submit, task.task_request(), stamp=stamp))
+    response.status_code = int(answer.code)
+    which = f"?attempt={task.attempt}" if task.attempt > 1 else ""
+    response.headers["Location"] = f"/v1/tasks/{quote(task.id, safe='')}{which}"
+    return _task_in(backend, answer)
+
+
+@router.get("/tasks")
+async def list_tasks(
+    backend: GivenBackend,
+    induct: Whose = None,
+    state: State | None = None,
+    eject: EjectName | None = None,
+    robot: RobotName | None = None,
+    overdue: bool | None = None,
+    open: Annotated[bool | None, Query(description="True: those that have no outcome yet.")] = None,
+    after: Annotated[str, Query(max_length=ID_CHARS, description="The previous page's `next`.")] = "",
+    limit: Annotated[int, Query(ge=1, le=PAGE_MAX)] = 100,
+) -> TaskPage:
+    """One station's tasks, in the order of their barcodes and attempts."""
+    query = logic.Query(
+        induct=node_or_none(induct),
+        state=state,
+        eject=node_or_none(eject),
+        robot=node_or_none(robot),
+        overdue=overdue,
+        open=open,
+        after=after,
+        limit=limit,
     )
-    async def submit_task(task: NewTask, response: Response, stamp: Stamp = None) -> Task:
-        """Saves a task. It is safe to repeat the request, and after a 503 or no answer you must."""
-        answer = await async_station.ask(
-            partial(async_station.station.submit, task.task_request(), stamp=stamp)
-        )
-        response.status_code = int(answer.code)
-        which = f"?attempt={task.attempt}" if task.attempt > 1 else ""
-        response.headers["Location"] = f"/v1/tasks/{quote(task.id, safe='')}{which}"
-        return task_in(answer)
+    page = backend.station.page(query, backend.now())
+    require(page.code, page.detail)
+    return TaskPage(tasks=[backend.task_of(status) for status in page.tasks], next=page.next)
 
-    @router.get("/tasks")
-    async def list_tasks(
-        induct: Whose = None,
-        state: State | None = None,
-        eject: EjectName | None = None,
-        robot: RobotName | None = None,
-        overdue: bool | None = None,
-        open: Annotated[bool | None, Query(description="True: those that have no outcome yet.")] = None,
-        after: Annotated[str, Query(max_length=ID_CHARS, description="The previous page's `next`.")] = "",
-        limit: Annotated[int, Query(ge=1, le=PAGE_MAX)] = 100,
-    ) -> TaskPage:
-        """One station's tasks, in the order of their barcodes and attempts."""
-        query = logic.Query(
-            induct=node_or_none(induct),
-            state=state,
-            eject=node_or_none(eject),
-            robot=node_or_none(robot),
-            overdue=overdue,
-            open=open,
-            after=after,
-            limit=limit,
-        )
-        page = async_station.station.page(query, async_station.clock())
-        require(page.code, page.detail)
-        return TaskPage(tasks=[Task.of(status, context.floor) for status in page.tasks], next=page.next)
 
-    @router.get("/tasks/{id:path}", responses=documented(404))
-    async def read_task(id: TaskId, induct: Whose = None, attempt: Attempt = NEWEST) -> TaskAndEarlier:
-        """Looks among this station's tasks, then among those of the stations that it mirrors."""
+@router.get("/tasks/{id:path}", responses=documented(404))
+async def read_task(
+    backend: GivenBackend, id: TaskId, induct: Whose = None, attempt: Attempt = NEWEST
+) -> TaskAndEarlier:
+    """Looks among this station's tasks, then among those of the stations that it mirrors."""
 
-        def read(whose: NodeId) -> Awaitable[TaskResponse]:
-            return async_station.ask(partial(async_station.station.read, whose, id, attempt=attempt))
+    def read(whose: NodeId) -> Awaitable[TaskResponse]:
+        return backend.runner.ask(partial(backend.station.read, whose, id, attempt=attempt))
 
-        answer = await read(id_of(induct) if induct else context.me)
-        if induct is None and answer.code is StatusCode.NOT_FOUND:
-            for reading in asyncio.as_completed([read(other) for other in async_station.station.mirrored()]):
-                if (copy := await reading).code in (StatusCode.OK, StatusCode.UNAVAILABLE):
-                    answer = copy  # after a 503 it may be there, so "no such task" would be a guess
-                if answer.code is StatusCode.OK:
-                    break
-        earlier = [Task.of(status, context.floor) for status in answer.earlier]
-        return TaskAndEarlier(**dict(task_in(answer)), earlier=earlier)
+    answer = await read(id_of(induct) if induct else backend.context.me)
+    if induct is None and answer.code is StatusCode.NOT_FOUND:
+        for reading in asyncio.as_completed([read(other) for other in backend.station.mirrored()]):
+            if (copy := await reading).code in (StatusCode.OK, StatusCode.UNAVAILABLE):
+                answer = copy  # after a 503 it may be there, so "no such task" would be a guess
+            if answer.code is StatusCode.OK:
+                break
+    earlier = tuple(map(backend.task_of, answer.earlier))
+    return TaskAndEarlier(**vars(_task_in(backend, answer)), earlier=earlier)
 
-    @router.patch("/tasks/{id:path}", responses=documented(404, 409, 412), dependencies=accepting("attempt"))
-    async def prioritise_task(
-        id: TaskId, change: NewPriority, attempt: Attempt = NEWEST, stamp: Stamp = None
-    ) -> Task:
-        """Changes the priority of a parcel that is still on the belt."""
-        return task_in(
-            await async_station.ask(
-                partial(async_station.station.prioritise, id, change.priority, attempt=attempt, stamp=stamp)
-            )
-        )
 
-    @router.post(
-        "/tasks/{id:path}/cancel", responses=documented(404, 409, 412), dependencies=accepting("attempt")
-    )
-    async def cancel_task(id: TaskId, attempt: Attempt = NEWEST, stamp: Stamp = None) -> Task:
-        """200: no robot will ever get this parcel. 409: too late."""
-        return task_in(
-            await async_station.ask(partial(async_station.station.cancel, id, attempt=attempt, stamp=stamp))
-        )
+@router.patch("/tasks/{id:path}", responses=documented(404, 409, 412), dependencies=_accepting("attempt"))
+async def prioritise_task(
+    backend: GivenBackend, id: TaskId, change: NewPriority, attempt: Attempt = NEWEST, stamp: Stamp = None
+) -> Task:
+    """Changes the priority of a parcel that is still on the belt."""
+    call = partial(backend.station.prioritise, id, change.priority, attempt=attempt, stamp=stamp)
+    return _task_in(backend, await backend.runner.ask(call))
 
-    @router.post(
-        "/tasks/{id:path}/redirect", responses=documented(404, 409, 412), dependencies=accepting("attempt")
-    )
-    async def redirect_task(
-        id: TaskId, change: NewRoute, attempt: Attempt = NEWEST, stamp: Stamp = None
-    ) -> Task:
-        """Sends a parcel that is still on the belt to another eject station. 409: too late."""
-        return task_in(
-            await async_station.ask(
-                partial(async_station.station.redirect, id, id_of(change.eject), attempt=attempt, stamp=stamp)
-            )
-        )
+
+@router.post(
+    "/tasks/{id:path}/cancel", responses=documented(404, 409, 412), dependencies=_accepting("attempt")
+)
+async def cancel_task(
+    backend: GivenBackend, id: TaskId, attempt: Attempt = NEWEST, stamp: Stamp = None
+) -> Task:
+    """200: no robot will ever get this parcel. 409: too late."""
+    call = partial(backend.station.cancel, id, attempt=attempt, stamp=stamp)
+    return _task_in(backend, await backend.runner.ask(call))
+
+
+@router.post(
+    "/tasks/{id:path}/redirect", responses=documented(404, 409, 412), dependencies=_accepting("attempt")
+)
+async def redirect_task(
+    backend: GivenBackend, id: TaskId, change: NewRoute, attempt: Attempt = NEWEST, stamp: Stamp = None
+) -> Task:
+    """Sends a parcel that is still on the belt to another eject station. 409: too late."""
+    call = partial(backend.station.redirect, id, id_of(change.eject), attempt=attempt, stamp=stamp)
+    return _task_in(backend, await backend.runner.ask(call))

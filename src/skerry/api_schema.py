@@ -1,0 +1,181 @@
+"""The answers of an induct station's HTTP API, defined once for the server and the client.
+
+The server generates its OpenAPI document from these records, and `skerry.client` returns them. A station
+always sends every field. The bodies of requests are in `runtime/api/request_bodies.py`.
+"""
+
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Annotated, ClassVar, dataclass_transform
+
+from pydantic import ConfigDict, Field
+from pydantic.json_schema import SkipJsonSchema
+
+from skerry.model.requests import Protection
+from skerry.model.tasks import OUTCOMES, State
+from skerry.model.telemetry import Activity
+
+
+def _doc(description: str) -> object:
+    return Field(description=description)
+
+
+@dataclass_transform(frozen_default=True, kw_only_default=True)
+class _Record:
+    """Makes each subclass a frozen dataclass, which both Pydantic and msgspec can read and write."""
+
+    __pydantic_config__: ClassVar = ConfigDict(json_schema_serialization_defaults_required=True)
+
+    def __init_subclass__(cls) -> None:
+        dataclass(frozen=True, kw_only=True)(cls)
+
+
+_Listening = Annotated[float, _doc("Seconds since this station started. It knows nothing older.")]
+_Time = datetime | None
+
+
+@dataclass(frozen=True)
+class Place:
+    """A cell of the map, counted from its top left corner."""
+
+    x: int
+    y: int
+
+
+class Task(_Record):
+    """One parcel's journey from an induct station to an eject station."""
+
+    id: Annotated[str, _doc("The parcel's barcode.")]
+    induct: str
+    eject: str
+    cutoff: _Time = None
+    priority: int = 0
+    state: State
+    robot: Annotated[str | None, _doc("The claimant, or from the pickup on the carrier.")] = None
+    overdue: Annotated[bool, _doc("The carrier has been silent for too long.")] = False
+    last_seen: Annotated[Place | None, _doc("Where the carrier was last known to be.")] = None
+    reason: Annotated[str | None, _doc("Why it is undeliverable. Only `unconfirmed` may be corrected.")] = (
+        None
+    )
+    attempt: int
+    uid: Annotated[str, _doc("No other task, at any station or time, has the same.")]
+    saved_at: Annotated[_Time, _doc("Null for a task that was recovered from the belt.")] = None
+    picked_up_at: Annotated[_Time, _doc("Null also if a crash at that moment lost the time.")] = None
+    ended_at: Annotated[_Time, _doc("When a station recorded the outcome.")] = None
+
+    @property
+    def ended(self) -> bool:
+        return self.state in OUTCOMES
+
+
+class TaskAndEarlier(Task):
+    """A task, with the earlier tasks that had its barcode."""
+
+    earlier: Annotated[tuple[Task, ...], _doc("Lower attempts of this barcode here, newest first.")] = ()
+
+
+class TaskPage(_Record):
+    """A part of one station's list of tasks."""
+
+    tasks: list[Task]
+    next: Annotated[str | None, _doc("Pass it as `after` for the next page. Null on the last.")]
+
+
+class Ledger(_Record):
+    """The replicated record of one station's tasks."""
+
+    induct: Annotated[str, _doc("The station whose tasks it holds.")]
+    replicas: Annotated[tuple[str, ...], _doc("Its own station comes first, until that is retired.")]
+    protection: Protection = Protection.NONE
+    has_gap: Annotated[bool, _doc("Tasks may be missing, and an operator has yet to accept that.")] = False
+
+
+class Station(_Record):
+    """An induct station. For one that is silent, the client makes up a record with no `time`, and with the
+    phase `down`, or `retired` if its replicas say so."""
+
+    name: str
+    ready: Annotated[bool, _doc("It can save a task now, if it has room.")] = False
+    phase: str
+    detail: Annotated[str, _doc("Why it isn't ready, and what protection it lacks.")] = ""
+    protection: Protection | SkipJsonSchema[None] = None
+    drained: bool = False
+    time: Annotated[
+        datetime | SkipJsonSchema[None], _doc("By its own clock, which also gives its tasks their times.")
+    ] = None
+    epoch: int = 0
+    queue: Annotated[int, _doc("How many waiting parcels it holds before it refuses.")] = 0
+    waiting: int = 0
+    carried: int = 0
+    overdue: int = 0
+    mirrors: Annotated[tuple[str, ...], _doc("The stations that answer for this one while it is down.")] = ()
+    mirrors_in_step: int = 0
+    ledgers: Annotated[tuple[Ledger, ...], _doc("All that this station holds, its own among them.")] = ()
+
+    @property
+    def down(self) -> bool:
+        return self.phase == "down"
+
+    @property
+    def answers(self) -> bool:
+        return self.time is not None
+
+
+class FloorPlan(_Record):
+    """The map and the nodes."""
+
+    rows: Annotated[list[str], _doc("The map from the top: `.` is floor and `@` is shelving.")]
+    cell_m: float
+    inducts: dict[str, Place]
+    ejects: dict[str, Place]
+    closed: Annotated[list[str], _doc("Eject stations for which no new task is taken.")]
+    chargers: list[Place]
+    robots: list[str]
+    strategy: str
+    queue: Annotated[int, _doc("How many waiting parcels an induct station holds.")]
+    version: Annotated[str, _doc("It changes whenever any of the rest does.")]
+
+
+class RobotSighting(_Record):
+    """A robot's last report that this station has heard."""
+
+    name: str
+    age_s: Annotated[float, _doc("The report is at least this old.")]
+    place: Place
+    activity: Activity
+    loaded: bool
+    charge: Annotated[float | None, _doc("From 0 to 1. Null without a battery.")]
+    stamp: Annotated[int, _doc("The robot's clock in tenths of a second, modulo 65,536.")]
+    incarnation: Annotated[int, _doc("Two stamps can be compared only if this is the same.")]
+
+
+class RobotList(_Record):
+    """What this station has heard of the robots."""
+
+    listening_s: _Listening
+    silent_after_s: Annotated[float, _doc("A robot that no station has heard for so long is silent.")]
+    floor_version: Annotated[str, _doc("The `version` of `/v1/floor`.")]
+    robots: list[RobotSighting]
+    drained: Annotated[list[str], _doc("All robots that an operator has drained, heard here or not.")]
+
+
+class EjectSighting(_Record):
+    """An eject station's last report to this station."""
+
+    name: str
+    age_s: Annotated[float | None, _doc("Null if nothing has come since this station started.")]
+    queue: Annotated[int | None, _doc("Robots that were waiting to unload.")]
+
+
+class EjectList(_Record):
+    """What this station has heard of the eject stations."""
+
+    listening_s: _Listening
+    silent_after_s: float
+    ejects: list[EjectSighting]
+
+
+class Done(_Record):
+    """The answer to a request that has nothing else to return."""
+
+    detail: str

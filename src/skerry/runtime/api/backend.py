@@ -1,0 +1,74 @@
+"""What the routes are given: the running station, and how to put its records into the API's terms."""
+
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from typing import Annotated
+
+from fastapi import Depends, Request
+
+from skerry.api_schema import Place, Task
+from skerry.induct import InductConfig, InductNode
+from skerry.model.floor import Cell
+from skerry.model.node_names import name_of
+from skerry.model.ports import NodeContext
+from skerry.model.strategy import Strategy
+from skerry.model.tasks import TaskStatus
+from skerry.model.telemetry import SILENT_AFTER_S, UNRELAYED_SILENT_AFTER_S
+from skerry.runtime.async_station import AsyncStation
+
+
+@dataclass(frozen=True, eq=False)
+class Backend:
+    """One induct station, as its routes and metrics see it."""
+
+    runner: AsyncStation
+    context: NodeContext
+    strategy: Strategy
+    config: InductConfig
+
+    @property
+    def station(self) -> InductNode:
+        return self.runner.station
+
+    @property
+    def robots_silent_after_s(self) -> float:
+        return SILENT_AFTER_S if self.strategy.relays_reports else UNRELAYED_SILENT_AFTER_S
+
+    def now(self) -> float:
+        return self.runner.clock()
+
+    def place_of(self, cell: Cell) -> Place:
+        return Place(*self.context.floor.xy(cell))
+
+    def task_of(self, status: TaskStatus) -> Task:
+        request = status.task_request
+        return Task(
+            id=request.barcode,
+            attempt=request.attempt,
+            uid=status.task,
+            induct=name_of(status.induct),
+            eject=name_of(request.eject),
+            cutoff=_time(request.cutoff),
+            priority=request.priority,
+            state=status.state,
+            robot=None if status.robot is None else name_of(status.robot),
+            overdue=status.overdue,
+            last_seen=None if status.last_seen is None else self.place_of(status.last_seen),
+            reason=status.reason,
+            saved_at=_time(status.saved_at),
+            picked_up_at=_time(status.picked_up_at),
+            ended_at=_time(status.ended_at),
+        )
+
+
+def _time(unix_s: float | None) -> datetime | None:
+    return None if unix_s is None else datetime.fromtimestamp(unix_s, UTC)
+
+
+async def _backend_of(request: Request) -> Backend:
+    backend: Backend = request.app.state.backend
+    return backend
+
+
+GivenBackend = Annotated[Backend, Depends(_backend_of)]
+"""A route's parameter of this type gets the application's `Backend`."""
