@@ -4,7 +4,7 @@ import asyncio
 from pathlib import Path
 from typing import Any
 
-from aiohttp.test_utils import TestClient, TestServer
+import httpx
 
 from skerry_testbed.checker import judge
 from skerry_testbed.dashboard.history_tail import Tail
@@ -29,8 +29,9 @@ def story() -> Story:
 
 def ask(run: Path, *paths: str) -> list[Any]:
     async def answers() -> list[Any]:
-        async with TestClient(TestServer(application(RunView(run)))) as client:
-            return [await (await client.request(*path.split())).json(content_type=None) for path in paths]
+        transport = httpx.ASGITransport(application(RunView(run)))
+        async with httpx.AsyncClient(transport=transport, base_url="http://dashboard") as client:
+            return [(await client.request(*path.split())).json() for path in paths]
 
     return asyncio.run(answers())
 
@@ -80,7 +81,7 @@ def test_the_tail_gives_each_event_once(tmp_path: Path) -> None:
     assert not tail.news()
 
 
-def test_the_film_forgets_finished_parcels_but_not_their_count() -> None:
+def test_the_playback_forgets_finished_parcels_but_not_their_count() -> None:
     playback = Playback()
     playback.add(story().history().events)
     assert playback.forget_before(50) == ["a"]

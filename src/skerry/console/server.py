@@ -2,88 +2,102 @@
 
 import asyncio
 import math
+import signal
 import socket
 import time
+from contextlib import suppress
 from pathlib import Path
+from typing import Annotated, Any
 
 import msgspec
-from aiohttp import web
-from aiohttp.typedefs import Handler
+from fastapi import APIRouter, Depends, FastAPI, Request, Response
+from fastapi.responses import FileResponse
+from fastapi.staticfiles import StaticFiles
 
 from skerry.console.page_model import NotYet, PageSource
+from skerry.http_server import HttpServer, new_app, problem
 
 _STATIC = Path(__file__).with_name("static")
 _POLL_S = 0.1
 _HOLD_S = 5.0  # how long a request waits for the next frame
 _FOUND = 6
+_HEADERS = [
+    ("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"),
+    ("Cache-Control", "no-cache"),
+]
+
+_router = APIRouter()
 
 
-def run(app: web.Application, listener: socket.socket) -> None:
-    """Until SIGINT or SIGTERM."""
-    web.run_app(app, sock=listener, print=None, access_log=None, shutdown_timeout=0.1)
+def run(app: FastAPI, listener: socket.socket) -> None:
+    """Serves until SIGINT or SIGTERM."""
+
+    async def main() -> None:
+        serving = asyncio.create_task(HttpServer(app, listener, headers=_HEADERS).serve_until_cancelled())
+        for number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(number, serving.cancel)
+        with suppress(asyncio.CancelledError):
+            await serving
+
+    asyncio.run(main())
 
 
-def page_application(source: PageSource) -> web.Application:
-    async def floor(_: web.Request) -> web.Response:
-        return as_json(source.layout())
-
-    async def frame(request: web.Request) -> web.Response:
-        """The frame at `t`, or else the latest, once there is one `after` that time."""
-        deadline, after = time.monotonic() + _HOLD_S, _seconds(request, "after", -math.inf)
-        while source.latest_t() <= after and time.monotonic() < deadline:
-            await asyncio.sleep(_POLL_S)
-        return as_json({"frame": source.frame(_seconds(request, "t"))})
-
-    async def status(request: web.Request) -> web.Response:
-        return as_json(await source.status(_seconds(request, "t")))
-
-    async def parcels(request: web.Request) -> web.Response:
-        text, t = request.query.get("search", ""), _seconds(request, "t")
-        return as_json({"found": await source.search(text, t, _FOUND)})
-
-    async def parcel(request: web.Request) -> web.Response:
-        story = await source.story(request.query.get("id", ""), _seconds(request, "t"))
-        if story is None:
-            raise problem(web.HTTPNotFound, "no such parcel")
-        return as_json(story)
-
-    app = web.Application(middlewares=[_say_why_not_yet])
-    app.on_response_prepare.append(_harden)
-    app.router.add_get("/", _page)
-    app.router.add_static("/static", _STATIC)
-    for handler in (floor, frame, status, parcels, parcel):
-        app.router.add_get(f"/api/{handler.__name__}", handler)
+def page_application(source: PageSource, **options: Any) -> FastAPI:
+    """`options` are FastAPI's."""
+    app = new_app(openapi_url=None, **options)
+    app.state.source = source
+    app.add_exception_handler(NotYet, _say_why_not_yet)
+    app.include_router(_router)
+    app.mount("/static", StaticFiles(directory=_STATIC))
     return app
 
 
-def as_json(body: object, status: int = 200) -> web.Response:
-    return web.Response(status=status, body=msgspec.json.encode(body), content_type="application/json")
+def as_json(body: object) -> Response:
+    return Response(msgspec.json.encode(body), media_type="application/json")
 
 
-def problem(kind: type[web.HTTPError], detail: str) -> web.HTTPError:
-    body = msgspec.json.encode({"status": kind.status_code, "detail": detail}).decode()
-    return kind(text=body, content_type="application/problem+json")
+async def _say_why_not_yet(_: Request, why: Exception) -> Response:
+    return problem(503, str(why))
 
 
-@web.middleware
-async def _say_why_not_yet(request: web.Request, handler: Handler) -> web.StreamResponse:
-    try:
-        return await handler(request)
-    except NotYet as why:
-        raise problem(web.HTTPServiceUnavailable, str(why)) from None
+async def _source_of(request: Request) -> PageSource:
+    source: PageSource = request.app.state.source
+    return source
 
 
-async def _page(_: web.Request) -> web.FileResponse:
-    return web.FileResponse(_STATIC / "index.html")
+_Source = Annotated[PageSource, Depends(_source_of)]
 
 
-async def _harden(_: web.Request, response: web.StreamResponse) -> None:
-    response.headers["Content-Security-Policy"] = "default-src 'self'; img-src data:; frame-ancestors 'none'"
-    response.headers["Cache-Control"] = "no-cache"
+@_router.get("/")
+async def _page() -> Response:
+    return FileResponse(_STATIC / "index.html")
 
 
-def _seconds(request: web.Request, name: str, default: float = math.inf) -> float:
-    try:
-        return float(request.query.get(name, default))
-    except ValueError:
-        raise problem(web.HTTPUnprocessableEntity, f"{name}: expected seconds") from None
+@_router.get("/api/floor")
+async def _floor(source: _Source) -> Response:
+    return as_json(source.layout())
+
+
+@_router.get("/api/frame")
+async def _frame(source: _Source, t: float = math.inf, after: float = -math.inf) -> Response:
+    """The frame at `t`, or else the latest, once there is one `after` that time."""
+    deadline = time.monotonic() + _HOLD_S
+    while source.latest_t() <= after and time.monotonic() < deadline:
+        await asyncio.sleep(_POLL_S)
+    return as_json({"frame": source.frame(t)})
+
+
+@_router.get("/api/status")
+async def _status(source: _Source, t: float = math.inf) -> Response:
+    return as_json(await source.status(t))
+
+
+@_router.get("/api/parcels")
+async def _parcels(source: _Source, search: str = "", t: float = math.inf) -> Response:
+    return as_json({"found": await source.search(search, t, _FOUND)})
+
+
+@_router.get("/api/parcel")
+async def _parcel(source: _Source, id: str = "", t: float = math.inf) -> Response:
+    trace = await source.story(id, t)
+    return problem(404, "no such parcel") if trace is None else as_json(trace)

@@ -7,22 +7,21 @@ the browser is on the console's own machine.
 
 import asyncio
 import hmac
-import threading
 import time
-from collections.abc import AsyncIterator
 from ipaddress import ip_address
 from math import inf
 from pathlib import Path
 from typing import Annotated
+from urllib.parse import urlsplit
 
 import msgspec
-from aiohttp import web
-from aiohttp.typedefs import Handler
+from fastapi import Depends, FastAPI, HTTPException, Request, Response
 from msgspec import Meta, Struct
 
 from skerry.client import Client, Refused, Unknown
-from skerry.console.server import as_json, page_application, problem
+from skerry.console.server import as_json, page_application
 from skerry.console.site_view import SiteView
+from skerry.http_server import problem, read_body
 from skerry.model.errors import BadInput
 
 _PATIENCE_S = 4.0
@@ -45,7 +44,7 @@ class _Redirect(_Cancel, tag="redirect"):
     eject: str
 
 
-def site_application(site: Path, ca_file: Path | None, token: str | None) -> web.Application:
+def site_application(site: Path, ca_file: Path | None, token: str | None) -> FastAPI:
     """It starts though no station answers, but not if they refuse its token."""
     client = Client(site, ca_file, patience_s=0.0, token=token)
     view = SiteView((site if site.is_dir() else site.parent).resolve().name, client)
@@ -55,19 +54,15 @@ def site_application(site: Path, ca_file: Path | None, token: str | None) -> web
         raise BadInput(f"{place}: the stations refuse it: {view.survey.refusal}")
     visitors = _Visitors(site, ca_file, client, view)
 
-    async def polling(_: web.Application) -> AsyncIterator[None]:
-        view.start(stopped := threading.Event())
-        yield
-        stopped.set()
-
-    app = page_application(view)
-    app.cleanup_ctx.append(polling)
-    app.middlewares.append(visitors.admit)
-    app.router.add_post("/api/commands", visitors.command)
+    app = page_application(view, dependencies=[Depends(visitors.admit)])
+    app.add_api_route("/api/commands", visitors.command, methods=["POST"])
+    view.start()
     return app
 
 
 class _Visitors:
+    """Checks each visitor's token, and carries out commands with it."""
+
     def __init__(self, site: Path, ca_file: Path | None, client: Client, view: SiteView) -> None:
         self._site = site
         self._ca_file = ca_file
@@ -75,26 +70,23 @@ class _Visitors:
         self._view = view
         self._accepted_at: dict[str, float] = {}
 
-    @web.middleware
-    async def admit(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        is_open = not request.path.startswith("/api/") or _is_local(request)
+    async def admit(self, request: Request) -> None:
+        is_open = not request.scope["path"].startswith("/api/") or _is_local(request)
         if not is_open and not await self._may_look(_token_of(request)):
-            raise problem(web.HTTPUnauthorized, "enter one of the site's tokens")
-        return await handler(request)
+            raise HTTPException(401, "enter one of the site's tokens")
 
-    async def command(self, request: web.Request) -> web.Response:
+    async def command(self, request: Request) -> Response:
         if not (token := _token_of(request)):
-            raise problem(web.HTTPUnauthorized, "that needs a token")
+            return problem(401, "that needs a token")
         try:
-            command = msgspec.json.decode(await request.read(), type=_Drain | _Cancel | _Redirect)
+            command = msgspec.json.decode(await read_body(request), type=_Drain | _Cancel | _Redirect)
             return as_json({"detail": await asyncio.to_thread(self._carry_out, command, token)})
-        except (msgspec.DecodeError, BadInput) as error:
-            raise problem(web.HTTPUnprocessableEntity, str(error)) from None
+        except msgspec.DecodeError as error:
+            return problem(422, str(error))
         except Refused as refusal:
-            return as_json({"status": refusal.status, "detail": refusal.detail}, refusal.status)
+            return problem(refusal.status, refusal.detail)
         except Unknown as error:
-            detail = f"It may or may not have been done, so try again: {error}"
-            raise problem(web.HTTPServiceUnavailable, detail) from None
+            return problem(503, f"It may or may not have been done, so try again: {error}")
 
     def _carry_out(self, command: _Drain | _Cancel, token: str) -> str:
         with Client(self._site, self._ca_file, _PATIENCE_S, token) as hub:
@@ -133,16 +125,20 @@ class _Visitors:
         return None if reply.unknown else reply.ok
 
 
-def _token_of(request: web.Request) -> str:
+def _token_of(request: Request) -> str:
     return request.headers.get("Authorization", "").removeprefix("Bearer").strip()
 
 
-def _is_local(request: web.Request) -> bool:
+def _is_local(request: Request) -> bool:
     """The Host header counts too, or a web page could reach the console by pointing its name at loopback."""
     forwarded = "Forwarded" in request.headers or "X-Forwarded-For" in request.headers
     try:
-        host = request.url.host
+        host = urlsplit(f"//{request.headers.get('Host', '')}").hostname
         is_ours = host == "localhost" or ip_address(host or "").is_loopback
-        return is_ours and not forwarded and ip_address(request.remote or "").is_loopback
+        return (
+            is_ours
+            and not forwarded
+            and ip_address(request.client.host if request.client else "").is_loopback
+        )
     except ValueError:
         return False

@@ -62,9 +62,9 @@ class SiteView:
         held = [ledger.induct for station in self._status.stations for ledger in station.ledgers]
         return list(dict.fromkeys([*self._client.inducts, *held]))
 
-    def start(self, stopped: threading.Event) -> None:
+    def start(self) -> None:
         for chore in (self.survey_once, self.read_tasks_once):
-            threading.Thread(target=_repeat, args=(chore, stopped), daemon=True).start()
+            threading.Thread(target=_repeat, args=(chore,), daemon=True).start()
 
     def survey_once(self) -> None:
         self._client.reload()
@@ -191,12 +191,12 @@ def _cutoff_in_s(entry: TaskEntry) -> float:
     return inf if task.ended or task.cutoff is None else task.cutoff.timestamp() - time.time()
 
 
-def _repeat(chore: Callable[[], None], stopped: threading.Event) -> None:
-    while not stopped.is_set():
+def _repeat(chore: Callable[[], None]) -> None:
+    while True:
         began = time.monotonic()
         try:
             chore()
         except Exception:  # the page says that its news is old, and the next round may succeed
             if threading.main_thread().is_alive():
                 log.exception("a round of questions to the stations failed")
-        stopped.wait(max(_ROUND_S / 4, began + _ROUND_S - time.monotonic()))
+        time.sleep(max(_ROUND_S / 4, began + _ROUND_S - time.monotonic()))

@@ -6,12 +6,11 @@ import sys
 import tarfile
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import IO
 
 import aiohttp
-from aiohttp import web
 
 from skerry.model.errors import RunFailed
 from skerry_testbed.cluster import event_log
@@ -52,9 +51,9 @@ class HistoryUpload:
         )
         return True
 
-    async def receive(self, machine: int, request: web.Request) -> None:
+    async def receive(self, machine: int, chunks: AsyncIterator[bytes]) -> None:
         with tempfile.TemporaryFile(dir=self._run_context.folder) as archive:
-            async for chunk in request.content.iter_any():
+            async for chunk in chunks:
                 archive.write(chunk)
                 self._heard_at = time.monotonic()
             await asyncio.to_thread(_unpack, archive, folder_of(self._run_context.out, machine))

@@ -4,14 +4,15 @@ import asyncio
 import math
 import socket
 import time
-from collections.abc import AsyncIterator
 from pathlib import Path
+from urllib.parse import quote
 
-import aiohttp
-from aiohttp import web
+import httpx
+from fastapi import FastAPI, Request, Response
 
 from skerry.console.page_model import FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
-from skerry.console.server import page_application, problem, run
+from skerry.console.server import page_application, run
+from skerry.http_server import problem, read_body
 from skerry.model.node_names import Kind, name_of
 from skerry_testbed.dashboard import parcel_trace
 from skerry_testbed.dashboard.history_tail import Tail
@@ -34,31 +35,24 @@ def serve(
     run(application(RunView(folder, endpoints, whole)), listener)
 
 
-def application(window: "RunView") -> web.Application:
-    app = page_application(window)
-    app.cleanup_ctx.append(window.lifetime)
-    app.router.add_post("/api/{order:faults|bursts}", window.command)
-    app.router.add_delete(r"/api/{order:faults/-?\d+}", window.command)
+def application(view: "RunView") -> FastAPI:
+    app = page_application(view)
+    for method, path in (("POST", "faults"), ("POST", "bursts"), ("DELETE", "faults/{number}")):
+        app.add_api_route(f"/api/{path}", view.command, methods=[method])
     return app
 
 
 class RunView:
-    _session: aiohttp.ClientSession
-    _stations: Stations
+    """Answers the page from a run's history and, while the run is live, from its stations."""
 
     def __init__(self, run: Path, endpoints: Path | None = None, whole: bool = True) -> None:
-        self._endpoints = endpoints
+        self._stations = Stations(endpoints)
         self._live = endpoints is not None
         self._whole = whole
         self._tail = Tail(run)
         self._playback = Playback()
         self._promise_monitor = PromiseMonitor(run)
         self._read_at = self._pruned_at = -math.inf
-
-    async def lifetime(self, _: web.Application) -> AsyncIterator[None]:
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2.0)) as self._session:
-            self._stations = Stations(self._endpoints, self._session)
-            yield
 
     def layout(self) -> FloorView:
         playback = self._caught_up()
@@ -94,7 +88,9 @@ class RunView:
         else:
             ruling = self._promise_monitor.ruling(max(0.0, playback.stills[-1].t - _SETTLE_S))
         asking = self._live and math.isinf(t)
-        troubles = await self._stations.troubles() if asking else parcel_trace.troubles(playback, t)
+        troubles = (
+            await asyncio.to_thread(self._stations.troubles) if asking else parcel_trace.troubles(playback, t)
+        )
         troubles += parcel_trace.near_cutoff(
             playback, min(t, playback.stills[-1].t), {trouble.id for trouble in troubles}
         )
@@ -113,24 +109,21 @@ class RunView:
         claims = await asyncio.to_thread(self._tail.claims, task)
         standing = parcel_trace.standing(playback, parcel, t, claims)
         if self._live and math.isinf(t) and standing.induct:
-            standing = await self._stations.read(standing.induct, task) or standing
+            standing = await asyncio.to_thread(self._stations.read, standing.induct, task) or standing
         return ParcelTrace(standing, parcel_trace.steps(playback, parcel, claims))
 
-    async def command(self, request: web.Request) -> web.Response:
-        endpoints = self._stations.endpoints
-        if not endpoints or not endpoints.control:
-            raise problem(web.HTTPConflict, "there is no emulated fleet running")
-        url = f"{endpoints.control}/v1/{request.match_info['order']}"
-        headers = {"Authorization": request.headers.get("Authorization", "")}
+    async def command(self, request: Request) -> Response:
+        """Passes a button's request on to the control endpoint."""
+        if not (control := self._stations.control_url()):
+            return problem(409, "there is no emulated fleet running")
+        url = f"{control}/v1/{quote(request.scope['path'].removeprefix('/api/'))}"
+        headers = [header for header in request.headers.raw if header[0] == b"authorization"]
         try:
-            async with self._session.request(
-                request.method, url, headers=headers, data=await request.read()
-            ) as told:
-                return web.Response(
-                    status=told.status, body=await told.read(), content_type=told.content_type
-                )
-        except (aiohttp.ClientError, TimeoutError):
-            raise problem(web.HTTPBadGateway, "the harness does not answer") from None
+            async with httpx.AsyncClient(headers=headers, timeout=2.0, trust_env=False) as http:
+                answer = await http.request(request.method, url, content=await read_body(request))
+        except httpx.HTTPError:
+            return problem(502, "the control endpoint does not answer")
+        return Response(answer.content, answer.status_code, media_type=answer.headers.get("Content-Type"))
 
     def _caught_up(self) -> Playback:
         playback, now = self._playback, time.monotonic()

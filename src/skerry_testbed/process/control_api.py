@@ -11,15 +11,16 @@ the token. Bodies are the scenario's own `[[fault]]` and `[[burst]]` tables, as 
 import copy
 import hmac
 import secrets
-from collections.abc import Awaitable, Callable
-from http import HTTPStatus
-from typing import Any, Protocol
+from collections.abc import AsyncIterator
+from typing import Annotated, Any, Protocol
 
 import msgspec
-import tomli_w
-from aiohttp import web
+import tomlkit
+from fastapi import Depends, FastAPI, HTTPException, Path, Request, Response
+from fastapi.responses import JSONResponse, PlainTextResponse
 from msgspec.structs import replace
 
+from skerry.http_server import new_app, problem, read_body
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NodeId, id_of, kind_of, name_of
 from skerry_testbed.machine.run_context import RunContext
@@ -30,8 +31,6 @@ from skerry_testbed.world.scenario import Scenario, parse_scenario
 
 _MOST_TASKS = 10_000
 
-_Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
-
 
 class FleetControl(Protocol):
     def status(self) -> dict[str, object]: ...
@@ -40,42 +39,43 @@ class FleetControl(Protocol):
 
     def submit(self, arrivals: list[Arrival]) -> None: ...
 
-    async def receive_history(self, machine: int, request: web.Request) -> None: ...
+    async def receive_history(self, machine: int, archive: AsyncIterator[bytes]) -> None: ...
 
 
-def control_app(run_context: RunContext, fleet: FleetControl) -> web.Application:
+def control_app(run_context: RunContext, fleet: FleetControl) -> FastAPI:
     now = run_context.shared_memory.true_clock()
     authorization = f"Bearer {run_context.machines.token}".encode()
 
-    @web.middleware
-    async def guard(request: web.Request, handler: _Handler) -> web.StreamResponse:
+    async def check_token(request: Request) -> None:
         given = request.headers.get("Authorization", "").encode(errors="replace")
-        if request.path.startswith("/v1/") and not hmac.compare_digest(given, authorization):
-            return _problem(401, "send the token from endpoints.json as 'Authorization: Bearer TOKEN'")
-        try:
-            return await handler(request)
-        except BadInput as error:
-            return _problem(422, str(error))
+        if request.scope["path"] != "/" and not hmac.compare_digest(given, authorization):
+            raise HTTPException(401, "send the token from endpoints.json as 'Authorization: Bearer TOKEN'")
 
-    async def greet(_: web.Request) -> web.Response:
-        return web.Response(text=__doc__)
+    app = new_app(openapi_url=None, dependencies=[Depends(check_token)])
 
-    async def status(_: web.Request) -> web.Response:
-        return web.json_response(fleet.status())
+    @app.get("/")
+    async def greet() -> Response:
+        return PlainTextResponse(__doc__)
 
-    async def strike(request: web.Request) -> web.Response:
+    @app.get("/v1/fleet")
+    async def status() -> Response:
+        return JSONResponse(fleet.status())
+
+    @app.post("/v1/faults")
+    async def inject_fault(request: Request) -> Response:
         table = await _table(request)
         nodes = _nodes(run_context, table.pop("nodes", []))
         if nodes and table.get("kind") != "split":
             table.setdefault("target", kind_of(nodes[0]).name.lower())
-        return _told(
-            await fleet.ask_world_server(ipc.InjectFault(_parse("fault", table).fault[0], nodes)), 201
-        )
+        fault = _parse("fault", table).fault[0]
+        return _answer(await fleet.ask_world_server(ipc.InjectFault(fault, nodes)), 201)
 
-    async def mend(request: web.Request) -> web.Response:
-        return _told(await fleet.ask_world_server(ipc.EndFault(int(request.match_info["number"]))), 200)
+    @app.delete("/v1/faults/{number}")
+    async def end_fault(number: Annotated[int, Path(gt=-(10**18), lt=10**18)]) -> Response:
+        return _answer(await fleet.ask_world_server(ipc.EndFault(number)), 200)
 
-    async def burst(request: web.Request) -> web.Response:
+    @app.post("/v1/bursts")
+    async def burst(request: Request) -> Response:
         spec = replace(_parse("burst", await _table(request)).burst[0], at_s=0)
         if spec.tasks > _MOST_TASKS:
             raise BadInput(f"request: tasks: expected at most {_MOST_TASKS:,}")
@@ -90,27 +90,21 @@ def control_app(run_context: RunContext, fleet: FleetControl) -> web.Application
             {"id": one.barcode, "induct": name_of(one.induct), "eject": name_of(one.eject)}
             for one in arrivals
         ]
-        return web.json_response({"t": at_s, "tasks": tasks}, status=201)
+        return JSONResponse({"t": at_s, "tasks": tasks}, status_code=201)
 
-    async def hand_in(request: web.Request) -> web.Response:
-        if (machine := int(request.match_info["machine"])) not in run_context.machines.peers:
-            return _problem(404, "no such machine")
-        await fleet.receive_history(machine, request)
-        return web.Response(status=204)
+    @app.put("/v1/histories/{machine}")
+    async def receive_history(machine: int, request: Request) -> Response:
+        if machine not in run_context.machines.peers:
+            return problem(404, "no such machine")
+        await fleet.receive_history(machine, request.stream())
+        return Response(status_code=204)
 
-    app = web.Application(middlewares=[guard])
-    app.router.add_get("/", greet)
-    app.router.add_get("/v1/fleet", status)
-    app.router.add_post("/v1/faults", strike)
-    app.router.add_delete(r"/v1/faults/{number:-?\d{1,18}}", mend)
-    app.router.add_post("/v1/bursts", burst)
-    app.router.add_put(r"/v1/histories/{machine:\d{1,3}}", hand_in)
     return app
 
 
-async def _table(request: web.Request) -> dict[str, Any]:
+async def _table(request: Request) -> dict[str, Any]:
     try:
-        return msgspec.json.decode(await request.read(), type=dict[str, Any])
+        return msgspec.json.decode(await read_body(request), type=dict[str, Any])
     except msgspec.DecodeError as error:
         raise BadInput(f"request: expected a JSON object: {error}") from None
 
@@ -118,7 +112,7 @@ async def _table(request: web.Request) -> dict[str, Any]:
 def _parse(name: str, table: dict[str, Any]) -> Scenario:
     """By way of TOML, so that a request is held to exactly the rules of a scenario file."""
     try:
-        text = tomli_w.dumps({name: [{key: value for key, value in table.items() if value is not None}]})
+        text = tomlkit.dumps({name: [{key: value for key, value in table.items() if value is not None}]})
     except TypeError as error:
         raise BadInput(f"request: {error}") from None
     return parse_scenario(text, "request")
@@ -134,18 +128,13 @@ def _nodes(run_context: RunContext, names: object) -> list[NodeId]:
     return nodes
 
 
-def _told(change: FaultChange | None, status: int) -> web.Response:
+def _answer(change: FaultChange | None, status: int) -> Response:
     if change is None:
-        return _problem(404, "no fault of that number is in force")
+        return problem(404, "no fault of that number is in force")
     body = {
         "number": change.serial,
         "t": change.t,
         "kind": change.kind,
         "nodes": [name_of(n) for n in change.nodes],
     }
-    return web.json_response(body, status=status)
-
-
-def _problem(status: int, detail: str) -> web.Response:
-    body = {"title": HTTPStatus(status).phrase, "status": status, "detail": detail}
-    return web.json_response(body, status=status, content_type="application/problem+json")
+    return JSONResponse(body, status_code=status)

@@ -13,12 +13,12 @@ import os
 import signal
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 
 import aiohttp
-from aiohttp import web
 
+from skerry.http_server import HttpServer
 from skerry.model.errors import RunFailed
 from skerry.model.node_names import name_of
 from skerry_testbed.cluster.event_log import Entry, ShutdownStep, Synced, pack, unpack
@@ -88,13 +88,13 @@ class Coordinator:
         for number in (signal.SIGINT, signal.SIGTERM):
             loop.add_signal_handler(number, setattr, self, "_interrupted", True)
         listener = bind_tcp(self._run_context.machines.own(Port.CONTROL))
-        runner = web.AppRunner(control_app(self._run_context, self), access_log=None, shutdown_timeout=0.1)
-        await runner.setup()
+        server = HttpServer(control_app(self._run_context, self), listener)
         try:
             await self._until(lambda: self._fleet_status is not None)
             if self._interrupted:
                 raise RunFailed("interrupted")
-            await web.SockSite(runner, listener).start()
+            listener.listen()
+            self._serving = asyncio.create_task(server.serve_until_cancelled())  # it ends with the event loop
             gatherer = await self._run(listener.getsockname()[1])
             loop.remove_reader(self._world_server.fileno())
             while not self._world_server.flush():
@@ -107,7 +107,6 @@ class Coordinator:
             return gatherer is not None and await self._upload.gather_at(gatherer, self._present)
         finally:
             self._progress.end()
-            await runner.cleanup()
 
     # For the control endpoint.
 
@@ -133,8 +132,8 @@ class Coordinator:
         self._shares.add(arrivals)
         self._http_sender.wake_up()
 
-    async def receive_history(self, machine: int, request: web.Request) -> None:
-        await self._upload.receive(machine, request)
+    async def receive_history(self, machine: int, archive: AsyncIterator[bytes]) -> None:
+        await self._upload.receive(machine, archive)
 
     # The run.
 
