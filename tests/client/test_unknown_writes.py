@@ -109,6 +109,6 @@ def test_a_station_that_is_removed_while_a_stream_waits_at_another_does_not_end_
         return LOST
 
     answers |= {"induct-0": slow, "induct-2": httpx.Response(200, text="")}
-    assert list(ledger_outcomes(hub, "induct-0", 0, follow=False)) == []
+    assert list(ledger_outcomes(hub.transport, "induct-0", 0, follow=False)) == []
     with pytest.raises(BadInput, match="no such induct station"):
         hub.submit("P", "induct-1", "eject-0")

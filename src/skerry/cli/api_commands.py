@@ -18,8 +18,6 @@ from skerry.cli.barcode_lookup import find_tasks, show, tasks_in_words, the_one_
 from skerry.cli.hub_status import hub_in_words, read_hub
 from skerry.client import Client, Found, Refused, Reply
 from skerry.client.transport import task_path
-from skerry.model.errors import BadInput
-from skerry.model.node_names import Kind, id_of, kind_of
 
 _BAD_INPUT = (401, 403, 413, 422)
 
@@ -68,7 +66,7 @@ def _in_words(body: Any) -> str:
 def _change(client: Client, found: Found, action: str, body: dict[str, str] | None = None) -> Reply:
     if isinstance(task := the_one_meant(found), Reply):
         return task
-    return client.insist(task.induct, "POST", task_path(task.id, task.attempt, action), body)
+    return client.transport.insist(task.induct, "POST", task_path(task.id, task.attempt, action), body)
 
 
 @_client_command
@@ -80,7 +78,7 @@ def _change(client: Client, found: Found, action: str, body: dict[str, str] | No
 @click.option("--attempt", default=1, help="Raise it each time that the barcode comes to this station anew.")
 def submit(client: Client, task: str, induct: str, **fields: object) -> Reply:
     """Ask for a parcel to be carried. TASK is its barcode."""
-    return client.insist(induct, "POST", "/v1/tasks", {"id": task, **fields})
+    return client.transport.insist(induct, "POST", "/v1/tasks", {"id": task, **fields})
 
 
 @_client_command
@@ -118,11 +116,7 @@ def redirect(client: Client, task: str, eject: str, induct: str | None, attempt:
 @click.option("--undo", is_flag=True, help="Put it back in service.")
 def drain(client: Client, node: str, undo: bool) -> Reply:
     """Take a robot or an induct station out of service. It finishes what it has."""
-    kind = kind_of(id_of(node))
-    if kind is Kind.EJECT:
-        raise BadInput(f"{node}: expected a robot or an induct station")
-    stations = client.inducts if kind is Kind.ROBOT else [node]
-    return client.insist_at_any(stations, "DELETE" if undo else "PUT", f"/v1/nodes/{node}/drain")
+    return client.ask_to_drain(node, not undo)
 
 
 @_client_command

@@ -24,7 +24,7 @@ from skerry.admin.new_site import has_never_started
 from skerry.admin.preflight import Objection, Review, objections_to_completing, review
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
-from skerry.client import Client
+from skerry.client.transport import Transport
 from skerry.model.node_names import Kind, NodeId, name_of
 from skerry.runtime.config_files import blaming
 from skerry.site_plan import Draft, SignedPlan, SitePlan, describe
@@ -160,8 +160,8 @@ class SiteChange:
         return rollout
 
     @cached_property
-    def _client(self) -> Client:
-        return Client(self.folder.endpoints_file, self._ca, self._patience_s)
+    def _transport(self) -> Transport:
+        return Transport(self.folder.endpoints_file, self._ca, self._patience_s)
 
     def _review(self, draft: Draft) -> Review:
         new_site = not self._rollout.answering() and has_never_started(self.folder)
@@ -181,7 +181,7 @@ class SiteChange:
             stations = sorted(self._answering(), key=lambda name: name != induct)  # a mirror can answer too
             for state in states:
                 query = urlencode({"induct": induct, "state": state, "limit": 1, **only})
-                reply = self._client.insist_at_any(stations, "GET", f"/v1/tasks?{query}")
+                reply = self._transport.insist_at_any(stations, "GET", f"/v1/tasks?{query}")
                 if not reply.ok:
                     return f"the tasks of {induct} can't be read"
                 if reply.body["tasks"]:
@@ -189,7 +189,7 @@ class SiteChange:
         return ""
 
     def _retire(self, station: str) -> None:
-        reply = self._client.insist_at_any(self._answering(), "POST", f"/v1/nodes/{station}/retire")
+        reply = self._transport.insist_at_any(self._answering(), "POST", f"/v1/nodes/{station}/retire")
         if reply.unknown:
             _fail(
                 UNFINISHED, f"{station} may have been retired, and the plan was not changed: {reply.detail}"
@@ -200,7 +200,7 @@ class SiteChange:
 
     def _answering(self) -> list[str]:
         names = set(map(name_of, self._rollout.answering()))
-        return [name for name in self._client.inducts if name in names]
+        return [name for name in self._transport.inducts if name in names]
 
 
 def _refuse_if_any(objections: Sequence[Objection], status: int = REFUSED) -> None:

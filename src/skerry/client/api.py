@@ -6,7 +6,8 @@ A call returns its record, or raises `Refused` (the station said no; `Full` is o
 from collections.abc import Iterator, Sequence
 from datetime import datetime
 from http import HTTPStatus
-from typing import NamedTuple
+from pathlib import Path
+from typing import NamedTuple, Self
 from urllib.parse import urlencode
 
 from skerry.api_schema import FloorPlan, Task, TaskAndEarlier, TaskPage
@@ -28,7 +29,36 @@ class Found(NamedTuple):
     unanswered: list[str]  # stations whose ledgers could not be read, and which may have the barcode too
 
 
-class Client(Transport):
+class Client:
+    """A whole hub. `site` is an endpoints.json, or its folder, and `token` replaces that file's. Threads may
+    share one."""
+
+    def __init__(
+        self,
+        site: Path | str,
+        ca_file: Path | str | None = None,
+        patience_s: float = 10.0,
+        token: str | None = None,
+    ) -> None:
+        self.transport = Transport(site, ca_file, patience_s, token)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self.transport.close()
+
+    @property
+    def inducts(self) -> list[str]:
+        return self.transport.inducts
+
+    def reload(self) -> None:
+        """Takes up stations and a token that a new plan has written to the file. A bad file is ignored."""
+        self.transport.reload()
+
     def submit(
         self,
         barcode: str,
@@ -42,22 +72,23 @@ class Client(Transport):
         """Saves a task. After `Unknown`, call it again with the same arguments."""
         body = {"id": barcode, "eject": eject, "priority": priority, "attempt": attempt}
         when = {"cutoff": cutoff.astimezone().isoformat()} if cutoff else {}
-        return self.insist(induct, "POST", "/v1/tasks", body | when).as_type(Task)
+        return self.transport.insist(induct, "POST", "/v1/tasks", body | when).as_type(Task)
 
     def task(self, barcode: str, induct: str, attempt: int = NEWEST, among: Among = None) -> Task:
         """One task as it is now. While its station is down, a replica answers."""
-        path = task_path(barcode, attempt)
-        return self.patiently(lambda: self.ask_ledger(induct, path, among)).as_type(Task)
+        return self._read(induct, task_path(barcode, attempt), among).as_type(Task)
 
     def find(self, barcode: str, inducts: Sequence[str] | None = None, among: Among = None) -> Found:
         """Every task with this barcode, at every station, removed ones too, or at those named."""
 
         def read(induct: str) -> Reply:
-            return self.patiently(lambda: self.ask_ledger(induct, task_path(barcode), among))
+            return self._read(induct, task_path(barcode), among)
 
-        replies = self.each(read, inducts)
+        replies = self.transport.each(read, inducts)
         if inducts is None:  # only now, since those reads have waited for stations that were starting
-            replies |= self.each(read, [name for name in self.held_ledgers(among) if name not in replies])
+            replies |= self.transport.each(
+                read, [name for name in self.transport.held_ledgers(among) if name not in replies]
+            )
         found = Found([], [])
         for induct, reply in replies.items():
             if reply.unknown:
@@ -70,30 +101,37 @@ class Client(Transport):
         """One station's tasks. Filters are `state`, `open`, `eject`, `robot` and `overdue`."""
         after: str | None = ""
         while after is not None:
-            page = self._page(induct, urlencode({**filters, "limit": _PAGE, "after": after}), among)
+            query = urlencode({**filters, "limit": _PAGE, "after": after})
+            page = self._read(induct, f"/v1/tasks?{query}", among).as_type(TaskPage)
             yield from page.tasks
             after = page.next
 
     def cancel(self, barcode: str, induct: str, attempt: int = NEWEST) -> Task:
         """If it returns, no robot will ever get the parcel. `Refused` with 409: it has left the belt."""
-        return self.insist(induct, "POST", self._path_to(barcode, induct, attempt, "/cancel")).as_type(Task)
+        return self.transport.insist(
+            induct, "POST", self._path_to(barcode, induct, attempt, "/cancel")
+        ).as_type(Task)
 
     def redirect(self, barcode: str, induct: str, eject: str, attempt: int = NEWEST) -> Task:
         """Sends a parcel that is still on the belt to another eject station."""
         path = self._path_to(barcode, induct, attempt, "/redirect")
-        return self.insist(induct, "POST", path, {"eject": eject}).as_type(Task)
+        return self.transport.insist(induct, "POST", path, {"eject": eject}).as_type(Task)
 
     def prioritise(self, barcode: str, induct: str, priority: int, attempt: int = NEWEST) -> Task:
         path = self._path_to(barcode, induct, attempt)
-        return self.insist(induct, "PATCH", path, {"priority": priority}).as_type(Task)
+        return self.transport.insist(induct, "PATCH", path, {"priority": priority}).as_type(Task)
 
     def drain(self, node: str, on: bool = True) -> None:
         """Takes a robot or an induct station out of service, or puts it back."""
+        self.ask_to_drain(node, on).as_type(object)
+
+    def ask_to_drain(self, node: str, on: bool) -> Reply:
+        """As `drain`, but it returns the stations' reply."""
         kind = kind_of(id_of(node))
         if kind is Kind.EJECT:
             raise BadInput(f"{node}: expected a robot or an induct station")
         stations = self.inducts if kind is Kind.ROBOT else [node]
-        self.insist_at_any(stations, "PUT" if on else "DELETE", f"/v1/nodes/{node}/drain").as_type(object)
+        return self.transport.insist_at_any(stations, "PUT" if on else "DELETE", f"/v1/nodes/{node}/drain")
 
     def retire(self, induct: str, *, accept_loss: bool = False) -> None:
         """Gives the tasks of an induct station that will never return their outcomes. There is no undo.
@@ -109,23 +147,25 @@ class Client(Transport):
         if kind_of(id_of(induct)) is not Kind.INDUCT or not others:
             raise BadInput(f"{induct}: expected an induct station of a site that has another")
         # The others know only that it is silent on the wire. One that runs would go on handing out parcels.
-        own = self.ask(induct, "GET", "/v1/station") if induct in self.inducts else None
+        own = self.transport.ask(induct, "GET", "/v1/station") if induct in self.inducts else None
         path = f"/v1/nodes/{induct}/retire"
         if own and own.ok and own.body["name"] == induct and own.body["phase"] != "retired":
             detail = f"{induct} is alive, for its API answers: drain it, or switch it off"
-            return self.unless_in_doubt(Reply(409, {"status": 409, "detail": detail}), others, path)
-        return self.insist_at_any(others, "POST", path + ("?accept_loss=true" if accept_loss else ""))
+            return self.transport.unless_in_doubt(Reply(409, {"status": 409, "detail": detail}), others, path)
+        return self.transport.insist_at_any(
+            others, "POST", path + ("?accept_loss=true" if accept_loss else "")
+        )
 
     def floor(self) -> FloorPlan:
-        return self.insist_at_any(self.inducts, "GET", "/v1/floor").as_type(FloorPlan)
+        return self.transport.insist_at_any(self.inducts, "GET", "/v1/floor").as_type(FloorPlan)
 
     def status(self) -> HubStatus:
         """The stations, the robots as last seen, the eject stations, and what is wrong with any of them."""
-        survey = StatusPoller(self)
-        survey.ask_all()
-        if survey.floor is None and survey.refusal is not None:
-            raise survey.refusal
-        return survey.status()
+        poller = StatusPoller(self.transport)
+        poller.ask_all()
+        if poller.floor is None and poller.refusal is not None:
+            raise poller.refusal
+        return poller.status()
 
     def outcomes(self, cursor: str = "", follow: bool = True) -> Iterator[Outcome]:
         """The outcomes of all stations, from a stored cursor on, or else all that are still retained.
@@ -133,11 +173,11 @@ class Client(Transport):
         None is missed, and some may come twice. With `follow=False` it ends once it has caught up, and then
         raises `Unknown` if some station's outcomes could not be read.
         """
-        return hub_outcomes(self, cursor, follow)
+        return hub_outcomes(self.transport, cursor, follow)
 
     def _path_to(self, barcode: str, induct: str, attempt: int, action: str = "") -> str:
         """A write names its attempt, or a repeat of it might find a newer one than its first try did."""
         return task_path(barcode, attempt or self.task(barcode, induct, among=[induct]).attempt, action)
 
-    def _page(self, induct: str, query: str, among: Among) -> TaskPage:
-        return self.patiently(lambda: self.ask_ledger(induct, f"/v1/tasks?{query}", among)).as_type(TaskPage)
+    def _read(self, induct: str, path: str, among: Among) -> Reply:
+        return self.transport.patiently(lambda: self.transport.ask_ledger(induct, path, among))

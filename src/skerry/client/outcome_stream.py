@@ -42,7 +42,7 @@ class _Event(NamedTuple):
 def ledger_outcomes(
     transport: Transport, induct: str, after: int, *, follow: bool, among: Sequence[str] | None = None
 ) -> Iterator[tuple[int, Task] | None]:
-    """One connection's outcomes of one ledger, each with its position, and None for each sign of incarnation.
+    """One connection's outcomes of one ledger, each with its position, and None for each keep-alive.
 
     It raises `Unknown` if no station streams this ledger now, and `Refused` if none ever will.
     """
@@ -59,7 +59,7 @@ def ledger_outcomes(
                 raise
             failure = failure if isinstance(failure, Unknown) else error
         else:
-            transport.note_replica(induct, station)
+            transport.remember_replica(induct, station)
             return
     raise failure or Unknown("no station answers")
 

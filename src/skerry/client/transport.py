@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any, NamedTuple, Self, TypeVar
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote
 
 import httpx
@@ -101,7 +101,7 @@ class Reply(NamedTuple):
 
 
 class Transport:
-    """`site` is an endpoints.json, or its folder. `token` replaces the file's. Threads may share one."""
+    """Sends requests to the stations of an endpoints.json. Its arguments are those of `Client`."""
 
     def __init__(
         self,
@@ -124,12 +124,6 @@ class Transport:
         self._stamps: dict[str, str] = {}
         self._in_doubt: set[tuple[str, str]] = set()  # stations, each with the `_subject` of a write
 
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
-
     def close(self) -> None:
         for pool in list(self._pools.values()):
             pool.close()
@@ -143,7 +137,6 @@ class Transport:
         return self._given_token or self._endpoints.token
 
     def reload(self) -> None:
-        """Takes up stations and a token that a new plan has written to the file. A bad file is ignored."""
         with suppress(BadInput):
             endpoints = self._read_endpoints()
             self._addresses = self._addresses | endpoints.inducts
@@ -223,7 +216,7 @@ class Transport:
                     return self.unless_in_doubt(reply, [induct], subject)
                 self._in_doubt.discard((induct, subject))
             if reply.ok or reply.status == HTTPStatus.NOT_FOUND:
-                self.note_replica(induct, station)
+                self.remember_replica(induct, station)
                 return reply
         return _most_telling(replies)
 
@@ -242,12 +235,12 @@ class Transport:
         allowed = set(ring if among is None else among)
         return [station for station in dict.fromkeys(likeliest) if station in allowed]
 
-    def note_replica(self, induct: str, station: str) -> None:
+    def remember_replica(self, induct: str, station: str) -> None:
         if station != induct:
             self._replica_that_answered[induct] = station
 
     def events(self, station: str, path: str, after: int) -> Iterator[tuple[int, bytes] | None]:
-        """The id and the data of each server-sent event, and None for each sign of incarnation between them.
+        """The id and the data of each server-sent event, and None for each keep-alive between them.
 
         It raises `Refused` or `Unknown` if the stream can't be opened, or breaks off.
         """

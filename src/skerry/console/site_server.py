@@ -103,7 +103,7 @@ class _Visitors:
     async def _may_look(self, token: str) -> bool:
         if not token:
             return False
-        if hmac.compare_digest(token.encode(errors="replace"), self._client.token.encode()):
+        if hmac.compare_digest(token.encode(errors="replace"), self._client.transport.token.encode()):
             return True
         if time.monotonic() < self._accepted_at.get(token, -inf) + _TRUST_S:
             return True
@@ -119,7 +119,7 @@ class _Visitors:
         """None if no station answers."""
         try:
             with Client(self._site, self._ca_file, 0.0, token) as hub:
-                reply = hub.insist_at_any(self._view.answering[:2], "GET", "/v1/station")
+                reply = hub.transport.insist_at_any(self._view.answering[:2], "GET", "/v1/station")
         except BadInput:
             return False
         return None if reply.unknown else reply.ok

@@ -44,7 +44,7 @@ class SiteView:
         self._client = client
         # Unix time that never jumps, so that frames stay in order.
         self._origin = time.time() - time.monotonic()
-        self.survey = StatusPoller(client, self._now)
+        self.survey = StatusPoller(client.transport, self._now)
         self.tasks = TaskPoller(client, self._now)
         self._status = HubStatus([], [], [], [])
         self._carried_to: dict[str | None, Place | None] = {}  # where each loaded robot was last seen

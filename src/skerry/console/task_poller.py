@@ -35,7 +35,7 @@ class TaskPoller:
 
     def read_all(self, inducts: Sequence[str], answering: Sequence[str]) -> None:
         """One round. Only the stations that answered lately are asked, so dead ones cost no waiting."""
-        self._client.each(lambda induct: self._read(induct, answering), inducts)
+        self._client.transport.each(lambda induct: self._read(induct, answering), inducts)
 
     def look_up(self, barcode: str, inducts: Sequence[str], answering: Sequence[str]) -> None:
         with suppress(Refused, BadInput):
@@ -61,7 +61,9 @@ class TaskPoller:
             return
         deadline, after = time.monotonic() + _CATCH_UP_S, self._positions.get(induct, 0)
         try:
-            for event in ledger_outcomes(self._client, induct, after, follow=False, among=answering):
+            for event in ledger_outcomes(
+                self._client.transport, induct, after, follow=False, among=answering
+            ):
                 if event is not None:
                     self._positions[induct], task = event
                     self.add([task], induct)
