@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import httpx
-import tomli_w
+import tomlkit
 
 from skerry.admin.site_folder import SiteFolder
 
@@ -77,7 +77,7 @@ class Bench:
         path = self.folder / f"{name}.toml"
         document = tomllib.loads(path.read_text())
         yield document
-        path.write_text(tomli_w.dumps(document))
+        path.write_text(tomlkit.dumps(document))
         if name == "site" and not self.running:  # what `skerry plan apply` does for a site that is stopped
             folder = SiteFolder(self.folder)
             folder.save(folder.sign(folder.next_plan([folder.plan()]), None))

@@ -3,7 +3,7 @@ import stat
 import tomllib
 
 import pytest
-import tomli_w
+import tomlkit
 
 from skerry.admin.new_site import write_site
 from skerry.cli.plan import plan
@@ -76,7 +76,7 @@ def test_a_wrong_config_is_named(folder, file, key, value, complaint):
         del table[last]
     else:
         table[last] = value
-    path.write_text(tomli_w.dumps(document))
+    path.write_text(tomlkit.dumps(document))
     before = (folder / "site.plan").read_bytes()
     with pytest.raises(BadInput) as raised:
         if file == "site":

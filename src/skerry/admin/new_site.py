@@ -8,10 +8,11 @@ that its node's own file names.
 import itertools
 import json
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import numpy as np
+import tomlkit
 from msgspec import to_builtins
 
 from skerry.admin.plan_draft import LETTERS, LINKS
@@ -64,7 +65,7 @@ def write_site(
         "tokens": {"operator": to_builtins(ApiToken.of(token, Role.OPERATE))},
     }
     write_toml(folder.draft_file, head)
-    _append(folder.draft_file, "".join(table + _key_line(folder, node) for node, table in tables.items()))
+    _append_nodes(folder, tables)
     signed = folder.sign(folder.next_plan([]), None)
     folder.save(signed)
     for node, at in places.items():
@@ -94,7 +95,7 @@ def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | No
             raise BadInput(f"[{x}, {y}]: expected a vacant floor cell from which the stations can be reached")
     host = host or next((address[0] for address in addresses), "127.0.0.1")
     ports = itertools.count(1 + max((address[1] for address in addresses), default=7401))
-    _append(folder.draft_file, _node_table(node, at, host, ports) + _key_line(folder, node))
+    _append_nodes(folder, {node: _node_table(node, at, host, ports)})
     if kind in LETTERS:
         draw_on_map(site.floor.map, x, y, LETTERS[kind])
     return folder.write_node_file(node, signed.site, host, at)
@@ -121,23 +122,20 @@ def draw_on_map(path: Path, x: int, y: int, letter: str) -> None:
     write_file(path, "\n".join([*lines, ""]).encode())
 
 
-def _node_table(node: NodeId, at: tuple[int, int], host: str, ports: Iterator[int]) -> str:
-    """As text, so that adding it to `site.toml` keeps the operator's comments."""
-    lines = ["", f"[nodes.{name_of(node)}]"]
-    if kind_of(node) in LETTERS:
-        lines.append(f"at = {list(at)}")
-    for link in LINKS[kind_of(node)]:
-        address_of(address := f"{host}:{next(ports)}")
-        lines.append(f'{link} = "{address}"')
-    return "\n".join([*lines, ""])
+def _node_table(node: NodeId, at: tuple[int, int], host: str, ports: Iterator[int]) -> dict[str, object]:
+    addresses = {link: f"{host}:{next(ports)}" for link in LINKS[kind_of(node)]}
+    for address in addresses.values():
+        address_of(address)
+    return {"at": at, **addresses} if kind_of(node) in LETTERS else {**addresses}
 
 
-def _key_line(folder: SiteFolder, node: NodeId) -> str:
-    return f'public_key = "{folder.new_node_key(node)}"\n'
-
-
-def _append(path: Path, text: str) -> None:
-    write_file(path, path.read_bytes() + text.encode())
+def _append_nodes(folder: SiteFolder, tables: Mapping[NodeId, dict[str, object]]) -> None:
+    """Gives each node a key. The tables go at the end of `site.toml`, so the operator's comments stay."""
+    nodes = {
+        name_of(node): table | {"public_key": folder.new_node_key(node)} for node, table in tables.items()
+    }
+    text = "\n" + tomlkit.dumps({"nodes": nodes})
+    write_file(folder.draft_file, folder.draft_file.read_bytes() + text.encode())
 
 
 def drawn(floor: Floor) -> str:

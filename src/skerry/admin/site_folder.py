@@ -15,7 +15,7 @@ import secrets
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-import tomli_w
+import tomlkit
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.admin.plan_draft import read_draft
@@ -107,7 +107,7 @@ class SiteFolder:
 
 
 def write_toml(path: Path, document: Mapping[str, object]) -> None:
-    write_file(path, tomli_w.dumps(document).encode())
+    write_file(path, tomlkit.dumps(document).encode())
 
 
 def write_file(path: Path, data: bytes, *, secret: bool = False) -> None:

@@ -6,8 +6,7 @@ import time
 from collections.abc import Mapping
 from pathlib import Path
 
-import psutil
-
+from skerry_testbed import STARTED_AT
 from skerry_testbed.machine.run_context import RunContext
 
 _COUNTS = ("running", "groups", "saved", "refused", "open", "delivered", "undeliverable", "cores")
@@ -33,7 +32,7 @@ class Progress:
         run_context, scenario = self._run_context, self._run_context.fleet_setup.scenario
         if not self._started:
             self._started = True
-            took_s = time.time() - psutil.Process().create_time()
+            took_s = time.monotonic() - STARTED_AT
             strategy, nodes = run_context.strategy.name, len(run_context.mine)
             self.say(f"{scenario.name}, {strategy}: {nodes} node processes in {took_s:.1f} s")
         t = float(str(status["t"]))
