@@ -16,7 +16,7 @@ class Hub:
         self.heard = {name: {} for name in self.started}
         self.down, self.drained = set(), []
         self.details = {}
-        self.survey = StatusPoller(self, lambda: self.now)
+        self.poller = StatusPoller(self, lambda: self.now)
 
     def each(self, call):
         return {name: call(name) for name in self.started}
@@ -50,8 +50,8 @@ class Hub:
         """The problems at that time, when these nodes have just been heard by induct-0."""
         self.now = now
         self.heard["induct-0"] |= dict.fromkeys(alive, (now, now))
-        self.survey.ask_all()
-        return [(problem.kind, problem.node) for problem in self.survey.status().problems]
+        self.poller.ask_all()
+        return [(problem.kind, problem.node) for problem in self.poller.status().problems]
 
 
 ALL = ("robot-0", "robot-1", "eject-0")
@@ -80,7 +80,7 @@ def test_a_survey_that_is_cut_off_blames_the_stations_and_remembers_the_robots()
     hub.at(100, ALL)
     hub.down = {"induct-0", "induct-1"}
     assert hub.at(400) == [("station_down", "induct-0"), ("station_down", "induct-1")]
-    assert [robot.age_s for robot in hub.survey.status().robots] == [300, 300]
+    assert [robot.age_s for robot in hub.poller.status().robots] == [300, 300]
 
 
 def test_an_eject_station_is_not_blamed_while_its_collectors_are_down():
@@ -88,7 +88,7 @@ def test_an_eject_station_is_not_blamed_while_its_collectors_are_down():
     hub.at(100, ["eject-0"])
     hub.down = {"induct-0"}
     assert hub.at(400) == [("station_down", "induct-0")]
-    assert not hub.survey.status().ejects[0].watched
+    assert not hub.poller.status().ejects[0].watched
 
 
 def test_batteries_and_drained_robots():

@@ -73,12 +73,12 @@ def test_bad_requests_and_buttons_without_a_fleet(tmp_path: Path) -> None:
 def test_the_tail_gives_each_event_once(tmp_path: Path) -> None:
     tail, writer = Tail(tmp_path), FileWriter(tmp_path, "client", lambda: 7.0)
     writer.write(Ack("early"))
-    assert not tail.news()
+    assert not tail.new_events()
     Story().without(Groups, End).save(tmp_path)
-    assert len(tail.news()) == 2
+    assert len(tail.new_events()) == 2
     writer.write(Ack("late"))
-    assert tail.news() == [Ack("late", t=7)]
-    assert not tail.news()
+    assert tail.new_events() == [Ack("late", t=7)]
+    assert not tail.new_events()
 
 
 def test_the_playback_forgets_finished_parcels_but_not_their_count() -> None:

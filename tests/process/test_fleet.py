@@ -48,10 +48,10 @@ def test_a_run_delivers_every_parcel_through_faults(tmp_path: Path, options: tup
     report = json.loads((run.out / "report.json").read_text())
     assert report["cores"] > 0
     assert report["robot_pss_mb"] > 0
-    stock = history.of(events.MemorySample)[0]
-    assert any(table.startswith("net.Transceiver.") for table in stock.tables) or options
-    assert min(stock.heap_blocks, stock.disk_bytes) > 0
-    assert 0 < stock.private_mb <= stock.pss_mb
+    sample = history.of(events.MemorySample)[0]
+    assert any(table.startswith("net.Transceiver.") for table in sample.tables) or options
+    assert min(sample.heap_blocks, sample.disk_bytes) > 0
+    assert 0 < sample.private_mb <= sample.pss_mb
 
 
 def test_shared_air_runs_on_one_machine_and_is_refused_on_several(tmp_path: Path) -> None:
@@ -156,7 +156,7 @@ def test_one_of_two_machines_is_killed_and_rejoins(tmp_path: Path, disk: str) ->
     assert {(down.node, down.disk) for down in history.of(events.Down)} == {(node, disk) for node in lost}
     assert {up.node for up in history.of(events.Up)} == lost
     assert history.of(events.Unwitnessed)
-    assert {stock.node in lost for stock in history.of(events.MemorySample)} == {True, False}
+    assert {sample.node in lost for sample in history.of(events.MemorySample)} == {True, False}
     faults = json.loads((back.out / "report.json").read_text())["faults"]
     assert {(fault["kind"], fault["target"]) for fault in faults} == {
         ("crash", "machine"),
@@ -176,7 +176,7 @@ def test_a_paused_machine_says_so_but_a_stalled_world_server_does_not(tmp_path: 
     with machine(0) as first, machine(1) as paused, machine(2) as stalled:
         eventually(lambda: first.ask("control", "GET", "/v1/fleet").json().get("saved", 0) >= 2)
         family = paused.family()
-        victims = [psutil.Process(paused.process.pid), *family.values(), stalled.family()["keeper"]]
+        victims = [psutil.Process(paused.process.pid), *family.values(), stalled.family()["world-server"]]
         for process in victims:
             process.suspend()
         time.sleep(1.5)

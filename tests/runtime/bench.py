@@ -45,8 +45,8 @@ def skerry(*arguments: object) -> subprocess.CompletedProcess[str]:
 
 def own_address() -> tuple[str, int]:
     """A loopback address to itself, and a port below those that the system hands out."""
-    dice = random.SystemRandom()
-    return "127." + ".".join(str(dice.randint(1, 254)) for _ in range(3)), dice.randint(10_000, 30_000)
+    rng = random.SystemRandom()
+    return "127." + ".".join(str(rng.randint(1, 254)) for _ in range(3)), rng.randint(10_000, 30_000)
 
 
 class Bench:

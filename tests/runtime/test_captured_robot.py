@@ -51,10 +51,10 @@ class StolenKeyring:
 
 
 def context_of(site, holder, posing_as):
-    keyring, me, dice = StolenKeyring(site, holder, posing_as), id_of(posing_as), SystemRandom()
-    exchange = PlanExchange(me, keyring.signed, Mock(), dice)
+    keyring, me, rng = StolenKeyring(site, holder, posing_as), id_of(posing_as), SystemRandom()
+    exchange = PlanExchange(me, keyring.signed, Mock(), rng)
     floor = keyring.signed.plan.floor()
-    return NodeContext(me, floor, 0.3, b"", dice, time.time, Mock(), plan_port=exchange, keyring=keyring)
+    return NodeContext(me, floor, 0.3, b"", rng, time.time, Mock(), plan_port=exchange, keyring=keyring)
 
 
 def guises(site, victim):

@@ -40,10 +40,12 @@ def write_site(
         raise BadInput(f"{out}: expected a new or empty folder, so that no site's keys are overwritten")
     channel = f"{_GROUP}:{next(ports)}"
     next(ports)  # the radio uses two
-    places = {station: floor.xy(floor.cell_of(station)) for station in (*floor.induct_ids, *floor.eject_ids)}
+    positions = {
+        station: floor.xy(floor.cell_of(station)) for station in (*floor.induct_ids, *floor.eject_ids)
+    }
     free = np.flatnonzero(floor.reachable)
-    places |= {n: floor.xy(int(free[(2 * n + 1) * free.size // (2 * robots)])) for n in range(robots)}
-    tables = {node: _node_table(node, at, host, ports) for node, at in places.items()}
+    positions |= {n: floor.xy(int(free[(2 * n + 1) * free.size // (2 * robots)])) for n in range(robots)}
+    tables = {node: _node_table(node, at, host, ports) for node, at in positions.items()}
     try:
         out.mkdir(parents=True, exist_ok=True)
     except OSError as error:
@@ -68,9 +70,9 @@ def write_site(
     _append_nodes(folder, tables)
     signed = folder.sign(folder.next_plan([]), None)
     folder.save(signed)
-    for node, at in places.items():
+    for node, at in positions.items():
         folder.write_node_file(node, signed.site, host, at)
-    return list(map(name_of, places))
+    return list(map(name_of, positions))
 
 
 def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | None) -> Path:

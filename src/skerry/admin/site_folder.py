@@ -28,6 +28,8 @@ from skerry.site_plan.signed_plan import site_of
 
 
 class SiteFolder:
+    """Reads and writes the files above."""
+
     def __init__(self, path: Path) -> None:
         self.path = path.parent if path.is_file() else path  # SKERRY_SITE may name its endpoints.json
         self.draft_file = self.path / "site.toml"

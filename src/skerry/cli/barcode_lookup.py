@@ -50,7 +50,7 @@ def tasks_in_words(body: Any) -> str:
 
 def _task_in_words(task: Any) -> str:
     place = task["last_seen"]
-    notes = [
+    details = [
         task["state"],
         task["reason"],
         task["robot"],
@@ -58,7 +58,7 @@ def _task_in_words(task: Any) -> str:
         place and f"last seen at x={place['x']}, y={place['y']}",
     ]
     attempt = f", attempt {task['attempt']}" if task["attempt"] > 1 else ""
-    return f"{task['id']} ({task['induct']} to {task['eject']}{attempt}): {', '.join(filter(None, notes))}"
+    return f"{task['id']} ({task['induct']} to {task['eject']}{attempt}): {', '.join(filter(None, details))}"
 
 
 def _none(found: Found) -> Reply:

@@ -1,12 +1,13 @@
-"""`skerry console`."""
+"""`skerry console`: the page that shows a running site."""
 
 import os
+import socket
 from pathlib import Path
 
 import click
 
-from skerry.cli.listen_options import listen_and_announce
 from skerry.console import run, site_application
+from skerry.model.errors import BadInput
 
 
 @click.command(context_settings={"show_default": True})
@@ -18,3 +19,13 @@ def console(site: Path, listen: str, port: int, ca: Path | None) -> None:
     """Show a running site in a browser, until interrupted. SITE is an endpoints.json, or its folder."""
     app = site_application(site, ca, os.environ.get("SKERRY_TOKEN"))
     run(app, listen_and_announce("Console", listen, port))
+
+
+def listen_and_announce(page: str, listen: str, port: int) -> socket.socket:
+    """Opens the socket that `--listen` and `--port` ask for, and prints the page's address."""
+    try:
+        listener = socket.create_server((listen, port))
+    except OSError as error:
+        raise BadInput(f"--listen {listen} --port {port}: {error.strerror}") from None
+    click.echo(f"{page}: http://{listen}:{listener.getsockname()[1]}/")
+    return listener

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from skerry.client import Client, HubStatus, Refused, Reply, Station
+from skerry.client import Client, HubStatus, Reply, Station
 from skerry.model.errors import BadInput
 
 _LISTED = 10  # problems of one kind
@@ -16,10 +16,7 @@ _LISTED = 10  # problems of one kind
 def read_hub(client: Client, induct: str | None) -> Reply:
     if induct is not None and induct not in client.inducts:
         raise BadInput(f"{induct}: the site has no such induct station")
-    try:
-        status = client.status()
-    except Refused as refusal:
-        return Reply(refusal.status, {"status": refusal.status, "detail": refusal.detail})
+    status = client.status()
     if induct is not None:
         stations = [station for station in status.stations if station.name == induct]
         status = HubStatus(stations, [], [], [one for one in status.problems if one.node == induct])

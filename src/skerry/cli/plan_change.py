@@ -66,6 +66,8 @@ def change_options(command: Callable[..., None]) -> Callable[..., None]:
 
 
 class SiteChange:
+    """One command's way through those steps. A step that is refused ends the process."""
+
     def __init__(
         self,
         folder: SiteFolder,

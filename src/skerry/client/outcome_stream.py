@@ -1,7 +1,7 @@
 """One resumable stream of all the hub's outcomes.
 
-Each ledger numbers its own outcomes, so a place in the joined stream is one number for each ledger. A thread
-follows each ledger, at its station or, once that is retired, at whichever station has taken it over. A
+Each ledger numbers its own outcomes, so a position in the joined stream is one number for each ledger. A
+thread follows each ledger, at its station or, once that is retired, at whichever station has taken it over. A
 station that is down holds back only its own outcomes, which come when it is back.
 """
 

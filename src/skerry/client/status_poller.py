@@ -2,7 +2,7 @@
 
 A `StatusPoller` asks all stations in rounds, and remembers between rounds. So it still knows where a robot
 was last seen after the station that saw it has gone down. Silence is measured only up to the last answer from
-a station that could have heard the node: a survey that is itself cut off flags nobody new.
+a station that could have heard the node: a poller that is itself cut off flags nobody new.
 """
 
 import time
@@ -49,6 +49,8 @@ class _EjectWatch:
 
 
 class StatusPoller:
+    """Asks every station in each round, and keeps the newest report of each node."""
+
     def __init__(self, transport: Transport, clock: Callable[[], float] = time.monotonic) -> None:
         self.floor: FloorPlan | None = None
         self.answered_at: dict[str, float] = {}

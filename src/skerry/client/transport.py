@@ -309,9 +309,9 @@ def _subject(path: str, body: Mapping[str, object] | None = None) -> str:
     return (task_path(str(body["id"])) if body and "id" in body else path).partition("?")[0]
 
 
-def _checked_token(token: str, place: str) -> str:
+def _checked_token(token: str, source: str) -> str:
     if not re.fullmatch("[!-~]+", token):
-        raise BadInput(f"{place}: expected printable ASCII characters, and no spaces")
+        raise BadInput(f"{source}: expected printable ASCII characters, and no spaces")
     return token
 
 

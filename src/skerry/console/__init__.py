@@ -3,7 +3,7 @@
 `page_model` is what the page is told, and `server` serves that from any `Source`. A site's source is
 `site_view`, which asks the stations' API like any other client, and keeps the tasks in a `task_table`.
 `site_server` lets visitors in, and passes their commands on with their own tokens. An emulated run has
-another source, `live`. No node knows of any of this, so no decision depends on it.
+another source, the test bed's `dashboard`. No node knows of any of this.
 """
 
 from skerry.console.server import run

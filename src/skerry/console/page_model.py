@@ -96,7 +96,7 @@ class ParcelState(Struct):
     barcode: str | None = None  # if that is not the id
     attempt: int = 1
     cutoff_in_s: int | None = None  # negative once it has passed; None once the task has ended
-    note: str = ""  # where this news comes from, if not from the parcel's own station
+    note: str = ""  # where this state was read, if not from the parcel's own station
 
 
 class Step(Struct, frozen=True):
@@ -112,7 +112,7 @@ class ParcelTrace(Struct, frozen=True):
 class PageStatus(Struct, frozen=True, kw_only=True):
     troubles: list[ParcelState]  # the overdue, the undeliverable, and those near their cutoffs
     silent: list[str]  # stations whose parcels may be missing from that
-    ruling: object = None  # a run's promises
+    promises: object = None  # a run's promises
     marks: list[object] = []  # a run's faults
 
 
@@ -129,4 +129,4 @@ class PageSource(Protocol):
 
     async def search(self, text: str, t: float, limit: int) -> list[ParcelState]: ...
 
-    async def story(self, task: str, t: float) -> ParcelTrace | None: ...
+    async def trace(self, task: str, t: float) -> ParcelTrace | None: ...

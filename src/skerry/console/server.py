@@ -99,5 +99,5 @@ async def _parcels(source: _Source, search: str = "", t: float = math.inf) -> Re
 
 @_router.get("/api/parcel")
 async def _parcel(source: _Source, id: str = "", t: float = math.inf) -> Response:
-    trace = await source.story(id, t)
+    trace = await source.trace(id, t)
     return problem(404, "no such parcel") if trace is None else as_json(trace)

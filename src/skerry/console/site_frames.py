@@ -42,11 +42,7 @@ def layout_of(name: str, floor: FloorPlan) -> FloorView:
 def frame_of(
     t: float, floor: FloorPlan, status: HubStatus, entries: Sequence[TaskEntry], age_s: float
 ) -> Frame:
-    answered = {station.name: station for station in status.stations}
-    unlisted = "endpoints.json has no address for it"
-    stations = [
-        answered.get(name, Station(name=name, phase="down", detail=unlisted)) for name in floor.inducts
-    ]
+    stations = _stations_of(floor, status)
     on_belts = [entry for entry in entries if entry.task.state in (State.WAITING, State.CLAIMED)]
     queues = Counter(entry.task.induct for entry in on_belts)
     saved, picked_up, delivered = np.array([_times(entry) for entry in entries]).reshape(-1, 3).T
@@ -64,13 +60,8 @@ def frame_of(
         ages_s=[_whole(robot.age_s) for robot in robots],
         queues=[station.waiting if station.answers else queues[station.name] for station in stations],
         stations=[_state_of(station) for station in stations],
-        down={robot.name: "silent" for robot in robots if robot.silent}
-        | {eject.name: "silent" for eject in ejects if eject.silent}
-        | {robot.name: "flat" for robot in robots if robot.activity is Activity.FLAT}
-        | {station.name: "down" for station in stations if station.down},
-        out_of_service=[robot.name for robot in robots if robot.drained]
-        + [station.name for station in stations if station.drained]
-        + [eject.name for eject in ejects if eject.closed],
+        down=_down(stations, status),
+        out_of_service=_out_of_service(stations, status),
         eject_ages_s=[_whole(eject.age_s) for eject in ejects],
         alerts=[Alert(one.node, one.text, one.kind not in _MILD) for one in status.problems[:_ALERTS]],
         news_age_s=age_s,
@@ -93,6 +84,23 @@ def steps_of(entry: TaskEntry) -> Iterator[Step]:
         yield Step(ended, f"delivered at {task.eject}")
     elif task.ended:
         yield Step(ended, f"{task.state}: {task.reason.replace('_', ' ')}" if task.reason else task.state)
+
+
+def _stations_of(floor: FloorPlan, status: HubStatus) -> list[Station]:
+    answered = {station.name: station for station in status.stations}
+    unlisted = "endpoints.json has no address for it"
+    return [answered.get(name, Station(name=name, phase="down", detail=unlisted)) for name in floor.inducts]
+
+
+def _down(stations: Sequence[Station], status: HubStatus) -> dict[str, str]:
+    down = {node.name: "silent" for nodes in (status.robots, status.ejects) for node in nodes if node.silent}
+    down |= {robot.name: "flat" for robot in status.robots if robot.activity is Activity.FLAT}
+    return down | {station.name: "down" for station in stations if station.down}
+
+
+def _out_of_service(stations: Sequence[Station], status: HubStatus) -> list[str]:
+    drained = [node.name for nodes in (status.robots, stations) for node in nodes if node.drained]
+    return drained + [eject.name for eject in status.ejects if eject.closed]
 
 
 def _times(entry: TaskEntry) -> tuple[float, float, float]:

@@ -48,10 +48,10 @@ def site_application(site: Path, ca_file: Path | None, token: str | None) -> Fas
     """It starts though no station answers, but not if they refuse its token."""
     client = Client(site, ca_file, patience_s=0.0, token=token)
     view = SiteView((site if site.is_dir() else site.parent).resolve().name, client)
-    view.survey_once()
-    if view.survey.floor is None and view.survey.refusal is not None:
-        place = "SKERRY_TOKEN" if token else f"{site}: token"
-        raise BadInput(f"{place}: the stations refuse it: {view.survey.refusal}")
+    view.poll_status_once()
+    if view.poller.floor is None and view.poller.refusal is not None:
+        source = "SKERRY_TOKEN" if token else f"{site}: token"
+        raise BadInput(f"{source}: the stations refuse it: {view.poller.refusal}")
     visitors = _Visitors(site, ca_file, client, view)
 
     app = page_application(view, dependencies=[Depends(visitors.admit)])

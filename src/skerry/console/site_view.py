@@ -1,7 +1,7 @@
 """The page's source for a real site. Two threads ask the stations in rounds, whether or not a page is open.
 
-One surveys the stations, robots and eject stations, and makes a frame of each round. The other reads the
-tasks, so that slow reads never delay the news that a node is silent. The last hour's frames are kept, for the
+One polls the stations, robots and eject stations, and makes a frame of each round. The other reads the
+tasks, so that slow reads never delay showing that a node is silent. The last hour's frames are kept, for the
 page's slider. Nothing is stored: after a restart the stations' retained outcomes fill the trends again.
 """
 
@@ -39,12 +39,14 @@ _LISTED = 200
 
 
 class SiteView:
+    """Keeps the last hour of a site's frames and tasks, and answers the page from them."""
+
     def __init__(self, name: str, client: Client) -> None:
         self._name = name
         self._client = client
         # Unix time that never jumps, so that frames stay in order.
         self._origin = time.time() - time.monotonic()
-        self.survey = StatusPoller(client.transport, self._now)
+        self.poller = StatusPoller(client.transport, self._now)
         self.tasks = TaskPoller(client, self._now)
         self._status = HubStatus([], [], [], [])
         self._carried_to: dict[str | None, Place | None] = {}  # where each loaded robot was last seen
@@ -63,25 +65,25 @@ class SiteView:
         return list(dict.fromkeys([*self._client.inducts, *held]))
 
     def start(self) -> None:
-        for chore in (self.survey_once, self.read_tasks_once):
-            threading.Thread(target=_repeat, args=(chore,), daemon=True).start()
+        for round_of_reads in (self.poll_status_once, self.read_tasks_once):
+            threading.Thread(target=_repeat, args=(round_of_reads,), daemon=True).start()
 
-    def survey_once(self) -> None:
+    def poll_status_once(self) -> None:
         self._client.reload()
-        self.survey.ask_all()
-        self._status = status = self.survey.status()
+        self.poller.ask_all()
+        self._status = status = self.poller.status()
         self._carried_to = {robot.name: robot.place for robot in status.robots if robot.loaded}
-        if (floor := self.survey.floor) is None:
+        if (floor := self.poller.floor) is None:
             return
         for station in status.stations:
             if station.time is not None:
-                offset_s = self.survey.answered_at[station.name] - station.time.timestamp()
+                offset_s = self.poller.answered_at[station.name] - station.time.timestamp()
                 self.tasks.clock_offsets_s[station.name] = offset_s
         kept = self._frames
         if self._layout is None or self._layout.version != floor.version:
             self._layout, kept = layout_of(self._name, floor), []
         now = self._now()
-        age_s = now - max(self.survey.answered_at.values())
+        age_s = now - max(self.poller.answered_at.values())
         frame = frame_of(now, floor, status, self.tasks.table.entries(), age_s)
         kept = kept[bisect_right(kept, now - TREND_S, key=itemgetter(0)) :]
         self._frames = [*kept, (now, zlib.compress(msgpack.encode(frame), 1))]
@@ -123,7 +125,7 @@ class SiteView:
             *heapq.nlargest(_LISTED, failed, key=lambda entry: entry.ended),
         ]
         silent = [induct for induct in self._client.inducts if self._unread_s(induct) > _STALE_S]
-        return PageStatus(troubles=[self._standing(entry) for entry in troubles], silent=silent)
+        return PageStatus(troubles=[self._state_of(entry) for entry in troubles], silent=silent)
 
     async def search(self, text: str, t: float, limit: int) -> list[ParcelState]:
         """By a part of a barcode, or by a node's name. An exact barcode comes first, and then the newest."""
@@ -141,11 +143,11 @@ class SiteView:
         entries = self.tasks.table.entries()
         matches = (entry for entry in entries if wanted in entry.task.id.lower() or is_named(entry.task))
         found = heapq.nlargest(limit, matches, key=rank)
-        return [self._standing(entry) for entry in found]
+        return [self._state_of(entry) for entry in found]
 
-    async def story(self, task: str, t: float) -> ParcelTrace | None:
+    async def trace(self, task: str, t: float) -> ParcelTrace | None:
         entry = self.tasks.table.get(task)
-        return None if entry is None else ParcelTrace(self._standing(entry), list(steps_of(entry)))
+        return None if entry is None else ParcelTrace(self._state_of(entry), list(steps_of(entry)))
 
     async def _look_up(self, barcode: str) -> None:
         """A station that is down streams no outcomes, so the table may lack its tasks that have ended."""
@@ -156,7 +158,7 @@ class SiteView:
             self._looked_up = barcode, self._now()
             await asyncio.to_thread(self.tasks.look_up, barcode, down, answering)
 
-    def _standing(self, entry: TaskEntry) -> ParcelState:
+    def _state_of(self, entry: TaskEntry) -> ParcelState:
         task, cutoff_in_s = entry.task, _cutoff_in_s(entry)
         return ParcelState(
             id=task.uid,
@@ -191,11 +193,11 @@ def _cutoff_in_s(entry: TaskEntry) -> float:
     return inf if task.ended or task.cutoff is None else task.cutoff.timestamp() - time.time()
 
 
-def _repeat(chore: Callable[[], None]) -> None:
+def _repeat(round_of_reads: Callable[[], None]) -> None:
     while True:
         began = time.monotonic()
         try:
-            chore()
+            round_of_reads()
         except Exception:  # the page says that its news is old, and the next round may succeed
             if threading.main_thread().is_alive():
                 log.exception("a round of questions to the stations failed")

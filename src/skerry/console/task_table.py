@@ -19,6 +19,8 @@ class TaskEntry(NamedTuple):
 
 
 class TaskTable:
+    """Tasks by uid. A task that has ended never becomes open again."""
+
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._entries: dict[str, TaskEntry] = {}  # by uid

@@ -1,6 +1,5 @@
-"""One node as a real process: the thin shell of sockets, disk and HTTP round the pure logic.
+"""One node as a real process: the sockets, disk and HTTP round its pure logic.
 
-`interfaces` says what the shell needs from hardware. `robot_process`, `induct_process` and `eject_process`
-each run one kind of node on such drivers. This file imports nothing, so that a robot never pays for the web
-framework.
+`launch` reads a node's files and opens its `drivers`. `robot_process`, `induct_process` and `eject_process`
+each run one kind of node on such drivers. This file imports nothing, so that a robot never loads FastAPI.
 """

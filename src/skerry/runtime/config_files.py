@@ -54,7 +54,7 @@ class SiteFile(_Table, frozen=True, kw_only=True):
     handling_s: Positive = 3.0
     equipment: Equipment = Equipment()
     strategy: str | None = None
-    # The fields of RobotRules, InductRules and EjectRules, which check them.
+    # The fields of RobotConfig, InductConfig and EjectConfig, which check them.
     robot: Mapping[str, Any] = field(default_factory=dict)
     induct: Mapping[str, Any] = field(default_factory=dict)
     eject: Mapping[str, Any] = field(default_factory=dict)

@@ -1,4 +1,4 @@
-"""Starts one node from its config file, on the drivers in `drivers`.
+"""Starts one node from its config file, on the hardware in `drivers`.
 
 A node adopts a new plan while it runs (`resolved_config.py`). Only if the plan changes its own addresses, its
 radio's channel or its strategy does the incarnation end: its sockets are closed, and the next is built from

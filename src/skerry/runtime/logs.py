@@ -38,8 +38,8 @@ class _JsonLines(logging.Formatter):
         return json.dumps(line | fields | line, default=str)
 
 
-class _Ration(logging.Filter):
-    """Each level has its own, so that no flood of warnings hides an error. The next line says what went."""
+class _RateLimit(logging.Filter):
+    """Limits each level apart, so that warnings can't hide an error. The next line counts those dropped."""
 
     def __init__(self) -> None:
         super().__init__()
@@ -60,7 +60,7 @@ class _Ration(logging.Filter):
 
 def log_as(node: str, level: str = "info") -> None:
     handler = logging.StreamHandler()
-    handler.addFilter(_Ration())
+    handler.addFilter(_RateLimit())
     handler.setFormatter(_JsonLines(node))
     logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
     logging.getLogger("uvicorn").setLevel(logging.WARNING)

@@ -1,7 +1,7 @@
-"""A signed plan as one node uses it: the floor built, the addresses looked up, and the rules typed.
+"""A signed plan as one node uses it: the floor built, the addresses looked up, and the settings typed.
 
-A node has one `ResolvedConfig` for as long as it runs. A new plan changes the setting, the rules and the
-tables in place, so whoever was given one of them sees the new values.
+A node has one `ResolvedConfig` for as long as it runs. A new plan changes the context, the settings and
+the tables in place, so whoever was given one of them sees the new values.
 """
 
 import logging

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from skerry.cli.listen_options import listen_and_announce
+from skerry.cli.console import listen_and_announce
 from skerry.model.errors import BadInput
 from skerry_testbed.dashboard import serve
 from skerry_testbed.history.reader import event_files

@@ -81,7 +81,7 @@ class LogReplicator:
         self._machines = run_context.machines
         self._on_dock = on_dock
         self._robots = [node for node in run_context.mine if node in run_context.fleet_setup.robots]
-        self._transport = PeerTransport(run_context.machines, Port.GOSSIP, run_context.play)
+        self._transport = PeerTransport(run_context.machines, Port.GOSSIP, run_context.digest)
         self._announcements: dict[int, tuple[float, _Announce]] = {}
         self._asked_at: dict[StreamId, float] = {}
         self._grown: set[StreamId] = set()

@@ -2,8 +2,8 @@
 
 It only watches. `history_tail` follows the run's history, `playback` keeps it by the second, `stations` asks
 the API as any client would, and `promise_status` runs the checker now and then. All of that happens only
-while a page is open, and nothing in the fleet knows of it. The buttons go to the harness, with the visitor's
-own token.
+while a page is open, and nothing in the fleet knows of it. The buttons go to the run's control endpoint, with
+the visitor's own token.
 """
 
 from skerry_testbed.dashboard.server import serve

@@ -19,6 +19,8 @@ _QUIET = ("robot-", "eject-")  # hundreds of files with nothing that the page sh
 
 
 class Tail:
+    """Reads each of a run's event files from where it last stopped."""
+
     def __init__(self, run: Path) -> None:
         self._run = run
         self._offsets: dict[Path, int] = {}
@@ -29,7 +31,7 @@ class Tail:
         self._names = TaskNames()
         self._task_keys: defaultdict[str, list[tuple[Path, TaskKey]]] = defaultdict(list)
 
-    def news(self) -> list[Event]:
+    def new_events(self) -> list[Event]:
         """What has been recorded since the last call, in time order, counted from the run's start."""
         if self._origin is None or time.monotonic() > self._listed_at + _LOOK_FOR_FILES_S:
             self._listed_at = time.monotonic()

@@ -10,7 +10,7 @@ from skerry.console.trends import NEAR_CUTOFF_S
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.tasks import State
 from skerry_testbed.checker.evidence.parcels import Parcel
-from skerry_testbed.dashboard.playback import Playback, came, over
+from skerry_testbed.dashboard.playback import Playback, arrived_at, ended_at
 
 _LISTED = 200
 
@@ -39,7 +39,8 @@ def _steps(playback: Playback, parcel: Parcel, claims: Sequence[tuple[float, Nod
         yield Step(parcel.divert.t, "taken off the belt")
     for handover in parcel.handovers:
         yield Step(
-            handover.t, f"picked up by {name_of(handover.robot)} after {handover.t - came(parcel):.1f} s"
+            handover.t,
+            f"picked up by {name_of(handover.robot)} after {handover.t - arrived_at(parcel):.1f} s",
         )
     for note in playback.notes.get(parcel.task, ()):
         yield Step(note.t, f"{name_of(note.node)}: {note.what.replace('_', ' ')}")
@@ -51,11 +52,11 @@ def _steps(playback: Playback, parcel: Parcel, claims: Sequence[tuple[float, Nod
             yield Step(read.t, f"the client read: {told}")
 
 
-def standing(
+def state_at(
     playback: Playback, parcel: Parcel, t: float, claims: Sequence[tuple[float, NodeId]] = ()
 ) -> ParcelState:
     """As far as the history shows. In a live fleet the station's own answer is preferred."""
-    now = ParcelState(parcel.task, State.WAITING if came(parcel) <= t else "not yet submitted")
+    now = ParcelState(parcel.task, State.WAITING if arrived_at(parcel) <= t else "not yet submitted")
     now.induct = None if parcel.induct is None else name_of(parcel.induct)
     now.eject = name_of(parcel.submit.eject) if parcel.submit else None
     if (robot := next((robot for at, robot in reversed(claims) if at <= t), NOBODY)) != NOBODY:
@@ -64,7 +65,7 @@ def standing(
         now.state = "refused"
     if (handover := parcel.handover) and handover.t <= t and playback.setup:
         now.state, now.robot = State.PICKED_UP, name_of(handover.robot)
-        cell = int(playback.still(min([t, *(drop.t for drop in parcel.drops)])).cells[handover.robot])
+        cell = int(playback.snapshot(min([t, *(drop.t for drop in parcel.drops)])).cells[handover.robot])
         y, x = divmod(cell, len(playback.setup.rows[0]))
         now.last_seen = Place(x, y)
     if parcel.delivery and parcel.delivery.t <= t:
@@ -80,7 +81,7 @@ def standing(
 def troubles(playback: Playback, t: float) -> list[ParcelState]:
     """The overdue and the undeliverable."""
     suspects = (
-        standing(playback, parcel, t)
+        state_at(playback, parcel, t)
         for parcel in playback.parcels.values()
         if parcel.task in playback.notes or any(read.state == State.UNDELIVERABLE for read in parcel.reads)
     )
@@ -93,8 +94,8 @@ def near_cutoff(playback: Playback, t: float, listed: Collection[str]) -> list[P
     for parcel in playback.parcels.values():
         if (submit := parcel.submit) and submit.cutoff_s is not None and parcel.admit and submit.t <= t:
             left_s = submit.t + submit.cutoff_s - t
-            if left_s < NEAR_CUTOFF_S and t < over(parcel) and parcel.task not in listed:
-                found.append(replace(standing(playback, parcel, t), cutoff_in_s=round(left_s)))
+            if left_s < NEAR_CUTOFF_S and t < ended_at(parcel) and parcel.task not in listed:
+                found.append(replace(state_at(playback, parcel, t), cutoff_in_s=round(left_s)))
     return sorted(found, key=lambda near: near.cutoff_in_s or 0)[:_LISTED]
 
 
@@ -104,6 +105,8 @@ def search(playback: Playback, text: str, t: float, limit: int) -> list[ParcelSt
     for task in reversed(playback.parcels):
         if len(found) == limit:
             break
-        if task != text and (text.lower() in task.lower() if text else came(playback.parcels[task]) <= t):
+        if task != text and (
+            text.lower() in task.lower() if text else arrived_at(playback.parcels[task]) <= t
+        ):
             found.append(playback.parcels[task])
-    return [standing(playback, parcel, t) for parcel in found]
+    return [state_at(playback, parcel, t) for parcel in found]

@@ -1,6 +1,6 @@
-"""A run as the page shows it: a still for each second, and every parcel's story, at any time.
+"""A run as the page shows it: a snapshot for each second, and every parcel's events, at any time.
 
-Watching live and replaying are the same thing: the live floor asks for the latest still.
+Watching live and replaying are the same thing: the live floor asks for the latest snapshot.
 """
 
 import math
@@ -30,7 +30,7 @@ _NO_GROUPS = events.Groups(b"", b"")
 
 
 @dataclass(frozen=True, slots=True)
-class PlaybackFrame:
+class Snapshot:
     t: float
     cells: NDArray[np.uint32]
     loaded: NDArray[np.bool_]
@@ -50,11 +50,13 @@ class Mark(Struct):
 
 
 class Playback:
+    """Collects a history's events, and makes the page's frame for any time."""
+
     def __init__(self) -> None:
         self.start: events.Start | None = None
         self.setup: events.Setup | None = None
         self.ended = False
-        self.stills: list[PlaybackFrame] = []
+        self.snapshots: list[Snapshot] = []
         self.marks: dict[int, Mark] = {}
         self.parcels: dict[str, Parcel] = {}
         self.notes: defaultdict[str, list[events.Note]] = defaultdict(list)
@@ -66,8 +68,8 @@ class Playback:
         self._times: NDArray[np.float64] | None = None
         self._forgotten: Counter[str] = Counter()
 
-    def add(self, news: Iterable[events.Event]) -> None:
-        for event in news:
+    def add(self, new: Iterable[events.Event]) -> None:
+        for event in new:
             match event:
                 case events.Start():
                     self.start = self.start or event
@@ -85,7 +87,7 @@ class Playback:
                 case events.Up():
                     self._down = {node: kind for node, kind in self._down.items() if node != event.node}
                 case events.Positions():
-                    self._shoot(event)
+                    self._add_snapshot(event)
                 case events.Fault():
                     self.marks[event.number] = Mark(event.number, event.kind, len(event.nodes), event.t)
                 case events.FaultEnd() if event.number in self.marks:
@@ -98,9 +100,9 @@ class Playback:
 
     def forget_before(self, t: float) -> list[str]:
         """Bounds what a fleet that runs for days leaves here. Gives the tasks that were dropped."""
-        del self.stills[: max(0, self._index(t))]
+        del self.snapshots[: max(0, self._index(t))]
         self.marks = {number: mark for number, mark in self.marks.items() if mark.end is None or mark.end > t}
-        ended = [task for task, parcel in self.parcels.items() if over(parcel) < t]
+        ended = [task for task, parcel in self.parcels.items() if ended_at(parcel) < t]
         for task in ended:
             parcel = self.parcels.pop(task)
             self._forgotten.update(delivered=bool(parcel.delivery), refused=bool(parcel.refuse))
@@ -108,30 +110,30 @@ class Playback:
             self._times = None
         return ended
 
-    def still(self, t: float) -> PlaybackFrame:
-        return self.stills[max(0, self._index(t))]
+    def snapshot(self, t: float) -> Snapshot:
+        return self.snapshots[max(0, self._index(t))]
 
     def frame(self, t: float) -> Frame:
-        still = self.still(t)
-        t = still.t
+        snapshot = self.snapshot(t)
+        t = snapshot.t
         induct, came, left, picked, delivered, refused = self._parcel_times()
         waiting = (came <= t) & (t < left)
-        islands, sizes = self._islands(still)
+        islands, sizes = self._islands(snapshot)
         figures = trends(came, picked, delivered, t, WINDOW_S, TREND_S)
         queues = np.bincount(induct[waiting].astype(int), minlength=len(self.inducts)).tolist()
-        charges, charging = _batteries(still)
+        charges, charging = _batteries(snapshot)
         down = {name_of(robot): "flat" for robot, charge in enumerate(charges) if charge == 0}
-        down |= {name_of(node): kind for node, kind in sorted(still.down.items())}
+        down |= {name_of(node): kind for node, kind in sorted(snapshot.down.items())}
         stations_first = sorted(down.items(), key=lambda item: item[0].startswith("robot"))
         return Frame(
             t=t,
-            first=self.stills[0].t,
-            last=self.stills[-1].t,
-            cells=still.cells.tolist(),
-            loaded=still.loaded.astype(int).tolist(),
+            first=self.snapshots[0].t,
+            last=self.snapshots[-1].t,
+            cells=snapshot.cells.tolist(),
+            loaded=snapshot.loaded.astype(int).tolist(),
             charges=charges,
             activities=[Activity.CHARGING if is_charging else "" for is_charging in charging],
-            islands=islands[: len(still.cells)].tolist(),
+            islands=islands[: len(snapshot.cells)].tolist(),
             induct_islands=islands[Kind.INDUCT :][: len(self.inducts)].tolist(),
             island_sizes=sizes,
             down=down,
@@ -139,7 +141,7 @@ class Playback:
                 Alert(node, _DOWN_IN_WORDS[kind], kind != "pause") for node, kind in stations_first[:_ALERTS]
             ],
             queues=queues,
-            stations=[self._state_of(still, Kind.INDUCT + n, queue) for n, queue in enumerate(queues)],
+            stations=[self._state_of(snapshot, Kind.INDUCT + n, queue) for n, queue in enumerate(queues)],
             longest_wait_s=float((t - came[waiting]).max(initial=0.0)),
             wait_p50_s=figures.wait_p50_s,
             wait_p99_s=figures.wait_p99_s,
@@ -148,29 +150,29 @@ class Playback:
             refused=int((refused <= t).sum()) + self._forgotten["refused"],
         )
 
-    def _state_of(self, still: PlaybackFrame, induct: NodeId, queue: int) -> StationState:
-        if induct in still.down:
-            return StationState("crashed" if still.down[induct] == "crash" else "paused", "bad")
+    def _state_of(self, snapshot: Snapshot, induct: NodeId, queue: int) -> StationState:
+        if induct in snapshot.down:
+            return StationState("crashed" if snapshot.down[induct] == "crash" else "paused", "bad")
         is_full = self.start is not None and queue >= self.start.queue
         return StationState("full", "bad") if is_full else StationState("running", "good")
 
     def _index(self, t: float) -> int:
-        return bisect_right(self.stills, t, key=attrgetter("t")) - 1
+        return bisect_right(self.snapshots, t, key=attrgetter("t")) - 1
 
-    def _shoot(self, positions: events.Positions) -> None:
+    def _add_snapshot(self, positions: events.Positions) -> None:
         if not self.setup:
             return
-        if self.stills:
-            cells, loaded = self.stills[-1].cells.copy(), self.stills[-1].loaded.copy()
+        if self.snapshots:
+            cells, loaded = self.snapshots[-1].cells.copy(), self.snapshots[-1].loaded.copy()
         else:
             cells, loaded = np.zeros(self.setup.robots, np.uint32), np.zeros(self.setup.robots, bool)
         robots, cells_now, loaded_now = positions.arrays()
         cells[robots], loaded[robots] = cells_now, loaded_now
-        self.stills.append(PlaybackFrame(positions.t, cells, loaded, self._groups, self._down, self._charges))
+        self.snapshots.append(Snapshot(positions.t, cells, loaded, self._groups, self._down, self._charges))
 
-    def _islands(self, still: PlaybackFrame) -> tuple[NDArray[np.intp], list[int]]:
+    def _islands(self, snapshot: Snapshot) -> tuple[NDArray[np.intp], list[int]]:
         """Each node's group, by rank of size, and the groups' robots."""
-        nodes, labels = still.groups.arrays()
+        nodes, labels = snapshot.groups.arrays()
         _, group, members = np.unique(labels, return_inverse=True, return_counts=True)
         robots = np.bincount(group[nodes < Kind.INDUCT], minlength=len(members))
         order = np.argsort(-robots, kind="stable")
@@ -183,7 +185,7 @@ class Playback:
             rows = [
                 (
                     parcel.induct - Kind.INDUCT,
-                    came(parcel) if parcel.ack or parcel.admit else math.inf,
+                    arrived_at(parcel) if parcel.ack or parcel.admit else math.inf,
                     _first(parcel.handover, parcel.divert, *parcel.outcomes),
                     _first(parcel.handover) if parcel.ack or parcel.admit else math.inf,
                     _first(parcel.delivery),
@@ -196,22 +198,22 @@ class Playback:
         return self._times
 
 
-def _batteries(still: PlaybackFrame) -> tuple[list[int], list[bool]]:
+def _batteries(snapshot: Snapshot) -> tuple[list[int], list[bool]]:
     """Each robot's charge in percent, and whether it is on a charger."""
-    if still.charges is None:
-        return [UNKNOWN] * len(still.cells), [False] * len(still.cells)
-    percent, charging = still.charges.arrays()
+    if snapshot.charges is None:
+        return [UNKNOWN] * len(snapshot.cells), [False] * len(snapshot.cells)
+    percent, charging = snapshot.charges.arrays()
     return percent.tolist(), charging.tolist()
 
 
-def came(parcel: Parcel) -> float:
+def arrived_at(parcel: Parcel) -> float:
     """A task that was sent by hand shows first when its parcel comes onto the belt."""
     return _first(parcel.submit, parcel.admit)
 
 
-def over(parcel: Parcel) -> float:
+def ended_at(parcel: Parcel) -> float:
     return _first(*parcel.drops, parcel.divert, *parcel.outcomes, None if parcel.admit else parcel.refuse)
 
 
-def _first(*happenings: events.Event | None) -> float:
-    return min((event.t for event in happenings if event), default=math.inf)
+def _first(*candidates: events.Event | None) -> float:
+    return min((event.t for event in candidates if event), default=math.inf)

@@ -1,6 +1,6 @@
 """The promises' status, from the same checker that judges the finished run.
 
-Judging takes longer as the history grows, so the referee rests between rounds for many times as long as the
+Judging takes longer as the history grows, so the monitor rests between rounds for many times as long as the
 last one took. It starts a round only when it is asked for the status.
 """
 
@@ -35,29 +35,31 @@ class PromiseReport(Struct, frozen=True):
 
 
 class PromiseMonitor:
+    """Runs the checker in a thread, and keeps its latest report."""
+
     def __init__(self, run: Path) -> None:
         self._run = run
-        self._ruling = PromiseReport(note="judging")
+        self._report = PromiseReport(note="judging")
         self._next_at = 0.0
 
-    def ruling(self, until: float | None) -> PromiseReport:
+    def report(self, until: float | None) -> PromiseReport:
         """The latest one. `until` is None for a finished run, which is judged once."""
         if time.monotonic() >= self._next_at:
             self._next_at = float("inf")
             threading.Thread(target=self._judge, args=(until,), daemon=True).start()
-        return self._ruling
+        return self._report
 
     def _judge(self, until: float | None) -> None:
         began = time.monotonic()
         try:
             if until is not None and self._views_bytes() > _MOST_LIVE_BYTES:
-                self._ruling = PromiseReport(
-                    self._ruling.until, self._ruling.promises, "the rest when the run ends"
+                self._report = PromiseReport(
+                    self._report.until, self._report.promises, "the rest when the run ends"
                 )
                 return
             findings = judge(read_history(self._run, until)).findings
         except (BadInput, OSError) as error:
-            self._ruling = PromiseReport(note=str(error))
+            self._report = PromiseReport(note=str(error))
         else:
             firsts = [next(iter(finding.violations), None) for finding in findings]
             promises = (
@@ -66,7 +68,7 @@ class PromiseMonitor:
                 )
                 for f, first in zip(findings, firsts, strict=True)
             )
-            self._ruling = PromiseReport(until, tuple(promises))
+            self._report = PromiseReport(until, tuple(promises))
         if until is not None:
             self._next_at = time.monotonic() + max(_LEAST_REST_S, _REST * (time.monotonic() - began))
 

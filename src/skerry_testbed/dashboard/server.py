@@ -72,7 +72,7 @@ class RunView:
         )
 
     def latest_t(self) -> float:
-        return self._caught_up().stills[-1].t
+        return self._caught_up().snapshots[-1].t
 
     def frame(self, t: float) -> Frame:
         return self._caught_up().frame(t)
@@ -80,37 +80,38 @@ class RunView:
     async def status(self, t: float) -> PageStatus:
         playback = self._caught_up()
         if not self._live:
-            ruling = self._promise_monitor.ruling(
-                None if playback.ended else playback.stills[-1].t - _SETTLE_S
+            promises = self._promise_monitor.report(
+                None if playback.ended else playback.snapshots[-1].t - _SETTLE_S
             )
         elif not self._whole:
-            ruling = PromiseReport(note="judged when the machines' histories are gathered")
+            promises = PromiseReport(note="judged when the machines' histories are gathered")
         else:
-            ruling = self._promise_monitor.ruling(max(0.0, playback.stills[-1].t - _SETTLE_S))
+            promises = self._promise_monitor.report(max(0.0, playback.snapshots[-1].t - _SETTLE_S))
         asking = self._live and math.isinf(t)
         troubles = (
             await asyncio.to_thread(self._stations.troubles) if asking else parcel_trace.troubles(playback, t)
         )
         troubles += parcel_trace.near_cutoff(
-            playback, min(t, playback.stills[-1].t), {trouble.id for trouble in troubles}
+            playback, min(t, playback.snapshots[-1].t), {trouble.id for trouble in troubles}
         )
         silent = self._stations.silent if asking else []
         return PageStatus(
-            ruling=ruling, troubles=troubles, silent=silent, marks=list(playback.marks.values())
+            promises=promises, troubles=troubles, silent=silent, marks=list(playback.marks.values())
         )
 
     async def search(self, text: str, t: float, limit: int) -> list[ParcelState]:
         return parcel_trace.search(self._caught_up(), text, t, limit)
 
-    async def story(self, task: str, t: float) -> ParcelTrace | None:
+    async def trace(self, task: str, t: float) -> ParcelTrace | None:
         playback = self._caught_up()
         if not (parcel := playback.parcels.get(task)):
             return None
         claims = await asyncio.to_thread(self._tail.claims, task)
-        standing = parcel_trace.standing(playback, parcel, t, claims)
-        if self._live and math.isinf(t) and standing.induct:
-            standing = await asyncio.to_thread(self._stations.read, standing.induct, task) or standing
-        return ParcelTrace(standing, parcel_trace.steps(playback, parcel, claims))
+        state = parcel_trace.state_at(playback, parcel, t, claims)
+        if self._live and math.isinf(t) and state.induct:
+            answered = await asyncio.to_thread(self._stations.read, state.induct, task)
+            state = answered or state
+        return ParcelTrace(state, parcel_trace.steps(playback, parcel, claims))
 
     async def command(self, request: Request) -> Response:
         """Passes a button's request on to the control endpoint."""
@@ -129,11 +130,11 @@ class RunView:
         playback, now = self._playback, time.monotonic()
         if now >= self._read_at + _READ_EVERY_S and not playback.ended:
             self._read_at = now
-            playback.add(self._tail.news())
-        if not playback.stills or not playback.start:
+            playback.add(self._tail.new_events())
+        if not playback.snapshots or not playback.start:
             raise NotYet("the run has not begun")
         if self._live and now > self._pruned_at + _KEEP_S / 60:
             self._pruned_at = now
-            for task in playback.forget_before(playback.stills[-1].t - _KEEP_S):
+            for task in playback.forget_before(playback.snapshots[-1].t - _KEEP_S):
                 self._tail.forget(task)
         return playback

@@ -51,7 +51,7 @@ class RadioForwarder:
     def __init__(self, run_context: RunContext) -> None:
         self._shared_memory = run_context.shared_memory
         self._peers = {machine: _Peer(machine) for machine in run_context.machines.peers}
-        self._transport = PeerTransport(run_context.machines, Port.TRANSPORT, run_context.play)
+        self._transport = PeerTransport(run_context.machines, Port.TRANSPORT, run_context.digest)
 
     def forward(self, record: bytes, machines: int, urgent: bool) -> None:
         """`addresses` has one bit for each other machine that is to get this frame."""

@@ -1,11 +1,11 @@
 """The machines of a fleet: where each listens, which nodes it runs, and the keys that they share.
 
-Everything here follows from the command line and the scenario, so machines agree on it without a word.
+Everything here follows from the command line and the scenario, so machines agree on it without a message.
 
 Robots are dealt out in strips, by where they start: neighbours then tend to share a machine, and a frame has
 fewer machines to go to, until roaming mixes them. Stations are dealt out in turn instead. A station talks
 mostly to robots, which come from anywhere, so a region would save little; and this way a lost machine closes
-a station here and there rather than a whole hall.
+a station here and there rather than a whole region.
 """
 
 import hashlib
@@ -38,7 +38,9 @@ class Port(IntEnum):
 
 @dataclass(frozen=True)
 class Machines:
-    place: int
+    """The addresses and the shared secret of a run's machines, as seen from one of them."""
+
+    place: int  # this machine's index, as `--place` gives it
     addresses: tuple[Address, ...]  # a port of 0 lets the system pick, which only a lone machine can
     listen: str
     secret: bytes
@@ -88,8 +90,8 @@ class Machines:
         return self.key("token").hex()[:32]
 
 
-def deal(fleet_setup: FleetSetup, machines: int) -> NDArray[np.uint8]:
-    """The machine of each node, by its place in the cast."""
+def assign_machines(fleet_setup: FleetSetup, machines: int) -> NDArray[np.uint8]:
+    """The machine of each node, by node index."""
     robots = len(fleet_setup.robots)
     homes = np.empty(len(fleet_setup.nodes), np.uint8)
     eastward = np.argsort(np.array(fleet_setup.start_cells) % fleet_setup.floor.width, kind="stable")

@@ -1,4 +1,4 @@
-"""Forking, such that nothing outlives the command, and the channels between its own processes.
+"""Forking, such that nothing outlives the command, and the streams between its own processes.
 
 Every child asks the kernel for SIGKILL when its parent dies. That needs no help from the parent, goes down
 the whole tree, and reaches a process that is stopped. A child that raises leaves its traceback in a file.
@@ -49,8 +49,8 @@ def fork(name: str, logs: Path, body: Callable[[], object], keep: Iterable[int] 
     except Orphaned:
         pass
     except BaseException as error:
-        told = isinstance(error, BadInput | RunFailed)
-        (logs / f"{name}.traceback").write_text(str(error) if told else traceback.format_exc())
+        is_expected = isinstance(error, BadInput | RunFailed)
+        (logs / f"{name}.traceback").write_text(str(error) if is_expected else traceback.format_exc())
     finally:
         os._exit(status)
 
@@ -59,7 +59,7 @@ def fork_helper(name: str, logs: Path, body: Callable[[], object], keep: Iterabl
     """As `fork`, in a session of its own: Ctrl-C goes to the coordinator alone, and a kernel that shares the
     processor out by session doesn't let hundreds of nodes crowd out the emulator."""
 
-    def apart() -> None:
+    def in_own_session() -> None:
         os.setsid()
         log = os.open(logs / f"{name}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
         os.dup2(log, 1)
@@ -70,7 +70,7 @@ def fork_helper(name: str, logs: Path, body: Callable[[], object], keep: Iterabl
     sys.stdout.flush()
     sys.stderr.flush()
     gc.freeze()
-    return fork(name, logs, apart, keep)
+    return fork(name, logs, in_own_session, keep)
 
 
 def exit_reason(name: str, logs: Path, exit_code: int) -> str:

@@ -20,6 +20,7 @@ _DRAIN_LIMIT = 1024
 
 
 def roomy(sock: socket.socket) -> socket.socket:
+    """Makes the socket non-blocking, and gives it large buffers."""
     sock.setblocking(False)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
@@ -27,11 +28,13 @@ def roomy(sock: socket.socket) -> socket.socket:
 
 
 class PeerTransport:
-    def __init__(self, machines: Machines, port: Port, play: bytes) -> None:
+    """One UDP socket that sends to the other machines, and drops what they did not seal."""
+
+    def __init__(self, machines: Machines, port: Port, run_digest: bytes) -> None:
         self._sock = roomy(bind_udp(machines.own(port)))
         self._me = bytes([machines.place])
         self._addresses = [machines.address(machine, port) for machine in range(machines.count)]
-        self._mac = hashlib.blake2b(play, key=machines.key(port.name), digest_size=_TAG_BYTES)
+        self._mac = hashlib.blake2b(run_digest, key=machines.key(port.name), digest_size=_TAG_BYTES)
 
     def fileno(self) -> int:
         return self._sock.fileno()

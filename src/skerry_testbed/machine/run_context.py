@@ -1,4 +1,4 @@
-"""What is settled on a machine before its first fork, so that every process inherits the same."""
+"""What a machine decides before its first fork, so that all its processes inherit the same values."""
 
 import hashlib
 import os
@@ -18,7 +18,7 @@ from skerry.model.node_names import NodeId
 from skerry.model.strategy import Strategy
 from skerry.runtime.drivers.udp_link import Address, bind_udp
 from skerry_testbed.history import FileWriter
-from skerry_testbed.machine.addresses import Machines, Port, deal, folder_of
+from skerry_testbed.machine.addresses import Machines, Port, assign_machines, folder_of
 from skerry_testbed.machine.peer_transport import roomy
 from skerry_testbed.machine.shared_memory import SharedMemory
 from skerry_testbed.world.fleet_setup import FleetSetup
@@ -29,6 +29,8 @@ _KEPT_WITHIN_A_RUN = ("history", "disks", "annals")
 
 
 class RunContext:
+    """A run's scenario, folders, addresses and shared memory on this machine."""
+
     def __init__(
         self, fleet_setup: FleetSetup, strategy: Strategy, machines: Machines, out: Path, *, endless: bool
     ) -> None:
@@ -41,7 +43,7 @@ class RunContext:
         self.logs = self.folder / "logs"
         self.shared_memory = SharedMemory(len(fleet_setup.nodes), machines.count)
 
-        self.homes = deal(fleet_setup, machines.count)
+        self.homes = assign_machines(fleet_setup, machines.count)
         self.home: dict[NodeId, int] = dict(zip(fleet_setup.nodes, self.homes.tolist(), strict=True))
         self.mine = [node for node in fleet_setup.nodes if self.home[node] == machines.place]
         # A run on one machine stands for a site whose stations have hosts of their own.
@@ -49,7 +51,7 @@ class RunContext:
         hosts = {induct: str(induct if one_machine else self.home[induct]) for induct in fleet_setup.inducts}
         self.mirrors = planned_mirrors(hosts)
         self.induct_config = fleet_setup.induct_config(hosts)
-        self.play = self._digest()
+        self.digest = self._digest()  # of what is being run
 
         _allow_many_files()
         self.world_server_address = f"\0skerry-{secrets.token_hex(8)}"
@@ -97,8 +99,8 @@ class RunContext:
         packages = (Path(skerry.__file__).parent, Path(__file__).parents[1])
         files = [path for package in packages for path in sorted(package.rglob("*.py"))]
         code = [path.read_bytes() for path in files] if self.machines.count > 1 else []
-        play = (code, scenario, floor, self.strategy.name, self.machines.count, self.endless)
-        return hashlib.sha256(msgspec.msgpack.encode(play)).digest()
+        run = (code, scenario, floor, self.strategy.name, self.machines.count, self.endless)
+        return hashlib.sha256(msgspec.msgpack.encode(run)).digest()
 
     def _give_addresses(self) -> None:
         """This machine's ports are held for the whole run, so a station finds its own free on restart."""

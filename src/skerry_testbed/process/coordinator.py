@@ -1,4 +1,4 @@
-"""The command's own process. It is the world outside the fleet, and sees a run through from start to end.
+"""The command's own process. It plays the fleet's clients, and leads a run from its start to its end.
 
 It only watches and asks: the load goes in over HTTP like anyone's, and what it has to record goes to the
 world server. The run is over by the scenario's drain rule; then every task is read once more, and `End` is
@@ -45,9 +45,9 @@ _SYNC_S = 2.0
 _CATCH_UP_S = 2.0  # after a pause, before acting on what seems to be overdue
 
 
-def conduct(run_context: RunContext, load: Load, supervisor: Supervisor, drain_s: float | None) -> bool:
+def coordinate(run_context: RunContext, load: Load, supervisor: Supervisor, drain_s: float | None) -> bool:
     try:
-        return asyncio.run(Coordinator(run_context, load, supervisor, drain_s).conduct())
+        return asyncio.run(Coordinator(run_context, load, supervisor, drain_s).coordinate())
     except BaseExceptionGroup as group:
         error: BaseException = group
         while isinstance(error, BaseExceptionGroup):
@@ -56,13 +56,15 @@ def conduct(run_context: RunContext, load: Load, supervisor: Supervisor, drain_s
 
 
 class Coordinator:
+    """Submits the load, serves the control endpoint, and ends the run together with the other machines."""
+
     def __init__(
         self, run_context: RunContext, load: Load, supervisor: Supervisor, drain_s: float | None
     ) -> None:
         scenario = run_context.fleet_setup.scenario
         self._run_context = run_context
         self._supervisor = supervisor
-        self._place = run_context.machines.place
+        self._machine_index = run_context.machines.place
         self._now = run_context.shared_memory.true_clock()
         self._cut_short = drain_s is not None and drain_s < scenario.drain_s
         drain_s = scenario.drain_s if drain_s is None else drain_s
@@ -70,19 +72,19 @@ class Coordinator:
         self._world_server: IpcStream[ipc.ToCoordinator] = IpcStream(
             supervisor.world_server, ipc.ToCoordinator
         )
-        self._shares = LoadShards(run_context, load, self._publish)
-        self._http_sender = HttpSender(run_context, self._shares.client)
+        self._load_shards = LoadShards(run_context, load, self._publish)
+        self._http_sender = HttpSender(run_context, self._load_shards.client)
         self._upload = HistoryUpload(run_context)
         self._progress = Progress(run_context)
         self._fleet_status: ipc.FleetStatus | None = None
         self._asked: deque[asyncio.Future[FaultChange | None]] = deque()
         self._shutdown_steps: dict[str, dict[int, ShutdownStep]] = {"read": {}, "done": {}, "gather": {}}
-        self._present = [self._place]
+        self._present = [self._machine_index]
         self._last_seen = dict.fromkeys(run_context.machines.peers, 0.0)
         self._interrupted = self._world_server_gone = False
         self._cores = 0.0
 
-    async def conduct(self) -> bool:
+    async def coordinate(self) -> bool:
         loop = asyncio.get_running_loop()
         loop.add_reader(self._world_server.fileno(), self._hear_world_server)
         for number in (signal.SIGINT, signal.SIGTERM):
@@ -116,20 +118,20 @@ class Coordinator:
             "t": round(self._now(), 3),
             "running": self._fleet_status.running,
             "groups": self._fleet_status.groups,
-            "open": self._shares.open,
-            **self._shares.counts,
+            "open": self._load_shards.open,
+            **self._load_shards.counts,
             "cores": round(self._cores, 2),
             "machines": self._present,
         }
 
-    async def ask_world_server(self, note: ipc.InjectFault | ipc.EndFault) -> FaultChange | None:
+    async def ask_world_server(self, message: ipc.InjectFault | ipc.EndFault) -> FaultChange | None:
         answer: asyncio.Future[FaultChange | None] = asyncio.get_running_loop().create_future()
         self._asked.append(answer)
-        self._world_server.send(note)
+        self._world_server.send(message)
         return await asyncio.shield(answer)
 
     def submit(self, arrivals: list[Arrival]) -> None:
-        self._shares.add(arrivals)
+        self._load_shards.add(arrivals)
         self._http_sender.wake_up()
 
     async def receive_history(self, machine: int, archive: AsyncIterator[bytes]) -> None:
@@ -139,19 +141,19 @@ class Coordinator:
 
     async def _run(self, control_port: int) -> int | None:
         """Returns the machine that is to gather the histories; None after an interrupt."""
-        costs = ResourceUsage(self._run_context, self._supervisor.kinds)
+        resource_usage = ResourceUsage(self._run_context, self._supervisor.kinds)
         async with asyncio.TaskGroup() as group:
-            chores = [
+            coroutines = [
                 self._http_sender.serve(),
-                self._deal(),
-                self._meter(costs),
+                self._share_load(),
+                self._record_usage(resource_usage),
                 self._announce(control_port),
             ]
             if self._run_context.machines.count > 1:
-                chores.append(self._sync())
-            tasks = [group.create_task(chore) for chore in chores]
-            await self._until(self._time_to_part)
-            gatherer = None if self._interrupted else await self._part()
+                coroutines.append(self._sync())
+            tasks = [group.create_task(coroutine) for coroutine in coroutines]
+            await self._until(self._time_to_shut_down)
+            gatherer = None if self._interrupted else await self._shut_down()
             if self._interrupted and self._run_context.machines.count == 1:
                 self._publish(events.End(False, t=self._now()))
             for task in tasks:
@@ -162,46 +164,48 @@ class Coordinator:
         scenario = self._run_context.fleet_setup.scenario
         assert self._fleet_status
         over = not self._run_context.endless and self._now() >= scenario.duration_s
-        return over and self._shares.settled and self._fleet_status.quiet
+        return over and self._load_shards.settled and self._fleet_status.quiet
 
-    def _time_to_part(self) -> bool:
-        first = self._present[0] == self._place
+    def _time_to_shut_down(self) -> bool:
+        first = self._present[0] == self._machine_index
         return (
             bool(self._shutdown_steps["read"])
             or self._now() >= self._deadline_s
             or (first and self._drained())
         )
 
-    async def _part(self) -> int:
+    async def _shut_down(self) -> int:
         read, done, gather = self._shutdown_steps.values()
         drained = all(p.drained for p in read.values()) if read else self._drained() or not self._cut_short
-        self._publish(ShutdownStep(self._now(), "read", self._place, drained))
-        self._shares.read_all()
+        self._publish(ShutdownStep(self._now(), "read", self._machine_index, drained))
+        self._load_shards.read_all()
         self._http_sender.wake_up()
         deadline_s = self._now() + _LAST_READING_S
-        await self._until(lambda: self._shares.client.finished or self._now() > deadline_s)
-        self._publish(ShutdownStep(self._now(), "done", self._place, drained))
+        await self._until(lambda: self._load_shards.client.finished or self._now() > deadline_s)
+        self._publish(ShutdownStep(self._now(), "done", self._machine_index, drained))
 
         def all_done() -> bool:
             in_time = self._now() < deadline_s + _CATCH_UP_S
-            return self._present[0] == self._place and not (in_time and set(self._present) - done.keys())
+            return self._present[0] == self._machine_index and not (
+                in_time and set(self._present) - done.keys()
+            )
 
         await self._until(lambda: bool(gather) or all_done())
         if gather:
             return min(gather)
         self._publish(events.End(drained, t=self._now()))
-        self._publish(ShutdownStep(self._now(), "gather", self._place, drained))
-        return self._place
+        self._publish(ShutdownStep(self._now(), "gather", self._machine_index, drained))
+        return self._machine_index
 
     async def _until(self, condition: Callable[[], bool]) -> None:
-        """Or an interrupt. Meanwhile it keeps watch."""
+        """Waits for the condition or an interrupt, and raises if a process fails meanwhile."""
         while not (self._interrupted or condition()):
             if failed_child := self._supervisor.failed_child(
                 within_s=5.0 if self._world_server_gone else 0.0
             ):
                 raise RunFailed(failed_child)
             if self._world_server_gone:
-                raise RunFailed("the keeper has gone")
+                raise RunFailed("the world server has gone")
             self._world_server.flush()
             if self._fleet_status:
                 self._progress.show(self.status())
@@ -217,24 +221,24 @@ class Coordinator:
             self._world_server_gone = True
             asyncio.get_running_loop().remove_reader(self._world_server.fileno())
             return
-        for note in heard:
-            match note:
+        for message in heard:
+            match message:
                 case ipc.Logged():
-                    for entry, _ in unpack(note.entry):
+                    for entry, _ in unpack(message.entry):
                         if isinstance(entry, ShutdownStep):
                             self._shutdown_steps[entry.step][entry.machine] = entry
                         else:
-                            self._shares.learn(entry)
+                            self._load_shards.learn(entry)
                 case ipc.FaultApplied():
-                    self._asked.popleft().set_result(note.change)
+                    self._asked.popleft().set_result(message.change)
                 case ipc.Waiting():
-                    self._progress.wait(note.what_for)
+                    self._progress.wait(message.what_for)
                 case ipc.FleetStatus():
-                    self._fleet_status = note
+                    self._fleet_status = message
 
-    # Chores.
+    # Tasks that run throughout.
 
-    async def _deal(self) -> None:
+    async def _share_load(self) -> None:
         several = self._run_context.machines.count > 1
         self._present = list(range(self._run_context.machines.count))
         self._last_seen = dict.fromkeys(self._last_seen, self._now())
@@ -249,8 +253,8 @@ class Coordinator:
                 last_s = self._now()
                 self._last_seen = dict.fromkeys(self._last_seen, last_s)
             if now >= steady_from_s:
-                self._present = self._run_context.shared_memory.in_contact(self._place)
-            self._shares.deal(self._present)
+                self._present = self._run_context.shared_memory.in_contact(self._machine_index)
+            self._load_shards.deal(self._present)
             self._http_sender.wake_up()
             self._give_up_on_the_lost()
             await asyncio.sleep(_TURN_S)
@@ -260,7 +264,8 @@ class Coordinator:
         for machine, seen_s in self._last_seen.items():
             back = machine in self._present
             overdue = (
-                self._now() - seen_s > LoadClientConfig().retire_after_s and self._present[0] == self._place
+                self._now() - seen_s > LoadClientConfig().retire_after_s
+                and self._present[0] == self._machine_index
             )
             if (back and seen_s == math.inf) or (overdue and not back):
                 nodes = tuple(
@@ -269,15 +274,15 @@ class Coordinator:
                     if self._run_context.home[node] == machine
                 )
                 change = FaultChange(seen_s, -1, "crash", nodes, on=not back, endless=True)
-                self._shares.client.apply(change, presumed=True)
+                self._load_shards.client.apply(change, presumed=True)
                 self._last_seen[machine] = math.inf
             if back:
                 self._last_seen[machine] = self._now()
 
-    async def _meter(self, costs: ResourceUsage) -> None:
+    async def _record_usage(self, resource_usage: ResourceUsage) -> None:
         while True:
             await asyncio.sleep(USAGE_S - (self._now() + _TURN_S) % USAGE_S + _TURN_S)
-            usages = await asyncio.to_thread(costs.usage)
+            usages = await asyncio.to_thread(resource_usage.usage)
             self._cores = sum(usage.cpu_s / usage.over_s for usage in usages)
             for usage in usages:
                 self._publish(usage)
@@ -296,13 +301,13 @@ class Coordinator:
         run_context, deadline = self._run_context, time.monotonic() + _READY_S
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=1.0)) as session:
             for induct in run_context.fleet_setup.inducts:
-                while run_context.home[induct] == self._place and time.monotonic() < deadline:
+                while run_context.home[induct] == self._machine_index and time.monotonic() < deadline:
                     with suppress(aiohttp.ClientError, TimeoutError):
                         async with session.get(f"{run_context.url(induct)}/readyz") as response:
                             if response.ok:
                                 break
                     await asyncio.sleep(_TURN_S)
-        host = run_context.machines.addresses[self._place][0]
+        host = run_context.machines.addresses[self._machine_index][0]
         control, dashboard = (f"http://{host}:{port}" for port in (control_port, self._supervisor.live_port))
         endpoints = {
             "inducts": {

@@ -1,4 +1,4 @@
-"""The emulated hardware as a node sees it: the hub's ports, and nothing of the world but what they tell."""
+"""A node's vehicle, dock, belt and chute in a run. Each passes its port's calls to the world server."""
 
 import socket
 from collections.abc import Callable, Sequence
@@ -18,11 +18,11 @@ from skerry_testbed.process import world_rpc
 
 T = TypeVar("T")
 
-_NEWS_BYTES = 2048
+_MESSAGE_BYTES = 2048
 _SCAN_BYTES = 1 << 20
 
 _encode = msgspec.msgpack.Encoder().encode
-_decode_news = msgspec.msgpack.Decoder(VehicleState | bytes).decode
+_decode = msgspec.msgpack.Decoder(VehicleState | bytes).decode
 
 
 class WorldClient:
@@ -53,7 +53,7 @@ class WorldClient:
         except ConnectionError:
             raise Orphaned from None
 
-    def wait(self, most_bytes: int = _NEWS_BYTES, flags: int = 0) -> bytes:
+    def wait(self, most_bytes: int = _MESSAGE_BYTES, flags: int = 0) -> bytes:
         try:
             if answer := self._sock.recv(most_bytes, flags):
                 return answer
@@ -64,17 +64,17 @@ class WorldClient:
     def listen(self) -> None:
         with suppress(BlockingIOError):
             for _ in range(DRAIN_LIMIT):
-                news = _decode_news(self.wait(flags=socket.MSG_DONTWAIT))
-                if isinstance(news, bytes):
-                    self.messages.append(news)
+                received = _decode(self.wait(flags=socket.MSG_DONTWAIT))
+                if isinstance(received, bytes):
+                    self.messages.append(received)
                 else:
-                    self.reports.append(news)
+                    self.reports.append(received)
 
 
 class _WorldInbox(Generic[T]):
-    def __init__(self, world_client: WorldClient, news: list[T], *, listens: bool = True) -> None:
+    def __init__(self, world_client: WorldClient, unread: list[T], *, listens: bool = True) -> None:
         self._world_client = world_client
-        self._news = news
+        self._unread = unread
         self._listens = listens
 
     def fileno(self) -> int:
@@ -83,12 +83,14 @@ class _WorldInbox(Generic[T]):
     def drain(self) -> Sequence[T]:
         if self._listens:
             self._world_client.listen()
-        news = self._news.copy()
-        self._news.clear()
-        return news
+        received = self._unread.copy()
+        self._unread.clear()
+        return received
 
 
 class EmulatedVehicle(_WorldInbox[VehicleState]):
+    """A robot's vehicle, which the world server moves."""
+
     def __init__(self, world_client: WorldClient) -> None:
         super().__init__(world_client, world_client.reports)
 
@@ -155,6 +157,8 @@ class RobotRecorder(NodeRecorder):
 
 
 class InductRecorder(NodeRecorder):
+    """Also tells the world server which task each task key stands for."""
+
     def __init__(self, writer: Writer, node: NodeId, tell: Callable[[world_rpc.Call], None]) -> None:
         super().__init__(writer, node)
         self._tell = tell

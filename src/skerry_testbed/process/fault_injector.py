@@ -1,4 +1,4 @@
-"""Makes this machine's processes match the faults in force, with real signals, and says so truthfully.
+"""Makes this machine's processes match the faults in force, with real signals, and records each change.
 
     ABSENT --fork--> RUNNING --SIGSTOP--> STOPPING --stopped--> STOPPED --SIGCONT--> RUNNING
     RUNNING, STOPPED --SIGKILL--> DYING --ended--> ABSENT
@@ -28,6 +28,8 @@ class _State(Enum):
 
 
 class FaultInjector:
+    """Keeps each node's process state, and has the fork server fork or signal it."""
+
     def __init__(
         self,
         nodes: Iterable[NodeId],
@@ -70,18 +72,18 @@ class FaultInjector:
                 self._record(events.Up(node, t=now))
                 self._move(_State.RUNNING, Signal(node, signal.SIGCONT))
 
-    def on_stilled(self, stilled: ChildStopped, now: float) -> bool:
+    def on_stopped(self, stopped: ChildStopped, now: float) -> bool:
         """False if the node ended without being told to."""
-        node, state = stilled.node, self._states[stilled.node]
+        node, state = stopped.node, self._states[stopped.node]
         kind: Literal["crash", "pause"]
-        if stilled.exit_code is not None:
+        if stopped.exit_code is not None:
             kind, self._states[node], self._crashed_at[node] = "crash", _State.ABSENT, now
         elif state is _State.STOPPING:
             kind, self._states[node] = "pause", _State.STOPPED
         else:
             return True
         self._record(events.Down(node, kind, self._disks.get(node, "kept"), t=now))
-        if kind == "crash" and (state is not _State.DYING or stilled.exit_code != -signal.SIGKILL):
+        if kind == "crash" and (state is not _State.DYING or stopped.exit_code != -signal.SIGKILL):
             return False
         self.align([node], now)
         return True

@@ -1,4 +1,4 @@
-"""A parent for nodes: it has their code loaded, and does nothing but fork, signal and bury them.
+"""A parent for nodes: it has their code loaded, and does nothing but fork, signal and reap them.
 
 Its heap is frozen and it hardly allocates, so a child shares nearly all of its pages, at the hundredth
 restart as at the first start. It reports a node stopped or ended only once the kernel says so: from then on
@@ -43,18 +43,21 @@ class ChildStopped(Struct):
 
 
 class ForkServer:
-    def __init__(self, run_context: RunContext, sock: socket.socket, live: Callable[[Spawn], object]) -> None:
+    """Carries out the world server's `Spawn` and `Signal`, and answers with `ChildStopped`."""
+
+    def __init__(
+        self, run_context: RunContext, sock: socket.socket, run_node: Callable[[Spawn], object]
+    ) -> None:
         self._run_context = run_context
         self._world_server: IpcStream[Spawn | Signal] = IpcStream(sock, Spawn | Signal)
-        self._live = live
+        self._run_node = run_node
         self._children: dict[int, NodeId] = {}
 
     def serve(self) -> None:
-        """Until the world server goes. Burying the nodes before leaving adds their CPU time to the
-        command's."""
-        wakeup, rope = os.pipe2(os.O_NONBLOCK)
+        """Runs until the world server ends. It then reaps the nodes, so that their CPU time is counted."""
+        wakeup, wakeup_writer = os.pipe2(os.O_NONBLOCK)
         signal.signal(signal.SIGCHLD, lambda *_: None)
-        signal.set_wakeup_fd(rope, warn_on_full_buffer=False)
+        signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
         poll = select.poll()
         poll.register(wakeup, select.POLLIN)
         poll.register(self._world_server, select.POLLIN)
@@ -67,7 +70,7 @@ class ForkServer:
                 with suppress(BlockingIOError):
                     os.read(wakeup, 1 << 16)
                 for order in self._world_server.drain():
-                    self._obey(order)
+                    self._carry_out(order)
                     self._report()
                 self._report()
         for pid in self._children:
@@ -75,16 +78,16 @@ class ForkServer:
         for pid in self._children:
             os.waitpid(pid, 0)
 
-    def _obey(self, order: Spawn | Signal) -> None:
+    def _carry_out(self, order: Spawn | Signal) -> None:
         run_context, node = self._run_context, order.node
-        place = run_context.fleet_setup.place[node]
+        node_index = run_context.fleet_setup.place[node]
         if isinstance(order, Spawn):
             keep = [run_context.wire_fds[node]] if node in run_context.wire_fds else []
-            run_context.shared_memory.pid[place] = pid = fork(
-                name_of(node), run_context.logs, partial(self._live, order), keep
+            run_context.shared_memory.pid[node_index] = pid = fork(
+                name_of(node), run_context.logs, partial(self._run_node, order), keep
             )
             self._children[pid] = node
-        elif pid := run_context.shared_memory.pid[place]:
+        elif pid := run_context.shared_memory.pid[node_index]:
             os.kill(pid, order.number)
 
     def _report(self) -> None:
@@ -97,9 +100,9 @@ class ForkServer:
                 self._world_server.send(ChildStopped(self._children[pid], None))
                 continue
             node = self._children.pop(pid)
-            place = self._run_context.fleet_setup.place[node]
-            shared_memory.pid[place] = 0
-            shared_memory.spent_cpu_s[place] += usage.ru_utime + usage.ru_stime
+            node_index = self._run_context.fleet_setup.place[node]
+            shared_memory.pid[node_index] = 0
+            shared_memory.spent_cpu_s[node_index] += usage.ru_utime + usage.ru_stime
             self._world_server.send(ChildStopped(node, os.waitstatus_to_exitcode(status)))
 
 

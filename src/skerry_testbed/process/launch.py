@@ -40,21 +40,21 @@ def launch(
     if machines.count > 1 and (scenario.battery or scenario.stations.swap_s):
         raise BadInput(
             "[battery] and stations.swap_s run on one machine only:"
-            " the line for a berth or a charger is not shared between machines"
+            " the queue for a berth or a charger is not shared between machines"
         )
-    _tidy(run_context)
+    _clear_earlier_run(run_context)
     supervisor = Supervisor(run_context)
     try:
         supervisor.start(load)
         # Not before the forks: see `supervisor`.
-        from skerry_testbed.process.coordinator import conduct
+        from skerry_testbed.process.coordinator import coordinate
 
-        return conduct(run_context, load, supervisor, drain_s)
+        return coordinate(run_context, load, supervisor, drain_s)
     finally:
         supervisor.stop()
 
 
-def _tidy(run_context: RunContext) -> None:
+def _clear_earlier_run(run_context: RunContext) -> None:
     try:
         run_context.logs.mkdir(parents=True, exist_ok=True)
         for name in ("endpoints.json", "report.json", "report.html", "record.msgpack"):

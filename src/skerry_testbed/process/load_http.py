@@ -35,15 +35,17 @@ class _Task(msgspec.Struct):
 
 
 class HttpSender:
+    """Sends each request of the `LoadClient` when it is due, and gives it the answer."""
+
     def __init__(self, run_context: RunContext, client: LoadClient) -> None:
         self._run_context = run_context
         self._client = client
         self._now = run_context.shared_memory.true_clock()
-        self._stirred = asyncio.Event()
+        self._wake = asyncio.Event()
 
     def wake_up(self) -> None:
         """The client may have something new to send."""
-        self._stirred.set()
+        self._wake.set()
 
     async def serve(self) -> None:
         async with (
@@ -52,20 +54,20 @@ class HttpSender:
                 headers={"Authorization": f"Bearer {self._run_context.machines.token}"},
                 timeout=aiohttp.ClientTimeout(total=ANSWER_S),
             ) as session,
-            asyncio.TaskGroup() as errands,
+            asyncio.TaskGroup() as in_flight,
         ):
             loop = asyncio.get_running_loop()
             while True:
                 for request in self._client.due(self._now()):
-                    errands.create_task(self._carry(session, request))
-                self._stirred.clear()
+                    in_flight.create_task(self._send(session, request))
+                self._wake.clear()
                 timer = loop.call_later(min(self._client.next_s - self._now(), _IDLE_S), self.wake_up)
-                await self._stirred.wait()
+                await self._wake.wait()
                 timer.cancel()
 
-    async def _carry(self, session: aiohttp.ClientSession, request: Request) -> None:
+    async def _send(self, session: aiohttp.ClientSession, request: Request) -> None:
         answer, retry_after, stamp = None, True, None
-        method, path, body = self._form(request)
+        method, path, body = self._http_request(request)
         headers = {STATION_HEADER: name_of(request.to), STAMP_HEADER: request.stamp}
         try:
             url = URL(self._run_context.url(request.to) + path, encoded=True)
@@ -80,7 +82,7 @@ class HttpSender:
         if answer and answer.code is StatusCode.STALE:
             self.wake_up()
 
-    def _form(self, request: Request) -> tuple[str, str, dict[str, object] | None]:
+    def _http_request(self, request: Request) -> tuple[str, str, dict[str, object] | None]:
         arrival, induct = request.arrival, name_of(request.induct)
         if arrival is None:
             return "POST", f"/v1/nodes/{induct}/retire?accept_loss={str(request.accept_loss).lower()}", None

@@ -1,4 +1,4 @@
-"""Once a minute each node notes what it holds: every table's size, its heap, its memory and its disk.
+"""Once a minute each node records what it holds: every table's size, its heap, its memory and its disk.
 
 No table has to be declared, so none can be forgotten. The fork server's heap is frozen, so the garbage
 collector lists just the objects made since the fork; of those that are of our own classes, every container is
@@ -19,7 +19,7 @@ from typing import Any
 
 from skerry.model.node_names import NodeId
 from skerry_testbed.history import Writer, events
-from skerry_testbed.process.resource_usage import weigh
+from skerry_testbed.process.resource_usage import memory_of
 
 EVERY_S = 60.0
 
@@ -32,10 +32,10 @@ def sample_memory_regularly(node: NodeId, writer: Writer, disk: Path, turn: floa
     inherited = sys.getallocatedblocks()
 
     def sample_memory(*_: object) -> None:
-        sizes, weight = tables(gc.get_objects()), weigh(os.getpid())
+        sizes, memory = tables(gc.get_objects()), memory_of(os.getpid())
         blocks = sys.getallocatedblocks() - inherited
         disk_bytes = sum(entry.stat().st_size for entry in os.scandir(disk))
-        writer.write(events.MemorySample(node, sizes, blocks, weight.private_mb, weight.pss_mb, disk_bytes))
+        writer.write(events.MemorySample(node, sizes, blocks, memory.private_mb, memory.pss_mb, disk_bytes))
 
     signal.signal(signal.SIGALRM, sample_memory)
     signal.siginterrupt(signal.SIGALRM, False)

@@ -1,7 +1,7 @@
 """One incarnation of a node, from its fork: emulated hardware is plugged into the code that a site deploys.
 
-A node opens its disk and sockets, says hello, and waits for the world server's leave. So a whole fleet can be
-made ready first, and begin together at the run's second 0.
+A node opens its disk and sockets, says hello, and waits until the world server lets it start. So a whole
+fleet can be made ready first, and begin together at the run's second 0.
 """
 
 import socket
@@ -36,7 +36,7 @@ _UPTIME_S = 1000.0
 _BACKLOG = 1024
 
 
-def live(run_context: RunContext, spawn: Spawn) -> NoReturn:
+def run_node(run_context: RunContext, spawn: Spawn) -> NoReturn:
     incarnation = _Incarnation(run_context, spawn)
     if kind_of(spawn.node) is Kind.ROBOT:
         incarnation.as_robot()
@@ -46,10 +46,12 @@ def live(run_context: RunContext, spawn: Spawn) -> NoReturn:
 
 
 class _Incarnation:
+    """Builds the drivers of one node, and runs it on them."""
+
     def __init__(self, run_context: RunContext, spawn: Spawn) -> None:
         self._run_context = run_context
         self._node = spawn.node
-        self._place = run_context.fleet_setup.place[spawn.node]
+        self._node_index = run_context.fleet_setup.place[spawn.node]
         name = name_of(spawn.node)
         log_as(name, "WARNING")
         self._writer = run_context.writer(name)
@@ -58,7 +60,7 @@ class _Incarnation:
         self._disk = RollbackDisk(
             run_context.folder / "disks" / name, self._writer.clock, spawn.disk, spawn.crashed_at
         )
-        run_context.shared_memory.claiming[self._place] = False
+        run_context.shared_memory.claiming[self._node_index] = False
         self._world_client = WorldClient(run_context, spawn.node, listens=True, ready=False)
 
         rate, monotonic = run_context.fleet_setup.clocks[spawn.node].rate, time.monotonic
@@ -68,7 +70,7 @@ class _Incarnation:
     def as_robot(self) -> NoReturn:
         radio = EmulatedRadio(self._run_context, self._node)
         world_client = self._world_client
-        self._await_leave()
+        self._await_start()
         run_robot(
             self._context(
                 RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming), Random()
@@ -91,7 +93,7 @@ class _Incarnation:
         listener.listen(_BACKLOG)
         radio, belt = EmulatedRadio(run_context, node), WorldClient(run_context, node, listens=False)
         dock = EmulatedDock(self._world_client, alone=True)
-        unplugged, node_index = run_context.shared_memory.unplugged, self._place
+        unplugged, node_index = run_context.shared_memory.unplugged, self._node_index
 
         def plugged() -> bool:
             return not unplugged[node_index]
@@ -101,13 +103,13 @@ class _Incarnation:
         induct = InductProcess(context, run_context.strategy, run_context.induct_config, tokens, self._clock)
         server = UnpluggableServer(induct.app, listener, plugged)
         wire = UnpluggableWire(self._wire, plugged)
-        self._await_leave()
+        self._await_start()
         induct.run(server, radio=radio, belt=Conveyor(belt), dock=dock, wire=wire, disk=self._disk)
 
     def as_eject(self) -> NoReturn:
         chute = Conveyor(WorldClient(self._run_context, self._node, listens=False))
         dock = EmulatedDock(self._world_client, alone=True)
-        self._await_leave()
+        self._await_start()
         recorder = NodeRecorder(self._writer, self._node)
         run_eject(
             self._context(recorder, SystemRandom()),
@@ -119,13 +121,13 @@ class _Incarnation:
             clock=self._clock,
         )
 
-    def _await_leave(self) -> None:
+    def _await_start(self) -> None:
         self._world_client.say_hello()
         self._world_client.wait()
         self._writer.write(events.Incarnation(self._node))
-        turn = self._place / len(self._run_context.fleet_setup.nodes)
+        turn = self._node_index / len(self._run_context.fleet_setup.nodes)
         sample_memory_regularly(self._node, self._writer, self._disk.home, turn)
-        # A station's socket outlives a crash, to keep its port. What came for the dead is lost.
+        # A station's socket outlives a crash, to keep its port. What came while it was down is dropped.
         while self._node in self._run_context.wire_fds and self._wire.drain():
             pass
 
@@ -139,7 +141,7 @@ class _Incarnation:
         start_unix, jump_s = shared_memory.start_unix, shared_memory.jump_s  # both are set as the run goes
 
         def wall() -> float:
-            return float(start_unix[0] + error.skew_s + error.rate * true_clock() + jump_s[self._place])
+            return float(start_unix[0] + error.skew_s + error.rate * true_clock() + jump_s[self._node_index])
 
         site_key = self._run_context.machines.key("site")
         return fleet_setup.node_context(self._node, site_key, random, wall, recorder)

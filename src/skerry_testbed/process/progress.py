@@ -13,6 +13,8 @@ _COUNTS = ("running", "groups", "saved", "refused", "open", "delivered", "undeli
 
 
 class Progress:
+    """Prints the state of the run, at a bounded rate."""
+
     def __init__(self, run_context: RunContext) -> None:
         self._run_context = run_context
         self._terminal = sys.stderr.isatty()

@@ -21,6 +21,8 @@ _Undo = tuple[float, dict[str, bytes | None]]
 
 
 class RollbackDisk:
+    """A `SqliteDisk` that starts as the fault says: kept, old or empty."""
+
     def __init__(self, folder: Path, clock: Callable[[], float], fate: DiskFate, crashed_at: float) -> None:
         self._folder = folder
         self._clock = clock

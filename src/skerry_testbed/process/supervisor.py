@@ -17,14 +17,17 @@ from functools import partial
 from skerry_testbed.machine.child_process import exit_reason, fork_helper
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
 from skerry_testbed.process.fork_server import ForkServer
-from skerry_testbed.process.node_main import live
+from skerry_testbed.process.node_main import run_node
 from skerry_testbed.world.load import Load
 
 _SHUTDOWN_S = 20.0
 _LIVE = "live"
+_WORLD_SERVER = "world-server"
 
 
 class Supervisor:
+    """Forks the world server, the link emulator, the fork servers and the dashboard, and watches them."""
+
     def __init__(self, run_context: RunContext) -> None:
         self._run_context = run_context
         self.kinds = {os.getpid(): "harness"}
@@ -34,7 +37,7 @@ class Supervisor:
 
     def start(self, load: Load) -> None:
         run_context = self._run_context
-        nurseries = {inducts: self._start_fork_server(inducts) for inducts in (False, True)}
+        fork_servers = {inducts: self._start_fork_server(inducts) for inducts in (False, True)}
         if run_context.central:
             from skerry_testbed.link_emulator.central_link import dispatch
 
@@ -48,11 +51,11 @@ class Supervisor:
             self._start_emulator()
         from skerry_testbed.process.world_server import WorldServer
 
-        theirs = [self._world_servers_end, *nurseries.values()]
+        theirs = [self._world_servers_end, *fork_servers.values()]
         self._start(
-            "keeper",
+            _WORLD_SERVER,
             "world",
-            lambda: WorldServer(run_context, load, self._world_servers_end, nurseries).serve(),
+            lambda: WorldServer(run_context, load, self._world_servers_end, fork_servers).serve(),
             [sock.fileno() for sock in theirs],
         )
         for sock in theirs:
@@ -60,22 +63,18 @@ class Supervisor:
         self._start_live_floor()
 
     def failed_child(self, within_s: float = 0.0) -> str | None:
-        """What has become of a process that should be running. Nurseries just leave when the world server
-        has."""
-        deadline = time.monotonic() + within_s
+        """Why a process has failed, if one has. A fork server that ends with the world server has not."""
+        deadline, own_error = time.monotonic() + within_s, f"{_WORLD_SERVER} failed: "
         while True:
             for name, exit_code in self._reap():
                 if exit_code and name != _LIVE:  # it only watches, so the run goes on without it
-                    return exit_reason(name, self._run_context.logs, exit_code).removeprefix(
-                        "keeper failed: "
-                    )
+                    return exit_reason(name, self._run_context.logs, exit_code).removeprefix(own_error)
             if time.monotonic() >= deadline:
                 return None
             time.sleep(0.01)
 
     def stop(self) -> None:
-        """The world server leaves when its channel closes, then the nurseries, once they have buried the
-        nodes."""
+        """The world server ends when its socket closes, and then the fork servers reap the nodes and end."""
         self.world_server.close()
         deadline = time.monotonic() + (_SHUTDOWN_S if self._run_context.shared_memory.serving[0] else 0)
         while (
@@ -101,15 +100,15 @@ class Supervisor:
         run_context = self._run_context
         ours, theirs = socket.socketpair()
 
-        def nurse() -> None:
+        def serve_forks() -> None:
             if inducts:
                 importlib.import_module("skerry.runtime.induct_process")
-            ForkServer(run_context, theirs, partial(live, run_context)).serve()
+            ForkServer(run_context, theirs, partial(run_node, run_context)).serve()
 
         self._start(
             "inducts" if inducts else "nodes",
             "harness",
-            nurse,
+            serve_forks,
             [theirs.fileno(), *run_context.wire_fds.values()],
         )
         theirs.close()

@@ -12,7 +12,7 @@ class _Call(Struct, frozen=True, array_like=True, tag=True):
 
 
 class Connect(_Call, frozen=True):
-    """First on each connection. On the one that listens, the answer is the leave to start."""
+    """First on each connection. On the one that listens, the answer tells the node to start."""
 
     node: NodeId
     listens: bool

@@ -1,5 +1,4 @@
-"""The world server's end of the nodes' world clients. It has a descriptor of its own, readable when any of
-them is."""
+"""The world server's end of the nodes' connections. Its one descriptor is readable when any of them is."""
 
 import os
 import select
@@ -29,11 +28,11 @@ class RpcServer:
     ) -> None:
         self._serve = serve
         self._on_hello = on_hello
-        self._door = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
-        self._door.bind(address)
-        self._door.listen(socket.SOMAXCONN)
+        self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+        self._listener.bind(address)
+        self._listener.listen(socket.SOMAXCONN)
         self._epoll = select.epoll()
-        self._epoll.register(self._door, select.EPOLLIN)
+        self._epoll.register(self._listener, select.EPOLLIN)
         self._socks: dict[int, socket.socket] = {}
         self._callers: dict[int, NodeId] = {}
         self._fds: defaultdict[NodeId, set[int]] = defaultdict(set)
@@ -47,36 +46,36 @@ class RpcServer:
     def waiting(self) -> int:
         return len(self._waiting)
 
-    def attend(self) -> None:
+    def serve_ready(self) -> None:
         for fd, _ in self._epoll.poll(0):
-            if fd == self._door.fileno():
+            if fd == self._listener.fileno():
                 self._accept()
             elif fd in self._socks:
                 self._read(fd)
 
-    def hear_out(self, node: NodeId) -> None:
-        """Serves all that a node has said. Once it has stopped, nothing that it did can then come later."""
+    def serve_remaining(self, node: NodeId) -> None:
+        """Serves every call that a node has sent. If it has stopped, none can then come later."""
         for fd in list(self._fds[node]):
             while fd in self._socks and self._read(fd):
                 pass
 
     def release(self, node: NodeId) -> bool:
-        """Gives a node that has said hello its leave to start."""
+        """Lets a node start that has said hello."""
         if node not in self._waiting:
             return False
         self._listening[node] = self._waiting.pop(node)
         self.tell(node, True)
         return True
 
-    def tell(self, node: NodeId, news: object) -> None:
+    def tell(self, node: NodeId, message: object) -> None:
         if sock := self._listening.get(node):
             with suppress(OSError):
-                sock.send(_encode(news))
+                sock.send(_encode(message))
 
     def _accept(self) -> None:
         with suppress(BlockingIOError):
             while True:
-                sock, _ = self._door.accept()
+                sock, _ = self._listener.accept()
                 credentials = sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
                 if _CREDENTIALS.unpack(credentials)[1] != os.geteuid():
                     sock.close()
@@ -93,7 +92,7 @@ class RpcServer:
         except BlockingIOError:
             return False
         except ConnectionResetError:
-            return True  # it died with news unread; what it said before that is still there
+            return True  # it died with messages unread; what it said before that is still there
         if not data:
             self._hang_up(fd)
             return False

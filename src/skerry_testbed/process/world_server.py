@@ -50,38 +50,40 @@ _FOR_COORDINATOR = (
 
 
 class WorldServer:
+    """Runs the physics for this machine's nodes, applies faults to them, and records what happens."""
+
     def __init__(
         self,
         run_context: RunContext,
         load: Load,
         coordinator: socket.socket,
-        nurseries: dict[bool, socket.socket],
+        fork_servers: dict[bool, socket.socket],
     ) -> None:
-        """`nurseries`: by whether it is the one for induct stations."""
+        """`fork_servers[True]` leads to the induct stations' fork server, and `[False]` to the others'."""
         machines = run_context.machines
         self._run_context = run_context
         self._shared_memory = run_context.shared_memory
         self._mine = frozenset(run_context.mine)
         self._now = run_context.shared_memory.true_clock()
         self._coordinator: IpcStream[ipc.ToWorldServer] = IpcStream(coordinator, ipc.ToWorldServer)
-        self._nurseries = {
-            inducts: IpcStream[ChildStopped](sock, ChildStopped) for inducts, sock in nurseries.items()
+        self._fork_servers = {
+            inducts: IpcStream[ChildStopped](sock, ChildStopped) for inducts, sock in fork_servers.items()
         }
         self._physics = Physics(run_context.fleet_setup, self._decided, self._mine)
         self._links = Links(run_context.fleet_setup)
         self._fault_ownership = FaultOwnership(
             self._physics, load, self._claims, machines.place, machines.count
         )
-        self._board = RpcServer(run_context.world_server_address, self._serve, self._on_hello)
+        self._rpc = RpcServer(run_context.world_server_address, self._serve, self._on_hello)
         self._replaying = False
-        self._struck: set[NodeId] = set()
+        self._affected: set[NodeId] = set()
         self._tick_s = self._fleet_status_s = 0.0
 
         self._membership = ClusterMembership(run_context, self._pass_docked) if machines.count > 1 else None
         if self._membership:
             self._membership.find_run(self._wait_for)
         self._fault_injector = FaultInjector(
-            run_context.mine, self._physics.active_faults, self._order, self._publish
+            run_context.mine, self._physics.active_faults, self._to_fork_server, self._publish
         )
         writer = run_context.writer(event_log_export.NAME)
         self._exporter = event_log_export.EventLogExporter(writer)
@@ -100,25 +102,25 @@ class WorldServer:
         self._boot()
         self._begin()
         poll = select.poll()
-        sources = (self._board, self._coordinator, *self._nurseries.values(), self._membership)
+        sources = (self._rpc, self._coordinator, *self._fork_servers.values(), self._membership)
         for source in filter(None, sources):
             poll.register(source.fileno(), select.POLLIN)
         while True:
             ready = {fd for fd, _ in poll.poll(max(0.0, 1000 * (self._due_s - self._now())))}
             if self._membership:
                 self._meet_other_machines(self._membership, has_news=self._membership.fileno() in ready)
-            if self._board.fileno() in ready:
-                self._board.attend()
-            for fork_server in self._nurseries.values():
-                for stilled in fork_server.drain() if fork_server.fileno() in ready else ():
-                    self._on_stilled(stilled)
+            if self._rpc.fileno() in ready:
+                self._rpc.serve_ready()
+            for fork_server in self._fork_servers.values():
+                for stopped in fork_server.drain() if fork_server.fileno() in ready else ():
+                    self._on_stopped(stopped)
             try:
-                for note in self._coordinator.drain() if self._coordinator.fileno() in ready else ():
-                    self._on_note(note)
+                for request in self._coordinator.drain() if self._coordinator.fileno() in ready else ():
+                    self._on_request(request)
             except EOFError:
                 break
             self._do_what_is_due()
-        for fork_server in self._nurseries.values():
+        for fork_server in self._fork_servers.values():
             fork_server.close()
         if self._membership:
             self._membership.leave()
@@ -134,23 +136,23 @@ class WorldServer:
 
     def _boot(self) -> None:
         deadline = time.monotonic() + _BOOT_S
-        while self._board.waiting < len(self._mine):
+        while self._rpc.waiting < len(self._mine):
             if time.monotonic() > deadline:
-                raise RunFailed(f"only {self._board.waiting} of {len(self._mine)} nodes have started")
-            self._wait_for(f"{len(self._mine) - self._board.waiting} nodes to start")
+                raise RunFailed(f"only {self._rpc.waiting} of {len(self._mine)} nodes have started")
+            self._wait_for(f"{len(self._mine) - self._rpc.waiting} nodes to start")
             if self._membership:
                 self._membership.idle()
-            await_data(self._board.fileno(), 0.02)
-            self._board.attend()
+            await_data(self._rpc.fileno(), 0.02)
+            self._rpc.serve_ready()
 
     def _wait_for(self, what: str) -> None:
         self._coordinator.send(ipc.Waiting(what))
-        for fork_server in self._nurseries.values():
+        for fork_server in self._fork_servers.values():
             fork_server.flush()
-            for stilled in fork_server.drain():
-                if stilled.exit_code is not None:
+            for stopped in fork_server.drain():
+                if stopped.exit_code is not None:
                     raise RunFailed(
-                        exit_reason(name_of(stilled.node), self._run_context.logs, stilled.exit_code)
+                        exit_reason(name_of(stopped.node), self._run_context.logs, stopped.exit_code)
                     )
 
     def _begin(self) -> None:
@@ -177,18 +179,18 @@ class WorldServer:
 
     def _on_hello(self, node: NodeId) -> None:
         released = (
-            self._shared_memory.serving[0] and self._fault_injector.runs(node) and self._board.release(node)
+            self._shared_memory.serving[0] and self._fault_injector.runs(node) and self._rpc.release(node)
         )
         if released and kind_of(node) is Kind.ROBOT:
-            self._board.tell(node, self._physics.state(node, self._now()))
+            self._rpc.tell(node, self._physics.state(node, self._now()))
 
     # What happens.
 
     def _decided(self, fact: Fact) -> None:
-        # A replay makes the physics decide again what the event log already hold.
+        # A replay makes the physics decide again what the event log already holds.
         if not self._replaying:
             self._links.apply(fact)
-            self._note(fact)
+            self._record(fact)
             if self._membership:
                 self._membership.publish(fact)
 
@@ -198,11 +200,11 @@ class WorldServer:
         self._learn(entry)
 
     def _learn(self, entry: Entry) -> None:
-        self._note(entry)
+        self._record(entry)
         if not isinstance(entry, events.Event | Mark):
             self._apply(entry)
 
-    def _note(self, entry: Entry) -> None:
+    def _record(self, entry: Entry) -> None:
         self._exporter.write(entry)
         if isinstance(entry, _FOR_COORDINATOR):
             self._coordinator.queue(ipc.Logged(pack(entry)))
@@ -211,11 +213,11 @@ class WorldServer:
         self._links.apply(fact)
         self._physics.apply(fact)
         if isinstance(fact, FaultChange):
-            self._struck.update(self._mine.intersection(fact.nodes))
+            self._affected.update(self._mine.intersection(fact.nodes))
             self._tick_s = 0.0
 
     def _outage(self, change: FaultChange) -> None:
-        """This whole machine was down, from the hit's time until now: its robots stopped where they were."""
+        """This whole machine was down from `change.t` until now. Its robots stopped where they were."""
         self._publish(change)
         self._publish(replace(change, t=self._now(), on=False))
 
@@ -224,15 +226,15 @@ class WorldServer:
         if now >= min(self._tick_s, self._fault_ownership.next_s):
             for change in self._fault_ownership.due(now, first=not self._rank):
                 self._publish(change)
-        if self._struck:
+        if self._affected:
             self._enforce(now)
         for robot, state in self._physics.reports(now):
-            self._board.tell(robot, state)
+            self._rpc.tell(robot, state)
         if now >= self._tick_s:
             self._tick_s = now - now % TICK_S + TICK_S
             self._connectivity.tick(now, self._rank)
             self._coordinator.flush()
-            for fork_server in self._nurseries.values():
+            for fork_server in self._fork_servers.values():
                 fork_server.flush()
         if now >= self._fleet_status_s:
             self._fleet_status_s = now + _FLEET_STATUS_S
@@ -244,12 +246,12 @@ class WorldServer:
             self._membership.push_urgent()
 
     def _enforce(self, now: float) -> None:
-        struck, self._struck = sorted(self._struck), set()
-        self._fault_injector.align(struck, now)
-        for node in struck:
-            place = self._run_context.fleet_setup.place[node]
-            self._shared_memory.unplugged[place] = not self._physics.active_faults.wired(node)
-            self._shared_memory.jump_s[place] = self._physics.active_faults.jump_s(node)
+        affected, self._affected = sorted(self._affected), set()
+        self._fault_injector.align(affected, now)
+        for node in affected:
+            node_index = self._run_context.fleet_setup.place[node]
+            self._shared_memory.unplugged[node_index] = not self._physics.active_faults.wired(node)
+            self._shared_memory.jump_s[node_index] = self._physics.active_faults.jump_s(node)
             self._on_hello(node)
 
     def _meet_other_machines(self, membership: ClusterMembership, *, has_news: bool) -> None:
@@ -269,7 +271,7 @@ class WorldServer:
                 self._writer.write(events.Clock(0.0, error_s))
         membership.pass_on_docked()
 
-    # Who calls.
+    # Calls from nodes, fork servers and the coordinator.
 
     def _serve(self, node: NodeId, call: world_rpc.Call) -> object:
         physics, now = self._physics, self._now()
@@ -304,11 +306,11 @@ class WorldServer:
         return answer
 
     def _pass_docked(self, to: NodeId, message: bytes) -> None:
-        # What a vehicle does is plain to its robot before any word of it can come.
+        # A robot must learn what its vehicle did before any dock message about that can arrive.
         for robot, state in self._physics.reports(self._now()):
-            self._board.tell(robot, state)
+            self._rpc.tell(robot, state)
         if self._physics.active_faults.running(to):
-            self._board.tell(to, message)
+            self._rpc.tell(to, message)
 
     @property
     def _rank(self) -> int:
@@ -319,33 +321,35 @@ class WorldServer:
             return self._membership.claims(robot)
         return bool(self._shared_memory.claiming[robot])
 
-    def _order(self, order: Spawn | Signal) -> None:
-        self._nurseries[kind_of(order.node) is Kind.INDUCT].send(order)
+    def _to_fork_server(self, order: Spawn | Signal) -> None:
+        self._fork_servers[kind_of(order.node) is Kind.INDUCT].send(order)
 
-    def _on_stilled(self, stilled: ChildStopped) -> None:
-        self._board.hear_out(stilled.node)
+    def _on_stopped(self, stopped: ChildStopped) -> None:
+        self._rpc.serve_remaining(stopped.node)
         now = self._now()
-        if self._fault_injector.on_stilled(stilled, now):
-            self._on_hello(stilled.node)
-        elif self._run_context.endless and stilled.exit_code in (-signal.SIGKILL, -signal.SIGTERM):
+        if self._fault_injector.on_stopped(stopped, now):
+            self._on_hello(stopped.node)
+        elif self._run_context.endless and stopped.exit_code in (-signal.SIGKILL, -signal.SIGTERM):
             # Somebody is trying out the fleet with `kill`. Do as a site's supervisor would.
-            self._publish(FaultChange(now, own_serial(), "crash", (stilled.node,), until_s=now + _RESTART_S))
+            self._publish(FaultChange(now, own_serial(), "crash", (stopped.node,), until_s=now + _RESTART_S))
         else:
             raise RunFailed(
-                exit_reason(name_of(stilled.node), self._run_context.logs, stilled.exit_code or 0)
+                exit_reason(name_of(stopped.node), self._run_context.logs, stopped.exit_code or 0)
             )
 
-    def _on_note(self, note: ipc.ToWorldServer) -> None:
+    def _on_request(self, request: ipc.ToWorldServer) -> None:
         now = self._now()
-        if isinstance(note, ipc.Logged):
-            for entry, _ in unpack(note.entry):
+        if isinstance(request, ipc.Logged):
+            for entry, _ in unpack(request.entry):
                 self._publish(entry)
             return
         change: FaultChange | None
-        if isinstance(note, ipc.InjectFault):
-            change = self._fault_ownership.ask(note.fault, note.nodes, now)
+        if isinstance(request, ipc.InjectFault):
+            change = self._fault_ownership.ask(request.fault, request.nodes, now)
         else:
-            changes = (change for change in self._fault_ownership.in_force() if change.serial == note.serial)
+            changes = (
+                change for change in self._fault_ownership.in_force() if change.serial == request.serial
+            )
             change = next((replace(change, t=now, on=False) for change in changes), None)
         if change:
             self._publish(change)

@@ -112,7 +112,7 @@ async function nextStatus() {
   const askedAt = performance.now();
   const status = await ask("status", { t });
   marks = status.marks;
-  if (status.ruling) showRuling(status.ruling, t);
+  if (status.promises) showRuling(status.promises, t);
   parcels.showTroubles(status.troubles, status.silent);
   controls?.showMarks(marks, askedAt);
 }

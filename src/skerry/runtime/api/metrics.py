@@ -36,6 +36,8 @@ _GAUGES = {
 
 
 class Metrics:
+    """A `Recorder` that also counts, and writes the page for Prometheus."""
+
     def __init__(self, context: NodeContext, config: InductConfig) -> None:
         self._recorder = context.recorder
         self._uncollected: Tally[str] = Tally()

@@ -44,6 +44,8 @@ class _Revoked(Exception):
 
 
 class AccessMiddleware:
+    """Refuses a request that may not pass, and reads the body of one that may."""
+
     def __init__(
         self,
         app: ASGIApp,

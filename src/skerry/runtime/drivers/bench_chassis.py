@@ -21,6 +21,8 @@ def pushed_clear(floor: Floor, cell: Cell) -> Cell:
 
 
 class BenchChassis:
+    """A `Chassis` that moves along its route at a constant speed."""
+
     def __init__(self, floor: Floor, cell: Cell, speed_m_s: float, handling_s: float) -> None:
         self.speed_m_s = speed_m_s
         self._floor = floor

@@ -38,7 +38,7 @@ class Chassis(Protocol):
     def speed_m_s(self) -> float: ...
 
     def on_plan(self, context: NodeContext) -> None:
-        """Routes from now on are over the setting's new floor."""
+        """Routes from now on are over the context's new floor."""
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         """Called at least ten times a second. None until it knows where it is."""

@@ -1,8 +1,8 @@
 """Carries a VDA 5050 pilot's messages over MQTT.
 
-Paho's thread connects, and reconnects for ever. It only queues what it hears and rings the bell, so the
-pilot runs in the robot's own thread. The connection's last will is a `cancelOrder`: if the robot's process
-dies, the broker stops its vehicle.
+Paho's thread connects, and reconnects for ever. It only queues what it hears and wakes the event loop, so
+the pilot runs in the robot's own thread. The connection's last will is a `cancelOrder`: if the robot's
+process dies, the broker stops its vehicle.
 """
 
 import logging
@@ -28,6 +28,8 @@ _BACKLOG = 64  # each state replaces the last, so the oldest can go
 
 
 class MqttChassis:
+    """A `Chassis` whose vehicle is reached through an MQTT broker."""
+
     def __init__(self, floor: Floor, config: Vda5050, wake: Callable[[], None]) -> None:
         self.speed_m_s = config.speed_m_s
         self._config = config

@@ -49,6 +49,8 @@ class _Corrupt(Exception):
 
 
 class SqliteDisk:
+    """A node's `Disk`, in one SQLite file."""
+
     def __init__(self, path: Path) -> None:
         try:
             path.parent.mkdir(parents=True, exist_ok=True)

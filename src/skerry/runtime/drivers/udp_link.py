@@ -41,6 +41,8 @@ def cannot_listen(protocol: str, address: Address, error: OSError) -> BadInput:
 
 
 class UdpInbox:
+    """Reads a socket's datagrams, each with a way to answer its sender."""
+
     def __init__(self, sock: socket.socket) -> None:
         sock.setblocking(False)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
@@ -69,7 +71,7 @@ class UdpInbox:
 
 
 class UdpLink(UdpInbox):
-    """A line on which each node has a fixed address. What is sent to a node with none is lost."""
+    """A link on which each node has a fixed address. What is sent to a node with none is lost."""
 
     def __init__(self, sock: socket.socket, peers: Mapping[NodeId, Address]) -> None:
         super().__init__(sock)

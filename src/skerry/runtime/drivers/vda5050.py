@@ -1,7 +1,7 @@
 """VDA 5050 (2.x) as a chassis: each Skerry robot is its own vehicle's master control.
 
-Pure: messages and the time go in, messages come out. The pilot compares the vehicle's latest `state` with
-the aim and sends whatever would close the gap, again every second until the state shows that it arrived:
+Pure: messages and the time go in, messages come out. The *pilot* compares the vehicle's latest `state`
+with the chassis's aim, and sends whatever would close the gap, every second until the state shows it:
 
     the vehicle                          the pilot sends
     is silent, or has news to give       stateRequest
@@ -130,6 +130,8 @@ def instant(action: str) -> Body:
 
 
 class Pilot:
+    """Steers one vehicle towards its aim with VDA 5050 orders and instant actions."""
+
     def __init__(self, floor: Floor, config: Vda5050, publish: Callable[[Topic, Body], None]) -> None:
         self.speed_m_s = config.speed_m_s
         self._floor = floor
@@ -141,9 +143,7 @@ class Pilot:
         self._errors: set[_Error] = set()
         self._heard_at = self._asked_at = self._ordered_at = self._cancelled_at = self._plugged_at = -math.inf
         self._charge = 1.0
-        self._unserved_since: float | None = (
-            None  # it has stood on a charger, wanting charge and getting none
-        )
+        self._unserved_since: float | None = None  # on a charger that gives it nothing
 
     def on_plan(self, floor: Floor) -> None:
         self._floor = floor
@@ -231,24 +231,24 @@ class Pilot:
         nodes = [
             {
                 "nodeId": node_id,
-                "sequenceId": 2 * place,
+                "sequenceId": 2 * index,
                 "released": True,
                 "nodePosition": {"x": x, "y": y, "mapId": self._config.map_id},
-                "actions": [self._action(aim)] if isinstance(aim, Lift) and place == len(stops) - 1 else [],
+                "actions": [self._action(aim)] if isinstance(aim, Lift) and index == len(stops) - 1 else [],
             }
-            for place, (node_id, x, y) in enumerate(stops)
+            for index, (node_id, x, y) in enumerate(stops)
         ]
         edges = [
             {
                 "edgeId": f"{start[0]}_{end[0]}",
-                "sequenceId": 2 * place + 1,
+                "sequenceId": 2 * index + 1,
                 "released": True,
                 "startNodeId": start[0],
                 "endNodeId": end[0],
                 "maxSpeed": self.speed_m_s,
                 "actions": [],
             }
-            for place, (start, end) in enumerate(itertools.pairwise(stops))
+            for index, (start, end) in enumerate(itertools.pairwise(stops))
         ]
         return {"orderId": self._order_id, "orderUpdateId": 0, "nodes": nodes, "edges": edges}
 

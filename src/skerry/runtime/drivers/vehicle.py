@@ -1,6 +1,6 @@
 """A robot's vehicle and dock ports, built on a chassis.
 
-The carrier adds what a chassis lacks: a deck that knows its parcel's label, the vehicle's end of the
+`ChassisVehicle` adds what a chassis lacks: a deck that knows its parcel's label, the vehicle's end of the
 interlock, and a dock link that reaches only the station on whose cell it stands. The deck is written to a
 file of its own before a lift starts, which stands in for a scanner: after a restart the robot knows what it
 carries, and finishes a lift that was under way.
@@ -54,6 +54,8 @@ class _Hold(NamedTuple):
 
 
 class ChassisVehicle:
+    """The robot's `Vehicle` port: it tells the chassis where to go, and reports what has changed."""
+
     def __init__(
         self, context: NodeContext, chassis: Chassis, memory: Disk, wakeup: Wakeup, clock: Clock
     ) -> None:
@@ -107,11 +109,11 @@ class ChassisVehicle:
             self._wakeup.ring()
         elif pose.done and goal is not None:
             self._goal = None
-        news = (self._goal, self._deck.label, self._deck.lift, pose.halted, pose.docking)
+        report = (self._goal, self._deck.label, self._deck.lift, pose.halted, pose.docking)
         moved_on = pose.cell != self._deck.cell or pose.charge != self._reported_charge
-        if news == self._reported and not (moved_on and now >= self._reported_at + _REPORT_S):
+        if report == self._reported and not (moved_on and now >= self._reported_at + _REPORT_S):
             return ()
-        self._reported, self._reported_at, self._reported_charge = news, now, pose.charge
+        self._reported, self._reported_at, self._reported_charge = report, now, pose.charge
         self._write(replace(self._deck, cell=pose.cell))
         steps = 0 if self._goal is None else int(self._floor.field(self._goal)[pose.cell])
         state = VehicleState(
@@ -142,7 +144,7 @@ class ChassisVehicle:
 
     @property
     def held(self) -> bool:
-        """A station has its word that it will take a `Go`."""
+        """It has promised a station to stand still and take a `Go`."""
         return self._hold is not None and self._clock() <= self._hold.until
 
     def on_signal(self, signal: Ask | Go) -> Held | Begun | None:
@@ -161,8 +163,8 @@ class ChassisVehicle:
         if not (self._hold and self._hold.ask == ask):
             fits = self._deck.label is None if ask.loading else self._carries(ask.task)
             stations = self._floor.inducts if ask.loading else self._floor.ejects
-            place = ask.station - (Kind.INDUCT if ask.loading else Kind.EJECT)
-            if not (fits and 0 <= place < len(stations) and self.standing_at == stations[place]):
+            index = ask.station - (Kind.INDUCT if ask.loading else Kind.EJECT)
+            if not (fits and 0 <= index < len(stations) and self.standing_at == stations[index]):
                 return Held(ask.nonce, None)
             self._hold = _Hold(ask, secrets.token_bytes(8), self._clock() + HOLD_S)
             deferred_sigterm.defer(HOLD_S)
@@ -184,7 +186,7 @@ class ChassisVehicle:
 
 
 class VehicleDock(UdpInbox):
-    """The robot's end of the dock link. It also carries the interlock's signals to the carrier.
+    """The robot's end of the dock link. It also carries the interlock's signals to the vehicle.
 
     Unlike a link that is short by physics, this one has addresses, and a station may have a newer one than
     the robot's plan says. So a robot that gets no answer shows its plan's `stamp` to the other stations.

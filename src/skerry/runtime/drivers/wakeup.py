@@ -9,11 +9,13 @@ TICK_S = 0.05
 
 
 class Wakeup:
+    """A pipe that wakes the robot's event loop."""
+
     def __init__(self) -> None:
         self._read_end, self._write_end = os.pipe()
         os.set_blocking(self._read_end, False)
         os.set_blocking(self._write_end, False)
-        threading.Thread(target=self._tick, name="bell", daemon=True).start()
+        threading.Thread(target=self._tick, name="wakeup", daemon=True).start()
 
     def fileno(self) -> int:
         return self._read_end
