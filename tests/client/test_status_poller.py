@@ -30,7 +30,7 @@ class Hub:
         if path == "/v1/ejects":
             age_s = self.now - heard["eject-0"][1] if "eject-0" in heard else None
             ejects = [{"name": "eject-0", "age_s": age_s, "queue": 0}] if name == "induct-0" else []
-            return Reply(200, listening | {"ejects": ejects})
+            return Reply(200, listening | {"silent_after_s": 50, "ejects": ejects})
         version = str(len(self.robots))
         if path == "/v1/floor":
             floor = {"rows": ["..."], "cell_m": 1, "inducts": {}, "ejects": {"eject-0": {"x": 2, "y": 0}}}
@@ -75,7 +75,7 @@ def test_nodes_that_were_never_heard_are_given_time_and_then_flagged():
     assert hub.at(251, ALL) == [("robot_silent", "robot-2")]
 
 
-def test_a_survey_that_is_cut_off_blames_the_stations_and_remembers_the_robots():
+def test_a_poller_that_is_cut_off_blames_the_stations_and_remembers_the_robots():
     hub = Hub()
     hub.at(100, ALL)
     hub.down = {"induct-0", "induct-1"}
