@@ -115,3 +115,11 @@ def test_the_systemd_template_s_command_runs_every_kind_of_node(tmp_path: Path) 
             site.spawn(name, [*SKERRY, *command.replace("%S/skerry/%i", str(site.folder / name)).split()])
         assert site.submit("P").status_code == 201
         site.await_state("P", "delivered")
+
+
+def test_without_the_extra_a_test_bed_command_says_what_to_install(tmp_path: Path) -> None:
+    hidden = "sys.modules.update(dict.fromkeys(['aiohttp', 'matplotlib', 'psutil', 'scipy', 'yarl']))"
+    (tmp_path / "sitecustomize.py").write_text(f"import sys\n{hidden}\n")
+    refused = skerry(tmp_path, "sim", "small", "--out", "run")
+    assert refused.returncode == 2 and "pip install 'skerry[testbed]'" in refused.stderr
+    assert skerry(tmp_path, "console", "--help").returncode == 0
