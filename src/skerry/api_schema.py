@@ -43,8 +43,6 @@ class Place:
 
 
 class Task(_Record):
-    """One parcel's journey from an induct station to an eject station."""
-
     id: Annotated[str, _doc("The parcel's barcode.")]
     induct: str
     eject: str
@@ -69,21 +67,15 @@ class Task(_Record):
 
 
 class TaskAndEarlier(Task):
-    """A task, with the earlier tasks that had its barcode."""
-
     earlier: Annotated[tuple[Task, ...], _doc("Lower attempts of this barcode here, newest first.")] = ()
 
 
 class TaskPage(_Record):
-    """A part of one station's list of tasks."""
-
     tasks: list[Task]
     next: Annotated[str | None, _doc("Pass it as `after` for the next page. Null on the last.")]
 
 
 class Ledger(_Record):
-    """The replicated record of one station's tasks."""
-
     induct: Annotated[str, _doc("The station whose tasks it holds.")]
     replicas: Annotated[tuple[str, ...], _doc("Its own station comes first, until that is retired.")]
     protection: Protection = Protection.NONE
@@ -122,8 +114,6 @@ class Station(_Record):
 
 
 class FloorPlan(_Record):
-    """The map and the nodes."""
-
     rows: Annotated[list[str], _doc("The map from the top: `.` is floor and `@` is shelving.")]
     cell_m: float
     inducts: dict[str, Place]
@@ -137,8 +127,6 @@ class FloorPlan(_Record):
 
 
 class RobotSighting(_Record):
-    """A robot's last report that this station has heard."""
-
     name: str
     age_s: Annotated[float, _doc("The report is at least this old.")]
     place: Place
@@ -150,8 +138,6 @@ class RobotSighting(_Record):
 
 
 class RobotList(_Record):
-    """What this station has heard of the robots."""
-
     listening_s: _Listening
     silent_after_s: Annotated[float, _doc("A robot that no station has heard for so long is silent.")]
     floor_version: Annotated[str, _doc("The `version` of `/v1/floor`.")]
@@ -160,22 +146,16 @@ class RobotList(_Record):
 
 
 class EjectSighting(_Record):
-    """An eject station's last report to this station."""
-
     name: str
     age_s: Annotated[float | None, _doc("Null if nothing has come since this station started.")]
     queue: Annotated[int | None, _doc("Robots that were waiting to unload.")]
 
 
 class EjectList(_Record):
-    """What this station has heard of the eject stations."""
-
     listening_s: _Listening
     silent_after_s: float
     ejects: list[EjectSighting]
 
 
 class Done(_Record):
-    """The answer to a request that has nothing else to return."""
-
     detail: str

@@ -43,7 +43,7 @@ def _client_command(command: Callable[..., Reply]) -> click.Command:
         try:
             reply = command(Client(site, ca, patience, os.environ.get("SKERRY_TOKEN")), **arguments)
         except Refused as refusal:
-            reply = Reply(refusal.status, {"status": refusal.status, "detail": refusal.detail})
+            reply = Reply.problem(refusal.status, refusal.detail)
         if as_json:
             click.echo(json.dumps(reply.body))
         elif reply.ok:

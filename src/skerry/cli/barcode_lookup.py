@@ -1,6 +1,5 @@
 """Finding a barcode at every station, for the commands that are about one parcel."""
 
-from http import HTTPStatus
 from typing import Any
 
 from msgspec import to_builtins
@@ -25,7 +24,7 @@ def show(found: Found) -> Reply:
     if not found.tasks:
         return _none(found)
     first, *others = to_builtins(found.tasks)
-    return Reply(HTTPStatus.OK, {**first, "others": others, "unanswered": found.unanswered})
+    return Reply(200, {**first, "others": others, "unanswered": found.unanswered})
 
 
 def the_one_meant(found: Found) -> Task | Reply:
@@ -35,9 +34,7 @@ def the_one_meant(found: Found) -> Task | Reply:
         return _none(found)
     if len(candidates) > 1:
         places = ", ".join(f"--induct {task.induct} --attempt {task.attempt}" for task in candidates)
-        return _problem(
-            HTTPStatus.UNPROCESSABLE_ENTITY, f"several wait with this barcode. Name one: {places}"
-        )
+        return Reply.problem(422, f"several wait with this barcode. Name one: {places}")
     return candidates[0]
 
 
@@ -64,9 +61,5 @@ def _task_in_words(task: Any) -> str:
 def _none(found: Found) -> Reply:
     if found.unanswered:
         detail = f"the tasks of {', '.join(found.unanswered)} can't be read. If it is elsewhere, use --induct"
-        return _problem(HTTPStatus.SERVICE_UNAVAILABLE, detail)
-    return _problem(HTTPStatus.NOT_FOUND, "no such task, or its retention time has passed")
-
-
-def _problem(status: HTTPStatus, detail: str) -> Reply:
-    return Reply(int(status), {"status": int(status), "detail": detail})
+        return Reply.problem(503, detail)
+    return Reply.problem(404, "no such task, or its retention time has passed")

@@ -6,7 +6,8 @@ from pathlib import Path
 
 import click
 
-from skerry.console import run, site_application
+from skerry.console.server import run
+from skerry.console.site_server import site_application
 from skerry.model.errors import BadInput
 
 

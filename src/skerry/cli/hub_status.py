@@ -21,7 +21,7 @@ def read_hub(client: Client, induct: str | None) -> Reply:
         stations = [station for station in status.stations if station.name == induct]
         status = HubStatus(stations, [], [], [one for one in status.problems if one.node == induct])
     if all(station.down for station in status.stations):
-        return Reply(0, {"status": 0, "detail": status.stations[0].detail})
+        return Reply.problem(0, status.stations[0].detail)
     return Reply(200, msgspec.to_builtins(status))
 
 

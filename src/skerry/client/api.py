@@ -151,7 +151,7 @@ class Client:
         path = f"/v1/nodes/{induct}/retire"
         if own and own.ok and own.body["name"] == induct and own.body["phase"] != "retired":
             detail = f"{induct} is alive, for its API answers: drain it, or switch it off"
-            return self.transport.unless_in_doubt(Reply(409, {"status": 409, "detail": detail}), others, path)
+            return self.transport.unless_in_doubt(Reply.problem(409, detail), others, path)
         return self.transport.insist_at_any(
             others, "POST", path + ("?accept_loss=true" if accept_loss else "")
         )

@@ -76,6 +76,10 @@ class Reply(NamedTuple):
     status: int
     body: Any  # the answer's JSON; a problem, for an error
 
+    @classmethod
+    def problem(cls, status: int, detail: str) -> "Reply":
+        return cls(int(status), {"status": int(status), "detail": detail})
+
     @property
     def ok(self) -> bool:
         return self.status in (HTTPStatus.OK, HTTPStatus.CREATED)
@@ -172,7 +176,7 @@ class Transport:
         if refusal.unknown or not doubtful:
             return refusal
         detail = f"an earlier try at {', '.join(doubtful)} may still take effect, though {refusal.detail}"
-        return Reply(NO_ANSWER, {"status": NO_ANSWER, "detail": detail})
+        return Reply.problem(NO_ANSWER, detail)
 
     def patiently(self, attempt: Callable[[], Reply]) -> Reply:
         deadline = time.monotonic() + self.patience_s
@@ -317,7 +321,7 @@ def _checked_token(token: str, source: str) -> str:
 
 def _no_answer(induct: str, error: Exception) -> Reply:
     why = str(error) or type(error).__name__
-    return Reply(NO_ANSWER, {"status": NO_ANSWER, "detail": f"no answer from {induct}: {why}"})
+    return Reply.problem(NO_ANSWER, f"no answer from {induct}: {why}")
 
 
 def _most_telling(replies: Sequence[Reply]) -> Reply:
@@ -325,5 +329,5 @@ def _most_telling(replies: Sequence[Reply]) -> Reply:
     if unknown := [reply for reply in replies if reply.unknown]:
         return max(unknown, key=lambda reply: reply.status)
     if not replies:
-        return Reply(NO_ANSWER, {"status": NO_ANSWER, "detail": "no station answers"})
+        return Reply.problem(NO_ANSWER, "no station answers")
     return min(replies, key=lambda reply: reply.status)

@@ -5,8 +5,3 @@
 `site_server` lets visitors in, and passes their commands on with their own tokens. An emulated run has
 another source, the test bed's `dashboard`. No node knows of any of this.
 """
-
-from skerry.console.server import run
-from skerry.console.site_server import site_application
-
-__all__ = ["run", "site_application"]

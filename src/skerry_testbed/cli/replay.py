@@ -6,7 +6,7 @@ import click
 
 from skerry.cli.console import listen_and_announce
 from skerry.model.errors import BadInput
-from skerry_testbed.dashboard import serve
+from skerry_testbed.dashboard.server import serve
 from skerry_testbed.history.reader import event_files
 
 

@@ -5,7 +5,3 @@ the API as any client would, and `promise_status` runs the checker now and then.
 while a page is open, and nothing in the fleet knows of it. The buttons go to the run's control endpoint, with
 the visitor's own token.
 """
-
-from skerry_testbed.dashboard.server import serve
-
-__all__ = ["serve"]

@@ -79,25 +79,20 @@ class RunView:
 
     async def status(self, t: float) -> PageStatus:
         playback = self._caught_up()
+        last_t, monitor = playback.snapshots[-1].t, self._promise_monitor
         if not self._live:
-            promises = self._promise_monitor.report(
-                None if playback.ended else playback.snapshots[-1].t - _SETTLE_S
-            )
+            promises = monitor.report(None if playback.ended else last_t - _SETTLE_S)
         elif not self._whole:
             promises = PromiseReport(note="judged when the machines' histories are gathered")
         else:
-            promises = self._promise_monitor.report(max(0.0, playback.snapshots[-1].t - _SETTLE_S))
-        asking = self._live and math.isinf(t)
-        troubles = (
-            await asyncio.to_thread(self._stations.troubles) if asking else parcel_trace.troubles(playback, t)
-        )
-        troubles += parcel_trace.near_cutoff(
-            playback, min(t, playback.snapshots[-1].t), {trouble.id for trouble in troubles}
-        )
-        silent = self._stations.silent if asking else []
-        return PageStatus(
-            promises=promises, troubles=troubles, silent=silent, marks=list(playback.marks.values())
-        )
+            promises = monitor.report(max(0.0, last_t - _SETTLE_S))
+        if self._live and math.isinf(t):
+            troubles, silent = await asyncio.to_thread(self._stations.troubles), self._stations.silent
+        else:
+            troubles, silent = parcel_trace.troubles(playback, t), []
+        troubles += parcel_trace.near_cutoff(playback, min(t, last_t), {trouble.id for trouble in troubles})
+        marks: list[object] = list(playback.marks.values())
+        return PageStatus(promises=promises, troubles=troubles, silent=silent, marks=marks)
 
     async def search(self, text: str, t: float, limit: int) -> list[ParcelState]:
         return parcel_trace.search(self._caught_up(), text, t, limit)

@@ -69,9 +69,7 @@ class Coordinator:
         self._cut_short = drain_s is not None and drain_s < scenario.drain_s
         drain_s = scenario.drain_s if drain_s is None else drain_s
         self._deadline_s = math.inf if run_context.endless else scenario.duration_s + drain_s
-        self._world_server: IpcStream[ipc.ToCoordinator] = IpcStream(
-            supervisor.world_server, ipc.ToCoordinator
-        )
+        self._world_server = IpcStream[ipc.ToCoordinator](supervisor.world_server, ipc.ToCoordinator)
         self._load_shards = LoadShards(run_context, load, self._publish)
         self._http_sender = HttpSender(run_context, self._load_shards.client)
         self._upload = HistoryUpload(run_context)
@@ -141,17 +139,12 @@ class Coordinator:
 
     async def _run(self, control_port: int) -> int | None:
         """Returns the machine that is to gather the histories; None after an interrupt."""
-        resource_usage = ResourceUsage(self._run_context, self._supervisor.kinds)
+        usage = ResourceUsage(self._run_context, self._supervisor.kinds)
         async with asyncio.TaskGroup() as group:
-            coroutines = [
-                self._http_sender.serve(),
-                self._share_load(),
-                self._record_usage(resource_usage),
-                self._announce(control_port),
-            ]
+            coroutines = [self._http_sender.serve(), self._share_load(), self._record_usage(usage)]
             if self._run_context.machines.count > 1:
                 coroutines.append(self._sync())
-            tasks = [group.create_task(coroutine) for coroutine in coroutines]
+            tasks = [group.create_task(each) for each in (*coroutines, self._announce(control_port))]
             await self._until(self._time_to_shut_down)
             gatherer = None if self._interrupted else await self._shut_down()
             if self._interrupted and self._run_context.machines.count == 1:
@@ -160,6 +153,11 @@ class Coordinator:
                 task.cancel()
         return None if self._interrupted else gatherer
 
+    @property
+    def _leads(self) -> bool:
+        """The first of the machines that are in contact decides for them all."""
+        return self._present[0] == self._machine_index
+
     def _drained(self) -> bool:
         scenario = self._run_context.fleet_setup.scenario
         assert self._fleet_status
@@ -167,11 +165,10 @@ class Coordinator:
         return over and self._load_shards.settled and self._fleet_status.quiet
 
     def _time_to_shut_down(self) -> bool:
-        first = self._present[0] == self._machine_index
         return (
             bool(self._shutdown_steps["read"])
             or self._now() >= self._deadline_s
-            or (first and self._drained())
+            or (self._leads and self._drained())
         )
 
     async def _shut_down(self) -> int:
@@ -186,9 +183,7 @@ class Coordinator:
 
         def all_done() -> bool:
             in_time = self._now() < deadline_s + _CATCH_UP_S
-            return self._present[0] == self._machine_index and not (
-                in_time and set(self._present) - done.keys()
-            )
+            return self._leads and not (in_time and set(self._present) - done.keys())
 
         await self._until(lambda: bool(gather) or all_done())
         if gather:
@@ -261,18 +256,12 @@ class Coordinator:
 
     def _give_up_on_the_lost(self) -> None:
         """A machine that stays away is like an endless crash: its stations are retired, if they can be."""
+        inducts, home = self._run_context.fleet_setup.inducts, self._run_context.home
         for machine, seen_s in self._last_seen.items():
             back = machine in self._present
-            overdue = (
-                self._now() - seen_s > LoadClientConfig().retire_after_s
-                and self._present[0] == self._machine_index
-            )
+            overdue = self._now() - seen_s > LoadClientConfig().retire_after_s and self._leads
             if (back and seen_s == math.inf) or (overdue and not back):
-                nodes = tuple(
-                    node
-                    for node in self._run_context.fleet_setup.inducts
-                    if self._run_context.home[node] == machine
-                )
+                nodes = tuple(node for node in inducts if home[node] == machine)
                 change = FaultChange(seen_s, -1, "crash", nodes, on=not back, endless=True)
                 self._load_shards.client.apply(change, presumed=True)
                 self._last_seen[machine] = math.inf

@@ -89,5 +89,6 @@ class FaultInjector:
         return True
 
     def _move(self, state: _State, order: Spawn | Signal) -> None:
+        assert state is not self._states[order.node], "an order must change its node's state"
         self._states[order.node] = state
         self._order(order)

@@ -8,12 +8,12 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from skerry.api_schema import Task
 from skerry.model.errors import RunFailed
 from skerry.model.node_names import id_of, name_of
 from skerry.model.tasks import (
     STAMP_HEADER,
     STATION_HEADER,
-    State,
     StatusCode,
     TaskRequest,
     TaskResponse,
@@ -24,14 +24,6 @@ from skerry_testbed.world.load_client import ANSWER_S, LoadClient, Request
 
 _CONNECTIONS_A_STATION = 128
 _IDLE_S = 0.05
-
-
-class _Task(msgspec.Struct):
-    id: str
-    induct: str
-    eject: str
-    state: State
-    reason: str | None = None
 
 
 class HttpSender:
@@ -109,6 +101,6 @@ def _answer(request: Request, status: int, data: bytes) -> TaskResponse:
         ) from None
     if request.arrival is None or code not in (StatusCode.OK, StatusCode.SAVED):
         return TaskResponse(code)
-    task = msgspec.json.decode(data, type=_Task)
+    task = msgspec.json.decode(data, type=Task)
     task_request = TaskRequest(task.id, id_of(task.eject))
     return TaskResponse(code, TaskStatus(task_request, id_of(task.induct), task.state, reason=task.reason))

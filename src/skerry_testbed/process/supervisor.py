@@ -120,7 +120,7 @@ class Supervisor:
         def watch() -> None:
             os.nice(10)
             select.select([listener], [], [])  # it loads nothing until somebody looks
-            from skerry_testbed.dashboard import serve
+            from skerry_testbed.dashboard.server import serve
 
             serve(
                 run_context.folder,

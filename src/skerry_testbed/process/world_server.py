@@ -151,9 +151,7 @@ class WorldServer:
             fork_server.flush()
             for stopped in fork_server.drain():
                 if stopped.exit_code is not None:
-                    raise RunFailed(
-                        exit_reason(name_of(stopped.node), self._run_context.logs, stopped.exit_code)
-                    )
+                    raise self._failure(stopped)
 
     def _begin(self) -> None:
         membership, mine = self._membership, self._run_context.mine
@@ -333,9 +331,10 @@ class WorldServer:
             # Somebody is trying out the fleet with `kill`. Do as a site's supervisor would.
             self._publish(FaultChange(now, own_serial(), "crash", (stopped.node,), until_s=now + _RESTART_S))
         else:
-            raise RunFailed(
-                exit_reason(name_of(stopped.node), self._run_context.logs, stopped.exit_code or 0)
-            )
+            raise self._failure(stopped)
+
+    def _failure(self, stopped: ChildStopped) -> RunFailed:
+        return RunFailed(exit_reason(name_of(stopped.node), self._run_context.logs, stopped.exit_code or 0))
 
     def _on_request(self, request: ipc.ToWorldServer) -> None:
         now = self._now()
@@ -347,9 +346,7 @@ class WorldServer:
         if isinstance(request, ipc.InjectFault):
             change = self._fault_ownership.ask(request.fault, request.nodes, now)
         else:
-            changes = (
-                change for change in self._fault_ownership.in_force() if change.serial == request.serial
-            )
+            changes = (one for one in self._fault_ownership.in_force() if one.serial == request.serial)
             change = next((replace(change, t=now, on=False) for change in changes), None)
         if change:
             self._publish(change)

@@ -26,9 +26,7 @@ class OperationsMetrics:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
         self._context = backend.context
-        self._started_at: float | None = (
-            self._context.wall()
-        )  # None once the earlier outcomes have been skipped
+        self._started_at: float | None = backend.context.wall()  # None once earlier outcomes are skipped
         self._cursor = 0
         self._registry = registry = CollectorRegistry()
         self._outcomes = Counter("skerry_outcomes", "Tasks that ended.", ["state"], registry=registry)
@@ -101,10 +99,9 @@ class OperationsMetrics:
                     charge.add_metric([name_of(robot)], report.charge)
         in_service = len(self._context.robots) - len(drained)
         yield GaugeMetricFamily("skerry_robots", "Robots of the site that are not drained.", in_service)
+        limit_s = self._backend.robots_silent_after_s
         yield GaugeMetricFamily(
-            "skerry_robot_silence_limit_seconds",
-            "A robot is silent after this.",
-            self._backend.robots_silent_after_s,
+            "skerry_robot_silence_limit_seconds", "A robot is silent after this.", limit_s
         )
         yield from (silence, charge)
 
