@@ -102,3 +102,6 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [90](90-audit.md) The promises, checked from outside.
 - [91](91-auditing-the-rewrite.md) The rewritten system, audited at full size and by a careless operator.
 - [92](92-review.md) A review by reading: five bugs, and the checks that had become more lenient.
+
+**The code**
+- [96](96-one-http-stack.md) One HTTP stack, one schema, and a small install.
