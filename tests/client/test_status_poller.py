@@ -1,7 +1,7 @@
 """Who is flagged, and when, with scripted stations and a clock that the test moves."""
 
+from skerry.api_schema import Ledger, Station
 from skerry.client.diagnosis import problems_of
-from skerry.client.records import Ledger, Station
 from skerry.client.status_poller import StatusPoller
 from skerry.client.transport import Reply
 
@@ -16,7 +16,7 @@ class Hub:
         self.heard = {name: {} for name in self.started}
         self.down, self.drained = set(), []
         self.details = {}
-        self.survey = StatusPoller(self, lambda: self.now)
+        self.poller = StatusPoller(self, lambda: self.now)
 
     def each(self, call):
         return {name: call(name) for name in self.started}
@@ -30,7 +30,7 @@ class Hub:
         if path == "/v1/ejects":
             age_s = self.now - heard["eject-0"][1] if "eject-0" in heard else None
             ejects = [{"name": "eject-0", "age_s": age_s, "queue": 0}] if name == "induct-0" else []
-            return Reply(200, listening | {"ejects": ejects})
+            return Reply(200, listening | {"silent_after_s": 50, "ejects": ejects})
         version = str(len(self.robots))
         if path == "/v1/floor":
             floor = {"rows": ["..."], "cell_m": 1, "inducts": {}, "ejects": {"eject-0": {"x": 2, "y": 0}}}
@@ -50,8 +50,8 @@ class Hub:
         """The problems at that time, when these nodes have just been heard by induct-0."""
         self.now = now
         self.heard["induct-0"] |= dict.fromkeys(alive, (now, now))
-        self.survey.ask_all()
-        return [(problem.kind, problem.node) for problem in self.survey.status().problems]
+        self.poller.ask_all()
+        return [(problem.kind, problem.node) for problem in self.poller.status().problems]
 
 
 ALL = ("robot-0", "robot-1", "eject-0")
@@ -75,12 +75,12 @@ def test_nodes_that_were_never_heard_are_given_time_and_then_flagged():
     assert hub.at(251, ALL) == [("robot_silent", "robot-2")]
 
 
-def test_a_survey_that_is_cut_off_blames_the_stations_and_remembers_the_robots():
+def test_a_poller_that_is_cut_off_blames_the_stations_and_remembers_the_robots():
     hub = Hub()
     hub.at(100, ALL)
     hub.down = {"induct-0", "induct-1"}
     assert hub.at(400) == [("station_down", "induct-0"), ("station_down", "induct-1")]
-    assert [robot.age_s for robot in hub.survey.status().robots] == [300, 300]
+    assert [robot.age_s for robot in hub.poller.status().robots] == [300, 300]
 
 
 def test_an_eject_station_is_not_blamed_while_its_collectors_are_down():
@@ -88,7 +88,7 @@ def test_an_eject_station_is_not_blamed_while_its_collectors_are_down():
     hub.at(100, ["eject-0"])
     hub.down = {"induct-0"}
     assert hub.at(400) == [("station_down", "induct-0")]
-    assert not hub.survey.status().ejects[0].watched
+    assert not hub.poller.status().ejects[0].watched
 
 
 def test_batteries_and_drained_robots():
@@ -104,7 +104,7 @@ def test_batteries_and_drained_robots():
 
 def test_a_retired_station_is_a_problem_only_while_tasks_may_be_missing_from_its_ledger():
     def texts(has_gap):
-        ledgers = (Ledger("induct-1", ("induct-0",), has_gap),)
+        ledgers = (Ledger(induct="induct-1", replicas=("induct-0",), has_gap=has_gap),)
         heir = Station(name="induct-0", phase="serving", ready=True, queue=16, ledgers=ledgers)
         return [p.text for p in problems_of([heir, Station(name="induct-1", phase="retired")], [], [])]
 

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import httpx
-import tomli_w
+import tomlkit
 
 from skerry.admin.site_folder import SiteFolder
 
@@ -45,8 +45,8 @@ def skerry(*arguments: object) -> subprocess.CompletedProcess[str]:
 
 def own_address() -> tuple[str, int]:
     """A loopback address to itself, and a port below those that the system hands out."""
-    dice = random.SystemRandom()
-    return "127." + ".".join(str(dice.randint(1, 254)) for _ in range(3)), dice.randint(10_000, 30_000)
+    rng = random.SystemRandom()
+    return "127." + ".".join(str(rng.randint(1, 254)) for _ in range(3)), rng.randint(10_000, 30_000)
 
 
 class Bench:
@@ -77,7 +77,7 @@ class Bench:
         path = self.folder / f"{name}.toml"
         document = tomllib.loads(path.read_text())
         yield document
-        path.write_text(tomli_w.dumps(document))
+        path.write_text(tomlkit.dumps(document))
         if name == "site" and not self.running:  # what `skerry plan apply` does for a site that is stopped
             folder = SiteFolder(self.folder)
             folder.save(folder.sign(folder.next_plan([folder.plan()]), None))

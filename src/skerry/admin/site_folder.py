@@ -15,7 +15,7 @@ import secrets
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-import tomli_w
+import tomlkit
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.admin.plan_draft import read_draft
@@ -28,6 +28,8 @@ from skerry.site_plan.signed_plan import site_of
 
 
 class SiteFolder:
+    """Reads and writes the files above."""
+
     def __init__(self, path: Path) -> None:
         self.path = path.parent if path.is_file() else path  # SKERRY_SITE may name its endpoints.json
         self.draft_file = self.path / "site.toml"
@@ -107,7 +109,7 @@ class SiteFolder:
 
 
 def write_toml(path: Path, document: Mapping[str, object]) -> None:
-    write_file(path, tomli_w.dumps(document).encode())
+    write_file(path, tomlkit.dumps(document).encode())
 
 
 def write_file(path: Path, data: bytes, *, secret: bool = False) -> None:
