@@ -1,4 +1,4 @@
-"""The README's table and plots: `make bench`, or `python benchmarks/bench.py --help`.
+"""The table and plots of docs/results.md: `make bench`, or `python benchmarks/bench.py --help`.
 
 Each scenario runs as real processes, one run after another, so the machine should be quiet. With three
 seeds at full size that takes about two hours on 32 cores. A run's folder is OUT/SCENARIO-STRATEGY-SEED.

@@ -1,7 +1,7 @@
 # The figures on the real floor, in storms and at scale
 
 Real processes, `skerry run scenarios/NAME.toml --seed N`, unless a row says "simulated". Seeds from 1201 were used for nothing before these runs, and every run is here.
-The commit is 6675986 unless another is named. Four changes to `src` came after it, and these runs were not repeated for them: a summary's width was halved, a new ledger
+Unless a commit is named, the code was a working commit that the history has not kept. The nearest that it has is ebd966f, which is the same but for what follows. Four changes to `src` came after it, and these runs were not repeated for them: a summary's width was halved, a new ledger
 waits for more of its replicas, a replica's choice across a cut wire was mended, and so was a redirect's answer. A "VM" has 8 cores.
 
 ## Peak
