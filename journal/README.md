@@ -1,6 +1,7 @@
 # The journal
 One entry for each design decision: the problem, the options with their measured numbers, the choice, and the wrong guesses.
-Figures are as they were when the entry was written; the [README](../README.md) has the final ones.
+Figures are as they were when the entry was written; [the results](../docs/results.md) have the final ones.
+Most entries use names that have since changed, and [94](94-one-vocabulary.md) translates them.
 
 **The auction**
 - [01](01-research.md) What we read about CBBA and its variants, and what we took from it.
@@ -102,3 +103,6 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [90](90-audit.md) The promises, checked from outside.
 - [91](91-auditing-the-rewrite.md) The rewritten system, audited at full size and by a careless operator.
 - [92](92-review.md) A review by reading: five bugs, and the checks that had become more lenient.
+
+**The code**
+- [94](94-one-vocabulary.md) One vocabulary and two packages, with a table of old and new names.
