@@ -16,7 +16,7 @@ from skerry_testbed.checker.metrics.figures import ServiceFigures
 from skerry_testbed.report import plots
 from skerry_testbed.report.html_page import document, grid_html, plot_html, table_html
 from skerry_testbed.report.run_record import Record, load_record, write_json
-from skerry_testbed.report.tables import Row, Table, number, percent
+from skerry_testbed.report.tables import CHOOSERS, Row, Table, number, percent
 from skerry_testbed.report.terminal_summary import table_lines
 
 RIVAL = "central"
@@ -134,6 +134,8 @@ def _pooled(scenario: str, pools: Sequence[Pool]) -> Table:
         "Emulator lag p99, worst": lambda p: number(p.worst(lambda r: r.cost.emulator_lag_p99_ms), "ms"),
     }
     rows: list[Row] = [(name, *map(cell, pools)) for name, cell in cells.items()]
+    for kind, name in CHOOSERS.items():
+        rows.append((name, *(percent(pool.service.who_chose.get(kind)) for pool in pools)))
     rows = [row for row in rows if set(row[1:]) != {"-"}]
     return Table(f"{scenario}, pooled", rows, tuple(pool.name for pool in pools))
 

@@ -7,9 +7,17 @@ from dataclasses import dataclass
 from skerry_testbed.checker.findings import Finding
 from skerry_testbed.checker.metrics.figures import Spread
 from skerry_testbed.checker.metrics.resource_cost import LAG_BUDGET_MS
+from skerry_testbed.checker.metrics.who_chose import Chooser
 from skerry_testbed.report.run_record import Record
 
 Row = tuple[str, ...]
+
+CHOOSERS = {
+    Chooser.IN_BERTH: "To a robot already in a berth",
+    Chooser.STANDING_BID: "To a standing bid, by the station",
+    Chooser.OWN_BID: "To a bid from a robot's own bundle",
+    Chooser.OTHER: "To a robot that overtook the claimant",
+}
 
 
 @dataclass(frozen=True)
@@ -70,10 +78,8 @@ def status(finding: Finding) -> str:
 
 
 def tables(record: Record) -> list[Table]:
-    found = (
-        make(record) for make in (_times, _flow, _batteries, _auction, _merges, _contests, _cost, _kinds)
-    )
-    return [table for table in found if table.rows]
+    makers = _times, _flow, _batteries, _auction, _who_chose, _merges, _contests, _cost, _kinds
+    return [table for make in makers if (table := make(record)).rows]
 
 
 def _times(record: Record) -> Table:
@@ -152,6 +158,11 @@ def _auction(record: Record) -> Table:
         ("Groups, on average", number(churn.mean_groups)),
     ]
     return Table("Claims and islands", rows)
+
+
+def _who_chose(record: Record) -> Table:
+    shares = record.figures.service.who_chose
+    return Table("Who chose the carrier", [(CHOOSERS[kind], percent(part)) for kind, part in shares.items()])
 
 
 def _merges(record: Record) -> Table:

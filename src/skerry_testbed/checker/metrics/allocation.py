@@ -9,6 +9,7 @@ from msgspec import Struct
 from skerry.model.node_names import NOBODY, NodeId
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.parcels import Parcel
+from skerry_testbed.checker.metrics.who_chose import Chooser, chooser
 from skerry_testbed.checker.parallel import parallel_map
 from skerry_testbed.history.events import Submit
 
@@ -32,6 +33,7 @@ class ParcelMetrics(Struct):
     settled_changes: int | None = None  # those after allocation and within 5 s of the acknowledgement
     kept: bool | None = None
     unheard: bool = False  # picked up without any robot's ever naming a claimant: there was no auction
+    chosen_by: Chooser | None = None
 
 
 def parcel_metrics(evidence: Evidence) -> list[ParcelMetrics]:
@@ -85,6 +87,9 @@ def _metrics(evidence: Evidence, parcel: Parcel, submit: Submit, dock_bound_s: f
     metrics.unheard = bool(handover) and (
         track is None or not (track.node_index < evidence.node_indices.robots).any()
     )
+    if handover and track:
+        carrier = track.of_node_index(int(evidence.node_indices.node_index[handover.robot]))
+        metrics.chosen_by = chooser(views, carrier, handover)
     at = allocated(evidence, parcel, submit, ack)
     # A task that was cancelled before it had a robot never needed one.
     if math.isfinite(at) or not parcel.cancel:

@@ -18,6 +18,7 @@ from skerry_testbed.checker.metrics.allocation import ParcelMetrics
 from skerry_testbed.checker.metrics.batteries import BatteryFigures, battery_figures
 from skerry_testbed.checker.metrics.merges import Churn, Merge, churn, merges
 from skerry_testbed.checker.metrics.resource_cost import share
+from skerry_testbed.checker.metrics.who_chose import Chooser, shares
 from skerry_testbed.history.events import Driven, Drop
 
 
@@ -51,6 +52,7 @@ class ServiceFigures(Struct, frozen=True):
     claims_kept: float | None
     submission_to_delivery_s: Spread
     allocation_by_radio_s: Spread = Spread(0)  # without the parcels that went straight to a robot at the dock
+    who_chose: dict[Chooser, float] = {}  # shares of the parcels that were picked up
 
     @classmethod
     def of(cls, parcel_metrics: Sequence[ParcelMetrics]) -> Self:
@@ -76,6 +78,7 @@ class ServiceFigures(Struct, frozen=True):
                 for metrics in parcel_metrics
                 if not (metrics.small_group or metrics.unheard)
             ),
+            who_chose=shares(metrics.chosen_by for metrics in parcel_metrics),
         )
 
 

@@ -1,0 +1,39 @@
+"""Who chose each parcel's carrier: the dock, the station for an inbound robot, or the robot by its own bid.
+
+The views of the station and of the carrier tell these apart. A claim appears first in the view of the node
+that made it, and a robot that is given a parcel at the dock hears of that only once the loading has begun.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from enum import StrEnum
+
+from skerry.model.node_names import NOBODY, NodeId
+from skerry_testbed.history.events import Handover
+
+Views = Sequence[tuple[float, NodeId]]
+"""Each change of one node's view of one task: the time, and the claimant."""
+
+
+class Chooser(StrEnum):
+    IN_BERTH = "in_berth"  # the carrier stood in a berth, and the station named no other robot
+    STANDING_BID = "standing_bid"  # the station entered the carrier's claim
+    OWN_BID = "own_bid"  # the carrier bid for the parcel from its bundle
+    OTHER = "other"  # the station named another robot, but the carrier reached a berth first
+
+
+def chooser(station: Views, carrier: Views, handover: Handover) -> Chooser:
+    station = [view for view in station if view[0] <= handover.t]
+    carrier = [view for view in carrier if view[0] < handover.t]
+    if carrier and carrier[-1][1] == handover.robot:
+        claimed_at = carrier[-1][0]
+        named_then = [robot for t, robot in station if t <= claimed_at][-1:]
+        return Chooser.STANDING_BID if named_then == [handover.robot] else Chooser.OWN_BID
+    rivals = {robot for _, robot in station} - {NOBODY, handover.robot}
+    return Chooser.OTHER if rivals else Chooser.IN_BERTH
+
+
+def shares(choosers: Iterable[Chooser | None]) -> dict[Chooser, float]:
+    """Of the parcels that have a chooser. Empty if none has."""
+    counts = Counter(found for found in choosers if found is not None)
+    return {kind: counts[kind] / counts.total() for kind in Chooser} if counts else {}
