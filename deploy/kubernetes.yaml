@@ -2,7 +2,7 @@
 #
 #   kubectl create secret generic skerry --from-literal=fleet.key="$(head -c 32 /dev/urandom | base64)"
 #
-# The image is yours to build: Python 3.11, `pip install .`, and scenarios/ copied to /scenarios.
+# The image is yours to build: Python 3.11, `pip install '.[testbed]'`, and scenarios/ copied to /scenarios.
 # Machines look each other up once, when they start, and a pod's own address changes when it is replaced. So
 # the pods use their hosts' network, and each is tied to a host by its local volume.
 apiVersion: v1
