@@ -43,3 +43,5 @@ above the cap is lost *entirely*, not by a tenth. And the window slides in steps
 `tests/world/test_links.py` holds range, shelving and loss against a slow walk along every line of a random floor,
 at three cell sizes; and tests the share, mean, tail and independence of fades, the loss rate, and the delay's
 distribution (Kolmogorov-Smirnov), all with fixed seeds.
+
+`benchmarks/world.py` has since been deleted. Commit 13cb8e3 has it.

@@ -30,3 +30,5 @@ to that.
 **What it flatters.** Nodes take no time to think, disks none to sync, and a dock or wire message takes 1 ms. A
 pause never falls in the middle of a step (a power cut can, under the fuzzer). Only real processes show a node that
 falls behind.
+
+`benchmarks/world.py` has since been deleted. Commit 13cb8e3 has it.

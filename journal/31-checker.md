@@ -33,3 +33,5 @@ caught at the test's usual size. Each parcel's belt wait, allocation time and ke
   of the drop, or the carrier is on the cell and was running within 2 s. This loosened a check.
 - It found a withheld parcel being offered again in a long freeze, which breaks promise 3's frozen form. Withholding is our own idea and the
   promise makes no room for it, so that check stayed as it was.
+
+`benchmarks/checker.py` has since been deleted. Commit 13cb8e3 has it.

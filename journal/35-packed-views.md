@@ -59,3 +59,5 @@ tasks at a time and returns their tracks; promises 3 and 4 and each parcel's fig
 
 The tracks are all in memory, at 14 bytes a view, so a machine with 32 GB can judge about two billion. Beyond that they would have to
 be mapped from files.
+
+`benchmarks/checker.py` has since been deleted. Commit 13cb8e3 has it.

@@ -46,3 +46,5 @@ that does (any removal of a robot or an induct station) also splits the mesh in 
   shows its stamp to other stations.
 
 We did not build differences between versions. They would be smaller, but need a fallback for a node that is further behind, which is this.
+
+`benchmarks/plan_change.py` has since been deleted. Commit 13cb8e3 has it.

@@ -36,3 +36,5 @@ A route that changes something needs the highest role unless the gate names it, 
 "The attack failed" proves nothing if the attack was malformed. So `tests/site/test_captured_robot.py` makes each one with an entitled key too, and that must work: it takes the parcel, files the receipt and writes the row.
 
 **Not done.** The key that signs plans can't be changed, since the site's id is its hash. Emulated runs still share one key. An induct station is trusted with every ledger that it holds.
+
+`benchmarks/revocation.py` has since been deleted. Commit 13cb8e3 has it.

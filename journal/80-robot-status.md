@@ -75,3 +75,5 @@ The mean is far under 1%, but the flags come in clumps: on seed 812, six living 
 
 With a 10 m radio, 2% of the living are flagged (4% at worst), and on poor-radio.toml 9%: a third or more of the reports never arrive, and neither relay that we tried changes that. A shorter silence
 for the dead and fewer false flags can't both be had there. Robots that were last seen driving could be given longer, but theirs are the deaths that strand parcels.
+
+`benchmarks/telemetry.py` has since been deleted. Commit 13cb8e3 has it.
