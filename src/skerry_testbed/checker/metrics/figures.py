@@ -14,6 +14,7 @@ from msgspec import Struct
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.tasks import State
 from skerry_testbed.checker.evidence.indexed_history import Evidence
+from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
 from skerry_testbed.checker.metrics.batteries import BatteryFigures, battery_figures
 from skerry_testbed.checker.metrics.merges import Churn, Merge, churn, merges
@@ -141,13 +142,6 @@ def _flow(evidence: Evidence) -> Flow:
     refusals = Counter(str(parcel.refuse.status) for parcel in parcels if parcel.refuse)
     outcomes = [parcel.outcomes[-1] for parcel in parcels if parcel.outcomes]
     reasons = Counter(read.reason or "none" for read in outcomes if read.state == State.UNDELIVERABLE)
-    missed = 0
-    for parcel in saved:
-        if parcel.submit and parcel.submit.cutoff_s is not None:
-            last = parcel.outcomes[-1].state if parcel.outcomes else None
-            lost = math.inf if last == State.UNDELIVERABLE else evidence.end
-            done = parcel.delivery.t if parcel.delivery else lost
-            missed += last != State.CANCELLED and done > parcel.submit.t + parcel.submit.cutoff_s
     drops = sum(drop.at is not None and start <= drop.t < end for drop in evidence.history.of(Drop))
     driven = [(metres, share(metres, start, math.inf)) for metres in evidence.history.of(Driven)]
     return Flow(
@@ -159,13 +153,21 @@ def _flow(evidence: Evidence) -> Flow:
         undeliverables=reasons.total(),
         undeliverables_by_reason=dict(reasons),
         cancelled=sum(read.state == State.CANCELLED for read in outcomes),
-        missed_cutoffs=missed,
+        missed_cutoffs=sum(_missed_cutoff(parcel, evidence.end) for parcel in saved),
         share_saved=len(saved) / len(parcels) if parcels else None,
         share_delivered=delivered / len(saved) if saved else None,
         deliveries_an_hour=3600 * drops / (end - start) if end > start else None,
         driven_empty_m=sum(metres.empty_m * part for metres, part in driven),
         driven_loaded_m=sum(metres.loaded_m * part for metres, part in driven),
     )
+
+
+def _missed_cutoff(parcel: Parcel, end: float) -> bool:
+    last = parcel.outcomes[-1].state if parcel.outcomes else None
+    if not parcel.submit or parcel.submit.cutoff_s is None or last == State.CANCELLED:
+        return False
+    done = parcel.delivery.t if parcel.delivery else math.inf if last == State.UNDELIVERABLE else end
+    return done > parcel.submit.t + parcel.submit.cutoff_s
 
 
 def _mean(values: Iterable[float | None]) -> float | None:

@@ -100,23 +100,30 @@ def _untruths(
         elif parcel.handovers:
             yield "untrue", _whereabouts(parcel)
     else:
-        if read.eject not in (None, *parcel.destinations) and not submit.outside:
-            yield "untrue", f"for {name_of(read.eject or 0)}, which no client had asked for"
-        # What excuses it is the state of the eject station that it was going to in the end.
-        submit = replace(submit, eject=(parcel.handover and parcel.label) or read.eject or submit.eject)
-        eject = name_of(submit.eject)
-        if not read.reason:
-            yield "no reason", "no reason is given"
-        if read.reason != UNCONFIRMED and delivery:
-            yield "untrue", _whereabouts(parcel)
-        excuses = UndeliverableCauses(evidence, parcel, submit, read)
-        if read.reason == UNCONFIRMED and not excuses.evidence_lost():
-            yield UNCONFIRMED, f"{eject} was neither gone nor had lost its disk"
-        if not (handover := excuses.handover):
-            if not excuses.stranded():
-                yield "fetchable", f"it was on the belt, a robot could fetch it and {eject} was in service"
-        elif read.reason != UNCONFIRMED and not excuses.held_up(handover):
-            yield "hasty", f"nothing had held up {name_of(handover.robot)}, or not for long"
+        yield from _unjustified(evidence, parcel, submit, read)
+
+
+def _unjustified(
+    evidence: Evidence, parcel: Parcel, submit: Submit, read: OutcomeRead
+) -> Iterator[tuple[str, str]]:
+    """What is wrong with a reading of `undeliverable`."""
+    if read.eject not in (None, *parcel.destinations) and not submit.outside:
+        yield "untrue", f"for {name_of(read.eject or 0)}, which no client had asked for"
+    # What excuses it is the state of the eject station that it was going to in the end.
+    submit = replace(submit, eject=(parcel.handover and parcel.label) or read.eject or submit.eject)
+    eject = name_of(submit.eject)
+    if not read.reason:
+        yield "no reason", "no reason is given"
+    if read.reason != UNCONFIRMED and parcel.delivery:
+        yield "untrue", _whereabouts(parcel)
+    excuses = UndeliverableCauses(evidence, parcel, submit, read)
+    if read.reason == UNCONFIRMED and not excuses.evidence_lost():
+        yield UNCONFIRMED, f"{eject} was neither gone nor had lost its disk"
+    if not (handover := excuses.handover):
+        if not excuses.stranded():
+            yield "fetchable", f"it was on the belt, a robot could fetch it and {eject} was in service"
+    elif read.reason != UNCONFIRMED and not excuses.held_up(handover):
+        yield "hasty", f"nothing had held up {name_of(handover.robot)}, or not for long"
 
 
 def _whereabouts(parcel: Parcel) -> str:
