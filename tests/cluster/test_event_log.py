@@ -1,4 +1,4 @@
-"""The event log, and the gossip that copies them, between world servers in one process."""
+"""The event log, and the replicator that copies them, between world servers in one process."""
 
 from pathlib import Path
 
@@ -15,23 +15,23 @@ from skerry_testbed.world.physical_events import FaultChange, LoadingBegan, Trip
 from tests.process.tiny_floor import eventually, loopback_hosts, run_context_in
 
 
-def gossip_of(folder: Path, hosts: str, place: int, key: str = "sixteen bytes or more") -> LogReplicator:
+def replicator_of(folder: Path, hosts: str, place: int, key: str = "sixteen bytes or more") -> LogReplicator:
     folder.mkdir()
     (folder / "key").write_text(key)
     run_context = run_context_in(folder, machines=Machines.among(hosts, place, folder / "key", None))
     run_context.shared_memory.run_id[0] = 7
-    gossip = LogReplicator(run_context, lambda *_: None)
-    gossip.open(EventLog(folder))
-    return gossip
+    replicator = LogReplicator(run_context, lambda *_: None)
+    replicator.open(EventLog(folder))
+    return replicator
 
 
 def hear_all(listener: LogReplicator, speaker: LogReplicator, count: int) -> list[Entry]:
     heard: list[Entry] = []
 
     def turn() -> bool:
-        speaker.announcement()
-        for gossip in (listener, speaker) * 8:
-            gossip.listen()
+        speaker.announce()
+        for replicator in (listener, speaker) * 8:
+            replicator.listen()
         heard.extend(listener.news())
         return len(heard) >= count
 
@@ -51,11 +51,11 @@ def test_a_newcomer_gets_a_dead_authors_words_from_a_third_machine_within_the_mt
 
     monkeypatch.setattr(PeerTransport, "send", lossy)
     hosts, story = loopback_hosts(3), [events.Ack(f"task-{n}", t=n) for n in range(3000)]
-    author, witness = (gossip_of(tmp_path / str(place), hosts, place) for place in (0, 1))
+    author, witness = (replicator_of(tmp_path / str(place), hosts, place) for place in (0, 1))
     for entry in story:
         author.write(entry)
     assert hear_all(witness, author, len(story)) == story
-    assert hear_all(gossip_of(tmp_path / "2", hosts, 2), witness, len(story)) == story
+    assert hear_all(replicator_of(tmp_path / "2", hosts, 2), witness, len(story)) == story
     assert max(sizes) + 17 + 28 <= 1500  # the seal, and the headers of UDP and IP
 
 
@@ -69,7 +69,7 @@ def test_an_entry_goes_at_once_only_to_the_machines_that_cannot_wait_for_the_hea
         tmp_path, machines=Machines.among(loopback_hosts(6), 0, tmp_path / "key", None)
     )
     membership = ClusterMembership(run_context, lambda *_: None)
-    membership.open(EventLog(tmp_path))
+    membership.replicator.open(EventLog(tmp_path))
     floor, induct, eject = (
         run_context.fleet_setup.floor,
         run_context.fleet_setup.inducts[0],
@@ -93,10 +93,10 @@ def test_an_entry_goes_at_once_only_to_the_machines_that_cannot_wait_for_the_hea
 
 def test_a_machine_with_another_key_is_not_heard(tmp_path: Path) -> None:
     hosts = loopback_hosts(3)
-    us, friend = (gossip_of(tmp_path / str(place), hosts, place) for place in (0, 1))
-    stranger = gossip_of(tmp_path / "2", hosts, 2, key="some other fleet's key")
-    stranger.announcement()
-    friend.announcement()
+    us, friend = (replicator_of(tmp_path / str(place), hosts, place) for place in (0, 1))
+    stranger = replicator_of(tmp_path / "2", hosts, 2, key="some other fleet's key")
+    stranger.announce()
+    friend.announce()
     us.listen()
     assert us.unheard() == [2]
 

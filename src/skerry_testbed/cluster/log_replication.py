@@ -1,10 +1,9 @@
-"""How world servers talk: they agree on a run and its clock, copy the event log, and pass dock messages
-across.
+"""How world servers agree on a run and its clock, copy the event log, and pass on dock messages.
 
 An author pushes what it has written to every peer ten times a second, and at once to the few peers that can't
-wait for it (`ClusterMembership.publish`). Each also announcements the others with the lengths of the streams
-that it has, and whoever is behind asks for the rest, from any holder. That one rule mends a lost datagram, a
-healed partition, and a machine that comes back with nothing.
+wait for it (`ClusterMembership.publish`). Each also announces to the others the lengths of the streams
+that it has, and whoever is behind asks for the rest, from any holder. That one rule repairs a lost datagram,
+a healed partition, and a machine that comes back with nothing.
 
 A run begins when all machines hear each other: the first in the list names it, and sets second 0 once all
 have their nodes ready. From then on none is special. One that starts while a run is on takes the name and the
@@ -16,25 +15,24 @@ import math
 import secrets
 import time
 from collections.abc import Callable, Iterable
+from itertools import pairwise
 
 import msgspec
 from msgspec import Struct
 
 from skerry.model.node_names import NodeId
-from skerry_testbed.cluster.event_log import HEARTBEAT_S, Entry, EventLog, StreamId, new_stream, pack
+from skerry_testbed.cluster.event_log import HEARTBEAT_S, Entry, EventLog, StreamId, author, new_stream, pack
 from skerry_testbed.machine.addresses import Port
 from skerry_testbed.machine.peer_transport import PAYLOAD_BYTES, PeerTransport
 from skerry_testbed.machine.run_context import RunContext
 
 _CHUNK_BYTES = PAYLOAD_BYTES - 32
 _CHUNKS_AN_ASK = 32
-_CLAIMANTS_A_ANNOUNCEMENT = 128
+_CLAIMANTS_AN_ANNOUNCEMENT = 128
 _ASK_AGAIN_S = 0.05
-_STALLED_S = (
-    2 * HEARTBEAT_S
-)  # a stream that grew more lately needs no asking for: its author's push is coming
-_ANNOUNCEMENTS_A_HEARTBEAT = 8  # in a running fleet of more machines, peers are hailed in turn
-_MOST_HEARTBEATS_A_ANNOUNCEMENT = 4
+_STALLED_S = 2 * HEARTBEAT_S  # a stream that grew more recently is not asked for: a push is coming
+_ANNOUNCEMENTS_A_HEARTBEAT = 8  # in a running fleet of more machines, peers take turns to get one
+_MOST_HEARTBEATS_AN_ANNOUNCEMENT = 4
 _ANNOUNCEMENT_LASTS_S = 1.0
 _SAVE_S = 1.0  # for the copies of other machines' streams
 _LEAD_S = 1.0
@@ -51,7 +49,7 @@ class _Announce(_Message, frozen=True, tag=0):
     start_unix: float
     lengths: dict[StreamId, int]
     claiming: list[NodeId]  # for faults that aim at claimants
-    groups: int  # 0 unless it is a witness
+    groups: int  # 0 unless it is one of the machines that work out the whole floor's groups
 
 
 class _Chunk(_Message, frozen=True, tag=1):
@@ -75,6 +73,8 @@ _decode = msgspec.msgpack.Decoder(_Announce | _Chunk | _Ask | _Docked).decode
 
 
 class LogReplicator:
+    """Keeps this machine's copy of the event log in step with the other machines'."""
+
     def __init__(self, run_context: RunContext, on_dock: Callable[[NodeId, bytes], None]) -> None:
         self._run_context = run_context
         self._shared_memory = run_context.shared_memory
@@ -100,18 +100,11 @@ class LogReplicator:
     # Joining.
 
     def unheard(self) -> list[int]:
-        return [peer for peer in self._machines.peers if peer not in self._fresh_announcements()]
+        return [peer for peer in self._machines.peers if peer not in self._fresh()]
 
     def proposed_run(self) -> int:
         """The run to join, or 0 while there is none."""
-        run_id = next(
-            (
-                announcement.run_id
-                for announcement in self._fresh_announcements().values()
-                if announcement.run_id
-            ),
-            0,
-        )
+        run_id = next((said.run_id for said in self._fresh().values() if said.run_id), 0)
         if not run_id and self._machines.place == 0 and not self.unheard():
             return 1 + secrets.randbits(62)
         return run_id
@@ -120,40 +113,38 @@ class LogReplicator:
         self._event_log = event_log
         self._grown.update(event_log.streams)
 
+    def save(self) -> None:
+        assert self._event_log
+        self._event_log.save()
+
+    def last_own_heartbeat_s(self) -> float | None:
+        """The last heartbeat of any incarnation of this machine, if the log has one."""
+        assert self._event_log
+        heartbeats = self._event_log.last_heartbeat.items()
+        return max((t for stream, t in heartbeats if author(stream) == self._machines.place), default=None)
+
     def proposed_origin(self) -> tuple[float, float]:
         """The run's second 0 on this machine's monotonic clock (NaN while unknown), and in Unix time."""
-        announcements = {
-            peer: announcement
-            for peer, announcement in self._fresh_announcements().items()
-            if announcement.run_id == self._run_id
-        }
-        for peer, announcement in announcements.items():
-            if not math.isnan(announcement.origin) and math.isfinite(self._shared_memory.error_s[peer]):
-                return announcement.origin + self._shared_memory.offset_s[peer], announcement.start_unix
-        fresh = [
-            announcement
-            for announcement in announcements.values()
-            if announcement.ready and math.isnan(announcement.origin)
-        ]
+        announcements = {peer: said for peer, said in self._fresh().items() if said.run_id == self._run_id}
+        for peer, said in announcements.items():
+            if not math.isnan(said.origin) and math.isfinite(self._shared_memory.error_s[peer]):
+                return said.origin + self._shared_memory.offset_s[peer], said.start_unix
+        fresh = [said for said in announcements.values() if said.ready and math.isnan(said.origin)]
         if self._machines.place == 0 and len(fresh) == len(self._machines.peers):
             return time.monotonic() + _LEAD_S, time.time() + _LEAD_S
         return math.nan, 0.0
 
     def caught_up(self) -> bool:
         assert self._event_log
-        announcements = [
-            announcement
-            for announcement in self._fresh_announcements().values()
-            if announcement.run_id == self._run_id
-        ]
-        lengths = (pair for announcement in announcements for pair in announcement.lengths.items())
+        announcements = [said for said in self._fresh().values() if said.run_id == self._run_id]
+        lengths = (pair for said in announcements for pair in said.lengths.items())
         return bool(announcements) and all(
             self._event_log.length(stream) >= length for stream, length in lengths
         )
 
     def follow_clock(self) -> float:
         """Nudges the true clock, and says by how much it may differ from that of the machine it follows."""
-        shared_memory, announcements = self._shared_memory, self._fresh_announcements()
+        shared_memory, announcements = self._shared_memory, self._fresh()
         leader = shared_memory.in_contact(self._machines.place)[0]
         if leader not in announcements or math.isnan(announcements[leader].origin):
             return 0.0
@@ -180,31 +171,24 @@ class LogReplicator:
                     self._send(peer, chunk)
                 self._pushed[peer] = length
 
-    def announcement(self, groups: int = 0) -> None:
+    def announce(self, groups: int = 0) -> None:
         """Call it every `HEARTBEAT_S`."""
         shared_memory, peers = self._shared_memory, self._machines.peers
         self.push(peers)
         lengths = self._event_log.lengths() if self._event_log else {}
         claiming = [robot for robot in self._robots if self._shared_memory.claiming[robot]][
-            :_CLAIMANTS_A_ANNOUNCEMENT
+            :_CLAIMANTS_AN_ANNOUNCEMENT
         ]
-        announcement = _Announce(
-            self._run_id,
-            self.ready,
-            shared_memory.origin[0],
-            shared_memory.start_unix[0],
-            lengths,
-            claiming,
-            groups,
-        )
+        origin, start_unix = shared_memory.origin[0], shared_memory.start_unix[0]
+        said = _Announce(self._run_id, self.ready, origin, start_unix, lengths, claiming, groups)
         turns = (
-            min(math.ceil(len(peers) / _ANNOUNCEMENTS_A_HEARTBEAT), _MOST_HEARTBEATS_A_ANNOUNCEMENT)
+            min(math.ceil(len(peers) / _ANNOUNCEMENTS_A_HEARTBEAT), _MOST_HEARTBEATS_AN_ANNOUNCEMENT)
             if shared_memory.serving[0]
             else 1
         )
         self._announcement_count += 1
         for peer in peers[self._announcement_count % turns :: turns]:
-            self._send(peer, announcement)
+            self._send(peer, said)
         if self._event_log and time.monotonic() < self._saved_at + _SAVE_S:
             self._event_log.save([self.stream])
         elif self._event_log:
@@ -213,11 +197,11 @@ class LogReplicator:
 
     def listen(self) -> None:
         for peer, payload in self._transport.drain():
-            word = _decode(payload)
-            if isinstance(word, _Announce):
-                self._announcements[peer] = time.monotonic(), word
-            if self._event_log and word.run_id == self._run_id:
-                self._hear(peer, word, self._event_log)
+            message = _decode(payload)
+            if isinstance(message, _Announce):
+                self._announcements[peer] = time.monotonic(), message
+            if self._event_log and message.run_id == self._run_id:
+                self._hear(peer, message, self._event_log)
 
     def news(self) -> list[Entry]:
         """What others have written since the last call."""
@@ -226,40 +210,29 @@ class LogReplicator:
         return self._event_log.unread(grown)
 
     def claims(self, robot: NodeId) -> bool:
-        announcement = self._announcements.get(self._run_context.home[robot])
-        return announcement is not None and robot in announcement[1].claiming
+        said = self._announcements.get(self._run_context.home[robot])
+        return said is not None and robot in said[1].claiming
 
     def groups(self) -> int:
-        """How many groups the first witness among the peers counts."""
-        return next(
-            (
-                announcement.groups
-                for announcement in self._fresh_announcements().values()
-                if announcement.groups
-            ),
-            0,
-        )
+        """How many groups there are, by the first peer that counts them."""
+        return next((said.groups for said in self._fresh().values() if said.groups), 0)
 
     def pass_on_docked(self) -> None:
         """After the news, which they may speak of."""
-        for word in self._docked:
-            self._on_dock(word.to, word.message)
+        for message in self._docked:
+            self._on_dock(message.to, message.message)
         self._docked.clear()
 
     @property
     def _run_id(self) -> int:
         return int(self._shared_memory.run_id[0])
 
-    def _fresh_announcements(self) -> dict[int, _Announce]:
+    def _fresh(self) -> dict[int, _Announce]:
         since = time.monotonic() - _ANNOUNCEMENT_LASTS_S
-        return {
-            peer: announcement
-            for peer, (at, announcement) in sorted(self._announcements.items())
-            if at > since
-        }
+        return {peer: said for peer, (at, said) in sorted(self._announcements.items()) if at > since}
 
-    def _hear(self, peer: int, word: _Message, event_log: EventLog) -> None:
-        match word:
+    def _hear(self, peer: int, message: _Message, event_log: EventLog) -> None:
+        match message:
             case _Announce(lengths=lengths):
                 stalled_at = time.monotonic() - _STALLED_S
                 for stream, length in lengths.items():
@@ -269,19 +242,19 @@ class LogReplicator:
                     ):
                         self._ask(peer, stream, event_log)
             case _Chunk(stream=stream) if stream != self.stream:
-                whole = event_log.extend(stream, word.offset, word.data)
+                whole = event_log.extend(stream, message.offset, message.data)
                 self._grown.add(stream)
                 if whole:
                     self._grown_at[stream] = time.monotonic()
-                if whole and word.more:
+                if whole and message.more:
                     self._asked_at.pop(stream, None)
-                if word.more or not whole:
+                if message.more or not whole:
                     self._ask(peer, stream, event_log)
-            case _Ask() if word.stream in event_log.streams:
-                for chunk in self._chunks(word.stream, word.offset):
+            case _Ask() if message.stream in event_log.streams:
+                for chunk in self._chunks(message.stream, message.offset):
                     self._send(peer, chunk)
             case _Docked() if self._shared_memory.serving[0]:
-                self._docked.append(word)
+                self._docked.append(message)
 
     def _ask(self, peer: int, stream: StreamId, event_log: EventLog) -> None:
         if (now := time.monotonic()) - self._asked_at.get(stream, -math.inf) > _ASK_AGAIN_S:
@@ -293,15 +266,9 @@ class LogReplicator:
         data = self._event_log.streams[stream]
         end = min(len(data), offset + _CHUNKS_AN_ASK * _CHUNK_BYTES)
         return [
-            _Chunk(
-                self._run_id,
-                stream,
-                at,
-                bytes(data[at : at + _CHUNK_BYTES]),
-                end <= at + _CHUNK_BYTES < len(data),
-            )
-            for at in range(offset, end, _CHUNK_BYTES)
+            _Chunk(self._run_id, stream, at, bytes(data[at:until]), end <= until < len(data))
+            for at, until in pairwise(range(offset, end + _CHUNK_BYTES, _CHUNK_BYTES))
         ]
 
-    def _send(self, peer: int, word: _Message) -> None:
-        self._transport.send(peer, msgspec.msgpack.encode(word))
+    def _send(self, peer: int, message: _Message) -> None:
+        self._transport.send(peer, msgspec.msgpack.encode(message))

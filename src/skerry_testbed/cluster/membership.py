@@ -26,7 +26,6 @@ from skerry_testbed.cluster.event_log import (
     Heartbeat,
     NodeAssignment,
     Synced,
-    author,
 )
 from skerry_testbed.cluster.fault_ownership import own_serial
 from skerry_testbed.cluster.log_replication import LogReplicator
@@ -54,9 +53,14 @@ _HEARTBEAT_LEAD_S = 0.03  # before each tick of the links
 Waiter = Callable[[str], None]
 
 
-class ClusterMembership(LogReplicator):
+class ClusterMembership:
+    """This machine's part in a run of several. It talks to the others through its `replicator`."""
+
     def __init__(self, run_context: RunContext, on_dock: Callable[[NodeId, bytes], None]) -> None:
-        super().__init__(run_context, on_dock)
+        self.replicator = LogReplicator(run_context, on_dock)
+        self._run_context = run_context
+        self._shared_memory = run_context.shared_memory
+        self._machines = run_context.machines
         self.rank = run_context.machines.place
         """How many of the machines that are in contact come before this one."""
         self.disk: DiskFate = "kept"
@@ -66,46 +70,41 @@ class ClusterMembership(LogReplicator):
         self.heartbeat_due_s = -math.inf
         self._backups = run_context.machines.peers[:_BACKUPS]
         self._urgent: set[int] = set()
-        self._clock_s = self._hailed_at = self._grace_s = -math.inf
+        self._clock_s = self._announced_at = self._grace_s = -math.inf
         self._error_s = 0.0
         self._turned_at = math.inf
 
     def find_run(self, wait_for: Waiter) -> None:
         for _ in self._rounds(wait_for):
-            if run_id := self.proposed_run():
+            if run_id := self.replicator.proposed_run():
                 self._shared_memory.run_id[0] = run_id
                 self.disk = "kept" if self._run_context.clear(keep_run=run_id) else "empty"
-                self.open(EventLog(self._run_context.folder))
+                self.replicator.open(EventLog(self._run_context.folder))
                 return
 
     def join(self, wait_for: Waiter) -> list[Entry]:
-        """Waits for the run's start or, if that is past, until it has the event log. Returns all of them."""
-        self.ready = True
-        shared_memory, since = self._shared_memory, time.monotonic()
+        """Waits for the run's start or, if that is past, until it has the event log. Returns its entries."""
+        shared_memory, replicator = self._shared_memory, self.replicator
+        replicator.ready, settled_at = True, time.monotonic() + _SETTLE_S
         for _ in self._rounds(wait_for):
             if math.isnan(shared_memory.origin[0]):
-                shared_memory.origin[0], shared_memory.start_unix[0] = self.proposed_origin()
+                shared_memory.origin[0], shared_memory.start_unix[0] = replicator.proposed_origin()
             elif (now := time.monotonic()) >= max(
-                shared_memory.origin[0], since + _SETTLE_S
-            ) and self.caught_up():
+                shared_memory.origin[0], settled_at
+            ) and replicator.caught_up():
                 break
-        assert self._event_log
         entries = self.news()
-        incarnations = [
-            t
-            for stream, t in self._event_log.last_heartbeat.items()
-            if author(stream) == self._machines.place
-        ]
-        self.lost_at = max(incarnations) + SILENT_S if incarnations else None
+        last_s = self.replicator.last_own_heartbeat_s()
+        self.lost_at = None if last_s is None else last_s + SILENT_S
         now -= shared_memory.origin[0]
         self._grace_s = now + _SETTLE_S if self.lost_at is None else -math.inf
-        self.write(Heartbeat(now))
-        self.write(NodeAssignment(now, self._run_context.mine))
+        self.replicator.write(Heartbeat(now))
+        self.replicator.write(NodeAssignment(now, self._run_context.mine))
         return entries
 
     def publish(self, entry: Entry) -> None:
         """Writes it, and notes which machines are to have it at the next `push_urgent`."""
-        self.write(entry)
+        self.replicator.write(entry)
         home = self._run_context.home
         match entry:
             case Trip():
@@ -123,24 +122,23 @@ class ClusterMembership(LogReplicator):
 
     def push_urgent(self) -> None:
         if self._urgent:
-            self.push(self._urgent - {self._machines.place})
+            self.replicator.push(self._urgent - {self._machines.place})
             self._urgent.clear()
 
     def idle(self) -> None:
-        self.listen()
-        if time.monotonic() >= self._hailed_at + HEARTBEAT_S:
-            self._hailed_at = time.monotonic()
-            self.announcement()
+        self.replicator.listen()
+        if time.monotonic() >= self._announced_at + HEARTBEAT_S:
+            self._announced_at = time.monotonic()
+            self.replicator.announce()
 
     def leave(self) -> None:
-        """Stays a moment, for peers that have missed our last words."""
+        """Stays a moment, for peers that have missed its last entries."""
         until = time.monotonic() + 3 * HEARTBEAT_S
         while time.monotonic() < until:
-            await_data(self.fileno(), HEARTBEAT_S)
+            await_data(self.replicator.fileno(), HEARTBEAT_S)
             self.idle()
-        self.announcement()
-        assert self._event_log
-        self._event_log.save()
+        self.replicator.announce()
+        self.replicator.save()
 
     def paused_since(self) -> float | None:
         """Call it first in each turn. A pause excuses the nodes, so it takes two witnesses: a world server
@@ -154,11 +152,11 @@ class ClusterMembership(LogReplicator):
         return None
 
     def news(self) -> list[Entry]:
-        self.listen()
-        return super().news()
+        self.replicator.listen()
+        return self.replicator.news()
 
     def absences(self, now: float) -> Iterator[FaultChange]:
-        """Hits for this machine's own copy of the world, as others lose and regain contact."""
+        """Fault changes for this machine's own copy of the world, as others lose and regain contact."""
         # Machines don't all start at the same microsecond.
         present = (
             range(self._machines.count)
@@ -176,12 +174,11 @@ class ClusterMembership(LogReplicator):
                 yield self._absent[machine]
 
     def heartbeat(self, now: float, groups: int) -> float | None:
-        """Call it at `heartbeat_due_s`. Now and then it returns the most by which the true clock has been
-        off."""
+        """Call it at `heartbeat_due_s`. Every few seconds it returns the clock's greatest error since."""
         self.heartbeat_due_s = now - (now + _HEARTBEAT_LEAD_S) % HEARTBEAT_S + HEARTBEAT_S
-        self.write(Heartbeat(now))
-        self.announcement(groups)
-        self._error_s = max(self._error_s, self.follow_clock())
+        self.replicator.write(Heartbeat(now))
+        self.replicator.announce(groups)
+        self._error_s = max(self._error_s, self.replicator.follow_clock())
         if now < self._clock_s:
             return None
         error_s, self._error_s, self._clock_s = self._error_s, 0.0, now + _CLOCK_EVERY_S
@@ -192,9 +189,9 @@ class ClusterMembership(LogReplicator):
         while time.monotonic() < deadline:
             self.idle()
             yield
-            unheard = ", ".join(map(str, self.unheard()))
+            unheard = ", ".join(map(str, self.replicator.unheard()))
             wait_for(f"machine {unheard}" if unheard else "the other machines")
-            await_data(self.fileno(), 0.005 if self.ready else HEARTBEAT_S)
+            await_data(self.replicator.fileno(), 0.005 if self.replicator.ready else HEARTBEAT_S)
         raise RunFailed(
             f"no run to join after {JOIN_S:g} s; not heard: machine {unheard or 'none'}. All machines need "
             "the same version of Skerry, --machines, key, scenario, seed and strategy"

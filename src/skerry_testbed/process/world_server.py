@@ -89,7 +89,9 @@ class WorldServer:
             run_context.strategy.name, "up" if run_context.endless else "run", run_context.induct_config
         )
         self._writer = run_context.writer(
-            f"{connectivity.NAME}-{self._membership.stream:08x}" if self._membership else connectivity.NAME
+            f"{connectivity.NAME}-{self._membership.replicator.stream:08x}"
+            if self._membership
+            else connectivity.NAME
         )
         self._connectivity = connectivity.ConnectivityMonitor(
             run_context, self._links, self._physics, self._writer
@@ -100,13 +102,16 @@ class WorldServer:
         self._boot()
         self._begin()
         poll = select.poll()
-        sources = (self._board, self._coordinator, *self._nurseries.values(), self._membership)
+        replicator = self._membership.replicator if self._membership else None
+        sources = (self._board, self._coordinator, *self._nurseries.values(), replicator)
         for source in filter(None, sources):
             poll.register(source.fileno(), select.POLLIN)
         while True:
             ready = {fd for fd, _ in poll.poll(max(0.0, 1000 * (self._due_s - self._now())))}
             if self._membership:
-                self._meet_other_machines(self._membership, has_news=self._membership.fileno() in ready)
+                self._meet_other_machines(
+                    self._membership, has_news=self._membership.replicator.fileno() in ready
+                )
             if self._board.fileno() in ready:
                 self._board.attend()
             for fork_server in self._nurseries.values():
@@ -238,7 +243,9 @@ class WorldServer:
             self._fleet_status_s = now + _FLEET_STATUS_S
             running = len(self._run_context.fleet_setup.nodes) - len(self._physics.active_faults.down)
             quiet = self._fault_ownership.over and not self._physics.carriers()
-            groups = self._connectivity.groups or (self._membership.groups() if self._membership else 0)
+            groups = self._connectivity.groups or (
+                self._membership.replicator.groups() if self._membership else 0
+            )
             self._coordinator.send(ipc.FleetStatus(running, groups, quiet))
         if self._membership:
             self._membership.push_urgent()
@@ -267,7 +274,7 @@ class WorldServer:
                 self._writer.write(events.Apart(change.nodes, change.on))
             if (error_s := membership.heartbeat(now, self._connectivity.groups)) is not None:
                 self._writer.write(events.Clock(0.0, error_s))
-        membership.pass_on_docked()
+        membership.replicator.pass_on_docked()
 
     # Who calls.
 
@@ -278,7 +285,7 @@ class WorldServer:
             case world_rpc.DockSend(to=to):
                 if physics.docked(min(node, to), max(node, to), now) and physics.active_faults.running(to):
                     if self._membership and to not in self._mine:
-                        self._membership.dock(to, call.message)
+                        self._membership.replicator.dock(to, call.message)
                     else:
                         self._pass_docked(to, call.message)
             case world_rpc.Drive():
@@ -316,7 +323,7 @@ class WorldServer:
 
     def _claims(self, robot: NodeId) -> bool:
         if self._membership and robot not in self._mine:
-            return self._membership.claims(robot)
+            return self._membership.replicator.claims(robot)
         return bool(self._shared_memory.claiming[robot])
 
     def _order(self, order: Spawn | Signal) -> None:
