@@ -1,4 +1,4 @@
-"""`python -m audit SCENARIO --out DIR`: starts the fleet, puts it through the ordeal, and checks the record.
+"""`python -m audit SCENARIO --out DIR`: runs a fleet under load and faults, and checks the record.
 
 Exit status: 0 no finding, 1 a finding, 3 only deadlines were missed, and the machine was starved just then,
 4 no finding, but a check had nothing to judge.
@@ -15,11 +15,11 @@ from statistics import fmean
 import click
 
 from audit.answers import check_answers
+from audit.fault_plan import Plan, run_plan
+from audit.findings import CHECKS, Finding, Verdict
 from audit.fleet import SKERRY, fleet_up
-from audit.ordeal import Plan, undergo
+from audit.ground_truth import Truth, read_truth
 from audit.record import Record
-from audit.truth import Truth, read_truth
-from audit.verdict import CHECKS, Finding, Verdict
 from audit.views import check_views
 
 _STARVED_STALL_S = 0.5
@@ -44,7 +44,7 @@ def main(
         robots, ejects = _size(scenario)
         try:
             with fleet_up(scenario, out / "fleet", seed) as endpoints:
-                asyncio.run(undergo(endpoints, Plan(robots, ejects, load_s, drain_s, seed, losses), record))
+                asyncio.run(run_plan(endpoints, Plan(robots, ejects, load_s, drain_s, seed, losses), record))
         finally:
             record.write(out / "record.json")
     if only != "drive":
@@ -68,11 +68,13 @@ def _truth(run: Path) -> Truth:
 
 def _starved(record: Record, finding: Finding) -> bool:
     """The load average trails by a minute, so it is only shown. This goes by the five seconds before."""
-    near = [pulse for pulse in record.pulses if pulse.t <= finding.t <= pulse.t + pulse.stall_s + 5]
+    near = [
+        sample for sample in record.load_samples if sample.t <= finding.t <= sample.t + sample.stall_s + 5
+    ]
     if not (finding.timed and near):
         return False
-    stalled = max(pulse.stall_s for pulse in near) > _STARVED_STALL_S
-    return stalled or fmean(pulse.runnable for pulse in near) > _STARVED_RUNNABLE
+    stalled = max(sample.stall_s for sample in near) > _STARVED_STALL_S
+    return stalled or fmean(sample.runnable for sample in near) > _STARVED_RUNNABLE
 
 
 def _conclude(record: Record, truth: Truth) -> int:
@@ -87,8 +89,8 @@ def _conclude(record: Record, truth: Truth) -> int:
         f"{node.split('-')[0]} {o.kind} {o.disk}" for node in truth.outages for o in truth.outages[node]
     )
     print(" ", dict(sorted(Counter(outages).items())))
-    loads = sorted(pulse.load for pulse in record.pulses)
-    stall_s = max(pulse.stall_s for pulse in record.pulses)
+    loads = sorted(sample.load for sample in record.load_samples)
+    stall_s = max(sample.stall_s for sample in record.load_samples)
     print(
         f"load a core: median {loads[len(loads) // 2]:.2f}, most {loads[-1]:.2f}; worst stall {stall_s:.2f} s"
     )

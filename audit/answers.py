@@ -2,9 +2,9 @@
 
 from collections import defaultdict
 
+from audit.findings import Verdict
+from audit.ground_truth import Truth
 from audit.record import OUTCOMES, UNCONFIRMED, Exchange, Parcel, Record, Status
-from audit.truth import Truth
-from audit.verdict import Verdict
 
 _STAGE = {"waiting": 0, "claimed": 0, "picked_up": 1, **dict.fromkeys(OUTCOMES, 2)}
 _GONE_S = 60.0  # the least silence after which the runbook has an eject station count as out of service
@@ -52,7 +52,7 @@ class Case:
         self._verdict = verdict
         self._parcel = parcel
         self._error_s = record.clock_error_s
-        self._keepers = [parcel.induct, *record.mirrors[parcel.induct]]
+        self._replicas = [parcel.induct, *record.mirrors[parcel.induct]]
         self._retired = any(one.purpose == "retire" for one in about.get(parcel.induct, ()))
         self._exchanges = sorted(about.get(parcel.task, ()), key=lambda one: one.got_s)
         self._shown = [(one, one.status) for one in self._exchanges if one.status]
@@ -167,7 +167,7 @@ class Case:
         if exchange.purpose in ("stream", "list"):
             return
         from_s, to_s = exchange.sent_s - _RECOVERY_S, exchange.got_s + _BOOKING_S
-        out = {keeper for keeper in self._keepers if self._truth.out(keeper, from_s, to_s)}
+        out = {replica for replica in self._replicas if self._truth.out(replica, from_s, to_s)}
         if exchange.station not in out:
             self._expect("6 no request is dropped", exchange.code, exchange, timed=True)
         at_mirror = self._parcel.induct in out and exchange.station not in out
@@ -177,7 +177,7 @@ class Case:
             return
         if not out:
             self._expect("6 no needless 503", exchange.code != 503, exchange, timed=True)
-        lately = [k for k in self._keepers if self._truth.out(k, exchange.sent_s - RESTART_S, to_s)]
+        lately = [k for k in self._replicas if self._truth.out(k, exchange.sent_s - RESTART_S, to_s)]
         if len(lately) == 1 and lately != [self._parcel.induct]:
             self._expect(
                 "6 a dead station stops no other", exchange.code not in (0, 503), exchange, timed=True

@@ -1,4 +1,4 @@
-"""The audit's clients: impatient, repetitive and of two minds, as a warehouse system on a bad day.
+"""The audit's clients: they give up early, repeat requests, and cancel or redirect tasks.
 
 Each parcel has a client of its own, which follows it to its outcome at the station and at its mirrors.
 """
@@ -65,7 +65,7 @@ class Clients:
         self._group.create_task(self._follow(parcels[task], Random(self._dice.random()), fickle))
 
     async def read_all(self) -> None:
-        """Once more, when all is over: each task at each of its keepers, and each station's list."""
+        """Once more, when all is over: each task at each of its replicas, and each station's list."""
         await asyncio.gather(*map(self._read_all_of, self.inducts))
 
     async def listen(self, induct: str) -> None:
@@ -98,7 +98,7 @@ class Clients:
             self._reusable.append(parcel)
         while not refused:
             await asyncio.sleep(dice.uniform(0, 2 * _READ_EVERY_S))
-            read = await self._read(parcel, dice.choice(self._keepers(parcel)))
+            read = await self._read(parcel, dice.choice(self._replicas(parcel)))
             refused = read.code == 404 and not any(answer.saved for answer in answers)
             if read.status and dice.random() < 0.08:
                 await self._meddle(parcel, dice)
@@ -142,7 +142,7 @@ class Clients:
         fleet = self._fleet
         for parcel in fleet.record.parcels.values():
             if parcel.induct == induct:
-                await asyncio.gather(*(self._read(parcel, keeper) for keeper in self._keepers(parcel)))
+                await asyncio.gather(*(self._read(parcel, replica) for replica in self._replicas(parcel)))
         after: str | None = ""
         while after is not None:
             sent_s, station = fleet.now(), self._steward(induct)
@@ -157,9 +157,9 @@ class Clients:
         exchange = Exchange(purpose, task, station, sent_s, self._fleet.now(), 200, status)
         self._fleet.record.exchanges.append(exchange)
 
-    def _keepers(self, parcel: Parcel) -> list[str]:
-        keepers = [parcel.induct, *self._fleet.record.mirrors[parcel.induct]]
-        return [keeper for keeper in keepers if keeper not in self._fleet.retired]
+    def _replicas(self, parcel: Parcel) -> list[str]:
+        replicas = [parcel.induct, *self._fleet.record.mirrors[parcel.induct]]
+        return [replica for replica in replicas if replica not in self._fleet.retired]
 
     def _steward(self, induct: str) -> str:
         return self._fleet.record.mirrors[induct][0] if induct in self._fleet.retired else induct

@@ -16,12 +16,12 @@ import msgspec
 from msgspec import Struct
 from yarl import URL
 
-from audit.record import Exchange, Pulse, Purpose, Record, Status
+from audit.record import Exchange, LoadSample, Purpose, Record, Status
 
 SKERRY = (sys.executable, "-m", "skerry")
 ANSWER_S = 5.0
 _BOOT_S = 180.0
-_PULSE_S = 0.1
+_SAMPLE_S = 0.1
 
 
 class Endpoints(Struct):
@@ -132,11 +132,11 @@ class Fleet:
             )
         return exchange
 
-    async def take_pulse(self) -> None:
+    async def sample_load(self) -> None:
         while True:
-            due_s = self.now() + _PULSE_S
-            await asyncio.sleep(_PULSE_S)
+            due_s = self.now() + _SAMPLE_S
+            await asyncio.sleep(_SAMPLE_S)
             stall_s, cores = self.now() - due_s, os.cpu_count() or 1
             load, _, _, threads, _ = Path("/proc/loadavg").read_text().split()
             runnable = int(threads.partition("/")[0])
-            self.record.pulses.append(Pulse(due_s, float(load) / cores, stall_s, runnable / cores))
+            self.record.load_samples.append(LoadSample(due_s, float(load) / cores, stall_s, runnable / cores))

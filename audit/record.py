@@ -61,7 +61,7 @@ class Exchange(Struct, frozen=True):
         return self.purpose == "submit" and self.code in (200, 201)
 
 
-class Pulse(Struct, frozen=True):
+class LoadSample(Struct, frozen=True):
     t: float
     load: float  # the load average, a core
     stall_s: float  # how late the audit's own timer was
@@ -72,7 +72,7 @@ class Record(Struct):
     mirrors: dict[str, list[str]] = {}
     parcels: dict[str, Parcel] = {}
     exchanges: list[Exchange] = []
-    pulses: list[Pulse] = []
+    load_samples: list[LoadSample] = []
     clock_error_s: float = 0.0
 
     def write(self, path: Path) -> None:

@@ -12,8 +12,8 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from audit.truth import Change, Truth
-from audit.verdict import Verdict
+from audit.findings import Verdict
+from audit.ground_truth import Change, Truth
 
 _TICK_S = 0.1
 _SETTLE_S = 2.0
@@ -29,20 +29,20 @@ Spell = tuple[str, float, float]
 class Windows:
     """For each tick and node, the first node of its cohort: itself, if it has none."""
 
-    def __init__(self, truth: Truth, seats: dict[str, int], length_s: float, unchanged: bool) -> None:
+    def __init__(self, truth: Truth, node_indices: dict[str, int], length_s: float, unchanged: bool) -> None:
         self.length_s = length_s
-        alone = np.arange(len(seats))
+        alone = np.arange(len(node_indices))
         times = [t for t, _ in truth.groups]
         firsts = np.tile(alone, (len(times), 1))
         for row, (_, groups) in zip(firsts, truth.groups, strict=True):
             for group in groups:
-                members = [seats[node] for node in group]
+                members = [node_indices[node] for node in group]
                 row[members] = min(members)
         # Two nodes with the same sum of salts have had the same groups, but for a chance in 2 ** 64.
         salts = np.random.default_rng(0).integers(2**64, size=firsts.shape, dtype=np.uint64)
-        sums = np.zeros((len(times) + 1, len(seats)), np.uint64)
+        sums = np.zeros((len(times) + 1, len(node_indices)), np.uint64)
         np.cumsum(np.take_along_axis(salts, firsts, 1), axis=0, out=sums[1:])
-        sizes = np.array([np.bincount(row, minlength=len(seats))[row] for row in firsts])
+        sizes = np.array([np.bincount(row, minlength=len(node_indices))[row] for row in firsts])
         self.first: Table = np.tile(alone.astype(np.int16), (int(truth.end_s / _TICK_S) + 1, 1))
         for tick, row in enumerate(self.first):
             since, until = (bisect_right(times, tick * _TICK_S - back_s) for back_s in (length_s, 0))
@@ -54,19 +54,19 @@ class Windows:
 
 def check_views(truth: Truth, verdict: Verdict) -> None:
     names = sorted({node for _, groups in truth.groups for group in groups for node in group})
-    seats = {name: seat for seat, name in enumerate(names)}
+    node_indices = {name: index for index, name in enumerate(names)}
     promises = {
-        "3 agreement in 2 s": Windows(truth, seats, _SETTLE_S, unchanged=True),
-        "4 merge in 5 s": Windows(truth, seats, _MERGE_S, unchanged=False),
+        "3 agreement in 2 s": Windows(truth, node_indices, _SETTLE_S, unchanged=True),
+        "4 merge in 5 s": Windows(truth, node_indices, _MERGE_S, unchanged=False),
     }
     stills = _stills(truth)
     for task, changes in truth.views.items():
-        first_tick, table = _tabulate(changes, seats, truth.end_s)
+        first_tick, table = _tabulate(changes, node_indices, truth.end_s)
         for check, windows in promises.items():
             suspects, disputed = _suspects(windows, first_tick, table)
             breach = None
             for tick, first in suspects:
-                cohort = {names[seat] for seat in np.flatnonzero(windows.first[tick] == first)}
+                cohort = {names[index] for index in np.flatnonzero(windows.first[tick] == first)}
                 if dispute := _dispute(changes, cohort, tick * _TICK_S - windows.length_s, tick * _TICK_S):
                     breach = (tick * _TICK_S, f"{task}: {dispute}")
                     break
@@ -77,14 +77,14 @@ def check_views(truth: Truth, verdict: Verdict) -> None:
         _check_leases(truth, verdict, task, changes)
 
 
-def _tabulate(changes: list[Change], seats: dict[str, int], end_s: float) -> tuple[int, Table]:
+def _tabulate(changes: list[Change], node_indices: dict[str, int], end_s: float) -> tuple[int, Table]:
     """Each node's view at each tick, from the first change until no view names anybody."""
     ticks = np.ceil(np.array([t for t, _, _ in changes]) / _TICK_S).astype(int)
-    claimants = np.array([-1, *(seats[robot] if robot else -1 for _, _, robot in changes)], np.int16)
+    claimants = np.array([-1, *(node_indices[robot] if robot else -1 for _, _, robot in changes)], np.int16)
     lingers = any({node: robot for _, node, robot in changes}.values())
     last_tick = int(end_s / _TICK_S)
-    latest = np.zeros((max(ticks[-1], last_tick * lingers) - ticks[0] + 1, len(seats)), np.int32)
-    rows = (ticks - ticks[0], np.array([seats[node] for _, node, _ in changes]))
+    latest = np.zeros((max(ticks[-1], last_tick * lingers) - ticks[0] + 1, len(node_indices)), np.int32)
+    rows = (ticks - ticks[0], np.array([node_indices[node] for _, node, _ in changes]))
     np.maximum.at(latest, rows, np.arange(1, len(changes) + 1, dtype=np.int32))
     return ticks[0], claimants[np.maximum.accumulate(latest)][: last_tick + 1 - ticks[0]]
 
@@ -99,9 +99,9 @@ def _suspects(windows: Windows, first_tick: int, table: Table) -> tuple[list[tup
         keep = (rows >= back) & suspect.any(axis=1)
         rows, suspect = rows[keep], suspect[keep]
         first, views = windows.first[first_tick + rows], table[rows - back]
-        row, seat = np.nonzero(views != np.take_along_axis(views, first, 1))
+        row, index = np.nonzero(views != np.take_along_axis(views, first, 1))
         split = np.zeros_like(suspect)
-        split[row, first[row, seat]] = True
+        split[row, first[row, index]] = True
         suspect &= split
         disputed |= bool(len(row))
     return [(first_tick + rows[row], first) for row, first in np.argwhere(suspect).tolist()], disputed

@@ -20,8 +20,8 @@ import click
 import numpy as np
 
 from audit.fleet import SKERRY, Endpoints, Fleet, fleet_up
+from audit.ground_truth import read_truth
 from audit.record import OUTCOMES, Record
-from audit.truth import read_truth
 
 REFUSED_S = 10.0
 PROTECTED_S = 60.0
@@ -52,12 +52,12 @@ class Trial:
             load = self.clients.create_task(self._load())
             await asyncio.sleep(calm_s)
             if faults:
-                await self._strike(retire_after_s)
+                await self._inject(retire_after_s)
             load.cancel()
         if faults:
             await self._read_outcomes()
 
-    async def _strike(self, retire_after_s: float) -> None:
+    async def _inject(self, retire_after_s: float) -> None:
         fleet, self.died_s = self.fleet, self.fleet.now()
         await fleet.control("POST", "/v1/faults", {"kind": "crash", "nodes": [self.dead]})
         await asyncio.sleep(5)

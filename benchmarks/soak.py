@@ -46,14 +46,14 @@ class Soak:
         last_s = self.start.duration_s - stretch_s
         begins = [*range(int(self.start.warmup_s), math.ceil(last_s), int(stretch_s)), last_s]
         self.stretches = [(from_s, from_s + stretch_s) for from_s in begins]
-        self.stocks = {
+        self.snapshots = {
             kind: [s for s in history.of(MemorySample) if kind_of(s.node) is kind] for kind in Kind
         }
         self.inducts = len(self.setup.mirrors_of)
         self.nodes = self.setup.robots + self.inducts + "".join(self.setup.rows).count("S")
         self.spreads = {
-            kind: [_spreads(stocks, stretch) for stretch in self.stretches]
-            for kind, stocks in self.stocks.items()
+            kind: [_spreads(snapshots, stretch) for stretch in self.stretches]
+            for kind, snapshots in self.snapshots.items()
         }
 
     def findings(self) -> list[str]:
@@ -93,14 +93,14 @@ class Soak:
 
     def _exceeded(self, kind: Kind) -> Iterator[tuple[str, str]]:
         kept: defaultdict[NodeId, int] = defaultdict(int)  # the most so far: files and heaps don't shrink
-        for stock in self.stocks[kind]:
-            rows = kept[stock.node] = max(kept[stock.node], stock.tables.get(KEPT.get(kind, ""), 0))
-            bounds = {table: self.most_entries(table, rows) for table in stock.tables}
+        for snapshot in self.snapshots[kind]:
+            rows = kept[snapshot.node] = max(kept[snapshot.node], snapshot.tables.get(KEPT.get(kind, ""), 0))
+            bounds = {table: self.most_entries(table, rows) for table in snapshot.tables}
             bounds["private_mb"] = PRIVATE_MB[kind] + rows * ROW_MB
             bounds["disk_bytes"] = DISK_BYTES + rows * ROW_DISK_BYTES
-            for figure, size in _figures(stock).items():
+            for figure, size in _figures(snapshot).items():
                 if size > bounds.get(figure, math.inf):
-                    yield f"{figure} is beyond its bound", f"{_had(stock, size)}, of {bounds[figure]:,.0f}"
+                    yield f"{figure} is beyond its bound", f"{_had(snapshot, size)}, of {bounds[figure]:,.0f}"
         for (from_s, _), spreads in zip(self.stretches, self.spreads[kind], strict=True):
             if not spreads:
                 yield "not sampled", f"from {from_s:.0f} s"
@@ -123,14 +123,17 @@ class Soak:
             (down.node, down.t, self._back_at(down)) for down in self.history.of(Down) if down.node in tasks
         ]
         shown = False
-        for stock in self.stocks[kind]:
-            owners = {stock.node, *(own for own, its in self.setup.mirrors_of.items() if stock.node in its)}
-            if not any(node in owners and t <= stock.t < back + within_s for node, t, back in downs):
-                most = sum(tasks[owner].since(stock.t - within_s, stock.t) for owner in owners)
-                held = stock.tables.get(KEPT[kind], 0)
-                shown |= 0 < held <= most < sum(tasks[owner].since(-math.inf, stock.t) for owner in owners)
+        for snapshot in self.snapshots[kind]:
+            owners = {
+                snapshot.node,
+                *(own for own, its in self.setup.mirrors_of.items() if snapshot.node in its),
+            }
+            if not any(node in owners and t <= snapshot.t < back + within_s for node, t, back in downs):
+                most = sum(tasks[owner].since(snapshot.t - within_s, snapshot.t) for owner in owners)
+                held = snapshot.tables.get(KEPT[kind], 0)
+                shown |= 0 < held <= most < sum(tasks[owner].since(-math.inf, snapshot.t) for owner in owners)
                 if held > most:
-                    yield "finished tasks outstay the retention", f"{_had(stock, held)}, of {most:,}"
+                    yield "finished tasks outstay the retention", f"{_had(snapshot, held)}, of {most:,}"
         if not shown:
             yield "pruning was not seen", f"in {KEPT[kind]}, with retention_s = {retention_s:g}"
 
@@ -138,14 +141,14 @@ class Soak:
         return next((up.t for up in self.history.of(Up) if up.node == down.node and up.t > down.t), math.inf)
 
     def _growing(self, kind: Kind) -> Iterator[tuple[str, str]]:
-        (last_s, end_s), stocks = self.stretches[-1], self.stocks[kind]
+        (last_s, end_s), snapshots = self.stretches[-1], self.snapshots[kind]
         level_s = self.start.retention_s + (end_s - last_s) / 2
         early = next((s for s in self.stretches if level_s <= s[0] and s[1] <= last_s), None)
         if early is None:
             yield "too short to show a level", f"tables fill for the first {level_s:.0f} s"
             return
-        before, after = _usual(stocks, early), _usual(stocks, self.stretches[-1])
-        tables, fullest = after.keys() - COSTS, _usual(stocks, early, max)
+        before, after = _usual(snapshots, early), _usual(snapshots, self.stretches[-1])
+        tables, fullest = after.keys() - COSTS, _usual(snapshots, early, max)
         # What tables have gained is judged there, and not again in the heap.
         gained = max(0.0, sum(after[table] - before[table] for table in tables))
         allowed = {
@@ -155,7 +158,7 @@ class Soak:
         for table in tables:
             package = table.partition(".")[0]
             if package != "channel":  # it remembers its last few hundred peers, which takes hours to fill
-                # A book keeps a place for each parcel of the longest queue that a belt has had.
+                # The claim table keeps a slot for each parcel of the longest queue that a belt has had.
                 allowed[table] = 1.2 * fullest[table] + 2 * (self.inducts if package == "auction" else 1)
         for figure, most in sorted(allowed.items()):
             if after[figure] > most:
@@ -184,29 +187,29 @@ def _ended_at(parcel: Parcel) -> float:
     return next((read.t for read in outcomes if read.state == outcomes[-1].state), math.inf)
 
 
-def _figures(stock: MemorySample) -> dict[str, float]:
-    return {figure: getattr(stock, figure) for figure in COSTS} | stock.tables
+def _figures(snapshot: MemorySample) -> dict[str, float]:
+    return {figure: getattr(snapshot, figure) for figure in COSTS} | snapshot.tables
 
 
-def _had(stock: MemorySample, size: float) -> str:
-    return f"{name_of(stock.node)} had {size:,.6g} at {stock.t:.0f} s"
+def _had(snapshot: MemorySample, size: float) -> str:
+    return f"{name_of(snapshot.node)} had {size:,.6g} at {snapshot.t:.0f} s"
 
 
-def _spreads(stocks: Sequence[MemorySample], stretch: Stretch) -> dict[str, tuple[float, float]]:
+def _spreads(snapshots: Sequence[MemorySample], stretch: Stretch) -> dict[str, tuple[float, float]]:
     """The mean and the most of each figure."""
-    samples = [_figures(stock) for stock in stocks if stretch[0] <= stock.t < stretch[1]]
+    samples = [_figures(snapshot) for snapshot in snapshots if stretch[0] <= snapshot.t < stretch[1]]
     columns = {figure: [sample.get(figure, 0) for sample in samples] for figure in set().union(*samples)}
     return {figure: (fmean(column), max(column)) for figure, column in columns.items()}
 
 
 def _usual(
-    stocks: Sequence[MemorySample], stretch: Stretch, pick: Callable = median
+    snapshots: Sequence[MemorySample], stretch: Stretch, pick: Callable = median
 ) -> defaultdict[str, float]:
     """The mean, over the nodes, of each one's median: a queue that is full for a moment is no growth."""
     samples: defaultdict[NodeId, list[dict[str, float]]] = defaultdict(list)
-    for stock in stocks:
-        if stretch[0] <= stock.t < stretch[1]:
-            samples[stock.node].append(_figures(stock))
+    for snapshot in snapshots:
+        if stretch[0] <= snapshot.t < stretch[1]:
+            samples[snapshot.node].append(_figures(snapshot))
     usual: defaultdict[str, float] = defaultdict(float)
     for its in samples.values():
         for figure in set().union(*its):
@@ -223,7 +226,7 @@ def show(soak: Soak) -> None:
     row("belt wait, mean / p99", [f"{mean:.2f} / {p99:.1f}" for mean, p99, _, _ in waits])
     row("dock bound, mean / p99", [f"{mean:.2f} / {p99:.1f}" for _, _, mean, p99 in waits])
     for kind, spreads in soak.spreads.items():
-        print(f"\n{kind.name.lower()}s, mean / most of {len(soak.stocks[kind]):,} samples")
+        print(f"\n{kind.name.lower()}s, mean / most of {len(soak.snapshots[kind]):,} samples")
         for figure in (*COSTS, *sorted(set().union(*spreads) - set(COSTS))):
             pairs = [spread.get(figure, (0, 0)) for spread in spreads]
             row(figure, [f"{mean:.{1 if most < 1000 else 0}f} / {round(most, 1)}" for mean, most in pairs])

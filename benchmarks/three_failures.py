@@ -133,7 +133,7 @@ class StillFleet:
         return [nodes for robot, nodes in self.named_by[task_key].items() if nodes > 0 and robot != NOBODY]
 
     def submit(self) -> list[int]:
-        """Offers the burst, and gives the lots of the stations in the group."""
+        """Offers the burst, and gives the task keys of the stations in the group."""
         for arrival in Load(self.fleet_setup).arrivals:
             self._auctioneers[arrival.induct].offer(
                 arrival.task, arrival.eject, self.now, self.now, fresh=True

@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from audit.answers import check_answers
+from audit.findings import CHECKS, Verdict
+from audit.ground_truth import read_truth
 from audit.record import Exchange, Parcel, Record, Status
-from audit.truth import read_truth
-from audit.verdict import CHECKS, Verdict
 from audit.views import check_views
 
 HOME, MIRROR, EJECT, R0, R1 = "induct-0", "induct-1", "eject-0", "robot-0", "robot-1"

@@ -1,7 +1,7 @@
 """The checker: did a run keep the six promises of docs/promises.md, and what were its figures?
 
-It sees the recorded history and nothing else. `indexed_history` sorts that into parcels, outages, islands and
-tracks; one module for each promise then looks for a counter-example, and says how much it looked at.
+It sees the recorded history and nothing else. `evidence` sorts that into parcels, outages, islands and views.
+Each module of `promises` then looks for a counter-example, and `metrics` works out the figures.
 """
 
 from skerry_testbed.checker.evidence.indexed_history import Evidence

@@ -28,6 +28,6 @@ def _take_job(work: Callable[[Any], Any], items: Sequence[Any]) -> None:
     _job = work, items
 
 
-def _work_on(place: int) -> Any:
+def _work_on(index: int) -> Any:
     work, items = _job
-    return work(items[place])
+    return work(items[index])

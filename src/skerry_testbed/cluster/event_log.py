@@ -1,6 +1,6 @@
 """What must outlive a machine: the physical facts, and the events by which the promises are judged.
 
-Parcels don't vanish with a computer, so every machine keeps all the event log. They are a set of *streams*,
+Parcels don't vanish with a computer, so every machine keeps the whole event log. It is a set of *streams*,
 one for each incarnation of each machine. A stream has one author and only grows, so any copy is a prefix of
 any longer one, copies can't conflict, and catching up is asking for the bytes after the last that you have.
 """

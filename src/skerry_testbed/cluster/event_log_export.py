@@ -1,5 +1,4 @@
-"""Turns entries of the event log into a history's events: live on each machine, and once more when
-gathering."""
+"""Turns the event log's entries into a history's events: live on each machine, and again when gathering."""
 
 from skerry_testbed.cluster.event_log import Entry, Mark
 from skerry_testbed.history import FileWriter, events

@@ -1,6 +1,6 @@
 """Who starts and ends a fault, when there are several machines and any of them may be lost.
 
-Every machine follows the scenario's schedule, but only the first of those in contact acts on it. A hit
+Every machine follows the scenario's schedule, but only the first of those in contact acts on it. A fault
 carries its own end, so whichever machine is first by then can end it. Each side of a partition has a first
 machine, and so suffers its own faults. A fault that is asked for by hand is a schedule of its own, on that
 machine.
@@ -20,21 +20,23 @@ from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.scenario import FaultKind, FaultSpec
 
-_STALE_S = 2.0  # a strike that fell due while this machine was away has been made by another
+_STALE_S = 2.0  # a fault that fell due while this machine was away has been injected by another
 _FOREVER_S = 1e9
 
 
 def own_serial() -> int:
-    """For a hit that is not of the scenario's schedule."""
+    """For a fault that is not of the scenario's schedule."""
     return -1 - secrets.randbits(40)
 
 
 class FaultOwnership:
-    def __init__(self, physics: Physics, load: Load, claiming: Claiming, place: int, machines: int) -> None:
+    def __init__(
+        self, physics: Physics, load: Load, claiming: Claiming, machine_index: int, machines: int
+    ) -> None:
         self._physics = physics
         self._load = load
         self._claiming = claiming
-        self._place = place
+        self._machine_index = machine_index
         self._machines = machines
         self._schedule = FaultSchedule(physics.fleet_setup, load)
         self._by_hand: list[FaultSchedule] = []
@@ -51,7 +53,7 @@ class FaultOwnership:
         return list(self._physics.active_faults.in_force(*get_args(FaultKind)))
 
     def due(self, now: float, *, first: bool) -> Iterator[FaultChange]:
-        """Apply each hit before taking the next."""
+        """Apply each change before taking the next."""
         if first:
             for change in self.in_force():
                 if change.until_s <= now:
@@ -59,7 +61,7 @@ class FaultOwnership:
         due_s = self._schedule.next_s
         for change in self._schedule.due(now, self._physics, self._claiming):
             if change.on and first and (self._machines == 1 or now - due_s < _STALE_S):
-                yield replace(change, serial=change.serial * self._machines + self._place)
+                yield replace(change, serial=change.serial * self._machines + self._machine_index)
             due_s = self._schedule.next_s
         for faults in self._by_hand:
             yield from self._struck_by_hand(faults, now)

@@ -1,4 +1,4 @@
-"""At the end of a run on several machines, each hands in its folder to one of them, which gathers them."""
+"""At the end of a run on several machines, each uploads its folder to one of them, which merges them."""
 
 import asyncio
 import shutil

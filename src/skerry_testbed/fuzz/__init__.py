@@ -1,10 +1,11 @@
 """The fuzzer: small random worlds on virtual time, each judged by the checker.
 
-A seed gives a `random_scenario` (floor, radio, load, faults), `nemesis` (power cuts between any two effects,
-failing disks, bad lines) and an `task_operator` (cancels, priorities, drains). Half of the seeds also have a
-`site_operator`, who changes the site, or `command_operator`, which do so with the commands' own code. Some of
-the rest have a `wire_split`. `disk_loss_limit` keeps the loss of disks within what the promises cover. A
-`trial` runs one seed, and a `campaign` many.
+A seed gives a `random_scenario`: a floor, a radio, a load and faults. The `nemesis` adds power cuts between
+any two effects, failing disks and bad links, and the `task_operator` cancels, hurries and drains. In half of
+the seeds the site is also changed, by the `site_operator` or, with the commands' own code, the
+`command_operator`; only promises 1, 2 and 6 are judged there. Some other seeds have a `backup_operator` or a
+`wire_split`. `disk_loss_limit` keeps lost disks within what the promises cover. A `trial` runs one seed, and
+a `campaign` many.
 """
 
 from skerry_testbed.fuzz.campaign import CampaignTotals, campaign

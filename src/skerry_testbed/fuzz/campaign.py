@@ -1,4 +1,4 @@
-"""Many seeds on many cores, and the sums that show how much they reached."""
+"""Many seeds on many cores, with totals that show which rare paths they reached."""
 
 import signal
 from collections import Counter

@@ -66,7 +66,7 @@ class Nemesis(Failpoints):
         self._lines = {"dock": self._line(), "wire": self._line()}
         self.report_lag_ms = dice.choice((0, 0, 3, 80))
 
-    def haunt(self, simulation: Simulation, bound: DiskLossLimit) -> None:
+    def attach(self, simulation: Simulation, bound: DiskLossLimit) -> None:
         """Plans the mischief. Like a scenario's faults, none starts after the duration."""
         self._simulation = simulation
         self._bound = bound
@@ -147,8 +147,8 @@ class Nemesis(Failpoints):
         # A station that can't write a task or a receipt is out of service. A robot gets no such excuse.
         write(events.Fault(number, "failing_disk", [] if kind_of(node) is Kind.ROBOT else [node]))
 
-        def mend() -> None:
+        def repair() -> None:
             self._failing.pop(node, None)
             write(events.FaultEnd(number))
 
-        self._simulation.timeline.after(self._dice.randrange(15_000), mend)
+        self._simulation.timeline.after(self._dice.randrange(15_000), repair)

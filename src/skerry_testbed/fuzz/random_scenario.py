@@ -1,6 +1,6 @@
 """One seed's world: a scenario like any other, on a floor drawn for it.
 
-Each case uses only some kinds of fault, so that a kind has room to strike often and to meet itself. Floors
+Each *case* uses only some kinds of fault, so that those happen often enough to overlap. Floors
 are small and the nodes' patience is short, so that a minute of virtual time reaches what takes ten at a site.
 """
 

@@ -70,7 +70,7 @@ def run_trial(
     writer = partial(FileWriter, out, "sim") if out else MemoryWriter
     simulation = Simulation(FleetSetup(case.scenario, case.floor), strategy, writer, case.config, nemesis)
     bound = DiskLossLimit(simulation, case)
-    nemesis.haunt(simulation, bound)
+    nemesis.attach(simulation, bound)
     operator = TaskOperator(simulation, case)
     reuse = BarcodeReuse(simulation, nemesis.counts)
     nemesis.late_copies = late = (

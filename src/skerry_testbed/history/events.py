@@ -1,4 +1,4 @@
-"""Everything that a history can hold, but for views and counters, which are too many to be objects.
+"""Everything that a history can hold, except views and counters, which are too many to be objects.
 
 `t` is on the harness's true clock, from any origin: the reader counts from `Start`. A writer stamps an
 event that has no time of its own. Amounts (`Usage`, `Traffic`, `Lag`, `Driven`) cover the stretch since the
@@ -101,7 +101,7 @@ class Up(Event):
 class Fault(Event):
     """A fault of any kind begins. It fell short if it hit fewer nodes than it wanted."""
 
-    number: int  # one for each time that a fault strikes
+    number: int  # one for each time that a fault is injected
     kind: str
     nodes: Sequence[NodeId] = ()  # for a split, the island
     wanted: int = 0
@@ -273,7 +273,7 @@ class Groups(Event):
 
 
 class Positions(Event):
-    """Where some or all of the robots are, about once a second, for the live floor and its replay."""
+    """Where some or all of the robots are, about once a second, for the dashboard and its replay."""
 
     robots: bytes
     cells: bytes
@@ -301,7 +301,7 @@ class Battery(Event):
 
 
 class Charges(Event):
-    """The same for each robot, in the order of their numbers, for the live floor and its replay."""
+    """The same for each robot, in the order of their numbers, for the dashboard and its replay."""
 
     percent: bytes
     charging: bytes

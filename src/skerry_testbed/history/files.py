@@ -1,4 +1,4 @@
-"""How a history lies on disk: `RUN/history/[MACHINE/]NAME.LIFE.{events,views,counts}`.
+"""How a history lies on disk: `RUN/history/[MACHINE/]NAME.INCARNATION.{events,views,counts}`.
 
 Each incarnation of each process has files of its own, so nobody locks anything. Whatever a call recorded is
 in the kernel's hands when it returns, so SIGKILL loses nothing: events are one `write` each, and views and

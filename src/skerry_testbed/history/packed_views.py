@@ -175,6 +175,6 @@ def _sorted_rows(files: Sequence[ViewRows]) -> tuple[TaskKeys, NDArray[np.void]]
 
 
 def _rising_ticks(times: NDArray[np.float64]) -> NDArray[np.int64]:
-    places = np.arange(len(times))
-    ticks: NDArray[np.int64] = np.maximum.accumulate(np.rint(times / TICK_S).astype(np.int64) - places)
-    return ticks + places
+    indices = np.arange(len(times))
+    ticks: NDArray[np.int64] = np.maximum.accumulate(np.rint(times / TICK_S).astype(np.int64) - indices)
+    return ticks + indices

@@ -1,4 +1,5 @@
-"""Which task a task key stood for at a time: its latest mapping before then, or else its first."""
+"""Which task a *task key* (a strategy's 64-bit name for a task) stood for at a time: the latest that it was
+given before then, or else the first."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,11 +27,11 @@ class TaskKeyIndex:
         self._numbers = np.array(numbers, np.min_scalar_type(len(self.tasks)))
 
     def numbers(self, task_keys: NDArray[np.uint64], t: NDArray[np.float64]) -> NDArray[np.unsignedinteger]:
-        """Places in `tasks`; one past its end for a task key that stands for no task, such as a call."""
-        place = self._task_keys.searchsorted(task_keys)
+        """Indices into `tasks`; one past its end for a task key that stands for no task."""
+        index = self._task_keys.searchsorted(task_keys)
         if len(self._task_keys):
-            place[self._task_keys.take(place, mode="clip") != task_keys] = len(self._task_keys)
-        numbers: NDArray[np.unsignedinteger] = self._numbers[place]
+            index[self._task_keys.take(index, mode="clip") != task_keys] = len(self._task_keys)
+        numbers: NDArray[np.unsignedinteger] = self._numbers[index]
         for task_key, since, number in self._again:
             numbers[(task_keys == task_key) & (t >= since)] = number
         return numbers

@@ -1,5 +1,4 @@
-"""Recording. A driver makes one writer for each process, and from it a recorder for each incarnation of a
-node.
+"""Recording. Each process has one writer, which makes a recorder for each incarnation of a node.
 
 `clock` is the harness's true clock, which a node's logic never sees. Writers are not thread-safe, but for
 `FileWriter.write`, and must not be shared across a fork.

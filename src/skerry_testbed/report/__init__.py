@@ -1,7 +1,7 @@
 """What a run leaves for people: a summary in the terminal, report.json and report.html.
 
 `run_record` holds all that is reported, in a file small enough to keep when the history is deleted. `tables`
-puts it into words, once for both `summary` and `page`. `compare` lays several records side by side.
+puts it into words, for both `terminal_summary` and `html_page`. `compare` lays several records side by side.
 """
 
 import os

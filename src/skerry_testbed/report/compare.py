@@ -29,7 +29,7 @@ class Pool:
 
     @cached_property
     def parcel_metrics(self) -> list[ParcelMetrics]:
-        return [metrics for record in self.records for metrics in record.measured_parcels]
+        return [parcel for record in self.records for parcel in record.measured_parcels]
 
     @cached_property
     def service(self) -> ServiceFigures:
@@ -57,11 +57,11 @@ def compare(runs: Sequence[Path], out: Path) -> int:
     ]
     lines, parts, pooled = list(notes), [], {}
     scenarios = list(dict.fromkeys(record.setup.name for record in records))
-    for place, scenario in enumerate(scenarios):
+    for index, scenario in enumerate(scenarios):
         pools = _pools([record for record in records if record.setup.name == scenario])
         tables = [_pooled(scenario, pools), _each(scenario, pools)]
         figures = _plots(scenario, pools)
-        stem = scenario if scenario.replace("-", "").isalnum() else f"scenario-{place}"
+        stem = scenario if scenario.replace("-", "").isalnum() else f"scenario-{index}"
         for name, figure in figures.items():
             (out / f"{stem}-{name}.svg").write_bytes(plots.svg(figure))
         parts += [table_html(tables[0]), grid_html(map(plot_html, figures.values())), table_html(tables[1])]
@@ -164,15 +164,14 @@ def _each(scenario: str, pools: Sequence[Pool]) -> Table:
 def _plots(scenario: str, pools: Sequence[Pool]) -> dict[str, Figure]:
     # The bound depends on the arrivals alone, so one run of each seed gives it.
     seeds = Pool("dock bound", list({r.setup.seed: r for pool in pools for r in pool.records}.values()))
-    waits = {pool.name: [metrics.belt_wait_s for metrics in pool.parcel_metrics] for pool in pools}
-    waits[seeds.name] = [metrics.dock_bound_s for metrics in seeds.parcel_metrics]
+    waits = {pool.name: [parcel.belt_wait_s for parcel in pool.parcel_metrics] for pool in pools}
+    waits[seeds.name] = [parcel.dock_bound_s for parcel in seeds.parcel_metrics]
     p99 = {pool.name: pool.service.belt_wait_s.p99 or 0.0 for pool in pools}
     p99[seeds.name] = seeds.service.dock_bound_s.p99 or 0.0
     each = {p.name: [r.figures.service.belt_wait_s.p99 or 0.0 for r in p.records] for p in pools}
     each[seeds.name] = [r.figures.service.dock_bound_s.p99 or 0.0 for r in seeds.records]
     allocations = {
-        p.name: [metrics.allocation_s for metrics in p.parcel_metrics if not metrics.small_group]
-        for p in pools
+        p.name: [parcel.allocation_s for parcel in p.parcel_metrics if not parcel.small_group] for p in pools
     }
     return {
         "belt-wait": plots.tails(f"Belt wait, {scenario}", waits),

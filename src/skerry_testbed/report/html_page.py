@@ -16,14 +16,14 @@ from skerry_testbed.report.tables import Row, Table, extent, number, percent, st
 def page(record: Record) -> str:
     parcel_metrics = record.measured_parcels
     waits = {
-        "belt wait": [metrics.belt_wait_s for metrics in parcel_metrics],
-        "dock bound": [metrics.dock_bound_s for metrics in parcel_metrics],
+        "belt wait": [parcel.belt_wait_s for parcel in parcel_metrics],
+        "dock bound": [parcel.dock_bound_s for parcel in parcel_metrics],
     }
     allocations = {
         "groups of 10 robots or more": [
-            metrics.allocation_s for metrics in parcel_metrics if not metrics.small_group
+            parcel.allocation_s for parcel in parcel_metrics if not parcel.small_group
         ],
-        "smaller groups": [metrics.allocation_s for metrics in parcel_metrics if metrics.small_group],
+        "smaller groups": [parcel.allocation_s for parcel in parcel_metrics if parcel.small_group],
     }
     halves = [plots.tails("Belt wait and the dock bound", waits), plots.stations(record)]
     if record.setup.radio:

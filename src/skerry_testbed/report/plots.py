@@ -46,15 +46,15 @@ def svg(figure: Figure) -> bytes:
 
 
 def belt_wait_over_time(record: Record) -> Figure:
-    lanes = list(dict.fromkeys(f"{strike.kind} {strike.target}".strip() for strike in record.faults))
+    lanes = list(dict.fromkeys(f"{fault.kind} {fault.target}".strip() for fault in record.faults))
     figure = Figure((_WIDE[0], _WIDE[1] + 0.17 * len(lanes)), layout="constrained")
     if lanes:
         axes, below = figure.subplots(2, sharex=True, height_ratios=(_WIDE[1], 0.1 + 0.2 * len(lanes)))
         _fault_lanes(record, lanes, axes, below)
     else:
         axes = below = figure.subplots()
-    t = np.array([metrics.t for metrics in record.parcel_metrics])
-    waits = np.array([metrics.belt_wait_s for metrics in record.parcel_metrics])
+    t = np.array([parcel.t for parcel in record.parcel_metrics])
+    waits = np.array([parcel.belt_wait_s for parcel in record.parcel_metrics])
     finite = np.isfinite(waits)
     top = 1.1 * waits[finite].max(initial=1.0)
     many = len(t) > _MANY_POINTS
@@ -88,13 +88,13 @@ def belt_wait_over_time(record: Record) -> Figure:
 
 
 def _fault_lanes(record: Record, lanes: list[str], above: Axes, axes: Axes) -> None:
-    for strike in record.faults:
-        colour, end = _FAULT_COLOURS.get(strike.kind, GREY), strike.end or record.end_s
-        lane = lanes.index(f"{strike.kind} {strike.target}".strip())
-        axes.barh(lane, end - strike.start, 0.6, strike.start, color=colour, alpha=0.35)
-        axes.plot(strike.start, lane, "|", color=colour, ms=8, mew=1.5)
-        if strike.kind in ("split", "freeze", "apart"):
-            above.axvspan(strike.start, end, color=colour, alpha=0.08, lw=0)
+    for fault in record.faults:
+        colour, end = _FAULT_COLOURS.get(fault.kind, GREY), fault.end or record.end_s
+        lane = lanes.index(f"{fault.kind} {fault.target}".strip())
+        axes.barh(lane, end - fault.start, 0.6, fault.start, color=colour, alpha=0.35)
+        axes.plot(fault.start, lane, "|", color=colour, ms=8, mew=1.5)
+        if fault.kind in ("split", "freeze", "apart"):
+            above.axvspan(fault.start, end, color=colour, alpha=0.08, lw=0)
     axes.set_yticks(range(len(lanes)), lanes, fontsize=8)
     axes.set_ylim(len(lanes) - 0.5, -0.5)
     axes.grid(visible=False, axis="y")
@@ -111,11 +111,11 @@ def tails(title: str, series: Mapping[str, Iterable[float | None]]) -> Figure:
     if longest and right > 8 * max(min(longest), 1.0):
         axes.set_xscale("symlog", linthresh=1, linscale=0.4)
         axes.xaxis.set_major_formatter("{x:g}")
-    for place, (name, values) in enumerate(ranked.items()):
+    for index, (name, values) in enumerate(ranked.items()):
         bound = name == "dock bound"
         x = np.minimum([0.0, *values], right)
         longer = 100 * (1 - np.arange(len(x)) / len(values))
-        colour = GREY if bound else SERIES[place % len(SERIES)]
+        colour = GREY if bound else SERIES[index % len(SERIES)]
         axes.step(x, longer, "--" if bound else "-", where="post", color=colour, label=name)
         if never := values.count(math.inf):
             axes.plot(right, 100 * never / len(values), "x", color=RED, clip_on=False)
@@ -135,10 +135,10 @@ def stations(record: Record) -> Figure:
     figure = Figure(_HALF, layout="constrained")
     axes = figure.subplots()
     spreads = by_station(record.measured_parcels)
-    places = [number_of(induct) for induct in spreads]
+    indices = [number_of(induct) for induct in spreads]
     p99 = [spread.p99 or 0.0 for spread in spreads.values()]
-    top = _bars(axes, places, p99, BLUE, 0.8, "p99")
-    axes.plot(places, [min(s.p50 or 0.0, top) for s in spreads.values()], ".", color="#12294d", label="p50")
+    top = _bars(axes, indices, p99, BLUE, 0.8, "p99")
+    axes.plot(indices, [min(s.p50 or 0.0, top) for s in spreads.values()], ".", color="#12294d", label="p50")
     axes.set(title="Belt wait at each station", xlabel="induct station", ylabel="seconds")
     axes.xaxis.set_major_locator(MaxNLocator(integer=True))
     axes.legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=3, borderaxespad=0, columnspacing=0.8)
@@ -202,7 +202,7 @@ def pooled_bars(title: str, pooled: Mapping[str, float], seeds: Mapping[str, Seq
 
 def _bars(
     axes: Axes,
-    places: Sequence[int],
+    indices: Sequence[int],
     values: Sequence[float],
     colour: str | Sequence[str],
     width: float,
@@ -212,9 +212,9 @@ def _bars(
     """Gives the height at which the infinite are drawn."""
     top = 1.15 * max([0.1, *filter(math.isfinite, [*values, *also])])
     axes.bar(
-        places, [v if math.isfinite(v) else 0 for v in values], width, color=colour, alpha=0.7, label=label
+        indices, [v if math.isfinite(v) else 0 for v in values], width, color=colour, alpha=0.7, label=label
     )
-    if never := [place for place, value in zip(places, values, strict=True) if math.isinf(value)]:
+    if never := [index for index, value in zip(indices, values, strict=True) if math.isinf(value)]:
         axes.bar(never, top, width, color="none", edgecolor=RED, hatch="////", lw=0.5, label="infinite")
     axes.set_ylim(0, 1.02 * top)
     return top

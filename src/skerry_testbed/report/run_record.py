@@ -1,7 +1,7 @@
 """Everything that is reported about one run, and its two files.
 
 `report.json` is for other programs. JSON has no infinity, so an infinite figure is "inf" there, and null is
-for one that was not measured. `record.msgpack` also has each parcel's fare, for `skerry compare`.
+for one that was not measured. `record.msgpack` also has each parcel's metrics, for `skerry compare`.
 """
 
 import json
@@ -62,7 +62,7 @@ class Record(Struct, frozen=True):
 
     @property
     def measured_parcels(self) -> list[ParcelMetrics]:
-        return [metrics for metrics in self.parcel_metrics if metrics.t >= self.start.warmup_s]
+        return [parcel for parcel in self.parcel_metrics if parcel.t >= self.start.warmup_s]
 
     def save(self, run: Path) -> None:
         (run / FILE).write_bytes(msgspec.msgpack.encode(self))
@@ -122,7 +122,7 @@ def record_of(history: History, workers: int = 1) -> Record:
         judgement=judge(evidence),
         figures=figures(evidence, all_parcel_metrics),
         cost=cost(evidence, *measured(evidence)),
-        faults=_strikes(history),
+        faults=_fault_marks(history),
         counters=dict(sorted(history.counters.items())),
         parcel_metrics=all_parcel_metrics,
         islands=_island_samples(evidence),
@@ -130,18 +130,16 @@ def record_of(history: History, workers: int = 1) -> Record:
     )
 
 
-def _strikes(history: History) -> list[FaultMark]:
-    ends = {mend.number: mend.t for mend in history.of(FaultEnd)}
-    strikes = []
+def _fault_marks(history: History) -> list[FaultMark]:
+    ends = {end.number: end.t for end in history.of(FaultEnd)}
+    marks = []
     for fault in history.of(Fault):
         # A split's count is of robots, though stations go with them.
         nodes = [node for node in fault.nodes if fault.kind != "split" or kind_of(node) is Kind.ROBOT]
         kinds = {kind_of(node).name.lower() for node in nodes}
         target = "machine" if len(kinds) > 1 else "".join(kinds)
-        strikes.append(
-            FaultMark(fault.kind, target, fault.t, ends.get(fault.number), len(nodes), fault.wanted)
-        )
-    return [*strikes, *_times_apart(history)]
+        marks.append(FaultMark(fault.kind, target, fault.t, ends.get(fault.number), len(nodes), fault.wanted))
+    return [*marks, *_times_apart(history)]
 
 
 def _times_apart(history: History) -> Iterator[FaultMark]:
@@ -162,8 +160,8 @@ def _island_samples(evidence: Evidence) -> list[IslandSample]:
     islands, counts = evidence.islands, evidence.islands.counts()
     samples = []
     for t in np.linspace(0, evidence.end, _SAMPLES, endpoint=False).tolist():
-        leaders = islands.leader[epoch := islands.at(t)][islands.present[epoch]]
+        leaders = islands.leader[interval := islands.at(t)][islands.present[interval]]
         samples.append(
-            IslandSample(t, counts[epoch], len(leaders) - int(np.bincount(leaders).max(initial=0)))
+            IslandSample(t, counts[interval], len(leaders) - int(np.bincount(leaders).max(initial=0)))
         )
     return samples

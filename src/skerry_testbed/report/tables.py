@@ -58,7 +58,7 @@ def warnings(record: Record) -> list[str]:
         found.append(
             f"The run was cut short at {record.end_s:.0f} s. A parcel still waiting counts as infinite."
         )
-    if short := [strike for strike in record.faults if strike.hit < strike.wanted]:
+    if short := [fault for fault in record.faults if fault.hit < fault.wanted]:
         listed = ", ".join(f"{s.kind} at {s.start:.0f} s hit {s.hit} of {s.wanted}" for s in short[:6])
         found.append(f"Too few nodes matched: {listed}{', and more' if len(short) > 6 else ''}.")
     if record.machines > 1:

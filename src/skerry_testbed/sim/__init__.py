@@ -2,7 +2,7 @@
 
     history = simulate(read_scenario(path), strategy)
 
-A `simulation` joins the world to one `node_process` for each node. Hosts sleep on a `timeline` of whole
+A `simulation` joins the world to one `node_process` for each node. These sleep on a `timeline` of whole
 milliseconds, and their nodes act through `ports`. Nothing here reads a real clock or iterates over a set.
 """
 

@@ -104,7 +104,7 @@ class Deployment:
         self._simulation.hosts[station].call(partial(_on_wire, datagram))
 
     def leave_running(self, node: NodeId) -> None:
-        """The node's process lives on as an old copy, with its links but without its machinery.
+        """The node's process lives on as an old copy, with its links but without its hardware.
 
         The caller then crashes the node, and the next start is the new copy.
         """

@@ -1,4 +1,4 @@
-"""Mischief below the level of a scenario's faults. This class makes none; the fuzzer's makes plenty."""
+"""Hooks for faults finer than a scenario can name. Here they do nothing; `fuzz.nemesis` overrides them."""
 
 from collections.abc import Sequence
 from typing import Literal

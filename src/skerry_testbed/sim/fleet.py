@@ -1,4 +1,4 @@
-"""Builds each incarnation of each node on its host, and stops and starts hosts as the faults say."""
+"""Builds each incarnation of each node, and stops and starts their simulated processes as faults demand."""
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -84,13 +84,13 @@ class SimFleet:
         self._incarnations = dict.fromkeys(fleet_setup.nodes, 0)
         self.install: Callable[[Parts], Parts] | None = None  # set by a `Deployment`
         self._machineries: dict[NodeId, SimHardware] = {}
-        self._witnesses: dict[NodeId, SimRecorder] = {}
+        self._recorders: dict[NodeId, SimRecorder] = {}
         self._dispatcher = self._start_dispatcher() if strategy.name == CENTRAL.name else None
 
     def boot(self, node: NodeId) -> None:
         self._incarnations[node] += 1
         dice = self._fleet_setup.scenario.dice(f"life/{node}/{self._incarnations[node]}")
-        self._witnesses[node] = witness = SimRecorder(node, self._writer)
+        self._recorders[node] = recorder = SimRecorder(node, self._writer)
         fleet_setup = self._fleet_setup
         context = NodeContext(
             node,
@@ -99,7 +99,7 @@ class SimFleet:
             self._site_key,
             dice,
             self._wall(node),
-            witness,
+            recorder,
             self._memo,
             fleet_setup.equipment,
             robots=fleet_setup.robots,
@@ -128,13 +128,13 @@ class SimFleet:
 
     def claiming(self, robot: NodeId) -> bool:
         """Under the dispatcher too: a robot names itself for the waiting parcel that it is matched to."""
-        return robot in self._witnesses[robot].claimants.values()
+        return robot in self._recorders[robot].claimants.values()
 
     def split_off(self, node: NodeId) -> Host:
         """Moves a node's running incarnation to a host of its own, with its disk, but unrecorded and
         powerless."""
         self._machineries[node].attached = False
-        self._witnesses[node].mute()
+        self._recorders[node].mute()
         self.disks[node] = self.disks[node].copy(node)
         return self._network.hosts[node].split_off()
 

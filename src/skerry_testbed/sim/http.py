@@ -1,4 +1,4 @@
-"""What HTTP is to a real run: carries one request of the client's to a station, and the answer back."""
+"""The simulation's stand-in for HTTP: it carries a client's request to a station, and the answer back."""
 
 from functools import partial
 

@@ -1,4 +1,4 @@
-"""The hub's ports, filled by the world. Each effect gives the failpoints a chance to cut the power."""
+"""The nodes' ports in a simulation. Each effect gives the failpoints a chance to cut the power."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass

@@ -1,6 +1,6 @@
 """Virtual time, in whole milliseconds.
 
-A full hall has about a hundred happenings a millisecond and a small one next to none. So happenings go into
+A full-size site has about a hundred events a millisecond and a small one next to none. So events go into
 one list for each millisecond, and only the milliseconds that have any go through a heap.
 """
 

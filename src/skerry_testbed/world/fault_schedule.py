@@ -1,7 +1,7 @@
-"""The fault schedule: when each fault strikes, whom it hits, and when it ends.
+"""The fault schedule: when each fault begins, which nodes it hits, and when it ends.
 
-Each strike shuffles all nodes of its target by the seed alone and takes the first that match. So two runs
-of one seed hit the same nodes wherever their states allow it, whatever the driver or the strategy.
+Each time, all nodes of the fault's target are shuffled by the seed alone, and the first that match are hit.
+So two runs of one seed hit the same nodes where their states allow it, under any driver or strategy.
 """
 
 import heapq
@@ -28,39 +28,39 @@ class FaultSchedule:
         self._load = load
         self._scenario = fleet_setup.scenario
         self._serial = 0
-        self._strikes = [  # when, which fault, and how often it has struck before
+        self._starts = [  # when, which fault, and how often it has begun before
             (fault.at_s, number, 0)
             for number, fault in enumerate(self._scenario.fault)
             if fault.at_s <= self._scenario.duration_s
         ]
-        heapq.heapify(self._strikes)
+        heapq.heapify(self._starts)
         self._ends: list[tuple[float, int, FaultChange]] = []
 
     @property
     def next_s(self) -> float:
-        return min((heap[0][0] for heap in (self._strikes, self._ends) if heap), default=math.inf)
+        return min((heap[0][0] for heap in (self._starts, self._ends) if heap), default=math.inf)
 
     @property
     def over(self) -> bool:
         """Every fault with an end has ended."""
-        return not self._strikes and not self._ends
+        return not self._starts and not self._ends
 
     def due(self, now: float, physics: Physics, claiming: Claiming) -> Iterator[FaultChange]:
-        """Apply each hit to `physics` before taking the next, whose victims depend on it."""
+        """Apply each change to `physics` before taking the next, whose victims depend on it."""
         while (next_s := self.next_s) <= now:
             if self._ends and self._ends[0][0] == next_s:
                 yield replace(heapq.heappop(self._ends)[2], t=now, on=False)
                 continue
-            at_s, number, struck = heapq.heappop(self._strikes)
+            at_s, number, repeats = heapq.heappop(self._starts)
             fault = self._scenario.fault[number]
-            again_s = fault.at_s + (struck + 1) * fault.every_s
+            again_s = fault.at_s + (repeats + 1) * fault.every_s
             until_s = math.inf if fault.until_s is None else fault.until_s
             if fault.every_s and again_s <= min(until_s, self._scenario.duration_s):
-                heapq.heappush(self._strikes, (again_s, number, struck + 1))
+                heapq.heappush(self._starts, (again_s, number, repeats + 1))
             if fault.kind == "split":
                 nodes, short = self._island(fault.count, physics, now)
             else:
-                line = self._line_up(fault, f"{number}/{struck}", at_s)
+                line = self._line_up(fault, f"{number}/{repeats}", at_s)
                 nodes = [node for node in line if _matches(fault, node, physics, claiming, now)][
                     : fault.count
                 ]
@@ -81,7 +81,7 @@ class FaultSchedule:
             heapq.heappush(self._ends, (change.until_s, change.serial, change))
         return change
 
-    def _line_up(self, fault: FaultSpec, strike: str, at_s: float) -> list[NodeId]:
+    def _line_up(self, fault: FaultSpec, occasion: str, at_s: float) -> list[NodeId]:
         if fault.kind == "freeze":
             return []
         fleet_setup, kind = self._fleet_setup, Kind[target_of(fault).upper()]
@@ -92,7 +92,7 @@ class FaultSchedule:
             Kind.INDUCT: fleet_setup.inducts,
             Kind.EJECT: fleet_setup.ejects,
         }[kind]
-        return self._scenario.dice(f"victims/{strike}").sample(nodes, len(nodes))
+        return self._scenario.dice(f"victims/{occasion}").sample(nodes, len(nodes))
 
     def _island(self, count: int, physics: Physics, now: float) -> tuple[list[NodeId], int]:
         """Robots that are down don't count, but like stations they belong to the side on which they stand."""

@@ -1,4 +1,4 @@
-"""Everything that happens in the world, as plain records that can be sent to other processes and machines.
+"""Everything that happens in the world, as *facts*: plain records that can be sent to other machines.
 
 Each fact has one author: the machine of the robot that drives, of the station whose belt moves, or of the
 fault schedule. Everyone else applies it. One author's facts must be applied in the order in which it made

@@ -1,9 +1,9 @@
-"""Vehicles, docks, belts and chutes: what stands behind the hub's ports.
+"""Vehicles, docks, belts and chutes: what stands behind the nodes' ports.
 
 Each machine has a `Physics` that knows the whole floor but decides only for its own nodes. A port call is
-*decided* here and becomes facts, which are applied at once and handed to `tell`; facts from other machines
-and from the fault schedule come in through `apply`. Only a robot's own machine moves it: it learns of a
-handover, a crash or a freeze like any other, and answers with a new trip.
+decided here and becomes *facts* (`physical_events`), which are applied at once and handed to `tell`. Facts
+from other machines and from the fault schedule come in through `apply`. Only a robot's own machine moves it:
+that learns of a handover, a crash or a freeze like any other machine, and answers with a new trip.
 
 Any number of robots may stand on a station's cell, as a line of them would stand beside it. With no swap
 time, those in the dock are the ones being served and, while berths remain, those that came first. With a swap

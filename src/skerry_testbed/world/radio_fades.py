@@ -30,10 +30,10 @@ class Fades:
             self._clear = _tape(1 << bits, radio.fade_share, radio.fade_s / TICK_S, dice)
 
     def clear(self, a: NDArray[np.intp], b: NDArray[np.intp], fade_time_s: float) -> NDArray[np.bool_]:
-        """For each pair of radios, by their places, whether it is not faded."""
+        """For each pair of radios, by their indices, whether it is not faded."""
         tick = np.uint64(max(fade_time_s / TICK_S + 1e-6, 0))
-        places = ((self._keys[a] * self._keys[b] >> self._shift) + tick) & self._mask
-        clear: NDArray[np.bool_] = self._clear[places.view(np.int64)]
+        offsets = ((self._keys[a] * self._keys[b] >> self._shift) + tick) & self._mask
+        clear: NDArray[np.bool_] = self._clear[offsets.view(np.int64)]
         return clear
 
 

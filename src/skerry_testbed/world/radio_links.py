@@ -1,7 +1,7 @@
 """Who can hear whom, at one instant.
 
-The answer depends only on the scenario, the trips and hits applied so far, and the time. So any number of
-emulator shards can each keep their own `Links` and agree. Radios go by their place in `FleetSetup.radios`.
+The answer depends only on the scenario, the trips and faults applied so far, and the time. So any number of
+emulator shards can each keep their own `Links` and agree. Radios go by their index in `FleetSetup.radios`.
 """
 
 from dataclasses import dataclass
@@ -81,7 +81,7 @@ class Mesh:
         return starts, receivers[order], np.where(order < a.size, order, order - a.size)
 
     def groups(self) -> NDArray[np.int32]:
-        """For each radio, the lowest place in its group; -1 if it isn't running."""
+        """For each radio, the lowest index in its group; -1 if it isn't running."""
         two_way = self.hears[self.a] & self.hears[self.b]
         a, b, radios = self.a[two_way], self.b[two_way], self.running.size
         lowest = _few_groups(a, b, radios) if a.size < _FEW_PAIRS else _many_groups(a, b, radios)
@@ -118,7 +118,7 @@ class Links:
         self._sample_memory()
 
     def apply(self, fact: Fact) -> None:
-        """Takes any fact; only trips and hits matter."""
+        """Takes any fact; only trips and faults matter."""
         if isinstance(fact, Trip):
             self.motion.apply(fact)
         elif isinstance(fact, FaultChange) and self.active_faults.apply(fact):
@@ -171,7 +171,7 @@ class Links:
 def _pairs_within(
     points: NDArray[np.float64], distance: float, touching: Flags | None
 ) -> tuple[Places, Places]:
-    """Each pair once, with the lower place first."""
+    """Each pair once, with the lower index first."""
     tree = cKDTree(points, balanced_tree=False, compact_nodes=False)
     if touching is None:
         a, b = tree.query_pairs(distance, output_type="ndarray").T
@@ -191,8 +191,8 @@ def _few_groups(a: Places, b: Places, radios: int) -> Places:
         while other != lower[other]:
             other = lower[other]
         lower[max(one, other)] = min(one, other)
-    for place in range(radios):
-        lower[place] = lower[lower[place]]
+    for index in range(radios):
+        lower[index] = lower[lower[index]]
     return np.array(lower)
 
 

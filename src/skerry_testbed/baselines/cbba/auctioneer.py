@@ -1,6 +1,6 @@
 """An induct station's part: list the waiting parcels, relay like any neighbour, and never bid.
 
-A page has room for about thirty lots. If more parcels wait, the most urgent are listed. The list is
+A message has room for about thirty tasks. If more parcels wait, the most urgent are listed. The list is
 renewed every few seconds even if it is the same, which tells robots that the station can be heard.
 """
 
@@ -35,7 +35,7 @@ class CbbaAuctioneer:
     def __init__(self, context: NodeContext, radio: Radio) -> None:
         self._context = context
         self.peer = Peer(context, radio)
-        self._page_bytes = min(self.peer.page_bytes, DOCK_SYNC_BYTES - 1)
+        self._message_bytes = min(self.peer.message_bytes, DOCK_SYNC_BYTES - 1)
         self._beliefs: Beliefs | None = None
         self._parcels: dict[str, _Parcel] = {}
         self._serial = 0
@@ -100,8 +100,10 @@ class CbbaAuctioneer:
         return task, robot
 
     def dock_sync(self, now: float) -> bytes:
-        """This station's page, so that a robot with a dead radio doesn't wait for a parcel that has gone."""
-        return b"" if self._beliefs is None else encode([Raw(self._beliefs.page(self._page_bytes, now))])
+        """This station's beliefs, so that a robot with a dead radio doesn't wait for a departed parcel."""
+        return (
+            b"" if self._beliefs is None else encode([Raw(self._beliefs.message(self._message_bytes, now))])
+        )
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
         """Standing at the dock is bid enough."""
@@ -117,7 +119,7 @@ class CbbaAuctioneer:
         return sorted(tasks, key=lambda task: self._parcels[task].rank_s)
 
     def _relist(self, beliefs: Beliefs, now: float) -> None:
-        parcels = (self._parcels[task] for task in self._waiting(now)[: most_tasks(self._page_bytes)])
+        parcels = (self._parcels[task] for task in self._waiting(now)[: most_tasks(self._message_bytes)])
         listed_tasks = tuple(
             ListedTask(p.serial, number_of(p.eject), int(min(max(now - p.rank_s, 0), _LONGEST_WAIT_S)))
             for p in parcels
@@ -127,5 +129,5 @@ class CbbaAuctioneer:
         self._relist_at = min(rests_until, default=now + _RELIST_S)
 
     def _task_key(self, parcel: _Parcel) -> int:
-        assert self._beliefs is not None, "a desk is opened before it is offered parcels"
+        assert self._beliefs is not None, "an auctioneer is opened before it is offered parcels"
         return task_key(self._beliefs.induct, self._beliefs.epoch, parcel.serial)

@@ -1,8 +1,8 @@
 """What neighbours tell each other: all that the sender believes about one induct station's tasks.
 
 The paper's message is the whole state, which at 600 robots fills several frames. Its rules are only sound
-if bids and timestamps arrive together, so the state is cut by station, and each page carries the
-timestamps of its own bidders. A page then makes sense whichever other pages were lost.
+if bids and timestamps arrive together, so the state is cut by station, and each message carries the
+timestamps of its own bidders. A message then makes sense whichever other messages were lost.
 """
 
 from msgspec import Struct, msgpack
@@ -46,16 +46,16 @@ class Timestamp(Struct, frozen=True, array_like=True, gc=False):
 class BeliefMessage(Struct, frozen=True, array_like=True, gc=False):
     induct: int  # the N of induct-N
     epoch: int
-    version: int  # of the list of lots, which only the station writes
+    version: int  # of the list of tasks, which only the station writes
     listed_tasks: tuple[ListedTask, ...]
-    claims: list[WinningBid]  # one for each lot
+    claims: list[WinningBid]  # one for each listed task
     stamps: list[Timestamp]
 
 
 encode = msgpack.Encoder().encode
-decode_pages = msgpack.Decoder(list[BeliefMessage]).decode
+decode_messages = msgpack.Decoder(list[BeliefMessage]).decode
 
 
 def most_tasks(room_bytes: int) -> int:
-    """How many lots a page can list, and still vouch for a different winner of each."""
+    """How many tasks a message can list, and still vouch for a different winner of each."""
     return (room_bytes - HEAD_BYTES) // (TASK_BYTES + STAMP_BYTES)

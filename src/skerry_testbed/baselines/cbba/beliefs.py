@@ -4,9 +4,9 @@ The station numbers its lists of open tasks, and the highest number replaces all
 needs no tombstone. Each listed task has a claim. Each robot that has bid here lately has a timestamp, which
 only that robot raises: whenever its claims change, and whenever it speaks while it holds one.
 
-The invariant: a book that names a robot does so as of its timestamp for that robot. The timestamp is also
+The invariant: a node that names a robot does so as of its timestamp for that robot. The timestamp is also
 the lease. When it has not risen for LEASE_S, it is forgotten with the robot's claims. Neighbours' copies
-of a lease end a little apart, so a book remembers which timestamp lapsed, and won't take that one again.
+of a lease end a little apart, so a node remembers which timestamp lapsed, and won't take that one again.
 """
 
 from collections.abc import Iterator
@@ -74,36 +74,36 @@ class Beliefs:
             self.news = True
             self._recorder.view(task_key(self.induct, self.epoch, serial), claim.robot)
 
-    def hear(self, sender: NodeId, page: BeliefMessage, now: float) -> None:
-        if (page.epoch, page.version) > (self.epoch, self.version):
-            self.relist(page.epoch, page.version, page.listed_tasks, now)
-        if page.epoch != self.epoch:
+    def hear(self, sender: NodeId, message: BeliefMessage, now: float) -> None:
+        if (message.epoch, message.version) > (self.epoch, self.version):
+            self.relist(message.epoch, message.version, message.listed_tasks, now)
+        if message.epoch != self.epoch:
             return
-        if page.version != self.version or page.claims != list(self.claims.values()):
-            self._settle(sender, page, now)
+        if message.version != self.version or message.claims != list(self.claims.values()):
+            self._settle(sender, message, now)
         counts = self._counts
-        for stamp in page.stamps:
+        for stamp in message.stamps:
             if stamp.count > counts.get(stamp.robot, 0):
                 self._restamp(stamp, now)
 
-    def page(self, room_bytes: int, now: float) -> bytes:
+    def message(self, room_bytes: int, now: float) -> bytes:
         """Encoded. If the timestamps don't all fit, the winners' go first and the rest take turns."""
         self.expire(now)
         claims = list(self.claims.values())
         winners = {claim.robot for claim in claims} - {NOBODY}
         if self._me in winners:
             self._sign(now)
-        page = BeliefMessage(
+        message = BeliefMessage(
             self.induct, self.epoch, self.version, self.listed_tasks, claims, self._stamps(winners, now)
         )
-        encoded = encode(page)
+        encoded = encode(message)
         if others := [robot for robot in self._counts if robot not in winners]:
             room = max(0, (room_bytes - len(encoded) - 2) // STAMP_BYTES)
             if len(others) > room:
                 self._recorder.count("cbba_page_cut")
                 others = self._random.sample(others, room)
-            page.stamps.extend(self._stamps(others, now))
-            encoded = encode(page)
+            message.stamps.extend(self._stamps(others, now))
+            encoded = encode(message)
         return encoded
 
     def expire(self, now: float) -> None:
@@ -119,22 +119,22 @@ class Beliefs:
             self.put(serial, UNCLAIMED, now)
         self._no_expiry_before = min(self._lease_ends.values(), default=inf)
 
-    def _settle(self, sender: NodeId, page: BeliefMessage, now: float) -> None:
-        their_counts = {stamp.robot: stamp.count for stamp in page.stamps}
+    def _settle(self, sender: NodeId, message: BeliefMessage, now: float) -> None:
+        their_counts = {stamp.robot: stamp.count for stamp in message.stamps}
         if their_counts.get(sender, inf) < self._counts.get(sender, 0):
             # A later frame overtook this one, or the sender has restarted and counts from 0. The table
             # would believe what it says of itself, so it is heard as a mere relay.
             sender = NOBODY
-        for serial, theirs, mine in list(self._disputes(page)):
+        for serial, theirs, mine in list(self._disputes(message)):
             if self._has_lapsed(theirs.robot, their_counts.get(theirs.robot, 0)):
                 theirs = UNCLAIMED
             action = decide(sender, theirs, their_counts, self._me, mine, self._counts)
             if action is not Action.LEAVE:
                 self.put(serial, theirs if action is Action.UPDATE else UNCLAIMED, now)
 
-    def _disputes(self, page: BeliefMessage) -> Iterator[tuple[int, WinningBid, WinningBid]]:
+    def _disputes(self, message: BeliefMessage) -> Iterator[tuple[int, WinningBid, WinningBid]]:
         their_claims = {
-            listed.serial: claim for listed, claim in zip(page.listed_tasks, page.claims, strict=True)
+            listed.serial: claim for listed, claim in zip(message.listed_tasks, message.claims, strict=True)
         }
         for serial, mine in self.claims.items():
             theirs = their_claims.get(serial, UNCLAIMED)

@@ -32,19 +32,19 @@ class CbbaBidder:
         self._reprice_at = -inf
         self._filled_at_changes = -1
         self._shunned_until: dict[int, float] = {}
-        self._haunt: int | None = None  # where to wait while the bundle is empty
+        self._idle_at: int | None = None  # where to wait while the bundle is empty
         self._roam_at = inf
 
     @property
     def goal(self) -> NodeId | None:
-        induct = self.bundle.path[0].beliefs.induct if self.bundle.path else self._haunt
+        induct = self.bundle.path[0].beliefs.induct if self.bundle.path else self._idle_at
         return None if induct is None else Kind.INDUCT + induct
 
     def on_plan(self, now: float) -> None:
         if self._floor is not self._context.floor:
             self.bundle.release_from(0, now)
             self.bundle, self._floor = CbbaBundle(self._context), self._context.floor
-            self._haunt = self._priced_for = None
+            self._idle_at = self._priced_for = None
             self._filled_at_changes = -1
 
     def on_availability(self, availability: Availability, now: float) -> None:
@@ -55,7 +55,7 @@ class CbbaBidder:
 
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         self._shunned_until[number_of(induct)] = now + _SHUN_S
-        self._haunt = None
+        self._idle_at = None
         self.bundle.release_lost(now)
         if self.goal == induct:
             self.bundle.release_from(0, now)
@@ -81,7 +81,7 @@ class CbbaBidder:
     def _bid(self, availability: Availability, now: float) -> None:
         if not availability.available:
             self.bundle.release_from(0, now)
-            self._haunt = self._priced_for = None
+            self._idle_at = self._priced_for = None
             return
         if now >= self._reprice_at:
             self._reprice_at = now + _REPRICE_S
@@ -107,21 +107,21 @@ class CbbaBidder:
             self.bundle.fill(beliefs_by_station, availability, now)
             self._filled_at_changes = sum(beliefs.changes for beliefs in beliefs_by_station)
         if self.bundle.path or availability.free_in_s > 0:
-            self._haunt = None
+            self._idle_at = None
         else:
             self._idle(availability, now)
 
     def _idle(self, availability: Availability, now: float) -> None:
-        if self._haunt is not None and now < self._roam_at:
-            if availability.cell != self._context.floor.inducts[self._haunt]:
+        if self._idle_at is not None and now < self._roam_at:
+            if availability.cell != self._context.floor.inducts[self._idle_at]:
                 self._roam_at = now + _UNHEARD_S
             return
         steps = self._context.floor.to_inducts[availability.cell].tolist()
         existing = map(number_of, self._context.floor.induct_ids)
         choices = [n for n in existing if n not in self._shunned_until]
         self._roam_at = now + _UNHEARD_S
-        if self._haunt is None:
-            self._haunt = min(choices, key=steps.__getitem__, default=None)
+        if self._idle_at is None:
+            self._idle_at = min(choices, key=steps.__getitem__, default=None)
             return
         beliefs_by_station = self.peer.beliefs_by_station
         if unheard := [
@@ -130,4 +130,4 @@ class CbbaBidder:
             if n not in beliefs_by_station or now - beliefs_by_station[n].listed_at > _UNHEARD_S
         ]:
             self._context.recorder.count("cbba_roamed")
-            self._haunt = self._context.random.choices(unheard, [1 / (1 + steps[n]) for n in unheard])[0]
+            self._idle_at = self._context.random.choices(unheard, [1 / (1 + steps[n]) for n in unheard])[0]

@@ -1,8 +1,8 @@
-"""The consensus phase, which robots and induct stations run alike: hear pages, and say one's own.
+"""The consensus phase, which robots and induct stations run alike: hear messages, and say one's own.
 
-There are no rounds. A node says every page once a BEAT_S, which repairs lost frames and renews leases, and
-says a page at once when its list or a winner has changed. When there is more to say than its share of the
-air allows, pages queue: the longest unsaid goes first, and news gets a head start.
+There are no rounds. A node says every message once a BEAT_S, which repairs lost frames and renews leases, and
+says a message at once when its list or a winner has changed. When there is more to say than its share of the
+air allows, messages queue: the longest unsaid goes first, and news gets a head start.
 """
 
 from collections.abc import Sequence
@@ -12,7 +12,7 @@ from msgspec import DecodeError, Raw
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.net.radio import Transceiver
-from skerry_testbed.baselines.cbba.belief_message import BeliefMessage, decode_pages, encode
+from skerry_testbed.baselines.cbba.belief_message import BeliefMessage, decode_messages, encode
 from skerry_testbed.baselines.cbba.beliefs import Beliefs
 
 BEAT_S = 0.1
@@ -36,7 +36,7 @@ class Peer:
     def __init__(self, context: NodeContext, radio: Radio) -> None:
         self._context = context
         self._transceiver = Transceiver(context, radio)
-        self.page_bytes = self._transceiver.payload_bytes - _LIST_BYTES
+        self.message_bytes = self._transceiver.payload_bytes - _LIST_BYTES
         self.beliefs_by_station: dict[
             int, Beliefs
         ] = {}  # by the station's number; only those that have been heard of
@@ -66,13 +66,13 @@ class Peer:
 
     def read(self, sender: NodeId, payload: bytes, now: float) -> None:
         try:
-            pages = decode_pages(payload)
+            messages = decode_messages(payload)
         except DecodeError:
             self._context.recorder.count("cbba_bad_page")
             return
-        for page in pages:
-            if self._makes_sense(page):
-                self.beliefs(page.induct, now).hear(sender, page, now)
+        for message in messages:
+            if self._makes_sense(message):
+                self.beliefs(message.induct, now).hear(sender, message, now)
             else:
                 self._context.recorder.count("cbba_bad_page")
 
@@ -83,47 +83,47 @@ class Peer:
         """Sends one frame if one is due and the air allows it. Says when to call again."""
         if self.may_speak(now) and (now >= self._beat_at or self._has_news()):
             self._beat_at = now + BEAT_S
-            self._send_frame(now)  # even with no pages: the transceiver must greet before it can hear
+            self._send_frame(now)  # even with no messages: the transceiver must greet before it can hear
         return self._quiet_until if self._has_news() else max(self._beat_at, self._quiet_until)
 
     def _has_news(self) -> bool:
         return any(beliefs.news for beliefs in self.beliefs_by_station.values())
 
     def _send_frame(self, now: float) -> None:
-        pages: list[Raw] = []
-        room = self.page_bytes
+        messages: list[Raw] = []
+        room = self.message_bytes
         for beliefs in sorted(
             self.beliefs_by_station.values(),
             key=lambda beliefs: beliefs.spoken_at - beliefs.news * _HEAD_START_S,
         ):
-            page = beliefs.page(self.page_bytes, now)
-            room -= len(page)
+            message = beliefs.message(self.message_bytes, now)
+            room -= len(message)
             if room < 0:
                 self._beat_at = min(self._beat_at, max(now, beliefs.spoken_at + BEAT_S))
                 break
-            pages.append(Raw(page))
+            messages.append(Raw(message))
             beliefs.spoken_at, beliefs.news = now, False
-        payload = encode(pages)
+        payload = encode(messages)
         self._transceiver.send(payload, now)
         my_turn_s = self._neighbours * (len(payload) + _FRAME_OVERHEAD_BYTES) / self._air_bytes_s
         self._air_spent_until = max(self._air_spent_until, now) + max(FRAME_S, my_turn_s)
         self._quiet_until = max(now + _FRAME_GAP_S, self._air_spent_until - _BURST_S)
 
-    def _makes_sense(self, page: BeliefMessage) -> bool:
+    def _makes_sense(self, message: BeliefMessage) -> bool:
         """Frames are authentic, so this only fails for a node with another map or another strategy."""
         floor = self._context.floor
-        if not 0 <= page.induct < len(floor.inducts) or len(page.claims) != len(page.listed_tasks):
+        if not 0 <= message.induct < len(floor.inducts) or len(message.claims) != len(message.listed_tasks):
             return False
-        if not page.listed_tasks:
+        if not message.listed_tasks:
             return True
-        beliefs = self.beliefs_by_station.get(page.induct)
+        beliefs = self.beliefs_by_station.get(message.induct)
         if (
             beliefs
-            and page.listed_tasks == beliefs.listed_tasks
-            and page.claims == list(beliefs.claims.values())
+            and message.listed_tasks == beliefs.listed_tasks
+            and message.claims == list(beliefs.claims.values())
         ):
             return True
-        stamped = {stamp.robot for stamp in page.stamps if stamp.count > 0}
-        return all(0 <= listed.eject < len(floor.ejects) for listed in page.listed_tasks) and all(
-            claim.robot == NOBODY or claim.robot in stamped for claim in page.claims
+        stamped = {stamp.robot for stamp in message.stamps if stamp.count > 0}
+        return all(0 <= listed.eject < len(floor.ejects) for listed in message.listed_tasks) and all(
+            claim.robot == NOBODY or claim.robot in stamped for claim in message.claims
         )

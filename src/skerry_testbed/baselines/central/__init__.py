@@ -1,4 +1,4 @@
-"""`--strategy central`: an all-knowing dispatcher, as a yardstick. No site could run it.
+"""`--strategy central`: an all-knowing dispatcher, as a baseline. No site could run it.
 
 Robots and induct stations report to the one `Dispatcher` over a perfect link, which stands in for their
 radios (`node_strategy`). It learns each station's rate from the arrivals so far (`demand`), and once a second

@@ -1,4 +1,4 @@
-"""The dispatcher: keeps every node's latest report, plans afresh each PLAN_S, and sends the changed errands.
+"""The dispatcher: keeps every node's latest report, plans afresh each PLAN_S, and sends what has changed.
 
 Like node logic it is pure, so both drivers run it. It is told nothing of faults or of the load to come.
 """
@@ -19,9 +19,9 @@ from skerry_testbed.baselines.central.demand import Demand, Floats
 from skerry_testbed.baselines.central.matching import Charge, ChargerOptions, Matcher, Queue, Robots, Turn
 from skerry_testbed.baselines.central.node_strategy import (
     BEAT_S,
+    Assignment,
     CentralRobotReport,
     CentralStationReport,
-    Errand,
     decode_report,
     encode,
 )
@@ -53,7 +53,7 @@ class Dispatcher:
         self._charging = ChargingPolicy(floor, self._travel, battery, handling_s) if battery else None
         self._robots: dict[NodeId, tuple[CentralRobotReport, float]] = {}
         self._stations: dict[int, tuple[CentralStationReport, float]] = {}
-        self._errands: dict[NodeId, Errand] = {}
+        self._assignments: dict[NodeId, Assignment] = {}
         self._arrivals = np.zeros(len(floor.inducts))
         self._planned_at = -inf
 
@@ -63,7 +63,7 @@ class Dispatcher:
             report = decode_report(frame)
             if isinstance(report, CentralRobotReport):
                 self._robots[report.robot] = report, now
-                self._errands[report.robot] = report.errand
+                self._assignments[report.robot] = report.assignment
             else:
                 self._stations[number_of(report.induct)] = report, now
                 self._arrivals[number_of(report.induct)] += report.arrivals
@@ -85,13 +85,13 @@ class Dispatcher:
             return
         cells = [availability.free_cell for availability in availabilities.values()]
         speeds_m_s = np.array([availability.speed_m_s for availability in availabilities.values()])
-        goals = [self._errands[robot].induct for robot in availabilities]
+        goals = [self._assignments[robot].induct for robot in availabilities]
         robots = Robots(
             free_in_s=np.array([availability.free_in_s for availability in availabilities.values()]),
             drive_s=self._travel.to_inducts_s(cells, speeds_m_s[:, None]),
             goals=np.array([-1 if goal is None else goal - Kind.INDUCT for goal in goals]),
         )
-        fetching = np.array([self._errands[robot].task_key is not None for robot in availabilities]) & (
+        fetching = np.array([self._assignments[robot].task_key is not None for robot in availabilities]) & (
             robots.free_in_s == 0
         )
         elsewhere = robots.goals[:, None] != np.arange(len(self._floor.inducts))
@@ -100,14 +100,14 @@ class Dispatcher:
         charger_cells, chargers = self._chargers(availabilities, speeds_m_s)
         plan = self._matcher.match(robots, queues, self._demand.beliefs(), chargers)
         for robot, choice in zip(availabilities, plan, strict=True):
-            errand = (
-                Errand(charger=charger_cells[choice.charger])
+            assignment = (
+                Assignment(charger=charger_cells[choice.charger])
                 if isinstance(choice, Charge)
-                else self._errand(choice)
+                else self._assignment(choice)
             )
-            if errand != self._errands[robot]:
-                self._errands[robot] = errand
-                self._line.send(robot, encode(errand))
+            if assignment != self._assignments[robot]:
+                self._assignments[robot] = assignment
+                self._line.send(robot, encode(assignment))
 
     def _may_charge(self, availability: Availability) -> bool:
         """A drained robot takes no parcel, but its battery runs down like any other."""
@@ -143,17 +143,17 @@ class Dispatcher:
         return cells, ChargerOptions(
             drive_s=self._travel.to_chargers_s(free_cells, speeds_m_s[:, None])[:, numbers],
             plug_s=self._battery.plug_s * (held[:, None] != np.arange(len(cells))),
-            goals=np.array([columns.get(self._errands[robot].charger, -1) for robot in availabilities]),
+            goals=np.array([columns.get(self._assignments[robot].charger, -1) for robot in availabilities]),
             worth_a_second=self._charging.worth_a_second(charges, too_low, held >= 0),
             may_fetch=~too_low
             & np.array([availability.available for availability in availabilities.values()]),
         )
 
-    def _errand(self, turn: Turn | None) -> Errand:
+    def _assignment(self, turn: Turn | None) -> Assignment:
         if turn is None:
-            return Errand()
+            return Assignment()
         task_keys = self._stations[turn.station][0].task_keys
-        return Errand(
+        return Assignment(
             Kind.INDUCT + turn.station, task_keys[turn.place] if turn.place < len(task_keys) else None
         )
 

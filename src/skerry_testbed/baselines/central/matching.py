@@ -6,7 +6,7 @@ turn from time `a` on is worth the waiting that it prevents:
     worth(a) = the integral from a on of  weight(t) x E[pain of the k-th parcel at t]  dt
 
 A parcel's pain is 0 until it arrives, and then grows with its wait, because the tail is what counts. The
-weight fades with t, because a shortage that is far off can still be mended by a later plan, with robots that
+weight fades with t, because a shortage that is far off can still be made up by a later plan, with robots that
 are not free yet. For parcels to come, the expectation is over the arrivals and over the station's rate.
 
 A charger is one more column. It is worth the price of a second of charging (`charging`), under a like
@@ -113,14 +113,14 @@ class Matcher:
         places = second[:, stations] + _HORIZON_S * np.arange(len(stations))
         before, after = worth.take(places), worth.take(places + 1)
         cost = trouble[:, stations] - before - (after - before) * (arrival_s - second)[:, stations]
-        errands: list[Turn | Charge] = [*turns]
+        assignments: list[Turn | Charge] = [*turns]
         if chargers is not None:
             cost[~chargers.may_fetch[pool]] = _FORBIDDEN
             cost = np.hstack([cost, _charging_cost(robots, chargers)[pool]])
-            errands += map(Charge, range(chargers.drive_s.shape[1]))
+            assignments += map(Charge, range(chargers.drive_s.shape[1]))
         for row, column in zip(*linear_sum_assignment(cost), strict=True):
             if cost[row, column] < _FORBIDDEN:
-                plan[pool[row]] = errands[column]
+                plan[pool[row]] = assignments[column]
         return plan
 
     def _turns(

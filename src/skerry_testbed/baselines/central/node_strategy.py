@@ -21,7 +21,7 @@ MOST_PARCELS = 48
 """How many of a station's waiting parcels the dispatcher is told of."""
 
 
-class Errand(Struct, frozen=True, array_like=True):
+class Assignment(Struct, frozen=True, array_like=True):
     induct: NodeId | None = None
     task_key: int | None = None  # if the robot's turn is for a parcel that is already waiting
     charger: Cell | None = None
@@ -30,20 +30,20 @@ class Errand(Struct, frozen=True, array_like=True):
 class CentralRobotReport(Struct, frozen=True, array_like=True, tag=0):
     robot: NodeId
     availability: Availability
-    errand: Errand
+    assignment: Assignment
 
 
 class CentralStationReport(Struct, frozen=True, array_like=True, tag=1):
     induct: NodeId
     arrivals: int  # since the last report
     task_keys: list[int]  # in the order in which they will go
-    waited_s: list[float]  # for each lot
+    waited_s: list[float]  # for each task
     busy_s: list[float]  # until each berth is free, the soonest first
 
 
 encode = msgpack.Encoder().encode
 decode_report = msgpack.Decoder(CentralRobotReport | CentralStationReport).decode
-_decode_errand = msgpack.Decoder(Errand).decode
+_decode_assignment = msgpack.Decoder(Assignment).decode
 
 
 class _NoDockSync:
@@ -56,7 +56,7 @@ class _NoDockSync:
 
 class CentralBidder(_NoDockSync):
     def __init__(self, context: NodeContext, radio: Radio) -> None:
-        self._errand = Errand()
+        self._assignment = Assignment()
         self._me = context.me
         self._recorder = context.recorder
         self._radio = radio
@@ -65,11 +65,11 @@ class CentralBidder(_NoDockSync):
 
     @property
     def goal(self) -> NodeId | None:
-        return self._errand.induct
+        return self._assignment.induct
 
     @property
     def charger(self) -> Cell | None:
-        return self._errand.charger
+        return self._assignment.charger
 
     def on_plan(self, now: float) -> None:
         """The dispatcher has no plan: it knows the whole world."""
@@ -86,19 +86,19 @@ class CentralBidder(_NoDockSync):
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         if frames:
-            self._take(_decode_errand(frames[-1]))
+            self._take(_decode_assignment(frames[-1]))
         if self._availability is not None and now >= self._report_at:
-            self._radio.send(encode(CentralRobotReport(self._me, self._availability, self._errand)))
+            self._radio.send(encode(CentralRobotReport(self._me, self._availability, self._assignment)))
             self._report_at = now + BEAT_S
         return self._report_at
 
-    def _take(self, errand: Errand) -> None:
-        """The robot names itself for its lot, or faults that aim at claimants would spare this strategy."""
-        if errand.task_key != self._errand.task_key:
-            for task_key, claimant in ((self._errand.task_key, NOBODY), (errand.task_key, self._me)):
+    def _take(self, assignment: Assignment) -> None:
+        """The robot names itself for its task, or faults that aim at claimants would spare this strategy."""
+        if assignment.task_key != self._assignment.task_key:
+            for task_key, claimant in ((self._assignment.task_key, NOBODY), (assignment.task_key, self._me)):
                 if task_key is not None:
                     self._recorder.view(task_key, claimant)
-        self._errand = errand
+        self._assignment = assignment
 
 
 class _Parcel(Struct):

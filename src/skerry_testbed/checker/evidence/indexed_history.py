@@ -87,8 +87,8 @@ class Evidence:
         """Each task, with what `work` returns for its track. It may be called in another process."""
         return zip(self.tracks, parallel_map(work, list(self.tracks.values()), self.workers), strict=True)
 
-    def looks(self, start: float) -> Iterator[float]:
-        """Ever later ends for a search from `start`. Most are over in a moment; long ones are dear."""
+    def search_ends(self, start: float) -> Iterator[float]:
+        """Ever later ends for a search from `start`. Most searches succeed early, and long ones are slow."""
         look_s = _FIRST_LOOK_S
         while start + look_s < self.end:
             yield start + look_s

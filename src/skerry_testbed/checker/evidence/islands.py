@@ -1,12 +1,12 @@
 """Who was in a group with whom, and since when.
 
-Time is cut into *epochs* at every change of the groups. Nodes are numbered densely (their *seats*), and in
-each epoch every seat has a *leader*: the lowest seat of its group. A node that is down, or in no group, leads
-itself and nobody else.
+Time is cut into *intervals* at every change of the groups. Each node has a dense *node index*, and in each
+interval a *leader*: the lowest index in its group. A node that is down, or in no group, leads itself and
+nobody else.
 
-Two nodes stayed together over some epochs if they had the same leader in each. To compare all nodes at once,
-each one's run of leaders is folded into a 64-bit sum of random products, its *key*. Equal runs give equal
-keys, and unequal runs do so by a chance that is too small to meet.
+Two nodes stayed together over some intervals if they had the same leader in each. To compare all nodes at
+once, each one's run of leaders is folded into a 64-bit sum of random products, its *key*. Equal runs give
+equal keys, and unequal runs do so by a chance that is too small to meet.
 """
 
 from collections.abc import Sequence
@@ -26,7 +26,7 @@ Keys = NDArray[np.uint64]
 
 
 class NodeIndex:
-    """Seats for the nodes that have radios, robots first."""
+    """Dense indices for the nodes that have radios, robots first."""
 
     def __init__(self, seen: NDArray[np.bool_]) -> None:
         self.nodes = np.flatnonzero(seen[: Kind.EJECT])
@@ -68,7 +68,7 @@ class Islands:
         return float(self.t[interval + 1]) if interval + 1 < len(self.t) else self._end
 
     def terms(self, first: int, last: int, node_indices: NodeIndices | slice = slice(None)) -> Keys:
-        """One row for each epoch. The sum of some rows is the seats' keys over those epochs."""
+        """One row for each interval. The sum of some rows is the nodes' keys over those intervals."""
         rows = slice(first, last + 1)
         terms: Keys = self._weights[0][self._judged[rows, node_indices]] * self._salts[rows, None]
         return terms
@@ -81,12 +81,12 @@ class Islands:
         return classes(self._everyone, self._judged[interval])
 
     def counts(self) -> list[int]:
-        """How many groups each epoch had, lone nodes included."""
+        """How many groups each interval had, lone nodes included."""
         counts: list[int] = (self.present & (self.leader == self._everyone)).sum(axis=1).tolist()
         return counts
 
     def leaving(self, node_index: int, first: int, last: int) -> NDArray[np.float64]:
-        """When each seat was first apart from this one, in these epochs. Infinite if it stayed."""
+        """When each node was first apart from this one, in these intervals. Infinite if it stayed."""
         leaders = self._judged[first : last + 1]
         apart = leaders != leaders[:, node_index, None]
         return np.where(apart.any(axis=0), self.t[first + apart.argmax(axis=0)], np.inf)
@@ -108,7 +108,7 @@ class Islands:
         return found
 
     def _members(self, interval: int) -> Keys:
-        """For each seat, a sum that stands for the set of its group's members."""
+        """For each node, a sum that stands for the set of its group's members."""
         sums = np.zeros(self._node_indices.size, np.uint64)
         np.add.at(sums, self.leader[interval], np.where(self.witnessed[interval], *self._weights))
         members: Keys = sums[self.leader[interval]]
@@ -156,7 +156,7 @@ class Islands:
 
 
 def classes(node_indices: NodeIndices, keys: NDArray[np.integer]) -> list[NodeIndices]:
-    """The sets of two or more seats that have equal keys."""
+    """The sets of two or more nodes that have equal keys."""
     order = np.argsort(keys, kind="stable")
     ordered = keys[order]
     cuts = [0, *(np.flatnonzero(ordered[1:] != ordered[:-1]) + 1).tolist(), len(order)]

@@ -21,7 +21,7 @@ class Outage:
     start: float
     end: float = math.inf
     disk: str = "kept"
-    reborn: float = math.inf  # a new incarnation may begin to act a moment before the harness records `Up`
+    reborn: float = math.inf  # the next incarnation's start, which may be a moment before `Up` is recorded
 
     @property
     def span(self) -> Span:

@@ -71,7 +71,7 @@ class Track:
         return until
 
     def views_at(self, times: Sequence[float] | Times) -> Claimants:
-        """One row of every seat's view for each of some rising times."""
+        """One row of every node's view for each of some rising times."""
         rows = np.empty((len(times), self._node_indices.size), np.uint16)
         views = np.full(self._node_indices.size, NOBODY, np.uint16)
         done = 0
@@ -92,7 +92,7 @@ class Track:
         return self.tally_while(leaving, start, end)
 
     def tally_while(self, leaving: Times, start: float, end: float, blank: int = NOBODY) -> NodeSetSeries:
-        """Counts each seat until it leaves. Naming `blank` is taken for naming nobody."""
+        """Counts each node until it leaves. Naming `blank` is taken for naming nobody."""
         members = leaving > start
         first, last = self.t.searchsorted((start, end), "right")
         rows = first + np.flatnonzero(self.t[first:last] < leaving[self.node_index[first:last]])
@@ -104,7 +104,7 @@ class Track:
         def numbers(claimants: Claimants) -> NDArray[np.int64]:
             return np.where(claimants == blank, NOBODY, claimants).astype(np.int64)
 
-        # One step for the start, one for each change, and one for each seat that leaves.
+        # One step for the start, one for each change, and one for each node that leaves.
         old, new, first_views, last_views = map(
             numbers, (self.before[rows], self.claimant[rows], opening, views[gone])
         )
@@ -138,7 +138,7 @@ def claimant_name(claimant: int) -> str:
 
 
 def _successions(node_index: NDArray[np.uint16]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
-    """The pairs of rows in which one seat's change is followed by its next."""
+    """The pairs of rows in which one node's change is followed by its next."""
     order = np.argsort(node_index, kind="stable")
     ordered = node_index[order]
     same = ordered[1:] == ordered[:-1]

@@ -27,7 +27,7 @@ _Sorted = tuple[list[int], _Columns]  # where each task's rows begin, and the ro
 
 
 class ViewsByTask:
-    """Views sorted by task. Those of task keys that stand for no task (calls) are left out."""
+    """Views sorted by task. Those whose task key stands for no task are left out."""
 
     def __init__(self, history: History) -> None:
         self._history = history
@@ -46,7 +46,7 @@ class ViewsByTask:
 
     def tracks(self, node_indices: NodeIndex, workers: int) -> dict[str, Track]:
         # A new incarnation forgets before it acts, and a crash wipes what was done at its own instant.
-        births = _wipes(self._history.of(Incarnation), node_indices)
+        starts = _wipes(self._history.of(Incarnation), node_indices)
         crashes = _wipes([down for down in self._history.of(Down) if down.kind == "crash"], node_indices)
 
         def tracks_of(numbers: Sequence[int]) -> dict[str, Track]:
@@ -64,7 +64,7 @@ class ViewsByTask:
                 ]
                 if parts:
                     first = min(part[0].min() for part in parts)
-                    since = [[column[wipes[0] >= first] for column in wipes] for wipes in (births, crashes)]
+                    since = [[column[wipes[0] >= first] for column in wipes] for wipes in (starts, crashes)]
                     t, node, claimant = map(np.concatenate, zip(since[0], *parts, since[1], strict=True))
                     tracks[self.tasks[number]] = Track(
                         node_indices, t, node_indices.node_index[node], claimant
@@ -90,11 +90,11 @@ class ViewsByTask:
 
 
 def _wipes(events: Sequence[Incarnation | Down], node_indices: NodeIndex) -> _Columns:
-    seated = [event for event in events if node_indices.node_index[event.node] != NOBODY]
+    indexed = [event for event in events if node_indices.node_index[event.node] != NOBODY]
     return [
-        np.array([event.t for event in seated], np.float64),
-        np.array([event.node for event in seated], np.uint16),
-        np.full(len(seated), NOBODY, np.uint16),
+        np.array([event.t for event in indexed], np.float64),
+        np.array([event.node for event in indexed], np.uint16),
+        np.full(len(indexed), NOBODY, np.uint16),
     ]
 
 

@@ -112,7 +112,7 @@ def allocated(evidence: Evidence, parcel: Parcel, submit: Submit, ack: float) ->
     if track is None:
         return max(ack, handover.t) if handover else math.inf
     islands, station = evidence.islands, int(evidence.node_indices.node_index[submit.induct])
-    for end in evidence.looks(ack):
+    for end in evidence.search_ends(ack):
         leaving = islands.leaving(station, islands.at(ack), islands.at(end))
         tally = track.tally_while(leaving, ack, end)
         at = tally.first((tally.claimant >= 0) & (tally.claimant != NOBODY))

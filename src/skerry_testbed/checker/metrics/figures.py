@@ -40,7 +40,7 @@ class Spread(Struct, frozen=True):
 
 
 class ServiceFigures(Struct, frozen=True):
-    """The figures that come from parcels' fares alone, so that several runs' parcels can be pooled."""
+    """The figures that come from `ParcelMetrics` alone, so that several runs' parcels can be pooled."""
 
     belt_wait_s: Spread
     worst_station: str | None
@@ -60,26 +60,24 @@ class ServiceFigures(Struct, frozen=True):
         stations = by_station(parcel_metrics)
         worst = max(stations, key=lambda induct: stations[induct].p99 or 0.0, default=None)
         return cls(
-            belt_wait_s=Spread.of(metrics.belt_wait_s for metrics in parcel_metrics),
+            belt_wait_s=Spread.of(parcel.belt_wait_s for parcel in parcel_metrics),
             worst_station=None if worst is None else name_of(worst),
             worst_station_p99_s=None if worst is None else stations[worst].p99,
-            dock_bound_s=Spread.of(metrics.dock_bound_s for metrics in parcel_metrics),
+            dock_bound_s=Spread.of(parcel.dock_bound_s for parcel in parcel_metrics),
             allocation_s=Spread.of(
-                metrics.allocation_s for metrics in parcel_metrics if not metrics.small_group
+                parcel.allocation_s for parcel in parcel_metrics if not parcel.small_group
             ),
             allocation_in_small_groups_s=Spread.of(
-                metrics.allocation_s for metrics in parcel_metrics if metrics.small_group
+                parcel.allocation_s for parcel in parcel_metrics if parcel.small_group
             ),
-            claimant_changes_a_task=_mean(metrics.changes for metrics in parcel_metrics),
-            settled_changes_in_5_s=_mean(metrics.settled_changes for metrics in parcel_metrics),
-            claims_kept=_mean(metrics.kept for metrics in parcel_metrics),
-            submission_to_delivery_s=Spread.of(metrics.delivery_s for metrics in parcel_metrics),
+            claimant_changes_a_task=_mean(parcel.changes for parcel in parcel_metrics),
+            settled_changes_in_5_s=_mean(parcel.settled_changes for parcel in parcel_metrics),
+            claims_kept=_mean(parcel.kept for parcel in parcel_metrics),
+            submission_to_delivery_s=Spread.of(parcel.delivery_s for parcel in parcel_metrics),
             allocation_by_radio_s=Spread.of(
-                metrics.allocation_s
-                for metrics in parcel_metrics
-                if not (metrics.small_group or metrics.unheard)
+                parcel.allocation_s for parcel in parcel_metrics if not (parcel.small_group or parcel.unheard)
             ),
-            who_chose=shares(metrics.chosen_by for metrics in parcel_metrics),
+            who_chose=shares(parcel.chosen_by for parcel in parcel_metrics),
         )
 
 
@@ -116,9 +114,7 @@ def measured(evidence: Evidence) -> tuple[float, float]:
 
 
 def figures(evidence: Evidence, parcel_metrics: Sequence[ParcelMetrics]) -> Figures:
-    service = ServiceFigures.of(
-        [metrics for metrics in parcel_metrics if metrics.t >= evidence.start.warmup_s]
-    )
+    service = ServiceFigures.of([parcel for parcel in parcel_metrics if parcel.t >= evidence.start.warmup_s])
     ended = merges(evidence)
     longest = max((merge.merge_s for merge in ended), default=None)
     span = measured(evidence)
@@ -129,8 +125,8 @@ def figures(evidence: Evidence, parcel_metrics: Sequence[ParcelMetrics]) -> Figu
 
 def by_station(parcel_metrics: Iterable[ParcelMetrics]) -> dict[NodeId, Spread]:
     waits: defaultdict[NodeId, list[float]] = defaultdict(list)
-    for metrics in parcel_metrics:
-        waits[metrics.induct].append(metrics.belt_wait_s)
+    for parcel in parcel_metrics:
+        waits[parcel.induct].append(parcel.belt_wait_s)
     return {induct: Spread.of(waits[induct]) for induct in sorted(waits)}
 
 

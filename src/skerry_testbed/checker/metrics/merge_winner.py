@@ -37,8 +37,8 @@ _SLIP_S = 4.0  # a moving robot records a change only beyond 2 s, and positions 
 
 class Group(NamedTuple):
     node_indices: NodeIndices
-    anchor: int  # a seat of its largest lasting part
-    epoch: int  # in which it formed
+    anchor: int  # a node index from its largest lasting part
+    interval: int  # in which it formed
 
 
 class Result(StrEnum):
@@ -140,7 +140,7 @@ class Bids:
                     heirs.add(bid.node)
                 elif bid.node in heirs:
                     return Result.WITHDRAWN
-        leaving = evidence.islands.leaving(group.anchor, group.epoch, evidence.islands.at(then))
+        leaving = evidence.islands.leaving(group.anchor, group.interval, evidence.islands.at(then))
         return (
             Result.GONE if np.isfinite(leaving[evidence.node_indices.node_index[list(heirs)]]).any() else None
         )

@@ -35,29 +35,31 @@ class Churn(Struct, frozen=True):
 
 def merges(evidence: Evidence) -> list[Merge]:
     splits = {fault.number: fault for fault in evidence.history.of(Fault) if fault.kind == "split"}
-    ends = [mend for mend in evidence.history.of(FaultEnd) if mend.number in splits and mend.t < evidence.end]
+    ends = [
+        ended for ended in evidence.history.of(FaultEnd) if ended.number in splits and ended.t < evidence.end
+    ]
     if not ends or not evidence.radio:
         return []
     bids = Bids(evidence)
-    return [_merge(evidence, bids, splits[mend.number], mend.t) for mend in ends]
+    return [_merge(evidence, bids, splits[ended.number], ended.t) for ended in ends]
 
 
 def _merge(evidence: Evidence, bids: Bids, split: Fault, t: float) -> Merge:
     islands = evidence.islands
     west = np.isin(evidence.node_indices.nodes, split.nodes)
     joined = [
-        epoch
-        for epoch in range(islands.at(t), islands.at(t + _TICK_S) + 1)
+        interval
+        for interval in range(islands.at(t), islands.at(t + _TICK_S) + 1)
         if any(
             west[node_indices].any() and not west[node_indices].all()
-            for node_indices in islands.groups(epoch)
+            for node_indices in islands.groups(interval)
         )
     ]
-    epoch = joined[0] if joined else islands.at(t)
-    met = max(t, float(islands.t[epoch]))
+    interval = joined[0] if joined else islands.at(t)
+    met = max(t, float(islands.t[interval]))
     groups = [
-        Group(node_indices, _anchor(evidence, node_indices, met), epoch)
-        for node_indices in islands.groups(epoch)
+        Group(node_indices, _anchor(evidence, node_indices, met), interval)
+        for node_indices in islands.groups(interval)
     ]
     settled, disputed, conflicting, claims = t, 0, 0, 0
     contests: list[Contest] = []
@@ -89,7 +91,7 @@ def _anchor(evidence: Evidence, node_indices: NodeIndices, met: float) -> int:
 
 def _agreed(evidence: Evidence, track: Track, anchor: int, met: float) -> float:
     islands = evidence.islands
-    for end in evidence.looks(met):
+    for end in evidence.search_ends(met):
         tally = track.tally_while(islands.leaving(anchor, islands.at(met), islands.at(end)), met, end)
         if math.isfinite(at := tally.first(tally.claimant >= 0)):
             return at
@@ -101,11 +103,13 @@ def churn(evidence: Evidence, start: float, end: float) -> Churn:
     islands, counts = evidence.islands, evidence.islands.counts()
     formed = merged = 0
     group_s = 0.0
-    for epoch in range(islands.at(start), islands.at(end) + 1):
-        group_s += counts[epoch] * (min(end, islands.until(epoch)) - max(start, float(islands.t[epoch])))
-        if islands.t[epoch] > start:
-            both = islands.present[epoch - 1] & islands.present[epoch]
-            old, new = islands.leader[epoch - 1 : epoch + 1, both].astype(np.int64)
+    for interval in range(islands.at(start), islands.at(end) + 1):
+        group_s += counts[interval] * (
+            min(end, islands.until(interval)) - max(start, float(islands.t[interval]))
+        )
+        if islands.t[interval] > start:
+            both = islands.present[interval - 1] & islands.present[interval]
+            old, new = islands.leader[interval - 1 : interval + 1, both].astype(np.int64)
             pieces = len(np.unique(old << 16 | new))
             formed += pieces - len(np.unique(old))
             merged += pieces - len(np.unique(new))

@@ -93,13 +93,10 @@ def _check_room(evidence: Evidence, finding: Finding, induct: NodeId, parcels: l
 
 def _may_hold(evidence: Evidence, parcel: Parcel) -> Span:
     submit = parcel.submit
-    came = (
-        submit.t
-        if submit and not submit.outside
-        else parcel.admit.t - PATIENCE_S
-        if parcel.admit
-        else math.inf
-    )
+    if submit and not submit.outside:
+        came = submit.t
+    else:
+        came = parcel.admit.t - PATIENCE_S if parcel.admit else math.inf
     ends = [event.t for event in (parcel.handover, parcel.divert, *parcel.outcomes) if event]
     if parcel.refuse and parcel.induct is not None and not (parcel.ack or parcel.admit):
         troubled = evidence.outages.during(parcel.induct, came, parcel.refuse.t)

@@ -1,6 +1,7 @@
 """Promise 1: a saved task gets an outcome that a client can read, and the outcome is true and final.
 
-What the client read is held against what the world saw. An `undeliverable` also needs one of `undeliverable`.
+What the client read is compared with what the world saw. The `undeliverable` module has the causes that
+justify giving a parcel up.
 """
 
 from collections.abc import Iterator

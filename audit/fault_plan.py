@@ -1,6 +1,6 @@
 """What the fleet is put through: uneven load and every kind of fault, then a freeze, then the drain.
 
-Induct stations are struck one after another, each in the middle of a surge at its own belt. A disk is taken
+Induct stations fail one after another, each in the middle of a surge at its own belt. A disk is taken
 only when every ledger is whole again, as the promises demand. Once, all of them lose their power, and one
 stays dead for long enough to be replaced as a mirror.
 """
@@ -40,7 +40,7 @@ class Plan:
     losses: bool  # nodes that never return; a station takes five minutes to give up on them
 
 
-async def undergo(endpoints: Endpoints, plan: Plan, record: Record) -> None:
+async def run_plan(endpoints: Endpoints, plan: Plan, record: Record) -> None:
     # A connection for each request, so that no answer is lost to a kept one's being closed.
     connector = aiohttp.TCPConnector(limit=0, force_close=True)
     async with aiohttp.ClientSession(connector=connector) as session:
@@ -48,7 +48,7 @@ async def undergo(endpoints: Endpoints, plan: Plan, record: Record) -> None:
         await fleet.meet()
         try:
             async with asyncio.TaskGroup() as group:
-                await Ordeal(fleet, group, plan).run()
+                await FaultPlanRunner(fleet, group, plan).run()
                 raise _Over
         except* _Over:
             pass
@@ -58,7 +58,7 @@ class _Over(Exception):
     """Ends the clients that are still at work."""
 
 
-class Ordeal:
+class FaultPlanRunner:
     def __init__(self, fleet: Fleet, group: asyncio.TaskGroup, plan: Plan) -> None:
         self._fleet = fleet
         self._group = group
@@ -67,39 +67,39 @@ class Ordeal:
         ejects = [f"eject-{number}" for number in range(plan.ejects)]
         self._clients = Clients(fleet, group, ejects, Random(self._dice.random()))
         self._load_ends_s = fleet.now() + plan.load_s
-        self._mended_s = 0.0
+        self._faults_end_s = 0.0
 
     async def run(self) -> None:
         fleet, clients, plan = self._fleet, self._clients, self._plan
-        self._group.create_task(fleet.take_pulse())
+        self._group.create_task(fleet.sample_load())
         for induct in clients.inducts:
             self._group.create_task(clients.listen(induct))
         await asyncio.gather(
             clients.arrive(20 * plan.robots, plan.load_s),
-            self._strike_robots(),
-            self._strike_inducts(),
-            self._strike_ejects(),
+            self._disturb_robots(),
+            self._disturb_inducts(),
+            self._disturb_ejects(),
             self._split(),
             self._lose_for_good(),
         )
         await self._freeze()
         deadline_s = self._load_ends_s + plan.drain_s
-        while (clients.open or fleet.now() < self._mended_s) and fleet.now() < deadline_s:
+        while (clients.open or fleet.now() < self._faults_end_s) and fleet.now() < deadline_s:
             await asyncio.sleep(1)
         await clients.read_all()
         await asyncio.sleep(3)  # for the streams
 
-    async def _strike(self, kind: str, for_s: float | None, **details: object) -> None:
+    async def _inject(self, kind: str, for_s: float | None, **details: object) -> None:
         await self._fleet.control("POST", "/v1/faults", {"kind": kind, "for_s": for_s, **details})
-        self._mended_s = max(self._mended_s, self._fleet.now() + (for_s or 0) + 5)
+        self._faults_end_s = max(self._faults_end_s, self._fleet.now() + (for_s or 0) + 5)
 
     async def _more_after(self, wait_s: float) -> bool:
         await asyncio.sleep(max(0, min(wait_s, self._load_ends_s - self._fleet.now())))
         return self._fleet.now() < self._load_ends_s - 5
 
-    async def _strike_robots(self) -> None:
+    async def _disturb_robots(self) -> None:
         count, disks = max(1, self._plan.robots // 150), cycle(["empty", "old", "kept"])
-        strikes = cycle(
+        faults = cycle(
             [
                 ("crash", "claiming", 20),
                 ("crash", "docked", 3),
@@ -112,11 +112,11 @@ class Ordeal:
             ]
         )
         while await self._more_after(3):
-            kind, when, for_s = next(strikes)
+            kind, when, for_s = next(faults)
             disk = {"disk": next(disks)} if kind == "crash" else {}
-            await self._strike(kind, for_s, count=count, when=when, **disk)
+            await self._inject(kind, for_s, count=count, when=when, **disk)
 
-    async def _strike_inducts(self) -> None:
+    async def _disturb_inducts(self) -> None:
         together = [("crash with a mirror", "kept"), ("power cut", "kept"), ("crash with a mirror", "old")]
         mishaps = cycle([*_MISHAPS, *together, ("mute", "kept"), ("clock_jump", "kept")])
         while await self._more_after(3) and await self._all_whole():
@@ -126,24 +126,24 @@ class Ordeal:
             for_s = self._dice.choice([1, 6, 14])
             match kind:
                 case "crash":
-                    await self._strike(kind, for_s, nodes=[induct], disk=disk)
+                    await self._inject(kind, for_s, nodes=[induct], disk=disk)
                 case "crash with a mirror":
                     mirror = self._fleet.record.mirrors[induct][0]
-                    await self._strike("crash", for_s, nodes=[induct, mirror], disk=disk)
+                    await self._inject("crash", for_s, nodes=[induct, mirror], disk=disk)
                 case "power cut":
                     await self._cut_power(dead=induct)
                 case "clock_jump":
-                    await self._strike(kind, for_s, nodes=[induct], by_s=self._dice.choice([-7200, 7200]))
+                    await self._inject(kind, for_s, nodes=[induct], by_s=self._dice.choice([-7200, 7200]))
                 case _:
-                    await self._strike(kind, for_s, nodes=[induct])
+                    await self._inject(kind, for_s, nodes=[induct])
             await asyncio.sleep(for_s)
         if self._plan.losses:
             await self._retire(self._clients.inducts[1])
 
     async def _cut_power(self, dead: str) -> None:
         others = [induct for induct in self._clients.inducts if induct != dead]
-        await self._strike("crash", _DEAD_S, nodes=[dead])
-        await self._strike("crash", _POWER_CUT_S, nodes=others)
+        await self._inject("crash", _DEAD_S, nodes=[dead])
+        await self._inject("crash", _POWER_CUT_S, nodes=others)
         await asyncio.sleep(_POWER_CUT_S + RESTART_S + 0.5)
         for induct in others:
             self._clients.start(induct, fickle=False)
@@ -159,38 +159,38 @@ class Ordeal:
     async def _retire(self, induct: str) -> None:
         fleet = self._fleet
         await self._clients.surge(induct)
-        await self._strike("crash", None, nodes=[induct])
+        await self._inject("crash", None, nodes=[induct])
         await asyncio.sleep(12)
         for mirror in fleet.record.mirrors[induct] * 5:
             if (await fleet.ask("retire", induct, mirror, f"/v1/nodes/{induct}/retire")).code == 200:
                 fleet.retired.add(induct)
                 return
 
-    async def _strike_ejects(self) -> None:
+    async def _disturb_ejects(self) -> None:
         # Each keeps to one mishap, so that a lost disk excuses nothing at the others.
         victims = cycle(zip(self._clients.ejects[1:], _MISHAPS * 2, strict=False))
         while await self._more_after(4):
             eject, (kind, disk) = next(victims)
             for_s = self._dice.choice([1, 5, 15])
             if kind == "crash":
-                await self._strike(kind, for_s, nodes=[eject], disk=disk)
+                await self._inject(kind, for_s, nodes=[eject], disk=disk)
             else:
-                await self._strike("pause", for_s, nodes=[eject])
+                await self._inject("pause", for_s, nodes=[eject])
 
     async def _split(self) -> None:
         for wait, share, length in [(0.15, 3, 0.375), (0.15, 2, 0.15)]:
             await asyncio.sleep(wait * self._plan.load_s)
-            await self._strike("split", length * self._plan.load_s, count=self._plan.robots // share)
+            await self._inject("split", length * self._plan.load_s, count=self._plan.robots // share)
             await asyncio.sleep(length * self._plan.load_s)
 
     async def _lose_for_good(self) -> None:
         if self._plan.losses:
             await asyncio.sleep(self._plan.load_s / 8)
             count = max(1, self._plan.robots // 200)
-            await self._strike("crash", None, count=count, when="carrying")
-            await self._strike("pause", _GIVEN_UP_S, count=count, when="carrying")
-            await self._strike("crash", None, nodes=[self._clients.ejects[-1]])
-            await self._strike("crash", None, nodes=[self._clients.ejects[12 % self._plan.ejects]])
+            await self._inject("crash", None, count=count, when="carrying")
+            await self._inject("pause", _GIVEN_UP_S, count=count, when="carrying")
+            await self._inject("crash", None, nodes=[self._clients.ejects[-1]])
+            await self._inject("crash", None, nodes=[self._clients.ejects[12 % self._plan.ejects]])
 
     async def _freeze(self) -> None:
         """With parcels waiting at every belt, or there would be nothing to agree on."""
@@ -199,4 +199,4 @@ class Ordeal:
             if induct not in self._fleet.retired:
                 self._clients.start(induct, fickle=False)
         await asyncio.sleep(1)
-        await self._strike("freeze", _FREEZE_S)
+        await self._inject("freeze", _FREEZE_S)

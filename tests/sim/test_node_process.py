@@ -114,7 +114,9 @@ def test_the_dock_link_ends_at_the_cell_and_a_cut_wire_carries_nothing_either_wa
 
 
 def test_an_exception_in_a_node_ends_the_run_and_says_where():
-    with pytest.raises(NodeFailed, match=r"robot-1 failed at 0\.000 s, in sim/test_host\.py:\d+: ZeroDiv"):
+    with pytest.raises(
+        NodeFailed, match=r"robot-1 failed at 0\.000 s, in sim/test_node_process\.py:\d+: ZeroDiv"
+    ):
         Bench().hosts[1].call(lambda node, now: 1 / 0)
 
 
