@@ -75,10 +75,10 @@ class Soak:
 
     def most_entries(self, table: str, kept: int) -> int:
         """By the package that a table is in, so that a new table has a bound before anybody gives it one."""
-        match table.partition(".")[0]:
-            case "auction" | "cbba":
+        match table.split("."):
+            case ["auction" | "baselines", *_]:
                 return self.inducts * self.start.queue + self.setup.robots + self.inducts + 512
-            case "radio":
+            case ["net", "Transceiver", *_]:
                 return int(self.setup.scenario["radio"]["kbit_s"] * 125 / 76)
             case _:
                 return 2 * kept + self.nodes + 512
@@ -157,7 +157,8 @@ class Soak:
         }
         for table in tables:
             package = table.partition(".")[0]
-            if package != "channel":  # it remembers its last few hundred peers, which takes hours to fill
+            # A channel remembers its last few hundred peers, which takes hours to fill.
+            if not table.startswith("net.Channel."):
                 # The claim table keeps a slot for each parcel of the longest queue that a belt has had.
                 allowed[table] = 1.2 * fullest[table] + 2 * (self.inducts if package == "auction" else 1)
         for figure, most in sorted(allowed.items()):
