@@ -98,6 +98,8 @@ def read_stream(path: Path) -> bytes:
 
 
 class EventLog:
+    """One machine's copy of all streams, in memory and on disk."""
+
     def __init__(self, folder: Path) -> None:
         self._folder = folder / FOLDER
         self._folder.mkdir(parents=True, exist_ok=True)

@@ -53,6 +53,8 @@ def changes_the_site(case: Case) -> bool:
 
 
 class SiteOperator:
+    """Signs random changes of the plan, and gives them to the stations."""
+
     def __init__(self, simulation: Simulation, case: Case, bound: DiskLossLimit) -> None:
         self._simulation, self._case, self._bound = simulation, case, bound
         self._dice = dice = case.scenario.dice("site operator")

@@ -55,6 +55,8 @@ class ViewPiece:
 
 
 class History:
+    """A run's events and views, on the true clock."""
+
     def __init__(self, sources: Sequence[Recording], until: float | None = None) -> None:
         """`until` ends a history that is still being written, at a time that all its files have passed."""
         self._sources = sources

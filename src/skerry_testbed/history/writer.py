@@ -29,6 +29,8 @@ _NAME_BYTES = COUNT["name"].itemsize
 
 
 class Writer(ABC):
+    """Where one process's events, views and counters go."""
+
     def __init__(self, clock: Callable[[], float]) -> None:
         self.clock = clock
 
@@ -53,6 +55,8 @@ class Writer(ABC):
 
 
 class NodeRecorder:
+    """Records in the name of one node."""
+
     def __init__(self, writer: Writer, node: NodeId) -> None:
         self._writer = writer
         self._node = node

@@ -33,6 +33,8 @@ _AMOUNTS_EVERY_S = 5
 
 
 class Simulation:
+    """Joins the world, the nodes and the load's client on one timeline."""
+
     def __init__(
         self,
         fleet_setup: FleetSetup,

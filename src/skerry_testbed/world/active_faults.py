@@ -8,6 +8,8 @@ from skerry_testbed.world.scenario import FaultKind
 
 
 class ActiveFaults:
+    """Answers which faults a node is under."""
+
     def __init__(self) -> None:
         self.down: set[NodeId] = set()
         """The nodes that are crashed or paused."""

@@ -18,6 +18,8 @@ class _Terms(NamedTuple):
 
 
 class Batteries:
+    """The charge of every robot, at any time."""
+
     def __init__(self, battery: BatteryModel, first_charges: list[float]) -> None:
         self._battery = battery
         self._terms = [_Terms(0.0, charge) for charge in first_charges]

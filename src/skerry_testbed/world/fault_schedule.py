@@ -23,6 +23,8 @@ Claiming = Callable[[NodeId], bool]
 
 
 class FaultSchedule:
+    """Turns a scenario's faults into changes, as they fall due."""
+
     def __init__(self, fleet_setup: FleetSetup, load: Load) -> None:
         self._fleet_setup = fleet_setup
         self._load = load

@@ -22,6 +22,8 @@ class NodeClock(Struct, frozen=True):
 
 
 class FleetSetup:
+    """What the scenario and its seed fix about each node before the run starts."""
+
     def __init__(self, scenario: Scenario, floor: Floor) -> None:
         self.scenario = scenario
         self.floor = floor

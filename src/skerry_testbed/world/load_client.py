@@ -79,6 +79,8 @@ class _Task:
 
 
 class LoadClient:
+    """Submits the load, and follows each task to its outcome."""
+
     def __init__(
         self, load: Load, mirrors: Mirrors, writer: Writer, config: LoadClientConfig | None = None
     ) -> None:

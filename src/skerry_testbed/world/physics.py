@@ -47,6 +47,8 @@ _LEAST_WAIT_S = 1e-6
 
 
 class Physics:
+    """Decides what the nodes' port calls do to vehicles and parcels."""
+
     def __init__(
         self, fleet_setup: FleetSetup, tell: Callable[[Fact], None], mine: Container[NodeId] | None = None
     ) -> None:

@@ -101,6 +101,8 @@ class LinkInputs:
 
 
 class Links:
+    """Follows the robots and the faults, and works out the radio links."""
+
     def __init__(self, fleet_setup: FleetSetup) -> None:
         self.motion = Motion(fleet_setup)
         self.active_faults = ActiveFaults()

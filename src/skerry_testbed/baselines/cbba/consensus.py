@@ -33,6 +33,8 @@ _CENSUS_S = 1.0
 
 
 class Peer:
+    """One node's beliefs about all stations, and their exchange by radio."""
+
     def __init__(self, context: NodeContext, radio: Radio) -> None:
         self._context = context
         self._transceiver = Transceiver(context, radio)

@@ -81,6 +81,8 @@ class Charge(NamedTuple):
 
 
 class Matcher:
+    """Solves the assignment of robots to turns and chargers."""
+
     def __init__(self, rates: Floats, cycle_s: float) -> None:
         """`cycle_s`: from the start of one loading in a berth to the start of the next."""
         self._cycle_s = cycle_s

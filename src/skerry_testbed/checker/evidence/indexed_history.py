@@ -22,6 +22,8 @@ _FIRST_LOOK_S = 2.0
 
 
 class Evidence:
+    """A history's parcels, outages, islands and tracks, each worked out once."""
+
     def __init__(self, history: History, workers: int = 1) -> None:
         """`workers`: how many processes may share the work on the tasks."""
         if not history.of(Start):

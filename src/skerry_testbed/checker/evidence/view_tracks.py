@@ -39,6 +39,8 @@ class NodeSetSeries:
 
 
 class Track:
+    """All changes of all views of one task, as columns."""
+
     def __init__(
         self, node_indices: NodeIndex, t: Times, node_index: NDArray[np.uint16], claimant: Claimants
     ) -> None:
