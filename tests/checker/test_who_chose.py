@@ -21,6 +21,7 @@ STORIES: list[tuple[Chooser, list[Change]]] = [
     (Chooser.STANDING_BID, [(1.1, 0, 0), (1.2, INDUCT, 1), (1.3, 0, 1), (3, INDUCT, 0), (3.1, 0, 0)]),
     (Chooser.OWN_BID, [(1.1, 0, 0), (1.2, INDUCT, 0)]),
     (Chooser.OWN_BID, [(1.1, INDUCT, 1), (1.2, 0, 1), (3, 0, 0), (3.1, INDUCT, 0)]),  # it outbids robot 1
+    (Chooser.OWN_BID, [(1.1, 0, 0), (1.2, INDUCT, 0), (2, 0, NOBODY), (2.1, 0, 0)]),  # it bids again
     (Chooser.OTHER, [(1.1, 1, 1), (1.2, INDUCT, 1), (1.2, 0, 1), (5, INDUCT, 0), (5.1, 0, 0)]),
 ]
 
@@ -44,6 +45,8 @@ def test_every_report_gives_the_shares_of_the_parcels_that_were_picked_up(
         tell(story, str(number), changes)
     conclude(story.save(tmp_path))
     shares = json.loads((tmp_path / "report.json").read_text())["who_chose"]
-    assert shares == {"in_berth": 2 / 8, "standing_bid": 3 / 8, "own_bid": 2 / 8, "other": 1 / 8}
+    assert shares == pytest.approx(
+        {"in_berth": 2 / 9, "standing_bid": 3 / 9, "own_bid": 3 / 9, "other": 1 / 9}, abs=1e-6
+    )
     for shown in (capsys.readouterr().out, (tmp_path / "report.html").read_text()):
-        assert "37.5%" in shown.partition("To a standing bid")[2].partition("To a bid")[0]
+        assert "33.3%" in shown.partition("To a standing bid")[2].partition("To a bid")[0]

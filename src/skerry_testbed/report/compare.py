@@ -135,7 +135,9 @@ def _pooled(scenario: str, pools: Sequence[Pool]) -> Table:
     }
     rows: list[Row] = [(name, *map(cell, pools)) for name, cell in cells.items()]
     for kind, name in CHOOSERS.items():
-        rows.append((name, *(percent(pool.service.who_chose.get(kind)) for pool in pools)))
+        rows.append(
+            (f"Parcels {name.lower()}", *(percent(pool.service.who_chose.get(kind)) for pool in pools))
+        )
     rows = [row for row in rows if set(row[1:]) != {"-"}]
     return Table(f"{scenario}, pooled", rows, tuple(pool.name for pool in pools))
 

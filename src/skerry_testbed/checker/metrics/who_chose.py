@@ -23,13 +23,13 @@ class Chooser(StrEnum):
 
 
 def chooser(station: Views, carrier: Views, handover: Handover) -> Chooser:
-    station = [view for view in station if view[0] <= handover.t]
     carrier = [view for view in carrier if view[0] < handover.t]
-    if carrier and carrier[-1][1] == handover.robot:
-        claimed_at = carrier[-1][0]
-        named_then = [robot for t, robot in station if t <= claimed_at][-1:]
-        return Chooser.STANDING_BID if named_then == [handover.robot] else Chooser.OWN_BID
-    rivals = {robot for _, robot in station} - {NOBODY, handover.robot}
+    if _latest(carrier, handover.t)[1] == handover.robot:
+        named_at, named = _latest(station, carrier[-1][0])
+        # A robot that drops a claim and makes it again may find that the station still names it.
+        station_was_first = named == handover.robot != _latest(carrier, named_at)[1]
+        return Chooser.STANDING_BID if station_was_first else Chooser.OWN_BID
+    rivals = {robot for t, robot in station if t <= handover.t} - {NOBODY, handover.robot}
     return Chooser.OTHER if rivals else Chooser.IN_BERTH
 
 
@@ -37,3 +37,7 @@ def shares(choosers: Iterable[Chooser | None]) -> dict[Chooser, float]:
     """Of the parcels that have a chooser. Empty if none has."""
     counts = Counter(found for found in choosers if found is not None)
     return {kind: counts[kind] / counts.total() for kind in Chooser} if counts else {}
+
+
+def _latest(views: Views, by: float) -> tuple[float, NodeId]:
+    return next((view for view in reversed(views) if view[0] <= by), (by, NOBODY))
