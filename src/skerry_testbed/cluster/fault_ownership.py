@@ -68,7 +68,7 @@ class FaultOwnership:
         self._by_hand = [faults for faults in self._by_hand if not faults.over]
 
     def ask(self, fault: FaultSpec, nodes: Sequence[NodeId], now: float) -> FaultChange:
-        """Strikes now: at these nodes or, if there are none, at whom the fault describes."""
+        """Injects a fault now, on these nodes or, if there are none, on those that it describes."""
         fleet_setup = copy.copy(self._physics.fleet_setup)
         fault = replace(fault, at_s=now, until_s=None if fault.until_s is None else now + fault.until_s)
         fleet_setup.scenario = replace(

@@ -218,7 +218,7 @@ class LogReplicator:
         return next((said.groups for said in self._fresh().values() if said.groups), 0)
 
     def pass_on_docked(self) -> None:
-        """After the news, which they may speak of."""
+        """Call it after `news`, since a dock message may refer to those entries."""
         for message in self._docked:
             self._on_dock(message.to, message.message)
         self._docked.clear()

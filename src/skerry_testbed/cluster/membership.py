@@ -141,8 +141,8 @@ class ClusterMembership:
         self.replicator.save()
 
     def paused_since(self) -> float | None:
-        """Call it first in each turn. A pause excuses the nodes, so it takes two witnesses: a world server
-        may merely have been busy or waiting for the disk, but the emulator does neither."""
+        """Call it first in each turn. A pause excuses the nodes, so the emulator must show it too: a world
+        server may merely have been busy or waiting for the disk."""
         shared_memory, last, now = self._shared_memory, self._turned_at, time.monotonic()
         self._turned_at = now
         if now - last > PAUSE_S and (

@@ -56,7 +56,7 @@ class DiskLossLimit:
         return allowed
 
     def watch(self) -> None:
-        """Call it every second. They have caught up once all are ready, and answer for their mirrors."""
+        """Call it every second. Lost disks have caught up once all are ready and answer as mirrors."""
         if len(self._inducts) == 1 or not (self._behind or self._alone):
             return
         now = self._simulation.timeline.now

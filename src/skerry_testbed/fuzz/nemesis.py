@@ -67,7 +67,7 @@ class Nemesis(Failpoints):
         self.report_lag_ms = dice.choice((0, 0, 3, 80))
 
     def attach(self, simulation: Simulation, bound: DiskLossLimit) -> None:
-        """Plans the mischief. Like a scenario's faults, none starts after the duration."""
+        """Schedules its faults. Like a scenario's faults, none starts after the duration."""
         self._simulation = simulation
         self._bound = bound
         dice, fleet_setup, after = self._dice, simulation.fleet_setup, simulation.timeline.after

@@ -122,7 +122,7 @@ def draw_case(seed: int) -> Case:
 
 
 def outage_s(dice: Random) -> float:
-    """From a blink, through the lease, to longer than anybody's patience."""
+    """From a moment, through the length of a lease, to longer than any node's timeout."""
     return dice.uniform(*dice.choice(((0.01, 0.5), (0.5, 5), (0.5, 5), (5, 15), (12, 25), (25, 70))))
 
 

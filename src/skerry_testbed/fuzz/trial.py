@@ -44,7 +44,7 @@ class Trial(Struct, frozen=True):
     seed: int
     failures: list[Failure]
     reached: dict[str, int]  # how often each path was taken
-    judged: dict[str, int]  # how much of each promise's matter the checker saw
+    judged: dict[str, int]  # how much the checker judged, for each promise
     virtual_s: float
     cpu_s: float
 
@@ -73,9 +73,8 @@ def run_trial(
     nemesis.attach(simulation, bound)
     operator = TaskOperator(simulation, case)
     reuse = BarcodeReuse(simulation, nemesis.counts)
-    nemesis.late_copies = late = (
-        LateCopies(simulation, operator, reuse, nemesis.counts) if late_copies else None
-    )
+    late = LateCopies(simulation, operator, reuse, nemesis.counts) if late_copies else None
+    nemesis.late_copies = late
     kind = CommandOperator if uses_commands(case) else SiteOperator
     site_operator = kind(simulation, case, bound) if site_changes and changes_the_site(case) else None
     if restoring:

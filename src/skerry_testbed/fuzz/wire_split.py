@@ -1,4 +1,4 @@
-"""A wire that falls into two parts, often for longer than anybody's patience, and then heals."""
+"""A fault that splits the stations' wire in two, often for longer than any timeout, and then heals."""
 
 from collections import Counter
 

@@ -12,8 +12,7 @@ Port = Literal["radio", "dock", "wire", "vehicle", "belt", "chute", "disk", "cli
 
 
 class PowerCut(BaseException):
-    """Ends a node's incarnation in the middle of a call. It is no `Exception`, so that no handler can outlive
-    it."""
+    """Crashes a node in the middle of a call. It is not an `Exception`, so that the node can't catch it."""
 
     def __init__(self, fault: FaultSpec) -> None:
         self.fault = fault

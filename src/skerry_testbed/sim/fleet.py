@@ -34,7 +34,7 @@ _LATEST_CLOCK_START_S = 1e6
 
 
 class ConfigOverrides(Struct, frozen=True, kw_only=True):
-    """Settings that are to differ from their defaults, by the field names of each node's rules."""
+    """Settings that are to differ from their defaults, by the field names of each node's config."""
 
     robot: Mapping[str, Any] = {}
     induct: Mapping[str, Any] = {}
@@ -131,8 +131,7 @@ class SimFleet:
         return robot in self._recorders[robot].claimants.values()
 
     def split_off(self, node: NodeId) -> Host:
-        """Moves a node's running incarnation to a host of its own, with its disk, but unrecorded and
-        powerless."""
+        """Makes a running node a second copy, with its disk, but with no hardware and no recorded views."""
         self._machineries[node].attached = False
         self._recorders[node].mute()
         self.disks[node] = self.disks[node].copy(node)

@@ -83,8 +83,7 @@ class SimHardware:
 
 
 class SimRecorder:
-    """The recorder for one incarnation of a node. It also keeps the view, by which faults find who is
-    claiming."""
+    """The recorder for one incarnation of a node. It keeps the view, so that faults can find claimants."""
 
     def __init__(self, me: NodeId, writer: Writer) -> None:
         self.claimants: dict[int, NodeId] = {}

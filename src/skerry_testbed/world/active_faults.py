@@ -22,7 +22,7 @@ class ActiveFaults:
         self._frozen_s = 0.0
 
     def apply(self, change: FaultChange) -> bool:
-        """False if it is no news."""
+        """Returns False if it had been applied already."""
         if (change.serial, change.on) in self._seen or (change.serial, False) in self._seen:
             return False
         self._seen[change.serial, change.on] = change

@@ -35,7 +35,7 @@ class FleetSetup:
         self.radios: tuple[NodeId, ...] = (*self.robots, *self.inducts)
         self.nodes: tuple[NodeId, ...] = (*self.radios, *self.ejects)
         self.place = {node: place for place, node in enumerate(self.nodes)}
-        """Each node's place in `nodes`, and so in `radios`: the index of every array in the world."""
+        """Each node's index in `nodes`, and so in `radios`. Every array of the world is indexed by it."""
 
         self.replayed = {spec: read_arrivals(spec, floor, scenario.duration_s) for spec in scenario.replay}
         """Read here, so that a bad file is refused before a run has touched its folder."""

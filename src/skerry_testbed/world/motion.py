@@ -32,7 +32,7 @@ class Motion:
         self.trips = [Trip(0.0, robot, cell) for robot, cell in enumerate(fleet_setup.start_cells)]
         self.ways = [[cell] for cell in fleet_setup.start_cells]
         self.ends_s = [0.0] * len(self.trips)
-        """When each robot comes to a stand."""
+        """When each robot comes to a stop."""
         self._phases = [phases_of(trip, 0.0, 0.0) for trip in self.trips]
         self._changes_s = [[0.0]] * len(self.trips)  # when each phase but the first starts
         self._last_cells = np.array(fleet_setup.start_cells, np.int32)

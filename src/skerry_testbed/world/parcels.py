@@ -20,7 +20,7 @@ class Parcels:
         self._decks: defaultdict[NodeId, dict[Label, int]] = defaultdict(dict)
 
     def apply(self, fact: ParcelFact) -> bool:
-        """False if it is no news."""
+        """Returns False if it had been applied already."""
         if fact in self._seen:
             return False
         self._seen[fact] = None

@@ -323,7 +323,7 @@ class Physics:
             self._wake(next(iter(places.waiting)), places.next_s)
 
     def _stop(self, robot: NodeId, now: float) -> None:
-        """It has crashed, paused or run flat."""
+        """For a robot that has crashed, paused or run flat."""
         cell = self.motion.cell(robot, now)
         station = self._floor.station_at(cell)
         if station and (not self._swaps or self.docked(robot, station, now)):
@@ -351,7 +351,7 @@ class Physics:
         self._decide(self.motion.stop_on(robot, self._floor.beside(self.motion.cell(robot, now)), now))
 
     def _in_dock(self, station: NodeId, now: float) -> list[NodeId]:
-        """With no swap time."""
+        """For floors that have no swap time."""
         busy, cell = self._busy(station, now), self._cells[station]
         line = [robot for robot in self.motion.standing_on(cell, now) if robot not in busy]
         return [*busy, *sorted(line, key=self.motion.ends_s.__getitem__)][

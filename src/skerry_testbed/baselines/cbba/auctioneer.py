@@ -106,7 +106,7 @@ class CbbaAuctioneer:
         )
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
-        """Standing at the dock is bid enough."""
+        """A robot that stands at the dock needs no other bid."""
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         self.peer.hear(frames, now)

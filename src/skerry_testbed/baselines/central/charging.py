@@ -25,8 +25,7 @@ RESERVE = 0.75
 """The mean charge that is defended, once the fleet has reached it."""
 
 SLACK = 0.1
-"""The price grows by a factor of e for this many whole batteries missing, times the root of the fleet's
-size."""
+"""The price grows by a factor of e for this many batteries missing, times the root of the fleet's size."""
 
 PREFERENCE = 0.5
 """A charger's worth to a robot goes with the room in its battery, to this power."""
