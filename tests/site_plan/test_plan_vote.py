@@ -10,7 +10,7 @@ from skerry.site_plan import LabelledDisk, PlanAcceptor, transfer
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
 from skerry.site_plan.rollout import Electorate, Rollout
 from tests.site_plan.sites import KEY, OTHER_KEY, signed
-from tests.site_plan.test_store import Table
+from tests.site_plan.test_labelled_disk import Table
 
 THREE = {"induct_1": 1, "induct_2": 2}
 BASE = signed(**THREE)

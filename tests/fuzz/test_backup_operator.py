@@ -11,7 +11,7 @@ from skerry.ledger.environment import ReplicaEnvironment
 from skerry.ledger.proposer import Proposer
 from skerry_testbed.fuzz.backup_operator import restores_backups
 from skerry_testbed.fuzz.random_scenario import draw_case
-from tests.fuzz.test_site_changes import trial_of
+from tests.fuzz.test_site_operator import trial_of
 
 ACTIONS = (
     *(f"restore a backup from before the site {change}" for change in ("grew", "shrank", "was replaced")),
