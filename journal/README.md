@@ -1,6 +1,7 @@
 # The journal
 One entry for each design decision: the problem, the options with their measured numbers, the choice, and the wrong guesses.
-Figures are as they were when the entry was written; the [README](../README.md) has the final ones.
+Figures are as they were when the entry was written; [the results](../docs/results.md) have the final ones.
+Most entries use names that have since changed, and [94](94-one-vocabulary.md) translates them.
 
 **The auction**
 - [01](01-research.md) What we read about CBBA and its variants, and what we took from it.
@@ -106,4 +107,6 @@ Figures are as they were when the entry was written; the [README](../README.md) 
 - [93](93-auditing-late-requests-and-changes.md) Late requests, old disks and an operator who is cut off, audited on real sites.
 
 **The code**
+- [94](94-one-vocabulary.md) One vocabulary and two packages, with a table of old and new names.
+- [95](95-untangling-the-stations.md) Untangling the stations' logic, with the same histories.
 - [96](96-one-http-stack.md) One HTTP stack, one schema, and a small install.

@@ -1,6 +1,6 @@
 """One seed's world: a scenario like any other, on a floor drawn for it.
 
-Each case uses only some kinds of fault, so that a kind has room to strike often and to meet itself. Floors
+Each *case* uses only some kinds of fault, so that those happen often enough to overlap. Floors
 are small and the nodes' patience is short, so that a minute of virtual time reaches what takes ten at a site.
 """
 
@@ -122,7 +122,7 @@ def draw_case(seed: int) -> Case:
 
 
 def outage_s(dice: Random) -> float:
-    """From a blink, through the lease, to longer than anybody's patience."""
+    """From a moment, through the length of a lease, to longer than any node's timeout."""
     return dice.uniform(*dice.choice(((0.01, 0.5), (0.5, 5), (0.5, 5), (5, 15), (12, 25), (25, 70))))
 
 

@@ -1,5 +1,4 @@
-"""Recording. A driver makes one writer for each process, and from it a recorder for each incarnation of a
-node.
+"""Recording. Each process has one writer, which makes a recorder for each incarnation of a node.
 
 `clock` is the harness's true clock, which a node's logic never sees. Writers are not thread-safe, but for
 `FileWriter.write`, and must not be shared across a fork.
@@ -30,6 +29,8 @@ _NAME_BYTES = COUNT["name"].itemsize
 
 
 class Writer(ABC):
+    """Where one process's events, views and counters go."""
+
     def __init__(self, clock: Callable[[], float]) -> None:
         self.clock = clock
 
@@ -54,6 +55,8 @@ class Writer(ABC):
 
 
 class NodeRecorder:
+    """Records in the name of one node."""
+
     def __init__(self, writer: Writer, node: NodeId) -> None:
         self._writer = writer
         self._node = node

@@ -25,6 +25,8 @@ class NodeClock(Struct, frozen=True):
 
 
 class FleetSetup:
+    """What the scenario and its seed fix about each node before the run starts."""
+
     def __init__(self, scenario: Scenario, floor: Floor) -> None:
         self.scenario = scenario
         self.floor = floor
@@ -36,7 +38,7 @@ class FleetSetup:
         self.radios: tuple[NodeId, ...] = (*self.robots, *self.inducts)
         self.nodes: tuple[NodeId, ...] = (*self.radios, *self.ejects)
         self.place = {node: place for place, node in enumerate(self.nodes)}
-        """Each node's place in `nodes`, and so in `radios`: the index of every array in the world."""
+        """Each node's index in `nodes`, and so in `radios`. Every array of the world is indexed by it."""
 
         self.replayed = {spec: read_arrivals(spec, floor, scenario.duration_s) for spec in scenario.replay}
         """Read here, so that a bad file is refused before a run has touched its folder."""

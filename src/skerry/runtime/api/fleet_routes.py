@@ -23,8 +23,7 @@ router = APIRouter()
 
 
 def _floor_plan(backend: Backend) -> FloorPlan:
-    plan_port = backend.context.plan_port
-    return _floor_under(backend, plan_port.binding if plan_port else b"")
+    return _floor_under(backend, backend.context.plan_port.binding)
 
 
 @lru_cache(maxsize=1)

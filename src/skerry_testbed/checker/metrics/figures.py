@@ -14,10 +14,12 @@ from msgspec import Struct
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.tasks import State
 from skerry_testbed.checker.evidence.indexed_history import Evidence
+from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
 from skerry_testbed.checker.metrics.batteries import BatteryFigures, battery_figures
 from skerry_testbed.checker.metrics.merges import Churn, Merge, churn, merges
 from skerry_testbed.checker.metrics.resource_cost import share
+from skerry_testbed.checker.metrics.who_chose import Chooser, shares
 from skerry_testbed.history.events import Driven, Drop
 
 
@@ -38,7 +40,7 @@ class Spread(Struct, frozen=True):
 
 
 class ServiceFigures(Struct, frozen=True):
-    """The figures that come from parcels' fares alone, so that several runs' parcels can be pooled."""
+    """The figures that come from `ParcelMetrics` alone, so that several runs' parcels can be pooled."""
 
     belt_wait_s: Spread
     worst_station: str | None
@@ -51,31 +53,31 @@ class ServiceFigures(Struct, frozen=True):
     claims_kept: float | None
     submission_to_delivery_s: Spread
     allocation_by_radio_s: Spread = Spread(0)  # without the parcels that went straight to a robot at the dock
+    who_chose: dict[Chooser, float] = {}  # shares of the parcels that were picked up
 
     @classmethod
     def of(cls, parcel_metrics: Sequence[ParcelMetrics]) -> Self:
         stations = by_station(parcel_metrics)
         worst = max(stations, key=lambda induct: stations[induct].p99 or 0.0, default=None)
         return cls(
-            belt_wait_s=Spread.of(metrics.belt_wait_s for metrics in parcel_metrics),
+            belt_wait_s=Spread.of(parcel.belt_wait_s for parcel in parcel_metrics),
             worst_station=None if worst is None else name_of(worst),
             worst_station_p99_s=None if worst is None else stations[worst].p99,
-            dock_bound_s=Spread.of(metrics.dock_bound_s for metrics in parcel_metrics),
+            dock_bound_s=Spread.of(parcel.dock_bound_s for parcel in parcel_metrics),
             allocation_s=Spread.of(
-                metrics.allocation_s for metrics in parcel_metrics if not metrics.small_group
+                parcel.allocation_s for parcel in parcel_metrics if not parcel.small_group
             ),
             allocation_in_small_groups_s=Spread.of(
-                metrics.allocation_s for metrics in parcel_metrics if metrics.small_group
+                parcel.allocation_s for parcel in parcel_metrics if parcel.small_group
             ),
-            claimant_changes_a_task=_mean(metrics.changes for metrics in parcel_metrics),
-            settled_changes_in_5_s=_mean(metrics.settled_changes for metrics in parcel_metrics),
-            claims_kept=_mean(metrics.kept for metrics in parcel_metrics),
-            submission_to_delivery_s=Spread.of(metrics.delivery_s for metrics in parcel_metrics),
+            claimant_changes_a_task=_mean(parcel.changes for parcel in parcel_metrics),
+            settled_changes_in_5_s=_mean(parcel.settled_changes for parcel in parcel_metrics),
+            claims_kept=_mean(parcel.kept for parcel in parcel_metrics),
+            submission_to_delivery_s=Spread.of(parcel.delivery_s for parcel in parcel_metrics),
             allocation_by_radio_s=Spread.of(
-                metrics.allocation_s
-                for metrics in parcel_metrics
-                if not (metrics.small_group or metrics.unheard)
+                parcel.allocation_s for parcel in parcel_metrics if not (parcel.small_group or parcel.unheard)
             ),
+            who_chose=shares(parcel.chosen_by for parcel in parcel_metrics),
         )
 
 
@@ -112,9 +114,7 @@ def measured(evidence: Evidence) -> tuple[float, float]:
 
 
 def figures(evidence: Evidence, parcel_metrics: Sequence[ParcelMetrics]) -> Figures:
-    service = ServiceFigures.of(
-        [metrics for metrics in parcel_metrics if metrics.t >= evidence.start.warmup_s]
-    )
+    service = ServiceFigures.of([parcel for parcel in parcel_metrics if parcel.t >= evidence.start.warmup_s])
     ended = merges(evidence)
     longest = max((merge.merge_s for merge in ended), default=None)
     span = measured(evidence)
@@ -125,8 +125,8 @@ def figures(evidence: Evidence, parcel_metrics: Sequence[ParcelMetrics]) -> Figu
 
 def by_station(parcel_metrics: Iterable[ParcelMetrics]) -> dict[NodeId, Spread]:
     waits: defaultdict[NodeId, list[float]] = defaultdict(list)
-    for metrics in parcel_metrics:
-        waits[metrics.induct].append(metrics.belt_wait_s)
+    for parcel in parcel_metrics:
+        waits[parcel.induct].append(parcel.belt_wait_s)
     return {induct: Spread.of(waits[induct]) for induct in sorted(waits)}
 
 
@@ -138,13 +138,6 @@ def _flow(evidence: Evidence) -> Flow:
     refusals = Counter(str(parcel.refuse.status) for parcel in parcels if parcel.refuse)
     outcomes = [parcel.outcomes[-1] for parcel in parcels if parcel.outcomes]
     reasons = Counter(read.reason or "none" for read in outcomes if read.state == State.UNDELIVERABLE)
-    missed = 0
-    for parcel in saved:
-        if parcel.submit and parcel.submit.cutoff_s is not None:
-            last = parcel.outcomes[-1].state if parcel.outcomes else None
-            lost = math.inf if last == State.UNDELIVERABLE else evidence.end
-            done = parcel.delivery.t if parcel.delivery else lost
-            missed += last != State.CANCELLED and done > parcel.submit.t + parcel.submit.cutoff_s
     drops = sum(drop.at is not None and start <= drop.t < end for drop in evidence.history.of(Drop))
     driven = [(metres, share(metres, start, math.inf)) for metres in evidence.history.of(Driven)]
     return Flow(
@@ -156,13 +149,21 @@ def _flow(evidence: Evidence) -> Flow:
         undeliverables=reasons.total(),
         undeliverables_by_reason=dict(reasons),
         cancelled=sum(read.state == State.CANCELLED for read in outcomes),
-        missed_cutoffs=missed,
+        missed_cutoffs=sum(_missed_cutoff(parcel, evidence.end) for parcel in saved),
         share_saved=len(saved) / len(parcels) if parcels else None,
         share_delivered=delivered / len(saved) if saved else None,
         deliveries_an_hour=3600 * drops / (end - start) if end > start else None,
         driven_empty_m=sum(metres.empty_m * part for metres, part in driven),
         driven_loaded_m=sum(metres.loaded_m * part for metres, part in driven),
     )
+
+
+def _missed_cutoff(parcel: Parcel, end: float) -> bool:
+    last = parcel.outcomes[-1].state if parcel.outcomes else None
+    if not parcel.submit or parcel.submit.cutoff_s is None or last == State.CANCELLED:
+        return False
+    done = parcel.delivery.t if parcel.delivery else math.inf if last == State.UNDELIVERABLE else end
+    return done > parcel.submit.t + parcel.submit.cutoff_s
 
 
 def _mean(values: Iterable[float | None]) -> float | None:
