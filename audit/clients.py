@@ -24,12 +24,12 @@ _REDIRECTED_SHARE = 0.1
 
 
 class Clients:
-    def __init__(self, fleet: Fleet, group: asyncio.TaskGroup, ejects: Sequence[str], dice: Random) -> None:
+    def __init__(self, fleet: Fleet, group: asyncio.TaskGroup, ejects: Sequence[str], rng: Random) -> None:
         self._fleet = fleet
         self._group = group
-        self._dice = dice
-        self.inducts = dice.sample(list(fleet.urls), len(fleet.urls))  # the busiest first
-        self.ejects = dice.sample(ejects, len(ejects))
+        self._rng = rng
+        self.inducts = rng.sample(list(fleet.urls), len(fleet.urls))  # the busiest first
+        self.ejects = rng.sample(ejects, len(ejects))
         self.open = 0
         self._reusable: list[Parcel] = []  # first uses of their barcodes that are known to be saved
 
@@ -37,32 +37,32 @@ class Clients:
         until_s = self._fleet.now() + for_s
         while self._fleet.now() < until_s:
             self.start(self._zipf(self.inducts, 0.5))
-            await asyncio.sleep(self._dice.expovariate(per_hour / 3600))
+            await asyncio.sleep(self._rng.expovariate(per_hour / 3600))
 
     async def surge(self, induct: str) -> None:
         """More than a queue holds, in three seconds."""
         for _ in range(_SURGE_TASKS):
             self.start(induct)
-            await asyncio.sleep(self._dice.uniform(0, 0.2))
+            await asyncio.sleep(self._rng.uniform(0, 0.2))
 
     def start(self, induct: str, fickle: bool = True) -> None:
         parcels = self._fleet.record.parcels
-        task = barcode = self._dice.choice(["A{}", "A{}", "a/{} %2F?#"]).format(len(parcels))
+        task = barcode = self._rng.choice(["A{}", "A{}", "a/{} %2F?#"]).format(len(parcels))
         attempt = 1
-        if self._reusable and self._dice.random() < _REUSED_SHARE:
+        if self._reusable and self._rng.random() < _REUSED_SHARE:
             # Each is used again only once, so that no attempt overtakes one that is still being repeated.
-            last = self._reusable.pop(self._dice.randrange(len(self._reusable)))
+            last = self._reusable.pop(self._rng.randrange(len(self._reusable)))
             barcode = last.barcode
-            induct = self._dice.choice([induct, last.induct])
+            induct = self._rng.choice([induct, last.induct])
             attempt = last.attempt + 1 if induct == last.induct else 1
             task = reused_name(barcode, attempt, induct)
-        cutoff = datetime.now(UTC) + timedelta(seconds=self._dice.uniform(60, 1800))
+        cutoff = datetime.now(UTC) + timedelta(seconds=self._rng.uniform(60, 1800))
         eject, redirect_to = self._zipf(self.ejects, 0.6), self._zipf(self.ejects, 0.6)
-        if not fickle or redirect_to == eject or self._dice.random() > _REDIRECTED_SHARE:
+        if not fickle or redirect_to == eject or self._rng.random() > _REDIRECTED_SHARE:
             redirect_to = ""
         parcels[task] = Parcel(task, induct, eject, cutoff.isoformat(), barcode, attempt, redirect_to)
         self.open += 1
-        self._group.create_task(self._follow(parcels[task], Random(self._dice.random()), fickle))
+        self._group.create_task(self._follow(parcels[task], Random(self._rng.random()), fickle))
 
     async def read_all(self) -> None:
         """Once more, when all is over: each task at each of its replicas, and each station's list."""
@@ -87,21 +87,21 @@ class Clients:
                             last_id = cursor
             await asyncio.sleep(1)
 
-    async def _follow(self, parcel: Parcel, dice: Random, fickle: bool) -> None:
-        if fickle and dice.random() < 0.12:
-            self._group.create_task(self._cancel(parcel, _second_thought_s(dice)))
+    async def _follow(self, parcel: Parcel, rng: Random, fickle: bool) -> None:
+        if fickle and rng.random() < 0.12:
+            self._group.create_task(self._cancel(parcel, _second_thought_s(rng)))
         if parcel.redirect_to:
-            self._group.create_task(self._redirect(parcel, _second_thought_s(dice)))
-        answers = await asyncio.gather(*(self._submit(parcel) for _ in range(1 + (dice.random() < 0.1))))
+            self._group.create_task(self._redirect(parcel, _second_thought_s(rng)))
+        answers = await asyncio.gather(*(self._submit(parcel) for _ in range(1 + (rng.random() < 0.1))))
         refused = all(answer.code == 429 for answer in answers)
         if parcel.task == parcel.barcode and any(answer.saved for answer in answers):
             self._reusable.append(parcel)
         while not refused:
-            await asyncio.sleep(dice.uniform(0, 2 * _READ_EVERY_S))
-            read = await self._read(parcel, dice.choice(self._replicas(parcel)))
+            await asyncio.sleep(rng.uniform(0, 2 * _READ_EVERY_S))
+            read = await self._read(parcel, rng.choice(self._replicas(parcel)))
             refused = read.code == 404 and not any(answer.saved for answer in answers)
-            if read.status and dice.random() < 0.08:
-                await self._meddle(parcel, dice)
+            if read.status and rng.random() < 0.08:
+                await self._meddle(parcel, rng)
             if read.status and read.status.state in OUTCOMES:
                 break
         self.open -= 1
@@ -114,12 +114,12 @@ class Clients:
             await asyncio.sleep(0.5)
         return answer
 
-    async def _meddle(self, parcel: Parcel, dice: Random) -> None:
+    async def _meddle(self, parcel: Parcel, rng: Random) -> None:
         """With a task that is known to be saved."""
         other = next(eject for eject in self.ejects if eject != parcel.eject)
         tricks: list[tuple[Purpose, str]] = [("submit", parcel.eject), ("conflict", other)] * 3
         tricks += [("no_token", parcel.eject), ("bad_input", "eject-9999")]
-        purpose, eject = dice.choice(tricks)
+        purpose, eject = rng.choice(tricks)
         await self._post(purpose, parcel, eject)
 
     async def _post(self, purpose: Purpose, parcel: Parcel, eject: str) -> Exchange:
@@ -165,12 +165,12 @@ class Clients:
         return self._fleet.record.mirrors[induct][0] if induct in self._fleet.retired else induct
 
     def _zipf(self, ranked: Sequence[str], power: float) -> str:
-        return self._dice.choices(ranked, [1 / rank**power for rank in range(1, len(ranked) + 1)])[0]
+        return self._rng.choices(ranked, [1 / rank**power for rank in range(1, len(ranked) + 1)])[0]
 
 
-def _second_thought_s(dice: Random) -> float:
+def _second_thought_s(rng: Random) -> float:
     """A parcel that finds a robot waiting is loaded within milliseconds."""
-    return dice.choice([0.005, 0.03, 1.0, 6.0]) * dice.random()
+    return rng.choice([0.005, 0.03, 1.0, 6.0]) * rng.random()
 
 
 def _path(parcel: Parcel, verb: str = "") -> str:

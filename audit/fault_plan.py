@@ -63,9 +63,9 @@ class FaultPlanRunner:
         self._fleet = fleet
         self._group = group
         self._plan = plan
-        self._dice = Random(plan.seed)
+        self._rng = Random(plan.seed)
         ejects = [f"eject-{number}" for number in range(plan.ejects)]
-        self._clients = Clients(fleet, group, ejects, Random(self._dice.random()))
+        self._clients = Clients(fleet, group, ejects, Random(self._rng.random()))
         self._load_ends_s = fleet.now() + plan.load_s
         self._faults_end_s = 0.0
 
@@ -120,10 +120,10 @@ class FaultPlanRunner:
         together = [("crash with a mirror", "kept"), ("power cut", "kept"), ("crash with a mirror", "old")]
         mishaps = cycle([*_MISHAPS, *together, ("mute", "kept"), ("clock_jump", "kept")])
         while await self._more_after(3) and await self._all_whole():
-            (kind, disk), induct = next(mishaps), self._dice.choice(self._clients.inducts[:5])
+            (kind, disk), induct = next(mishaps), self._rng.choice(self._clients.inducts[:5])
             self._group.create_task(self._clients.surge(induct))
-            await asyncio.sleep(self._dice.uniform(0.5, 3))
-            for_s = self._dice.choice([1, 6, 14])
+            await asyncio.sleep(self._rng.uniform(0.5, 3))
+            for_s = self._rng.choice([1, 6, 14])
             match kind:
                 case "crash":
                     await self._inject(kind, for_s, nodes=[induct], disk=disk)
@@ -133,7 +133,7 @@ class FaultPlanRunner:
                 case "power cut":
                     await self._cut_power(dead=induct)
                 case "clock_jump":
-                    await self._inject(kind, for_s, nodes=[induct], by_s=self._dice.choice([-7200, 7200]))
+                    await self._inject(kind, for_s, nodes=[induct], by_s=self._rng.choice([-7200, 7200]))
                 case _:
                     await self._inject(kind, for_s, nodes=[induct])
             await asyncio.sleep(for_s)
@@ -171,7 +171,7 @@ class FaultPlanRunner:
         victims = cycle(zip(self._clients.ejects[1:], _MISHAPS * 2, strict=False))
         while await self._more_after(4):
             eject, (kind, disk) = next(victims)
-            for_s = self._dice.choice([1, 5, 15])
+            for_s = self._rng.choice([1, 5, 15])
             if kind == "crash":
                 await self._inject(kind, for_s, nodes=[eject], disk=disk)
             else:

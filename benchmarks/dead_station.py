@@ -41,8 +41,8 @@ class Task:
 
 class Trial:
     def __init__(self, fleet: Fleet, ejects: int, per_hour: float, seed: int) -> None:
-        self.fleet, self.ejects, self.per_hour, self.dice = fleet, ejects, per_hour, Random(seed)
-        self.stations = self.dice.sample(list(fleet.urls), len(fleet.urls))  # the busiest first
+        self.fleet, self.ejects, self.per_hour, self.rng = fleet, ejects, per_hour, Random(seed)
+        self.stations = self.rng.sample(list(fleet.urls), len(fleet.urls))  # the busiest first
         self.dead, *self.others = self.stations
         self.tasks: list[Task] = []
         self.died_s = self.protected_s = float("inf")
@@ -85,12 +85,12 @@ class Trial:
     async def _load(self) -> None:
         weights = [1 / rank**0.4 for rank in range(1, len(self.stations) + 1)]
         while True:
-            await asyncio.sleep(self.dice.expovariate(self.per_hour / 3600))
-            self._submit_at(self.dice.choices(self.stations, weights)[0])
+            await asyncio.sleep(self.rng.expovariate(self.per_hour / 3600))
+            self._submit_at(self.rng.choices(self.stations, weights)[0])
 
     def _submit_at(self, station: str) -> None:
         self.tasks.append(task := Task(f"D{len(self.tasks)}", station, self.fleet.now()))
-        self.clients.create_task(self._submit(task, f"eject-{self.dice.randrange(self.ejects)}"))
+        self.clients.create_task(self._submit(task, f"eject-{self.rng.randrange(self.ejects)}"))
 
     async def _submit(self, task: Task, eject: str) -> None:
         body = {"id": task.barcode, "eject": eject}

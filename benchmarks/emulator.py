@@ -72,13 +72,13 @@ class Chatter:
     def __init__(self, place: int, radios: int, load: Load, radio, clock: Callable[[], float], sums) -> None:
         self._radio, self._clock, self._sums = radio, clock, sums
         self._padding = bytes(load.size - HEAD.size)
-        self._dice = Random(place)
+        self._rng = Random(place)
         self._rates = (load.background, load.urgent, load.floods / radios)
         self._due = [self._after(START_S, rate) for rate in self._rates]
         self._floods = {0.0}
 
     def _after(self, now: float, rate: float) -> float:
-        due = now + self._dice.expovariate(rate) if rate else math.inf
+        due = now + self._rng.expovariate(rate) if rate else math.inf
         return due if due < START_S + SECONDS else math.inf
 
     def _send(self, urgent: bool, flood: float = 0.0, hops: int = 0) -> None:

@@ -121,11 +121,11 @@ class StationClient:
                 self.good_at.append(time.monotonic())
             time.sleep(max(0.0, began + PROBE_EVERY_S - time.monotonic()))
 
-    def submit(self, per_s: float, ejects: int, dice: random.Random) -> None:
+    def submit(self, per_s: float, ejects: int, rng: random.Random) -> None:
         line = http.client.HTTPConnection(self._address, timeout=5)
         for number in itertools.count():
-            time.sleep(dice.expovariate(per_s))
-            began, task = time.monotonic(), {"id": f"P{number}", "eject": f"eject-{dice.randrange(ejects)}"}
+            time.sleep(rng.expovariate(per_s))
+            began, task = time.monotonic(), {"id": f"P{number}", "eject": f"eject-{rng.randrange(ejects)}"}
             while (status := self._ask(line, "POST", "/v1/tasks", json.dumps(task))) in (0, 503):
                 time.sleep(0.02)
             self.answers.append((began, time.monotonic(), status))

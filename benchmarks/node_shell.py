@@ -60,9 +60,9 @@ def wake(run, frames_s: int) -> float:
     ear = bind_udp(("127.0.0.1", 0))
     if not (pid := os.fork()):
         run(UrgentOnly(ear))
-    mouth, dice = socket.socket(type=socket.SOCK_DGRAM), random.Random(1)
+    mouth, rng = socket.socket(type=socket.SOCK_DGRAM), random.Random(1)
     due = began = time.monotonic()
-    while (due := due + dice.expovariate(frames_s)) < began + SECONDS:
+    while (due := due + rng.expovariate(frames_s)) < began + SECONDS:
         time.sleep(max(0, due - time.monotonic()))
         mouth.sendto(bytes(200), ear.getsockname())
     os.kill(pid, 9)

@@ -82,7 +82,7 @@ class StillFleet:
         self.mesh = Links(fleet_setup).at(0.0)
         groups = self.mesh.groups()
         self.members = set(np.flatnonzero(groups == np.bincount(groups).argmax()).tolist())
-        self.air = RadioModel(fleet_setup, scenario.dice("air"))
+        self.air = RadioModel(fleet_setup, scenario.rng("air"))
         self.air.tune(self.mesh)
         self.now = 0.0
         self.counts: Counter[str] = Counter()
@@ -109,9 +109,9 @@ class StillFleet:
 
     def _context(self, node: NodeId) -> NodeContext:
         fleet_setup = self.fleet_setup
-        skew_s, dice = fleet_setup.clocks[node].skew_s, fleet_setup.scenario.dice(f"node/{node}")
+        skew_s, rng = fleet_setup.clocks[node].skew_s, fleet_setup.scenario.rng(f"node/{node}")
         ports = self._ports[fleet_setup.place[node]]
-        return NodeContext(node, fleet_setup.floor, 3.0, bytes(32), dice, lambda: self.now + skew_s, ports)
+        return NodeContext(node, fleet_setup.floor, 3.0, bytes(32), rng, lambda: self.now + skew_s, ports)
 
     def carry(self, sender: int, frame: bytes) -> None:
         self.counts["bytes"] += len(frame)

@@ -50,7 +50,7 @@ The earlier entries stay as they were written. These tables translate them.
 | runtime | clerk → async station; gate → middleware; bell → wakeup; carrier → vehicle; stand → transfer stand; survey → status poller |
 | real processes | conductor → coordinator; crew → supervisor; nursery → fork server; keeper → world server; tether → world client; switchboard → RPC server; panel → shared memory; stage → run context; courier → HTTP sender; roster → fault injector; stocktaking → memory sampler |
 | several machines | annals → event log; scribe → event log export; gossip → log replication; company → membership; pulse → heartbeat; hail → announcement; shares → load sharding; handing → history upload; trunk → peer transport |
-| world and simulation | cast → fleet setup; air → radio model; chronicle → world recorder; health → active faults; places → berths; hit → fault change; hazards → failpoints; gremlins → nemesis |
+| world and simulation | cast → fleet setup; air → radio model; chronicle → world recorder; health → active faults; places → berths; hit → fault change; hazards → failpoints; gremlins → nemesis; dice → rng; strike → inject |
 | checker | seat → node index; epoch → interval; stint → stable group; quarrel → disagreement; sieve → prefilter; fare → parcel metrics; excuses → undeliverable causes; contests → merge winner |
 | dashboard | film → playback; referee → promise monitor; story → parcel trace |
 | events of the history | `life` → `incarnation`; `lot` → `task_key`; `mend` → `fault_end`; `stock` → `memory_sample` |

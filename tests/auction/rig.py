@@ -24,8 +24,8 @@ class Member:
 
     def __init__(self, rig: "Rig", me: NodeId) -> None:
         self.rig, self.me = rig, me
-        self.context = NodeContext(me, rig.floor, 3.0, b"key", Random(rig.dice.random()), self.wall, self)
-        self.origin = rig.dice.uniform(0, 1e6)
+        self.context = NodeContext(me, rig.floor, 3.0, b"key", Random(rig.rng.random()), self.wall, self)
+        self.origin = rig.rng.uniform(0, 1e6)
         self.inbox: list[bytes] = []
         self.views: dict[int, NodeId] = {}
         self.running = True
@@ -44,7 +44,7 @@ class Member:
         rig = self.rig
         rig.sent_bytes += len(frame)
         for other in rig.members.values():
-            if other is not self and rig.hears(self.me, other.me) and rig.dice.random() >= rig.loss:
+            if other is not self and rig.hears(self.me, other.me) and rig.rng.random() >= rig.loss:
                 rig.in_flight.append((other, frame, urgent))
 
     def nap(self, seconds: float) -> None:
@@ -74,7 +74,7 @@ class Member:
 class Rig:
     def __init__(self, loss: float = 0.0, seed: int = 1, floor: Floor = CORRIDOR, **tuning: object) -> None:
         self.strategy = tuned(AuctionConfig.of(**tuning))
-        self.floor, self.loss, self.dice = floor, loss, Random(seed)
+        self.floor, self.loss, self.rng = floor, loss, Random(seed)
         self.hears: Callable[[NodeId, NodeId], bool] = lambda sender, hearer: True
         self.members: dict[NodeId, Member] = {}
         self.in_flight: list[tuple[Member, bytes, bool]] = []

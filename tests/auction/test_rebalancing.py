@@ -49,11 +49,11 @@ def choice(adverts: Adverts) -> NodeId:
 )
 def test_a_robots_value_is_the_discounted_harm_that_it_saves_in_simulated_arrivals(supply: Supply) -> None:
     """The rates are rungs of the table's ladder. Between rungs, a value is out by up to 8%."""
-    dice, arrival_s, runs = np.random.default_rng(1), 5, 20_000
-    rates = dice.gamma(CONFIG.rate_prior_shape, supply.rate / CONFIG.rate_prior_shape, (runs, 1))
+    rng, arrival_s, runs = np.random.default_rng(1), 5, 20_000
+    rates = rng.gamma(CONFIG.rate_prior_shape, supply.rate / CONFIG.rate_prior_shape, (runs, 1))
     waiting = max(0, -supply.surplus)
     waiting_since_s = [-supply.waited_s * (waiting - k) / waiting for k in range(waiting)]
-    to_come_s = (dice.exponential(size=(runs, 6)) / rates).cumsum(axis=1)
+    to_come_s = (rng.exponential(size=(runs, 6)) / rates).cumsum(axis=1)
     came_s, saved = np.hstack([np.tile(waiting_since_s, (runs, 1)), to_come_s]), 0.0
     for second in range(arrival_s, 300):
         robots = max(0, supply.surplus) + sum(other_s <= second for other_s in supply.arrivals_s)

@@ -265,9 +265,9 @@ def test_nonsense_from_a_node_that_has_the_key_crashes_nobody(monkeypatch: pytes
 
     def garble(payload: bytes, now: float, *, urgent: bool) -> None:
         for _ in range(20):
-            mutant = bytearray(payload + rig.dice.randbytes(rig.dice.choice((0, 0, 7, 40))))
-            mutant[rig.dice.randrange(len(mutant))] = rig.dice.randrange(256)
-            send(bytes(mutant[: rig.dice.choice((link.payload_bytes, 30, 10))]), now)
+            mutant = bytearray(payload + rig.rng.randbytes(rig.rng.choice((0, 0, 7, 40))))
+            mutant[rig.rng.randrange(len(mutant))] = rig.rng.randrange(256)
+            send(bytes(mutant[: rig.rng.choice((link.payload_bytes, 30, 10))]), now)
 
     link.send = garble
     rig.run(30)
@@ -368,7 +368,7 @@ def catch_up_s(seed: int) -> float:
     rig.run(1.5)
     rig.offer(*"abc")
     rig.run(2 + seed % 10 / 33)
-    rig.hears = lambda a, b: (a in west) == (b in west) or ({a, b} == {0, 5} and rig.dice.random() > 0.3)
+    rig.hears = lambda a, b: (a in west) == (b in west) or ({a, b} == {0, 5} and rig.rng.random() > 0.3)
     start_s = rig.now
     while rig.view(9) != rig.view(INDUCT):
         rig.run(0.05)

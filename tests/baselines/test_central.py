@@ -193,11 +193,11 @@ def test_two_berths_have_a_use_for_two_robots_at_once() -> None:
 
 
 def test_a_rate_is_learnt_and_learnt_again_when_it_changes() -> None:
-    demand, dice = Demand(20, top_rate=0.5), np.random.default_rng(1)
+    demand, rng = Demand(20, top_rate=0.5), np.random.default_rng(1)
     rates = np.array([0.25] + [0.07] * 19)
     for seconds in (600, 150):
         for _ in range(seconds):
-            demand.observe(dice.poisson(rates).astype(float), 1.0)
+            demand.observe(rng.poisson(rates).astype(float), 1.0)
         assert demand.beliefs() @ demand.rates == pytest.approx(rates, rel=0.6)
         rates = rates[::-1]
 

@@ -18,16 +18,16 @@ SMALL = Path(__file__).parents[2] / "scenarios" / "small.toml"
 ATTACK_S = 100
 
 
-def mutated(message: bytes, other: bytes, dice: Random) -> bytes:
-    at = dice.randrange(len(message))
-    mutant = dice.choice(
+def mutated(message: bytes, other: bytes, rng: Random) -> bytes:
+    at = rng.randrange(len(message))
+    mutant = rng.choice(
         (
-            message[:at] + bytes([message[at] ^ 1 << dice.randrange(8)]) + message[at + 1 :],
+            message[:at] + bytes([message[at] ^ 1 << rng.randrange(8)]) + message[at + 1 :],
             message[:at],
-            message[:at] + dice.randbytes(dice.randint(1, 8)) + message[at:],
+            message[:at] + rng.randbytes(rng.randint(1, 8)) + message[at:],
             message[:at] + other[at:],
-            message + dice.randbytes(1500),
-            dice.randbytes(len(message)),
+            message + rng.randbytes(1500),
+            rng.randbytes(len(message)),
         )
     )
     return mutant + b"!" if mutant in (message, other) else mutant
@@ -59,17 +59,17 @@ def test_mutants_and_replays_are_counted_and_change_nothing(
         tap(link, method)
     scenario = read_scenario(SMALL, None)
     fleet_setup = FleetSetup(scenario, scenario.read_floor())
-    simulation, dice = Simulation(fleet_setup, STRATEGY, MemoryWriter), Random(1)
+    simulation, rng = Simulation(fleet_setup, STRATEGY, MemoryWriter), Random(1)
     sent = 0
 
     def attack(second: int) -> None:
         nonlocal sent
         while sent < mutants * min(second, ATTACK_S) // ATTACK_S:
-            link = dice.choice([link for link, tape in taped.items() if tape])
-            to, message = dice.choice(taped[link])
-            host = simulation.hosts[dice.choice(fleet_setup.radios) if to is None else to]
+            link = rng.choice([link for link, tape in taped.items() if tape])
+            to, message = rng.choice(taped[link])
+            host = simulation.hosts[rng.choice(fleet_setup.radios) if to is None else to]
             if host.node and not host.paused:
-                host.call(partial(deliver, link, mutated(message, dice.choice(taped[link])[1], dice)))
+                host.call(partial(deliver, link, mutated(message, rng.choice(taped[link])[1], rng)))
                 sent += 1
                 if link == "radio" or sent % 10 == 0:  # dock and wire answer a replay, which fills the tape
                     host.call(partial(deliver, link, message))

@@ -129,7 +129,7 @@ def test_a_carrier_that_loses_one_turn_is_not_turned_away_for_the_time_that_it_t
 
     def cut_the_wire_for_one_turn(second):
         if second == 13:
-            simulation.strike(FaultSpec(kind="wire_cut", for_s=6), [INDUCT])
+            simulation.inject(FaultSpec(kind="wire_cut", for_s=6), [INDUCT])
 
     history, _ = judged(simulation, cut_the_wire_for_one_turn)
     last = history.of(events.Drop)[-1]
@@ -149,7 +149,7 @@ def test_a_robot_with_nowhere_to_go_leaves_the_eject_stations_berth():
     def silence_the_dispatcher(second):
         if second == 6:
             for robot in (0, 1):
-                simulation.strike(FaultSpec(for_s=0.1), [robot])  # they forget their errands
+                simulation.inject(FaultSpec(for_s=0.1), [robot])  # they forget their errands
             simulation.fleet._dispatcher.paused = True
 
     history, _ = judged(simulation, silence_the_dispatcher)
@@ -173,9 +173,9 @@ def test_a_drained_robot_leaves_its_berth_to_others_and_still_hears_that_it_is_w
             )
         if second == 12:
             assert robot.node.drained
-            simulation.strike(FaultSpec(for_s=1), [0])
+            simulation.inject(FaultSpec(for_s=1), [0])
         if second == 24:
-            simulation.strike(FaultSpec(), [1])
+            simulation.inject(FaultSpec(), [1])
 
     history, record = judged(simulation, operate)
     assert [handover.robot for handover in history.of(events.Handover)] == [1, 0]

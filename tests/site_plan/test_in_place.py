@@ -37,7 +37,7 @@ def silent_ejects(site):
 
 def dead_chute_with_a_parcel():
     site = Site("EEE..S.S", config=ConfigOverrides())
-    site.simulation.strike(FaultSpec(kind="crash"), [OTHER_EJECT])
+    site.simulation.inject(FaultSpec(kind="crash"), [OTHER_EJECT])
     site.run(85)
     assert site.submit("P", OTHER_EJECT) is StatusCode.SAVED
     return site
@@ -61,7 +61,7 @@ def test_a_parcel_for_a_dead_chute_stays_held_and_is_given_up_on_time():
 
 def test_stations_that_have_restarted_name_a_dead_chute_again():
     site = dead_chute_with_a_parcel()
-    site.simulation.strike(FaultSpec(kind="crash", for_s=1), list(site.simulation.fleet_setup.inducts))
+    site.simulation.inject(FaultSpec(kind="crash", for_s=1), list(site.simulation.fleet_setup.inducts))
     site.run(SILENT_AFTER_S + 5)
     assert silent_ejects(site) == {OTHER_EJECT}
 
@@ -71,7 +71,7 @@ def test_a_robots_patience_at_a_dead_chute_runs_on():
     for changes in (False, True):
         site = Site("EEE" + "." * 20 + "S.S", config=ConfigOverrides())
         assert site.submit("P", EJECT) is StatusCode.SAVED
-        site.simulation.strike(FaultSpec(kind="crash"), [EJECT])
+        site.simulation.inject(FaultSpec(kind="crash"), [EJECT])
         for _ in range(8):
             site.run(50)
             if changes:
@@ -97,7 +97,7 @@ def test_an_added_chute_restarts_no_node_and_no_ledger_and_takes_parcels_at_once
 def test_a_site_with_two_dead_induct_stations_goes_on_saving_under_a_new_plan():
     """Four replicas of six can commit, but could not recover from a restart."""
     site = Site("EEEEEE..S")
-    site.simulation.strike(FaultSpec(kind="crash"), [HOME + 4, HOME + 5])
+    site.simulation.inject(FaultSpec(kind="crash"), [HOME + 4, HOME + 5])
     site.run(5)
     site.apply()
     assert site.submit("P", EJECT) is StatusCode.SAVED
@@ -119,7 +119,7 @@ def test_a_carrier_that_is_removed_while_it_waits_for_its_unload_permit_leaves_n
     site = Site("EEE" + "." * 20 + "S.S", robots=2)
     assert site.submit("P", EJECT) is StatusCode.SAVED
     (handover,) = history(site, events.Handover)
-    site.simulation.strike(FaultSpec(kind="crash", for_s=25), [HOME, HOME + 1])
+    site.simulation.inject(FaultSpec(kind="crash", for_s=25), [HOME, HOME + 1])
     site.run(20)
     site.apply(name_of(handover.robot))
     site.run(200)

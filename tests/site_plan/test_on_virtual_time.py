@@ -55,7 +55,7 @@ class Site:
     def replace_with_a_spare(self, node):
         """Its disk is empty, and its plan file is the site's first."""
         self.machines[node].plan_file = self.plans[0]
-        self.simulation.strike(FaultSpec(kind="crash", for_s=0.01, disk="empty"), [node])
+        self.simulation.inject(FaultSpec(kind="crash", for_s=0.01, disk="empty"), [node])
         self.run(0.011)
 
     def run(self, seconds):
@@ -113,8 +113,8 @@ def test_a_disk_from_when_the_station_stood_alone_is_not_believed(plan_file):
     assert site.submit("P", EJECT) is StatusCode.SAVED
     site.run(60)
     assert site.read("P").status.state == "delivered"
-    simulation.strike(FaultSpec(kind="crash", for_s=20), [HOME + 1, HOME + 2])
-    simulation.strike(FaultSpec(kind="crash", for_s=0.01), [HOME])
+    simulation.inject(FaultSpec(kind="crash", for_s=20), [HOME + 1, HOME + 2])
+    simulation.inject(FaultSpec(kind="crash", for_s=0.01), [HOME])
     simulation.fleet.disks[HOME], site.machines[HOME].plan_file = backup, site.plans[plan_file]
     site.run(0.011)
     for _ in range(4):
@@ -129,11 +129,11 @@ def test_a_site_of_two_that_comes_back_as_it_was_before_it_grew_waits_for_word_f
     backups = {node: disks[node].copy(node) for node in (HOME, HOME + 1)}
     site.apply()
     site.run(30)
-    simulation.strike(FaultSpec(kind="crash"), [0])
+    simulation.inject(FaultSpec(kind="crash"), [0])
     assert site.submit("P", EJECT) is StatusCode.SAVED
-    simulation.strike(FaultSpec(kind="crash", for_s=20), [HOME + 2, HOME + 3])
-    simulation.strike(FaultSpec(kind="crash", for_s=3), [EJECT])
-    simulation.strike(FaultSpec(kind="crash", for_s=0.01), list(backups))
+    simulation.inject(FaultSpec(kind="crash", for_s=20), [HOME + 2, HOME + 3])
+    simulation.inject(FaultSpec(kind="crash", for_s=3), [EJECT])
+    simulation.inject(FaultSpec(kind="crash", for_s=0.01), list(backups))
     for node, backup in backups.items():
         disks[node], site.machines[node].plan_file = backup, site.plans[0]
     site.run(0.011)
@@ -149,8 +149,8 @@ def test_stations_that_were_added_later_cannot_vouch_that_a_ledger_never_existed
     assert site.submit("P", EJECT) is StatusCode.SAVED
     site.run(60)
     assert site.read("P").status.state == "delivered"
-    site.simulation.strike(FaultSpec(kind="crash", for_s=30), [HOME + 1])
-    site.simulation.strike(FaultSpec(kind="crash", for_s=1, disk="empty"), [HOME])
+    site.simulation.inject(FaultSpec(kind="crash", for_s=30), [HOME + 1])
+    site.simulation.inject(FaultSpec(kind="crash", for_s=1, disk="empty"), [HOME])
     site.apply()
     site.run(10)
     assert (answer := site.read("P")) is None or answer.code is StatusCode.UNAVAILABLE
@@ -161,7 +161,7 @@ def test_stations_that_were_added_later_cannot_vouch_that_a_ledger_never_existed
 
 def test_a_station_that_is_added_as_one_of_five_founds_its_ledger_while_another_is_silent():
     site, newest = Site("EEEEE..S", "induct-2", "induct-3", "induct-4"), HOME + 4
-    site.simulation.strike(FaultSpec(kind="crash", for_s=60), [HOME + 1])
+    site.simulation.inject(FaultSpec(kind="crash", for_s=60), [HOME + 1])
     site.apply()
     site.run(15)
     answer = site.ask(
@@ -174,7 +174,7 @@ def test_a_lone_station_with_an_empty_disk_and_an_old_plan_copes_with_what_is_on
     site = Site("E..S.S", "eject-1")
     site.apply()
     site.run(5)
-    site.simulation.strike(FaultSpec(kind="crash", for_s=30), [0, EJECT, OTHER_EJECT])
+    site.simulation.inject(FaultSpec(kind="crash", for_s=30), [0, EJECT, OTHER_EJECT])
     assert site.submit("P", OTHER_EJECT) is StatusCode.SAVED
     site.replace_with_a_spare(HOME)
     site.run(20)
@@ -198,7 +198,7 @@ def test_a_lost_parcel_of_a_removed_station_gets_its_outcome_in_the_usual_time()
     site = Site("EEE" + "." * 20 + "S")
     assert site.submit("P", EJECT) is StatusCode.SAVED
     site.run(5)
-    site.simulation.strike(FaultSpec(kind="crash"), [0])
+    site.simulation.inject(FaultSpec(kind="crash"), [0])
     site.apply("induct-0")
     site.run(120)
     assert site.read("P", at=HOME + 1).status.reason == "carrier_lost"
@@ -209,13 +209,13 @@ def test_a_retirement_that_leaves_two_stations_with_old_disks_makes_them_ask_for
     site = Site("EEE" + "." * 40 + "EEE.S", "induct-3", "induct-4", "induct-5", toml="radio.range_m = 0.5")
     simulation, disks = site.simulation, site.simulation.fleet.disks
     backups = {node: disks[node].copy(node) for node in (HOME, HOME + 1)}
-    simulation.strike(FaultSpec(kind="crash"), [0, HOME + 2])
+    simulation.inject(FaultSpec(kind="crash"), [0, HOME + 2])
     site.apply("induct-2")
     site.run(30)
     assert site.submit("P", EJECT) is StatusCode.SAVED
-    simulation.strike(FaultSpec(kind="crash", for_s=20), [HOME + 3, HOME + 4, HOME + 5])
-    simulation.strike(FaultSpec(kind="crash", for_s=4), [EJECT])
-    simulation.strike(FaultSpec(kind="crash", for_s=0.01), list(backups))
+    simulation.inject(FaultSpec(kind="crash", for_s=20), [HOME + 3, HOME + 4, HOME + 5])
+    simulation.inject(FaultSpec(kind="crash", for_s=4), [EJECT])
+    simulation.inject(FaultSpec(kind="crash", for_s=0.01), list(backups))
     for node, backup in backups.items():
         disks[node], site.machines[node].plan_file = backup, site.plans[0]
     site.run(0.011)

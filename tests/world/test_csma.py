@@ -29,15 +29,15 @@ class Backoffs(Random):
         return self.draws.pop(0) if self.draws else 0.0
 
 
-def air_in_a_row(*xs, radio=CLEAN, dice=None, changes=(), shelf_at=None):
-    """Robots out of the induct station's range. Without `dice`, no sender backs off."""
+def air_in_a_row(*xs, radio=CLEAN, rng=None, changes=(), shelf_at=None):
+    """Robots out of the induct station's range. Without `rng`, no sender backs off."""
     rows = open_rows(80, 30)
     if shelf_at:
         rows[28] = rows[28][:shelf_at] + "@" + rows[28][shelf_at + 1 :]
     fleet_setup = fleet_setup_of(rows, f'[radio]\nmac = "csma"\n{radio}', [(x, 28) for x in xs])
     links, air = (
         Links(fleet_setup),
-        SharedAir(fleet_setup.scenario.radio, len(fleet_setup.radios), dice or Backoffs()),
+        SharedAir(fleet_setup.scenario.radio, len(fleet_setup.radios), rng or Backoffs()),
     )
     for change in changes:
         links.apply(change)
@@ -64,7 +64,7 @@ def test_airtime(size, kbit_s, us):
 
 
 def test_a_lone_sender_waits_34_us_and_then_0_to_15_slots():
-    sent = play(air_in_a_row(0, 5, dice=Random(1)), *((0, 1000 * n, 100) for n in range(4000)))
+    sent = play(air_in_a_row(0, 5, rng=Random(1)), *((0, 1000 * n, 100) for n in range(4000)))
     waits = Counter(start_us % 1000 for start_us, _ in sent)
     assert sorted(waits) == [34 + 9 * slots for slots in range(16)]
     assert stats.chisquare(list(waits.values())).pvalue > 0.01
@@ -72,7 +72,7 @@ def test_a_lone_sender_waits_34_us_and_then_0_to_15_slots():
 
 
 def test_a_countdown_stands_still_during_a_neighbours_frame_and_for_34_us_more():
-    sent = play(air_in_a_row(0, 5, dice=Backoffs(3, 10)), (0, 0, 100), (1, 0, 100))
+    sent = play(air_in_a_row(0, 5, rng=Backoffs(3, 10)), (0, 0, 100), (1, 0, 100))
     assert sent == [(34 + 27, [1]), (34 + 27 + SHORT_US + 34 + 63, [0])]
 
 
@@ -154,7 +154,7 @@ def test_a_frame_that_has_waited_half_a_second_is_dropped():
 
 
 def test_loss_and_delay_then_apply_as_before():
-    air = air_in_a_row(20, 35, radio="fade_share = 0", dice=Random(1))
+    air = air_in_a_row(20, 35, radio="fade_share = 0", rng=Random(1))
     for number in range(20_000):
         air.offer(0, 100, 1000 * number, None)
     delays_s = [hearers[1] for _, _, hearers in air.advance(1 << 60) if hearers]

@@ -61,34 +61,34 @@ def loss_and_delay_us(receptions, mesh, frames):
     return loss, np.mean([at_us - frames[frame][1] for (frame, _), at_us in receptions.items()])
 
 
-def scattered(mesh, dice, rate, sizes):
+def scattered(mesh, rng, rate, sizes):
     """Every radio sends at random."""
     seconds = 6000 / rate / mesh.running.size
     return [
-        (dice.randrange(mesh.running.size), int(1e6 * dice.uniform(0, seconds)), dice.choice(sizes))
+        (rng.randrange(mesh.running.size), int(1e6 * rng.uniform(0, seconds)), rng.choice(sizes))
         for _ in range(6000)
     ]
 
 
-def floods(mesh, dice, sizes):
+def floods(mesh, rng, sizes):
     """Every radio relays a frame 2 to 4 ms after the first of its neighbours did."""
     (starts, receivers, _), frames = mesh.by_sender, []
     while len(frames) < 6000:
-        size, sent = dice.choice(sizes), set()
-        due = {dice.randrange(mesh.running.size): 100 * len(frames)}
+        size, sent = rng.choice(sizes), set()
+        due = {rng.randrange(mesh.running.size): 100 * len(frames)}
         while due:
             sent.add(sender := min(due, key=due.get))
             frames.append((sender, at_us := due.pop(sender), size))
             for to in set(receivers[starts[sender] : starts[sender + 1]].tolist()) - sent:
-                due[to] = min(due.get(to, 1 << 60), at_us + dice.randint(2000, 4000))
+                due[to] = min(due.get(to, 1 << 60), at_us + rng.randint(2000, 4000))
     return frames
 
 
 LOADS = {
-    "quiet": lambda mesh, dice: scattered(mesh, dice, 10, (60, 150, 400)),
-    "busy": lambda mesh, dice: scattered(mesh, dice, 60, (60, 400, 1200)),
-    "saturated": lambda mesh, dice: scattered(mesh, dice, 200, (1200,)),
-    "floods": lambda mesh, dice: floods(mesh, dice, (80, 300)),
+    "quiet": lambda mesh, rng: scattered(mesh, rng, 10, (60, 150, 400)),
+    "busy": lambda mesh, rng: scattered(mesh, rng, 60, (60, 400, 1200)),
+    "saturated": lambda mesh, rng: scattered(mesh, rng, 200, (1200,)),
+    "floods": lambda mesh, rng: floods(mesh, rng, (80, 300)),
 }
 
 

@@ -22,7 +22,7 @@ SMALL = Path(__file__).parents[2] / "scenarios" / "small.toml"
 @pytest.mark.parametrize(("frames_a_ms", "kbit_s"), [(1, 6000), (12, 6000), (8, 300), (40, 54_000)])
 def test_both_implementations_give_the_same_to_the_last_bit(frames_a_ms, kbit_s):
     spec, scenario = RadioSpec(mac="csma", kbit_s=kbit_s, fade_s=0.2, range_m=25), read_scenario(SMALL)
-    fleet_setup, dice = FleetSetup(replace(scenario, radio=spec), scenario.read_floor()), Random(frames_a_ms)
+    fleet_setup, rng = FleetSetup(replace(scenario, radio=spec), scenario.read_floor()), Random(frames_a_ms)
     links, radios = Links(fleet_setup), len(fleet_setup.radios)
     both = SharedAir(spec, radios, Random(1)), NativeSharedAir(compiled(), spec, radios, Random(1))
     heard = lost = dropped = 0
@@ -34,8 +34,8 @@ def test_both_implementations_give_the_same_to_the_last_bit(frames_a_ms, kbit_s)
             for air in both:
                 air.tune(links.at(ms / 1000))
         for _ in range(frames_a_ms * (ms < 1000)):
-            at_us = 1000 * ms + dice.choice((0, dice.randrange(-500, 1500)))
-            offer = dice.randrange(radios), dice.choice((0, 100, 1200)), at_us, dice.random()
+            at_us = 1000 * ms + rng.choice((0, rng.randrange(-500, 1500)))
+            offer = rng.randrange(radios), rng.choice((0, 100, 1200)), at_us, rng.random()
             for air in both:
                 air.offer(*offer)
         python, native = (

@@ -31,9 +31,9 @@ def leg_s(metres, speed=1.5, accel=0.5):
     return 2 * math.sqrt(metres / accel) if metres < speed**2 / accel else metres / speed + speed / accel
 
 
-def maze(dice, toml=""):
-    rows = ["E" + "." * 20 + "CS", *("".join(dice.choice(".....@@") for _ in range(23)) for _ in range(22))]
-    return fleet_setup_of(rows, f"seed = {dice.randrange(1000)}\nfleet.robots = 12\n{toml}")
+def maze(rng, toml=""):
+    rows = ["E" + "." * 20 + "CS", *("".join(rng.choice(".....@@") for _ in range(23)) for _ in range(22))]
+    return fleet_setup_of(rows, f"seed = {rng.randrange(1000)}\nfleet.robots = 12\n{toml}")
 
 
 def best_way(floor, origin, goal):
@@ -117,12 +117,12 @@ def test_a_freeze_stops_it_at_once_and_it_sets_off_again_from_a_stand():
 
 @pytest.mark.parametrize("seed", range(6))
 def test_no_sequence_of_orders_makes_it_jump_or_exceed_its_acceleration(seed):
-    dice, tick_s = Random(seed), 0.05
-    fleet_setup = maze(dice, BODY)
+    rng, tick_s = Random(seed), 0.05
+    fleet_setup = maze(rng, BODY)
     physics, places = Physics(fleet_setup, lambda fact: None), []
     for tick in range(2000):
-        if dice.random() < 0.03:
-            physics.drive(0, dice.choice(fleet_setup.start_cells), tick * tick_s)
+        if rng.random() < 0.03:
+            physics.drive(0, rng.choice(fleet_setup.start_cells), tick * tick_s)
         places.append(physics.motion.positions(tick * tick_s)[0][:, 0])
     speeds = np.diff(places, axis=0) / tick_s
     assert 1 < np.abs(speeds).max() <= 1.5 + 1e-6
@@ -131,8 +131,8 @@ def test_no_sequence_of_orders_makes_it_jump_or_exceed_its_acceleration(seed):
 
 @pytest.mark.parametrize("seed", range(20))
 def test_ways_are_shortest_and_have_the_fewest_turns_as_the_tables_say(seed):
-    dice = Random(seed)
-    fleet_setup = maze(dice, BODY)
+    rng = Random(seed)
+    fleet_setup = maze(rng, BODY)
     floor, travel = fleet_setup.floor, TravelTimes(fleet_setup.floor, fleet_setup.equipment)
     for origin in fleet_setup.start_cells:
         tabled = {
@@ -140,9 +140,9 @@ def test_ways_are_shortest_and_have_the_fewest_turns_as_the_tables_say(seed):
             floor.chargers[0]: travel.to_chargers_s(origin, 1.5)[0],
         }
         assert travel.induct_s(origin, floor.induct_ids[0], 1.5) == pytest.approx(tabled[floor.inducts[0]])
-        for goal in (*tabled, dice.choice(fleet_setup.start_cells)):
+        for goal in (*tabled, rng.choice(fleet_setup.start_cells)):
             steps, legs = best_way(floor, origin, goal)
-            moves = route_with_fewest_turns(floor, origin, goal, dice.randrange(4))
+            moves = route_with_fewest_turns(floor, origin, goal, rng.randrange(4))
             way = origin + np.cumsum([0, *(strides(floor)[move] for move in moves)])
             assert way[-1] == goal and floor.free.flat[way].all()
             assert (len(moves), len(list(groupby(moves)))) == (steps, legs)

@@ -43,8 +43,8 @@ def test_a_vehicle_reports_at_the_start_once_a_second_and_on_arrival():
 @settings(deadline=None)
 @given(st.integers(0, 10_000))
 def test_ways_are_shortest_and_keep_off_the_shelving(seed):
-    dice = Random(seed)
-    rows = ["E.......S", *("".join(dice.choice("...@") for _ in range(9)) for _ in range(8))]
+    rng = Random(seed)
+    rows = ["E.......S", *("".join(rng.choice("...@") for _ in range(9)) for _ in range(8))]
     fleet_setup = fleet_setup_of(rows, f"seed = {seed}\nfleet.robots = 2")
     physics, (origin, goal) = Physics(fleet_setup, lambda fact: None), fleet_setup.start_cells
     physics.drive(0, goal, 0.0)

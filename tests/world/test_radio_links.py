@@ -37,8 +37,8 @@ def air_of(fleet_setup, **options):
 
 @pytest.mark.parametrize("cell_m", [1.0, 0.7, 2.0])
 def test_range_shelving_and_loss_agree_with_a_slow_walk_along_each_line(cell_m):
-    dice = Random(3)
-    rows = ["".join("@" if dice.random() < 0.1 else "." for _ in range(30)) for _ in range(18)]
+    rng = Random(3)
+    rows = ["".join("@" if rng.random() < 0.1 else "." for _ in range(30)) for _ in range(18)]
     fleet_setup = fleet_setup_of(
         ["E" + "." * 28 + "S", *rows], STEADY + f"fleet.robots = 50\nfloor.cell_m = {cell_m}"
     )

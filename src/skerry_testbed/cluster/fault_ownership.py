@@ -80,7 +80,7 @@ class FaultOwnership:
         faults = FaultSchedule(fleet_setup, self._load)
         self._by_hand.append(faults)
         if nodes:
-            return replace(faults.strike(fault, list(nodes), now), serial=own_serial())
+            return replace(faults.inject(fault, list(nodes), now), serial=own_serial())
         return next(self._struck_by_hand(faults, now))
 
     def _struck_by_hand(self, faults: FaultSchedule, now: float) -> Iterator[FaultChange]:

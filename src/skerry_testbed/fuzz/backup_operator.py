@@ -38,9 +38,9 @@ class Backup(NamedTuple):
 
 
 def restores_backups(case: Case) -> bool:
-    """True of some of the cases that have no other site operator, by dice of its own."""
+    """True of some of the cases that have no other site operator, by a random stream of its own."""
     suitable = len(case.floor.inducts) > 2 and not case.loses_a_station and not changes_the_site(case)
-    return suitable and case.scenario.dice("backups").random() < 0.5
+    return suitable and case.scenario.rng("backups").random() < 0.5
 
 
 def with_time_to_rebuild(case: Case) -> Case:
@@ -59,7 +59,7 @@ class BackupOperator(SiteOperator):
 
     def _choose_latecomers(self) -> list[NodeId]:
         inducts = self._simulation.fleet_setup.inducts
-        return list(inducts[self._dice.randint(1, len(inducts) - 1) :])
+        return list(inducts[self._rng.randint(1, len(inducts) - 1) :])
 
     def _member(self, node: NodeId) -> Member:
         """Each on a host of its own, so that a site which grows also bears more."""
@@ -75,10 +75,10 @@ class BackupOperator(SiteOperator):
             self._later(pause_s, partial(self._resume, work))
 
     def _work(self) -> Pauses:
-        dice, fleet = self._dice, self._simulation.fleet
-        kept = self._inducts()[: dice.choice((1, 2, 2))]
-        replaces = dice.random() < 0.7
-        for _ in range(dice.randint(2, 6)):
+        rng, fleet = self._rng, self._simulation.fleet
+        kept = self._inducts()[: rng.choice((1, 2, 2))]
+        replaces = rng.random() < 0.7
+        for _ in range(rng.randint(2, 6)):
             yield from self._settle()
             disks = {node: fleet.disks[node].copy(node) for node in self._inducts()}
             self._backups.append(Backup(disks, self.plans[-1]))
@@ -88,24 +88,24 @@ class BackupOperator(SiteOperator):
                 for node in disks
                 if node not in kept and not disks.keys().isdisjoint(fleet.mirrors[node])
             ]
-            if dispensable and replaces and (not self._not_yet_added or dice.random() < 0.6):
+            if dispensable and replaces and (not self._not_yet_added or rng.random() < 0.6):
                 yield from self._take_out(dispensable[0])
-            for node in self._not_yet_added[: dice.choice((1, 1, 2, 5))]:
+            for node in self._not_yet_added[: rng.choice((1, 1, 2, 5))]:
                 self._add(node)
-            if not self._not_yet_added and (not replaces or dice.random() < 0.5):
+            if not self._not_yet_added and (not replaces or rng.random() < 0.5):
                 break
         for node in list(self._not_yet_added):
             self._add(node)
         while True:
-            yield dice.uniform(0, 10)
+            yield rng.uniform(0, 10)
             yield from self._settle()
-            self._restore(dice.choice((self._backups[0], dice.choice(self._backups))))
+            self._restore(rng.choice((self._backups[0], rng.choice(self._backups))))
 
     def _take_out(self, node: NodeId) -> Pauses:
         """It is switched off for good, retired, and only then removed from the plan."""
         simulation = self._simulation
         simulation.client.retire(node, self._now, gone_for_good=True)
-        simulation.strike(FaultSpec(kind="crash"), [node])
+        simulation.inject(FaultSpec(kind="crash"), [node])
         del self._nodes[node]
         while any(self._is_replica(node, at) for at in self._inducts()):
             yield 0.5
@@ -113,18 +113,18 @@ class BackupOperator(SiteOperator):
         self._count("replace by the runbook", node)
 
     def _restore(self, backup: Backup) -> None:
-        simulation, dice, inducts = self._simulation, self._dice, self._inducts()
+        simulation, rng, inducts = self._simulation, self._rng, self._inducts()
         borne = disks_borne(Placement(self.plans[-1].plan.hosts()).size())
         if not (old := [node for node in inducts if node in backup.disks][:borne]):
             return
         # If a whole site comes back as it was, plan files and all, none of its stations can tell.
-        old_plan = dice.random() < 0.5 and len(backup.disks) > len(old)
-        simulation.strike(FaultSpec(kind="crash", for_s=dice.uniform(0.01, 1)), old)
-        ahead = dice.choice((old, [node for node in inducts if node in backup.disks]))
+        old_plan = rng.random() < 0.5 and len(backup.disks) > len(old)
+        simulation.inject(FaultSpec(kind="crash", for_s=rng.uniform(0.01, 1)), old)
+        ahead = rng.choice((old, [node for node in inducts if node in backup.disks]))
         for node in inducts:
             if node not in old:
-                for_s = dice.uniform(0.01, 1) if node in ahead else dice.uniform(5, 15)
-                simulation.strike(FaultSpec(kind="crash", for_s=for_s), [node])
+                for_s = rng.uniform(0.01, 1) if node in ahead else rng.uniform(5, 15)
+                simulation.inject(FaultSpec(kind="crash", for_s=for_s), [node])
         for node in old:
             simulation.fleet.disks[node] = backup.disks[node].copy(node)
             self._deployment.machines[node].plan_file = backup.plan_file if old_plan else self.plans[-1]

@@ -20,13 +20,13 @@ class BarcodeReuse:
     def __init__(self, simulation: Simulation, counts: Counter[str]) -> None:
         self._simulation = simulation
         self._counts = counts
-        self._dice = dice = simulation.fleet_setup.scenario.dice("reuse")
+        self._rng = rng = simulation.fleet_setup.scenario.rng("reuse")
         self._used = {arrival.task for arrival in simulation.load.arrivals}
-        twins, repeats, redirects = (dice.choice((0, 0, 0.1, 0.4)) for _ in range(3))
+        twins, repeats, redirects = (rng.choice((0, 0, 0.1, 0.4)) for _ in range(3))
         for arrival in simulation.load.arrivals:
             for share, act in ((twins, self._twin), (repeats, self._again), (redirects, self._redirect)):
-                for _ in range(dice.choice((1, 1, 2)) if dice.random() < share else 0):
-                    delay_ms = dice.randint(1, dice.choice((8, 200, 15_000, 30_000)))
+                for _ in range(rng.choice((1, 1, 2)) if rng.random() < share else 0):
+                    delay_ms = rng.randint(1, rng.choice((8, 200, 15_000, 30_000)))
                     simulation.timeline.after(ms_of(arrival.at_s) + delay_ms, partial(act, arrival))
 
     def is_newest(self, arrival: Arrival) -> bool:
@@ -37,24 +37,22 @@ class BarcodeReuse:
             self._submit(replace(arrival, attempt=arrival.attempt + 1), 0.0)
 
     def _twin(self, arrival: Arrival) -> None:
-        twin = replace(arrival, induct=self._dice.choice(self._simulation.fleet_setup.inducts))
+        twin = replace(arrival, induct=self._rng.choice(self._simulation.fleet_setup.inducts))
         if self._submit(twin, 0.0):
             self._counts["barcode: at a second station"] += 1
 
     def _again(self, arrival: Arrival) -> None:
         """A client raises the attempt only once it has stopped repeating the last one."""
-        simulation, dice = self._simulation, self._dice
+        simulation, rng = self._simulation, self._rng
         if not simulation.client.answered(arrival):
             simulation.timeline.after(_LOOK_AGAIN_MS, partial(self._again, arrival))
             return
         retention_s = simulation.fleet_setup.scenario.stations.retention_s
-        wait_s = (
-            dice.choice((0, retention_s + dice.uniform(0, 30))) if retention_s <= SHORT_RETENTION_S else 0
-        )
+        wait_s = rng.choice((0, retention_s + rng.uniform(0, 30))) if retention_s <= SHORT_RETENTION_S else 0
         if again := self._submit(replace(arrival, attempt=arrival.attempt + 1), wait_s):
             simulation.timeline.after(max(ms_of(wait_s), 1), partial(self._count_again, again))
-            if dice.random() < 0.3:
-                simulation.timeline.after(dice.randint(1, 30_000), partial(self._again, again))
+            if rng.random() < 0.3:
+                simulation.timeline.after(rng.randint(1, 30_000), partial(self._again, again))
 
     def _count_again(self, again: Arrival) -> None:
         host = self._simulation.hosts[again.induct]
@@ -69,7 +67,7 @@ class BarcodeReuse:
     def _redirect(self, arrival: Arrival) -> None:
         simulation = self._simulation
         simulation.client.redirect(
-            arrival, self._dice.choice(simulation.fleet_setup.ejects), simulation.timeline.now
+            arrival, self._rng.choice(simulation.fleet_setup.ejects), simulation.timeline.now
         )
 
     def _submit(self, arrival: Arrival, wait_s: float) -> Arrival | None:
@@ -77,7 +75,7 @@ class BarcodeReuse:
         if arrival.task in self._used:
             return None
         self._used.add(arrival.task)
-        eject = self._dice.choice(simulation.fleet_setup.ejects)
+        eject = self._rng.choice(simulation.fleet_setup.ejects)
         arrival = replace(arrival, at_s=simulation.timeline.now + wait_s, eject=eject)
         simulation.client.add(arrival)
         return arrival

@@ -35,20 +35,20 @@ Edit = Callable[[SitePlan, SitePlan], Draft]
 
 
 def uses_commands(case: Case) -> bool:
-    """True of two in five of the cases whose site changes, by dice of its own."""
-    return case.scenario.dice("uses plan commands").random() < 0.4
+    """True of two in five of the cases whose site changes, by a random stream of its own."""
+    return case.scenario.rng("uses plan commands").random() < 0.4
 
 
 class CommandOperator(SiteOperator):
     def __init__(self, simulation: Simulation, case: Case, bound: DiskLossLimit) -> None:
-        self._own_dice = case.scenario.dice("plan commands")
+        self._own_rng = case.scenario.rng("plan commands")
         super().__init__(simulation, case, bound)
         self._folders = [self.plans[0]] * 2
         self._cut_off: dict[int, Collection[NodeId]] = {}  # the stations that an operator can't reach
         self._edited: dict[bytes, set[str]] = {}  # what the operator meant to change, by the plan's digest
         self._revoked: set[object] = set()
         self._old_tokens: dict[str, ApiToken] = {}
-        self._captured = self._own_dice.choice(simulation.fleet_setup.robots)
+        self._captured = self._own_rng.choice(simulation.fleet_setup.robots)
 
     def watch(self, second: int) -> None:
         """Nobody pushes a plan, but by a command."""
@@ -57,48 +57,48 @@ class CommandOperator(SiteOperator):
         return []
 
     def _schedule(self) -> None:
-        dice = self._own_dice
+        rng = self._own_rng
         actions = (self._one_command, self._one_command, self._two_at_once, self._old_folder, self._cut)
-        for _ in range(dice.randint(3, 9)):
-            self._later(dice.uniform(0.01, self._case.scenario.duration_s), dice.choice(actions))
+        for _ in range(rng.randint(3, 9)):
+            self._later(rng.uniform(0.01, self._case.scenario.duration_s), rng.choice(actions))
 
     # What befalls the operators.
 
     def _one_command(self, operator: int | None = None) -> None:
-        dice = self._own_dice
-        operator = dice.randrange(2) if operator is None else operator
+        rng = self._own_rng
+        operator = rng.randrange(2) if operator is None else operator
         edits = (self._add_token, self._revoke_token, self._restore_token, self._add_robot, self._change_keys)
-        self._run(operator, dice.choice(edits))
+        self._run(operator, rng.choice(edits))
 
     def _two_at_once(self) -> None:
         self._folders = [self.plans[-1]] * 2
         for operator in range(2):
-            self._later(self._own_dice.uniform(0.001, 0.5), partial(self._one_command, operator))
+            self._later(self._own_rng.uniform(0.001, 0.5), partial(self._one_command, operator))
         self._count("two commands at once")
 
     def _old_folder(self) -> None:
         if len(self.plans) > 1:
-            self._folders[1] = self._own_dice.choice(self.plans[:-1])
+            self._folders[1] = self._own_rng.choice(self.plans[:-1])
             self._count("take an old folder")
         self._one_command(1)
 
     def _cut(self) -> None:
         """The wire is split, with one operator on each side. The first may be left with no station."""
-        dice, stations = self._own_dice, self._stations()
+        rng, stations = self._own_rng, self._stations()
         if self._cut_off:
             return
-        far = set(dice.sample(stations, dice.randint(1, len(stations))))
+        far = set(rng.sample(stations, rng.randint(1, len(stations))))
         self._cut_off = {0: far, 1: set(stations) - far}
-        self._simulation.split_wire(sorted(far), for_s := dice.uniform(3, 25))
+        self._simulation.split_wire(sorted(far), for_s := rng.uniform(3, 25))
         self._later(for_s, self._cut_off.clear)
         self._count("cut the operator off")
-        for _ in range(dice.randint(1, 3)):
-            self._later(dice.uniform(0.001, for_s), self._one_command)
+        for _ in range(rng.randint(1, 3)):
+            self._later(rng.uniform(0.001, for_s), self._one_command)
         if inducts := [node for node in self._nodes if node in far and kind_of(node) is Kind.INDUCT]:
-            leaving = dice.sample(inducts, dice.choice((1, len(inducts))))
+            leaving = rng.sample(inducts, rng.choice((1, len(inducts))))
             retire = partial(self._drive, 0, Rollout(self._folders[0]), self._retire(0, leaving[:1]))
             remove = partial(self._run, 0, lambda folder, _: _without(draft_of(folder), leaving))
-            self._later(dice.uniform(0.001, 2), dice.choice((retire, remove)))
+            self._later(rng.uniform(0.001, 2), rng.choice((retire, remove)))
 
     # Their edits.
 
@@ -122,20 +122,20 @@ class CommandOperator(SiteOperator):
     def _add_robot(self, folder: SitePlan, _: SitePlan) -> Draft:
         """Under the next name that the folder knows to be free. The world has no vehicle for it."""
         draft, node = draft_of(folder), 1 + max(node for node in folder.nodes if kind_of(node) is Kind.ROBOT)
-        member = Member(dock="nowhere:1", public_key=self._own_dice.randbytes(32))
+        member = Member(dock="nowhere:1", public_key=self._own_rng.randbytes(32))
         return draft._replace(nodes={**draft.nodes, node: member})
 
     def _change_keys(self, _: SitePlan, newest: SitePlan) -> Draft:
         """`keys revoke` or `keys rotate`."""
         robots = [node for node, member in newest.existing(Kind.ROBOT).items() if member.public_key]
         robots += [self._captured] * self._can_spare(self._captured)
-        return with_new_radio_key(newest, self._own_dice.sample(robots, min(1, len(robots))))
+        return with_new_radio_key(newest, self._own_rng.sample(robots, min(1, len(robots))))
 
     # A command.
 
     def _run(self, operator: int, edit: Edit) -> None:
         rollout = Rollout(self._folders[operator])
-        abandon_after = self._own_dice.randint(2, 8) if self._own_dice.random() < 0.25 else -1
+        abandon_after = self._own_rng.randint(2, 8) if self._own_rng.random() < 0.25 else -1
         self._drive(operator, rollout, self._command(operator, rollout, edit), abandon_after)
 
     def _command(self, operator: int, rollout: Rollout, edit: Edit) -> Exchanges[str]:
@@ -150,7 +150,7 @@ class CommandOperator(SiteOperator):
         except BadInput as error:
             return "refused: revoked for good" if "for good" in str(error) else "refused: invalid"
         if found.objections:
-            if reached and not found.proposed and self._own_dice.random() < 0.7:
+            if reached and not found.proposed and self._own_rng.random() < 0.7:
                 self._folders[operator] = newest  # `skerry plan pull`
             otherwise = "unsafe" if found.proposed else "stale"
             return f"refused: {found.objections[0].risk.partition(':')[0] or otherwise}"
@@ -164,7 +164,7 @@ class CommandOperator(SiteOperator):
         own = SignedPlan.sign(found.proposed, self._key)
         began_with = newest.plan if draft.new_radio_key else folder
         self._edited[own.digest] = _differences(draft_of(began_with), draft)
-        chosen, _ = yield from rollout.agree(own, found.electorates, self._key, self._own_dice, _PATIENCE_S)
+        chosen, _ = yield from rollout.agree(own, found.electorates, self._key, self._own_rng, _PATIENCE_S)
         if chosen is None:
             return "too few votes"
         if chosen.digest != own.digest:
@@ -198,7 +198,7 @@ class CommandOperator(SiteOperator):
                 simulation.writer.write(request)
 
         self._later(_RETIRE_REPEATS * REPEAT_S, record_if_unknown)
-        host = simulation.hosts[self._own_dice.choice(near)]
+        host = simulation.hosts[self._own_rng.choice(near)]
         host.call(lambda station, now: station.requests.retire(inducts[0], now, reply))
         for _ in range(_RETIRE_REPEATS):
             yield ()
@@ -225,8 +225,8 @@ class CommandOperator(SiteOperator):
 
     def _send(self, operator: int, rollout: Rollout, station: NodeId, datagram: bytes) -> None:
         def carry(deliver: Callable[[], None]) -> None:
-            if station in self._reachable(operator) and self._own_dice.random() > _LOSS:
-                self._later(self._own_dice.uniform(0.001, 0.02), deliver)
+            if station in self._reachable(operator) and self._own_rng.random() > _LOSS:
+                self._later(self._own_rng.uniform(0.001, 0.02), deliver)
 
         def reply(answer: bytes) -> None:
             carry(partial(rollout.answer, answer, partial(self._send, operator, rollout, station)))

@@ -38,13 +38,13 @@ class LateCopies:
         self._operator = operator
         self._reuse = reuse
         self._counts = counts
-        self._dice = dice = simulation.fleet_setup.scenario.dice("late copies")
-        self._share = dice.choice((0, 0, 0.2, 0.5))
+        self._rng = rng = simulation.fleet_setup.scenario.rng("late copies")
+        self._share = rng.choice((0, 0, 0.2, 0.5))
         self._drawn: set[tuple[str, str]] = set()
         for arrival in simulation.load.arrivals:
             for act in (self._cancel, self._redirect, self._prioritise):
-                if dice.random() < self._share / 2:
-                    at_ms = ms_of(arrival.at_s) + dice.randint(10, 2000)
+                if rng.random() < self._share / 2:
+                    at_ms = ms_of(arrival.at_s) + rng.randint(10, 2000)
                     simulation.timeline.after(at_ms, partial(act, arrival))
 
     def holds_back(self, request: Request) -> bool:
@@ -56,7 +56,7 @@ class LateCopies:
         is_in_time = simulation.timeline.now <= min(
             arrival.at_s + 15, simulation.fleet_setup.scenario.duration_s
         )
-        if not is_in_time or self._dice.random() >= self._share * (1 if verb == "submit" else 2):
+        if not is_in_time or self._rng.random() >= self._share * (1 if verb == "submit" else 2):
             return False
         if verb == "redirect":
             simulation.timeline.after(_GIVEN_UP_MS, partial(self._redirect, arrival))
@@ -77,7 +77,7 @@ class LateCopies:
     def _redirect(self, arrival: Arrival) -> None:
         simulation = self._simulation
         simulation.client.redirect(
-            arrival, self._dice.choice(simulation.fleet_setup.ejects), simulation.timeline.now
+            arrival, self._rng.choice(simulation.fleet_setup.ejects), simulation.timeline.now
         )
 
     def _prioritise(self, arrival: Arrival) -> None:
@@ -105,7 +105,7 @@ class LateCopies:
 
     def _hold(self, induct: NodeId, errand: Errand) -> None:
         simulation, host = self._simulation, self._simulation.hosts[induct]
-        late_s, addressee = self._dice.uniform(*self._dice.choice(_LATE_S)), host.node
+        late_s, addressee = self._rng.uniform(*self._rng.choice(_LATE_S)), host.node
 
         def arrive() -> None:
             self.held -= 1

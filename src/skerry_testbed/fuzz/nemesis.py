@@ -57,32 +57,32 @@ class _Line:
 
 
 class Nemesis(Failpoints):
-    def __init__(self, dice: Random) -> None:
+    def __init__(self, rng: Random) -> None:
         self.counts: Counter[str] = Counter()
         self.late_copies: LateCopies | None = None
-        self._dice = dice
+        self._rng = rng
         self._traps: dict[Port, list[_Trap]] = {}
         self._failing: dict[NodeId, float] = {}  # the share of commits that fail
         self._lines = {"dock": self._line(), "wire": self._line()}
-        self.report_lag_ms = dice.choice((0, 0, 3, 80))
+        self.report_lag_ms = rng.choice((0, 0, 3, 80))
 
     def attach(self, simulation: Simulation, bound: DiskLossLimit) -> None:
         """Schedules its faults. Like a scenario's faults, none starts after the duration."""
         self._simulation = simulation
         self._bound = bound
-        dice, fleet_setup, after = self._dice, simulation.fleet_setup, simulation.timeline.after
+        rng, fleet_setup, after = self._rng, simulation.fleet_setup, simulation.timeline.after
         duration_ms = ms_of(fleet_setup.scenario.duration_s)
         nodes = {
             Kind.ROBOT: fleet_setup.robots,
             Kind.INDUCT: fleet_setup.inducts,
             Kind.EJECT: fleet_setup.ejects,
         }
-        for _ in range(dice.choice((0, 0, 1, 2, 4, 8))):
-            kind, port = dice.choice(_TRAPS)
-            after(dice.randrange(duration_ms), partial(self._set_trap, nodes[kind], port))
-        for number in range(dice.choice((0, 0, 0, 1, 3))):
-            node = dice.choice(nodes[dice.choice((Kind.ROBOT, Kind.INDUCT, Kind.INDUCT, Kind.EJECT))])
-            after(dice.randrange(duration_ms), partial(self._fail_disk, -1 - number, node))
+        for _ in range(rng.choice((0, 0, 1, 2, 4, 8))):
+            kind, port = rng.choice(_TRAPS)
+            after(rng.randrange(duration_ms), partial(self._set_trap, nodes[kind], port))
+        for number in range(rng.choice((0, 0, 0, 1, 3))):
+            node = rng.choice(nodes[rng.choice((Kind.ROBOT, Kind.INDUCT, Kind.INDUCT, Kind.EJECT))])
+            after(rng.randrange(duration_ms), partial(self._fail_disk, -1 - number, node))
 
     def touch(self, node: NodeId, port: Port) -> None:
         for trap in self._traps.get(port, ()):
@@ -94,12 +94,12 @@ class Nemesis(Failpoints):
                     return
 
     def delays_ms(self, port: Port) -> Sequence[int]:
-        line, dice = self._lines[port], self._dice
-        if dice.random() < line.loss:
+        line, rng = self._lines[port], self._rng
+        if rng.random() < line.loss:
             return ()
         return [
-            1 + int(dice.random() * (15_000 if dice.random() < line.strays else line.jitter_ms))
-            for _ in range(2 if dice.random() < line.repeats else 1)
+            1 + int(rng.random() * (15_000 if rng.random() < line.strays else line.jitter_ms))
+            for _ in range(2 if rng.random() < line.repeats else 1)
         ]
 
     def requests_held(self) -> int:
@@ -109,41 +109,41 @@ class Nemesis(Failpoints):
         return self.late_copies is not None and self.late_copies.holds_back(request)
 
     def commit(self, node: NodeId) -> Literal["written", "failed", "failed but written"]:
-        if node not in self._failing or self._dice.random() >= self._failing[node]:
+        if node not in self._failing or self._rng.random() >= self._failing[node]:
             return "written"
         self.counts[f"failed commit: {kind_of(node).name.lower()}"] += 1
-        return "failed" if self._dice.random() < 0.5 else "failed but written"
+        return "failed" if self._rng.random() < 0.5 else "failed but written"
 
     def old_disk_s(self) -> float:
         """Faults end within a minute, so a disk of a scenario's age would always be an empty one."""
-        dice = Random(self._simulation.timeline.ms)
-        return dice.uniform(0, dice.choice((0.1, 3, 30)))
+        rng = Random(self._simulation.timeline.ms)
+        return rng.uniform(0, rng.choice((0.1, 3, 30)))
 
     def disk_after(self, node: NodeId, crash: FaultChange) -> DiskFate:
         return self._bound.allow(node, crash.disk)
 
     def _line(self) -> _Line:
-        choice = self._dice.choice
+        choice = self._rng.choice
         if choice((True, False)):
             return _Line()
         return _Line(choice((0, 0.02, 0.2)), choice((0, 0.2)), choice((0, 5, 100)), choice((0, 0.03)))
 
     def _set_trap(self, nodes: Container[NodeId], port: Port) -> None:
-        self._traps.setdefault(port, []).append(_Trap(nodes, self._dice.randint(1, 6)))
+        self._traps.setdefault(port, []).append(_Trap(nodes, self._rng.randint(1, 6)))
 
     def _spring(self, node: NodeId, port: Port) -> None:
-        dice, simulation = self._dice, self._simulation
+        rng, simulation = self._rng, self._simulation
         if simulation.timeline.now > simulation.fleet_setup.scenario.duration_s:
             return
         self.counts[f"power cut at a port: {kind_of(node).name.lower()} {port}"] += 1
-        if dice.random() < 0.3:
-            self._set_trap((node,), dice.choice([port for kind, port in _TRAPS if kind is kind_of(node)]))
-        for_s = min(outage_s(dice), outage_s(dice))
-        raise PowerCut(FaultSpec(kind="crash", for_s=for_s, disk=dice.choice(DISK_FATES)))
+        if rng.random() < 0.3:
+            self._set_trap((node,), rng.choice([port for kind, port in _TRAPS if kind is kind_of(node)]))
+        for_s = min(outage_s(rng), outage_s(rng))
+        raise PowerCut(FaultSpec(kind="crash", for_s=for_s, disk=rng.choice(DISK_FATES)))
 
     def _fail_disk(self, number: int, node: NodeId) -> None:
         write = self._simulation.writer.write
-        self._failing[node] = self._dice.choice((0.3, 1.0))
+        self._failing[node] = self._rng.choice((0.3, 1.0))
         # A station that can't write a task or a receipt is out of service. A robot gets no such excuse.
         write(events.Fault(number, "failing_disk", [] if kind_of(node) is Kind.ROBOT else [node]))
 
@@ -151,4 +151,4 @@ class Nemesis(Failpoints):
             self._failing.pop(node, None)
             write(events.FaultEnd(number))
 
-        self._simulation.timeline.after(self._dice.randrange(15_000), repair)
+        self._simulation.timeline.after(self._rng.randrange(15_000), repair)

@@ -79,22 +79,22 @@ class Case:
 
 
 def draw_case(seed: int) -> Case:
-    dice = Random(f"case/{seed}")
-    floor = _floor(dice)
-    duration_s = dice.uniform(15, 40)
-    robots = dice.choice((1, 2, 3, 3, 4, 4, 5, 6, 8, 12))
-    slowest = dice.uniform(1.5, 3)
-    cutoff_s = dice.choice(((600, 1800), (0, 60)))
+    rng = Random(f"case/{seed}")
+    floor = _floor(rng)
+    duration_s = rng.uniform(15, 40)
+    robots = rng.choice((1, 2, 3, 3, 4, 4, 5, 6, 8, 12))
+    slowest = rng.uniform(1.5, 3)
+    cutoff_s = rng.choice(((600, 1800), (0, 60)))
     load = LoadSpec(
-        per_hour=dice.uniform(1, 3) * (robots + 2) * 3600 / duration_s,
-        induct_zipf=dice.choice((0, 0.5, 2)),
-        eject_zipf=dice.choice((0, 1)),
-        reshuffle_s=dice.choice((0, 10)),
+        per_hour=rng.uniform(1, 3) * (robots + 2) * 3600 / duration_s,
+        induct_zipf=rng.choice((0, 0.5, 2)),
+        eject_zipf=rng.choice((0, 1)),
+        reshuffle_s=rng.choice((0, 10)),
         cutoff_s=cutoff_s,
     )
     bursts = [
-        BurstSpec(at_s=dice.uniform(0, duration_s), tasks=dice.randint(2, robots + 4), cutoff_s=cutoff_s)
-        for _ in range(dice.choice((0, 0, 1, 2)))
+        BurstSpec(at_s=rng.uniform(0, duration_s), tasks=rng.randint(2, robots + 4), cutoff_s=cutoff_s)
+        for _ in range(rng.choice((0, 0, 1, 2)))
     ]
     scenario = Scenario(
         name=f"fuzz-{seed}",
@@ -102,15 +102,15 @@ def draw_case(seed: int) -> Case:
         duration_s=duration_s,
         drain_s=900,
         floor=FloorSpec(map="drawn"),
-        fleet=FleetSpec(robots, (slowest, slowest * dice.choice((1, 1, 2))), dice.choice((0.2, 1, 1, 3))),
-        stations=StationsSpec(dice.choice((1, 2, 4, 16))),
-        radio=replace(_radio(dice), mac=Random(f"mac/{seed}").choice(_MACS)),
-        clocks=ClocksSpec(dice.choice((0, 30, 3600)), dice.choice((0, 500))),
+        fleet=FleetSpec(robots, (slowest, slowest * rng.choice((1, 1, 2))), rng.choice((0.2, 1, 1, 3))),
+        stations=StationsSpec(rng.choice((1, 2, 4, 16))),
+        radio=replace(_radio(rng), mac=Random(f"mac/{seed}").choice(_MACS)),
+        clocks=ClocksSpec(rng.choice((0, 30, 3600)), rng.choice((0, 500))),
         load=(load,),
         burst=tuple(bursts),
-        fault=_faults(dice, duration_s, robots, len(floor.inducts)),
+        fault=_faults(rng, duration_s, robots, len(floor.inducts)),
     )
-    rash = len(floor.inducts) > 1 and not _ends_an_induct(scenario) and dice.random() < 0.1
+    rash = len(floor.inducts) > 1 and not _ends_an_induct(scenario) and rng.random() < 0.1
     scenario, floor = _equipped(scenario, floor, Random(f"equipment/{seed}"))
     # A station that runs on while no client can reach it could forget an outcome before anybody has read it.
     unreachable = rash or any(
@@ -121,39 +121,39 @@ def draw_case(seed: int) -> Case:
     return Case(scenario, floor, HASTY, rash)
 
 
-def outage_s(dice: Random) -> float:
+def outage_s(rng: Random) -> float:
     """From a moment, through the length of a lease, to longer than any node's timeout."""
-    return dice.uniform(*dice.choice(((0.01, 0.5), (0.5, 5), (0.5, 5), (5, 15), (12, 25), (25, 70))))
+    return rng.uniform(*rng.choice(((0.01, 0.5), (0.5, 5), (0.5, 5), (5, 15), (12, 25), (25, 70))))
 
 
-def _equipped(scenario: Scenario, floor: Floor, dice: Random) -> tuple[Scenario, Floor]:
-    """Half the cases get bodies, berths or batteries, from dice of their own so that nothing else changes."""
-    if dice.random() < 0.5:
+def _equipped(scenario: Scenario, floor: Floor, rng: Random) -> tuple[Scenario, Floor]:
+    """Half the cases get bodies, berths or batteries, by a random stream of their own."""
+    if rng.random() < 0.5:
         return scenario, floor
     scenario = replace(
         scenario,
-        fleet=replace(scenario.fleet, accel_m_s2=dice.choice((0, 0.5, 2)), turn_s=dice.choice((0, 0.5, 1))),
-        stations=replace(scenario.stations, berths=dice.randint(1, 3), swap_s=dice.choice((0, 0.1, 1.4, 3))),
+        fleet=replace(scenario.fleet, accel_m_s2=rng.choice((0, 0.5, 2)), turn_s=rng.choice((0, 0.5, 1))),
+        stations=replace(scenario.stations, berths=rng.randint(1, 3), swap_s=rng.choice((0, 0.1, 1.4, 3))),
     )
     cells = [
         cell for cell, reachable in enumerate(floor.reachable) if reachable and not floor.station_at(cell)
     ]
-    if dice.random() < 0.5 or not cells:
+    if rng.random() < 0.5 or not cells:
         return scenario, floor
     # Some robots start too low to reach a charger, and some can't outlast a wait at a dead eject station.
     battery = BatterySpec(
-        run_s=dice.choice((100, 300, 5400)),
-        idle_share=dice.choice((0, 0.2, 1)),
-        charge_s=dice.choice((5, 30)),
-        plug_s=dice.choice((0, 3)),
-        start=dice.choice(((0, 0.3), (0.2, 1))),
+        run_s=rng.choice((100, 300, 5400)),
+        idle_share=rng.choice((0, 0.2, 1)),
+        charge_s=rng.choice((5, 30)),
+        plug_s=rng.choice((0, 3)),
+        start=rng.choice(((0, 0.3), (0.2, 1))),
     )
     # Any robot may be the last that has not run flat, so none may be left without its radio for ever.
     faults = tuple(
         replace(f, for_s=60) if f.for_s is None and f.kind in ("mute", "deaf", "split") else f
         for f in scenario.fault
     )
-    chargers = sorted(dice.sample(cells, min(dice.randint(1, 3), len(cells))))
+    chargers = sorted(rng.sample(cells, min(rng.randint(1, 3), len(cells))))
     return replace(scenario, battery=battery, fault=faults), Floor(
         floor.free, floor.inducts, floor.ejects, chargers=chargers
     )
@@ -163,17 +163,17 @@ def _ends_an_induct(scenario: Scenario) -> bool:
     return any(f.for_s is None and f.kind in ABSENCES and f.target == "induct" for f in scenario.fault)
 
 
-def _floor(dice: Random) -> Floor:
-    inducts, ejects = dice.choice((1, 2, 3, 3, 4, 5, 6, 7)), dice.randint(1, 3)
-    width, height = dice.randint(6, 32), dice.randint(3, 12)
+def _floor(rng: Random) -> Floor:
+    inducts, ejects = rng.choice((1, 2, 3, 3, 4, 5, 6, 7)), rng.randint(1, 3)
+    width, height = rng.randint(6, 32), rng.randint(3, 12)
     while True:
         rows = [["."] * width for _ in range(height)]
-        for _ in range(dice.randint(0, 4)):
-            x, y = dice.randrange(width), dice.randrange(height)
-            across, down = dice.choice(((dice.randint(1, 8), 1), (1, dice.randint(1, 6))))
+        for _ in range(rng.randint(0, 4)):
+            x, y = rng.randrange(width), rng.randrange(height)
+            across, down = rng.choice(((rng.randint(1, 8), 1), (1, rng.randint(1, 6))))
             for row in rows[y : y + down]:
                 row[x : x + across] = "@" * len(row[x : x + across])
-        cells = dice.sample(range(width * height), inducts + ejects)
+        cells = rng.sample(range(width * height), inducts + ejects)
         for cell, letter in zip(cells, "E" * inducts + "S" * ejects, strict=True):
             rows[cell // width][cell % width] = letter
         try:
@@ -183,44 +183,44 @@ def _floor(dice: Random) -> Floor:
             continue  # shelving cut a station off
 
 
-def _radio(dice: Random) -> RadioSpec:
+def _radio(rng: Random) -> RadioSpec:
     # No protocol can keep a deadline over a link that loses everything. The promises are made for 30%.
-    loss, edge_loss = dice.choice(((0, 0), (0.05, 0.3), (0.05, 0.3), (0.3, 0.3)))
+    loss, edge_loss = rng.choice(((0, 0), (0.05, 0.3), (0.05, 0.3), (0.3, 0.3)))
     return RadioSpec(
-        range_m=dice.choice((6, 10, 15, 15, 40)),
+        range_m=rng.choice((6, 10, 15, 15, 40)),
         loss=loss,
         edge_loss=edge_loss,
-        fade_share=dice.choice((0, 0.1, 0.1, 0.3)),
-        fade_s=dice.choice((0.5, 3, 3, 10)),
-        delay_ms=dice.choice((1, 2, 10)),
-        jitter_ms=dice.choice((0, 2, 30)),
-        mtu=dice.choice((400, 1200, 1200)),
-        kbit_s=dice.choice((1000, 6000, 6000)),
+        fade_share=rng.choice((0, 0.1, 0.1, 0.3)),
+        fade_s=rng.choice((0.5, 3, 3, 10)),
+        delay_ms=rng.choice((1, 2, 10)),
+        jitter_ms=rng.choice((0, 2, 30)),
+        mtu=rng.choice((400, 1200, 1200)),
+        kbit_s=rng.choice((1000, 6000, 6000)),
     )
 
 
-def _faults(dice: Random, duration_s: float, robots: int, inducts: int) -> tuple[FaultSpec, ...]:
-    kinds = dice.sample(_FAULTS, dice.randint(1, 5))
+def _faults(rng: Random, duration_s: float, robots: int, inducts: int) -> tuple[FaultSpec, ...]:
+    kinds = rng.sample(_FAULTS, rng.randint(1, 5))
     # One robot must be left to fetch parcels, and a station that never returns needs a mirror to retire it.
     expendable = {"robot": robots - 1, "induct": min(inducts - 1, 1), "eject": 1}
     faults = []
-    for _ in range(dice.randint(0, 7)):
-        kind, target = dice.choice(kinds)
-        count = dice.randint(1, robots if target == "robot" else 3) if dice.random() < 0.4 else 1
-        endless = kind != "freeze" and count <= expendable[target] and dice.random() < 0.15
+    for _ in range(rng.randint(0, 7)):
+        kind, target = rng.choice(kinds)
+        count = rng.randint(1, robots if target == "robot" else 3) if rng.random() < 0.4 else 1
+        endless = kind != "freeze" and count <= expendable[target] and rng.random() < 0.15
         expendable[target] -= count if endless else 0
         whens = _ROBOT_WHENS if target == "robot" else _STATION_WHENS
         faults.append(
             FaultSpec(
-                at_s=dice.uniform(0, duration_s),
+                at_s=rng.uniform(0, duration_s),
                 kind=kind,
                 target=target,
                 count=count,
-                when="any" if kind in ("split", "freeze") else dice.choice(whens),
-                for_s=None if endless else dice.uniform(1, 30) if kind == "freeze" else outage_s(dice),
-                disk=dice.choice(DISK_FATES) if kind == "crash" else "kept",
-                every_s=0 if endless or dice.random() < 0.7 else dice.uniform(2, 15),
-                by_s=dice.choice((-1, 1)) * dice.choice((5, 3600, 1e7)) if kind == "clock_jump" else None,
+                when="any" if kind in ("split", "freeze") else rng.choice(whens),
+                for_s=None if endless else rng.uniform(1, 30) if kind == "freeze" else outage_s(rng),
+                disk=rng.choice(DISK_FATES) if kind == "crash" else "kept",
+                every_s=0 if endless or rng.random() < 0.7 else rng.uniform(2, 15),
+                by_s=rng.choice((-1, 1)) * rng.choice((5, 3600, 1e7)) if kind == "clock_jump" else None,
             )
         )
     return tuple(faults)

@@ -48,8 +48,8 @@ _REFUSALS = {
 
 
 def changes_the_site(case: Case) -> bool:
-    """True of half the cases, by dice of its own."""
-    return case.scenario.dice("site changes").random() < 0.5
+    """True of half the cases, by a random stream of its own."""
+    return case.scenario.rng("site changes").random() < 0.5
 
 
 class SiteOperator:
@@ -57,9 +57,9 @@ class SiteOperator:
 
     def __init__(self, simulation: Simulation, case: Case, bound: DiskLossLimit) -> None:
         self._simulation, self._case, self._bound = simulation, case, bound
-        self._dice = dice = case.scenario.dice("site operator")
+        self._rng = rng = case.scenario.rng("site operator")
         fleet_setup = simulation.fleet_setup
-        self._key, self._other_key = (Ed25519PrivateKey.from_private_bytes(dice.randbytes(32)) for _ in "ab")
+        self._key, self._other_key = (Ed25519PrivateKey.from_private_bytes(rng.randbytes(32)) for _ in "ab")
         radio = RadioSettings(channel="air:1", mtu=case.scenario.radio.mtu)
         self._settings = Settings(radio=radio, handling_s=case.scenario.fleet.handling_s, strategy="any")
         self._layout = Layout.of(fleet_setup.floor)
@@ -87,7 +87,7 @@ class SiteOperator:
         for induct in filter(self._deployment.has_old_copy, self._simulation.fleet_setup.inducts):
             self._bound.allow(induct, "old")  # it has a disk that the new copy will never see
         if second % _REPEAT_PUSH_S == 0:
-            self._push(self.plans[-1], [self._dice.choice(self._stations())])
+            self._push(self.plans[-1], [self._rng.choice(self._stations())])
 
     def might_refuse(self, eject: NodeId) -> bool:
         """Whether any plan lacked this eject station, or had it closed."""
@@ -95,7 +95,7 @@ class SiteOperator:
         return any(member is None or member.status is not MemberStatus.OPEN for member in members)
 
     def _choose_latecomers(self) -> list[NodeId]:
-        fleet_setup, case, dice = self._simulation.fleet_setup, self._case, self._dice
+        fleet_setup, case, rng = self._simulation.fleet_setup, self._case, self._rng
         return [
             node
             # A station that is lost for good while it has no mirror takes its tasks with it.
@@ -104,27 +104,27 @@ class SiteOperator:
                 (fleet_setup.inducts, 1 + case.loses_a_station),
                 (fleet_setup.ejects, 1),
             )
-            for node in nodes[max(least, len(nodes) - dice.choice((0, 0, 0, 1, 2))) :]
+            for node in nodes[max(least, len(nodes) - rng.choice((0, 0, 0, 1, 2))) :]
         ]
 
     def _schedule(self) -> None:
-        dice, duration_s = self._dice, self._case.scenario.duration_s
+        rng, duration_s = self._rng, self._case.scenario.duration_s
         # Stations are numbered in turn, so they are added in order.
-        times_s = sorted(dice.uniform(0.01, duration_s) for _ in self._not_yet_added)
+        times_s = sorted(rng.uniform(0.01, duration_s) for _ in self._not_yet_added)
         self._added_at_s = dict(zip(self._not_yet_added, times_s, strict=True))
         for node, at_s in self._added_at_s.items():
             self._later(at_s, partial(self._add, node))
         on_nodes = (self._remove, self._move, self._double, self._replace, self._swap_disk, self._misplace)
         on_site = (self._close_chute, self._close_aisle, self._remove_charger, self._sign_rivals)
-        chosen = dice.sample([*on_nodes, *on_nodes[:4], *on_site], dice.randint(1, 4))
-        for _ in range(dice.choice((1, 1, 2, 4, 6))):
-            self._later(dice.uniform(0.01, duration_s), partial(self._try, dice.choice(chosen)))
+        chosen = rng.sample([*on_nodes, *on_nodes[:4], *on_site], rng.randint(1, 4))
+        for _ in range(rng.choice((1, 1, 2, 4, 6))):
+            self._later(rng.uniform(0.01, duration_s), partial(self._try, rng.choice(chosen)))
 
     def _try(self, action: Callable[[NodeId], bool]) -> None:
         """On the first of a few running nodes that it suits. Each kind of node is as likely as another."""
         active_faults = self._simulation.physics.active_faults
-        for kind in self._dice.choices((Kind.ROBOT, Kind.INDUCT, Kind.INDUCT, Kind.EJECT), k=6):
-            node = self._dice.choice([node for node in self._nodes if kind_of(node) is kind])
+        for kind in self._rng.choices((Kind.ROBOT, Kind.INDUCT, Kind.INDUCT, Kind.EJECT), k=6):
+            node = self._rng.choice([node for node in self._nodes if kind_of(node) is kind])
             signed = self._deployment.plan_of(node)
             undisturbed = signed in self.plans and not self._deployment.has_old_copy(node)
             if active_faults.running(node) and undisturbed and action(node):
@@ -144,7 +144,7 @@ class SiteOperator:
         simulation, kind = self._simulation, kind_of(node)
         if not self._can_spare(node) or (kind is Kind.INDUCT and not self._bound.spend()):
             return False
-        careful = self._dice.random() < 0.5
+        careful = self._rng.random() < 0.5
         if careful and kind is Kind.EJECT:
             self._set_status(node, MemberStatus.CLOSED)
 
@@ -155,7 +155,7 @@ class SiteOperator:
                 if kind is Kind.INDUCT:  # removal retires it
                     simulation.client.retire(node, self._now, gone_for_good=True)
                 if careful and simulation.physics.active_faults.running(node):
-                    simulation.strike(FaultSpec(kind="crash"), [node])
+                    simulation.inject(FaultSpec(kind="crash"), [node])
                 del self._nodes[node]
                 self._outage("removed", [node], None)
                 self._apply()
@@ -167,13 +167,13 @@ class SiteOperator:
     def _move(self, node: NodeId) -> bool:
         """To a new address. Either the machine is moved at once, or the plan runs ahead of it."""
         self._nodes[node] = replace(self._member(node), status=self._nodes[node].status)
-        if careful := self._dice.random() < 0.5:
-            self._restart(node, self._dice.choice(("kept", "empty")))
+        if careful := self._rng.random() < 0.5:
+            self._restart(node, self._rng.choice(("kept", "empty")))
         self._apply()
         if careful:
             self._set_up(node)
         else:  # it can't be reached meanwhile, and stops when it learns of the plan
-            self._outage("moved", [node], for_s := self._dice.uniform(0.1, 10))
+            self._outage("moved", [node], for_s := self._rng.uniform(0.1, 10))
             self._later(for_s, partial(self._reinstall, node))
         self._count("move" if careful else "move in the plan only", node)
         return True
@@ -182,15 +182,15 @@ class SiteOperator:
         if kind_of(node) is not Kind.EJECT or self._nodes[node].status is not MemberStatus.OPEN:
             return False
         self._set_status(node, MemberStatus.CLOSED)
-        self._later(self._dice.uniform(0.1, 20), partial(self._set_status, node, MemberStatus.OPEN))
+        self._later(self._rng.uniform(0.1, 20), partial(self._set_status, node, MemberStatus.OPEN))
         self._count("close and reopen", node)
         return True
 
     def _close_aisle(self, _: NodeId) -> bool:
         """The world's vehicles ignore it, so nodes also meet robots that stand on closed cells."""
-        floor, dice = self._simulation.fleet_setup.floor, self._dice
-        free, x, y = floor.free.copy(), dice.randrange(floor.width), dice.randrange(floor.height)
-        free[y : y + dice.randint(1, 3), x : x + dice.randint(1, 8)] = False
+        floor, rng = self._simulation.fleet_setup.floor, self._rng
+        free, x, y = floor.free.copy(), rng.randrange(floor.width), rng.randrange(floor.height)
+        free[y : y + rng.randint(1, 3), x : x + rng.randint(1, 8)] = False
         return self._change_layout("close and reopen an aisle", replace(self._layout, free=Layout.pack(free)))
 
     def _remove_charger(self, _: NodeId) -> bool:
@@ -203,8 +203,8 @@ class SiteOperator:
         for kbit_s in (radio.kbit_s + 1, radio.kbit_s + 2):
             self.plans.append(self._sign(base, replace(self._settings, radio=replace(radio, kbit_s=kbit_s))))
         for station in stations:
-            self._push(self._dice.choice(self.plans[-2:]), [station])
-        for_s = self._dice.uniform(0.1, 10)
+            self._push(self._rng.choice(self.plans[-2:]), [station])
+        for_s = self._rng.uniform(0.1, 10)
         self._outage("rival_plans", list(self._nodes), for_s + _REPEAT_PUSH_S)
         self._later(for_s, partial(self._apply, everywhere=True))
         self._count("sign rival plans")
@@ -214,33 +214,33 @@ class SiteOperator:
 
     def _double(self, node: NodeId) -> bool:
         """A replacement is switched on, with an empty disk or a copy, and the old machine is left running."""
-        physics, dice = self._simulation.physics, self._dice
+        physics, rng = self._simulation.physics, self._rng
         if kind_of(node) is Kind.ROBOT and (self._has_parcels(node) or physics.handling(node, self._now)):
             return False  # the old copy keeps its own vehicle, and the world has only one
-        fate: DiskFate = dice.choice(("old", "empty"))
+        fate: DiskFate = rng.choice(("old", "empty"))
         if self._bound.allow(node, fate) != fate:
             return False
         self._deployment.leave_running(node)
         self._restart(node, fate)
-        if moved := dice.random() < 0.5:
+        if moved := rng.random() < 0.5:
             self._nodes[node] = replace(self._member(node), status=self._nodes[node].status)
             self._apply()
         self._set_up(node)
-        self._later(dice.uniform(1, 40), partial(self._deployment.switch_off_old_copy, node))
+        self._later(rng.uniform(1, 40), partial(self._deployment.switch_off_old_copy, node))
         self._count("double at a new address" if moved else "double", node)
         return True
 
     def _replace(self, node: NodeId) -> bool:
         """With a spare from the shelf: an empty disk, and a plan file of any age."""
         self._restart(node, "empty")
-        self._deployment.machines[node].plan_file = plan_file = self._dice.choice(self.plans)
+        self._deployment.machines[node].plan_file = plan_file = self._rng.choice(self.plans)
         self._count("replace" if plan_file is self.plans[-1] else "replace, on an old plan", node)
         return True
 
     def _swap_disk(self, node: NodeId) -> bool:
         fleet = self._simulation.fleet
-        other = self._dice.choice([other for other in self._nodes if other != node])
-        if foreign := self._dice.random() < 0.3:
+        other = self._rng.choice([other for other in self._nodes if other != node])
+        if foreign := self._rng.random() < 0.3:
             disk = self._foreign_disk(node)
         # The other's own disk. The one that it was given may be an old copy of this node's.
         elif not (disk := self._own_disks.get(other, fleet.disks[other]).copy(node)).load():
@@ -255,7 +255,7 @@ class SiteOperator:
         """Another site's eject station, with all its own files, is plugged in where this one's was."""
         if kind_of(node) is not Kind.EJECT:
             return False
-        fleet, for_s = self._simulation.fleet, self._dice.uniform(1, 20)
+        fleet, for_s = self._simulation.fleet, self._rng.uniform(1, 20)
         self._restart(node, "kept")
         self._own_disks.setdefault(node, fleet.disks[node])
         fleet.disks[node] = self._foreign_disk(node)
@@ -269,12 +269,12 @@ class SiteOperator:
         why = next(why for words, why in _REFUSALS.items() if words in str(error))
         self.counts[f"refused to run: {why}"] += 1
         if node in self._not_yet_added:
-            return max(0.01, self._added_at_s[node] - self._now) + self._dice.uniform(0, 3)
+            return max(0.01, self._added_at_s[node] - self._now) + self._rng.uniform(0, 3)
         if node not in self._nodes:
             return None
         self._deployment.switch_off_old_copy(node)
         self._set_up(node)
-        return self._dice.uniform(0.1, 10)
+        return self._rng.uniform(0.1, 10)
 
     def _set_up(self, node: NodeId) -> None:
         """As it should be: its own disk, the newest plan file, and that plan's address."""
@@ -294,8 +294,8 @@ class SiteOperator:
         self._set_up(node)
 
     def _restart(self, node: NodeId, disk: DiskFate) -> None:
-        for_s = self._dice.uniform(0.01, self._dice.choice((0.1, 5)))
-        self._simulation.strike(FaultSpec(kind="crash", for_s=for_s, disk=disk), [node])
+        for_s = self._rng.uniform(0.01, self._rng.choice((0.1, 5)))
+        self._simulation.inject(FaultSpec(kind="crash", for_s=for_s, disk=disk), [node])
 
     def _foreign_plan(self) -> SignedPlan:
         return SignedPlan.sign(self.plans[-1].plan, self._other_key)
@@ -310,8 +310,8 @@ class SiteOperator:
     def _apply(self, *, everywhere: bool = False) -> None:
         self.plans.append(self._sign(self._heads()))
         stations = self._stations()
-        if not everywhere and self._dice.random() < 0.5:
-            stations = self._dice.sample(stations, self._dice.randint(0, min(2, len(stations))))
+        if not everywhere and self._rng.random() < 0.5:
+            stations = self._rng.sample(stations, self._rng.randint(0, min(2, len(stations))))
             self._count("leave stations on an old plan")
         self._push(self.plans[-1], stations)
 
@@ -352,7 +352,7 @@ class SiteOperator:
             self._apply()
 
         lay_out(layout)
-        self._later(self._dice.uniform(0.1, 20), partial(lay_out, whole))
+        self._later(self._rng.uniform(0.1, 20), partial(lay_out, whole))
         self._count(what)
         return True
 
@@ -365,7 +365,7 @@ class SiteOperator:
     def _member(self, node: NodeId) -> Member:
         """At an address that nobody has had. Some share a host."""
         self._addresses += 1
-        address = f"host-{self._dice.randrange(self._dice.choice((3, 1000)))}:{self._addresses}"
+        address = f"host-{self._rng.randrange(self._rng.choice((3, 1000)))}:{self._addresses}"
         if kind_of(node) is Kind.ROBOT:
             return Member(dock=address)
         return Member(dock=address, wire=address, cell=self._simulation.fleet_setup.floor.cell_of(node))

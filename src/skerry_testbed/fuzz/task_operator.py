@@ -17,23 +17,23 @@ from skerry_testbed.world.scenario import FaultSpec
 class TaskOperator:
     def __init__(self, simulation: Simulation, case: Case) -> None:
         self._simulation = simulation
-        self._dice = dice = case.scenario.dice("operator")
+        self._rng = rng = case.scenario.rng("operator")
         self._drained: dict[NodeId, bool] = {}  # what is wanted of each node that ever was drained
         self.hurried: set[str] = set()
         fleet_setup, after = simulation.fleet_setup, simulation.timeline.after
-        cancels, hurries = dice.choice((0, 0, 0.1, 0.4)), dice.choice((0, 0, 0.3))
+        cancels, hurries = rng.choice((0, 0, 0.1, 0.4)), rng.choice((0, 0, 0.3))
         for arrival in simulation.load.arrivals:
             for share, act in ((cancels, self._cancel), (hurries, self._hurry)):
-                if dice.random() < share:
+                if rng.random() < share:
                     # Often within milliseconds, to race the saving and a robot that is already at the dock.
-                    delay_ms = dice.randint(1, dice.choice((8, 200, 15_000)))
+                    delay_ms = rng.randint(1, rng.choice((8, 200, 15_000)))
                     after(ms_of(arrival.at_s) + delay_ms, partial(act, arrival))
-        for node in dice.sample(fleet_setup.radios, dice.choice((0, 0, 1, 2))):
-            from_ms = dice.randrange(ms_of(fleet_setup.scenario.duration_s))
+        for node in rng.sample(fleet_setup.radios, rng.choice((0, 0, 1, 2))):
+            from_ms = rng.randrange(ms_of(fleet_setup.scenario.duration_s))
             after(from_ms, partial(self._want, node, True))
-            after(from_ms + dice.randint(2, 20_000), partial(self._want, node, False))
+            after(from_ms + rng.randint(2, 20_000), partial(self._want, node, False))
         if case.retires_rashly:
-            after(dice.randrange(ms_of(fleet_setup.scenario.duration_s)), self._retire_rashly)
+            after(rng.randrange(ms_of(fleet_setup.scenario.duration_s)), self._retire_rashly)
 
     def watch(self) -> None:
         """Call it every second: a node may have been down when it was asked, or forgotten with its disk."""
@@ -44,7 +44,7 @@ class TaskOperator:
         self._simulation.client.cancel(arrival, self._simulation.timeline.now)
 
     def _hurry(self, arrival: Arrival) -> None:
-        priority = self._dice.randint(0, 9)
+        priority = self._rng.randint(0, 9)
         self.hurried.add(arrival.task)
         if self._reachable(arrival.induct):
             self._simulation.hosts[arrival.induct].call(
@@ -55,11 +55,11 @@ class TaskOperator:
 
     def _retire_rashly(self) -> None:
         """The station comes back to find its tasks decided. One that was cut off never even stopped."""
-        simulation, dice = self._simulation, self._dice
-        induct = dice.choice(simulation.fleet_setup.inducts)
+        simulation, rng = self._simulation, self._rng
+        induct = rng.choice(simulation.fleet_setup.inducts)
         if simulation.physics.active_faults.running(induct):
-            simulation.strike(FaultSpec(kind=dice.choice(ABSENCES), for_s=dice.uniform(3, 45)), [induct])
-        simulation.client.retire(induct, simulation.timeline.now + dice.uniform(0, 3))
+            simulation.inject(FaultSpec(kind=rng.choice(ABSENCES), for_s=rng.uniform(3, 45)), [induct])
+        simulation.client.retire(induct, simulation.timeline.now + rng.uniform(0, 3))
 
     def _want(self, node: NodeId, drained: bool) -> None:
         self._drained[node] = drained

@@ -66,7 +66,7 @@ def run_trial(
     case = draw_case(seed)
     if restoring := site_changes and restores_backups(case):
         case = with_time_to_rebuild(case)
-    nemesis = Nemesis(case.scenario.dice("gremlins"))
+    nemesis = Nemesis(case.scenario.rng("gremlins"))
     writer = partial(FileWriter, out, "sim") if out else MemoryWriter
     simulation = Simulation(FleetSetup(case.scenario, case.floor), strategy, writer, case.config, nemesis)
     bound = DiskLossLimit(simulation, case)

@@ -11,12 +11,12 @@ _SHARE_OF_CASES = 0.25
 
 def plan_wire_split(simulation: Simulation, case: Case, counts: Counter[str]) -> None:
     """Not where a station is lost, since an operator who retires one across a split has a loss to accept."""
-    dice, fleet_setup = case.scenario.dice("wire split"), simulation.fleet_setup
-    if case.loses_a_station or dice.random() >= _SHARE_OF_CASES:
+    rng, fleet_setup = case.scenario.rng("wire split"), simulation.fleet_setup
+    if case.loses_a_station or rng.random() >= _SHARE_OF_CASES:
         return
-    side = dice.sample(fleet_setup.inducts, max(len(fleet_setup.inducts) // 2, 1))
-    side += [eject for eject in fleet_setup.ejects if dice.random() < 0.5]
-    for_s = dice.uniform(*dice.choice(((0.5, 5), (5, 40), (40, 120), (40, 120))))
+    side = rng.sample(fleet_setup.inducts, max(len(fleet_setup.inducts) // 2, 1))
+    side += [eject for eject in fleet_setup.ejects if rng.random() < 0.5]
+    for_s = rng.uniform(*rng.choice(((0.5, 5), (5, 40), (40, 120), (40, 120))))
 
     def split() -> None:
         counts["fault: wire split"] += 1
@@ -24,4 +24,4 @@ def plan_wire_split(simulation: Simulation, case: Case, counts: Counter[str]) ->
             counts["fault: wire split, with parcels on their way"] += 1
         simulation.split_wire(side, for_s)
 
-    simulation.timeline.after(dice.randrange(ms_of(case.scenario.duration_s)), split)
+    simulation.timeline.after(rng.randrange(ms_of(case.scenario.duration_s)), split)

@@ -92,7 +92,7 @@ class RadioShard:
         self._queues: list[list[bytes]] = [[] for _ in range(2 * radios)]
         self._release_at = [-1 << 62] * (2 * radios)  # for an empty urgent queue: no sooner than this slot
         self._frames_heard = 0
-        self._dice = np.random.default_rng()
+        self._rng = np.random.default_rng()
         self._phases_us = [0] * radios
 
     def serve(self) -> None:
@@ -133,7 +133,7 @@ class RadioShard:
         self._air.tune(pickle.loads(notice))
         self._links_due_s = self._now() + radio_links.TICK_S
         if isinstance(self._air, SharedAir):
-            self._phases_us = self._dice.integers(0, round(1e6 * TICK_S), len(self._phases_us)).tolist()
+            self._phases_us = self._rng.integers(0, round(1e6 * TICK_S), len(self._phases_us)).tolist()
 
     def accept(self, batch: bytes, complete_until_s: float | None = None) -> None:
         """Takes a run of records. No frame that was sent before `complete_until_s` is still to come."""

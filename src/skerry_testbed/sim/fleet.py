@@ -78,7 +78,7 @@ class SimFleet:
         self._robot_config = RobotConfig(**config.robot)
         self.induct_config = replace(fleet_setup.induct_config(hosts), **config.induct)
         self._eject_config = replace(fleet_setup.eject_config(hosts), **config.eject)
-        self._site_key = fleet_setup.scenario.dice("site key").randbytes(32)
+        self._site_key = fleet_setup.scenario.rng("site key").randbytes(32)
         self.disks = {node: MemoryDisk(node, timeline, failpoints) for node in fleet_setup.nodes}
         self._memo: Any = cache(lru_cache(maxsize=256))  # one memory for each function, whoever asks
         self._incarnations = dict.fromkeys(fleet_setup.nodes, 0)
@@ -89,11 +89,11 @@ class SimFleet:
 
     def boot(self, node: NodeId) -> None:
         self._incarnations[node] += 1
-        dice = self._fleet_setup.scenario.dice(f"life/{node}/{self._incarnations[node]}")
+        rng = self._fleet_setup.scenario.rng(f"life/{node}/{self._incarnations[node]}")
         self._recorders[node] = recorder = SimRecorder(node, self._writer)
-        context = self._fleet_setup.node_context(node, self._site_key, dice, self._wall(node), recorder)
+        context = self._fleet_setup.node_context(node, self._site_key, rng, self._wall(node), recorder)
         context.memo = self._memo
-        self._network.hosts[node].boot(partial(self._build, context), dice.uniform(0, _LATEST_CLOCK_START_S))
+        self._network.hosts[node].boot(partial(self._build, context), rng.uniform(0, _LATEST_CLOCK_START_S))
 
     def stop(self, change: FaultChange) -> None:
         for node in change.nodes:

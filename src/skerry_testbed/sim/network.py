@@ -29,13 +29,13 @@ class Network:
         on_power_cut: Callable[[NodeId, PowerCut], None],
     ) -> None:
         fleet_setup = physics.fleet_setup
-        spec, dice = fleet_setup.scenario.radio, fleet_setup.scenario.dice("air")
+        spec, rng = fleet_setup.scenario.radio, fleet_setup.scenario.rng("air")
         self.air: RadioModel | SharedAir[tuple[_Deliveries, bytes]] = (
-            shared_air(spec, len(fleet_setup.radios), dice)
+            shared_air(spec, len(fleet_setup.radios), rng)
             if spec.mac == "csma"
-            else RadioModel(fleet_setup, dice)
+            else RadioModel(fleet_setup, rng)
         )
-        self._phase = fleet_setup.scenario.dice("phases").random
+        self._phase = fleet_setup.scenario.rng("phases").random
         self._sending_at_us: dict[NodeId, int] = {}
         self.wakes: Agenda[Host] = Agenda(timeline)
         self.hosts = {

@@ -128,9 +128,9 @@ class Simulation:
                     ).start()
             run_network(ms)
 
-    def strike(self, fault: FaultSpec, nodes: list[NodeId]) -> None:
+    def inject(self, fault: FaultSpec, nodes: list[NodeId]) -> None:
         """A fault that is not in the scenario, now, on nodes that are running."""
-        self._suffer(self._faults.strike(fault, nodes, self.timeline.now))
+        self._suffer(self._faults.inject(fault, nodes, self.timeline.now))
 
     def split_wire(self, side: list[NodeId], for_s: float) -> None:
         """Parts these stations from the others. Clients and docks are not affected. One split at a time."""
@@ -151,7 +151,7 @@ class Simulation:
             deliver()
 
     def _cut_power(self, node: NodeId, cut: PowerCut) -> None:
-        self.strike(cut.fault, [node])
+        self.inject(cut.fault, [node])
 
     def _suffer(self, change: FaultChange) -> None:
         self._tell(change)

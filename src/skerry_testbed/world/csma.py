@@ -69,14 +69,14 @@ class _Radio(Generic[T]):
 
 
 class SharedAir(Generic[T]):
-    def __init__(self, spec: RadioSpec, radios: int, dice: Random) -> None:
+    def __init__(self, spec: RadioSpec, radios: int, rng: Random) -> None:
         self.lost_to_airtime = 0
         """Frames that collided, or came while the receiver was sending: one for each receiver."""
         self.dropped_unsent = 0
         """Frames for which their sender's queue had no room, or that waited in it for too long."""
         self._spec = spec
         self._delay_s, self._jitter_s = spec.delay_ms / 1000, spec.jitter_ms / 1000
-        self._random = dice.random
+        self._random = rng.random
         self._radios = [_Radio[T](place) for place in range(radios)]
         self._events: list[tuple[int, int, int, Any]] = []
         self._serials = count()

@@ -40,11 +40,11 @@ _CONSTANTS = (
 _UNSENT = -1
 
 
-def shared_air(spec: RadioSpec, radios: int, dice: Random) -> SharedAir[T]:
-    """Use the dice for nothing else: the two implementations leave them in different states."""
+def shared_air(spec: RadioSpec, radios: int, rng: Random) -> SharedAir[T]:
+    """Use `rng` for nothing else: the two implementations leave it in different states."""
     if radios >= _MANY_RADIOS and (library := compiled()):
-        return NativeSharedAir(library, spec, radios, dice)
-    return SharedAir(spec, radios, dice)
+        return NativeSharedAir(library, spec, radios, rng)
+    return SharedAir(spec, radios, rng)
 
 
 @cache
@@ -84,9 +84,9 @@ class _Results(ctypes.Structure):
 
 
 class NativeSharedAir(SharedAir[T]):
-    def __init__(self, library: ctypes.CDLL, spec: RadioSpec, radios: int, dice: Random) -> None:
-        super().__init__(spec, 0, dice)
-        twister = array("I", dice.getstate()[1])
+    def __init__(self, library: ctypes.CDLL, spec: RadioSpec, radios: int, rng: Random) -> None:
+        super().__init__(spec, 0, rng)
+        twister = array("I", rng.getstate()[1])
         self._library = library
         self._air = library.air_new(radios, self._delay_s, self._jitter_s, twister.buffer_info()[0])
         weakref.finalize(self, library.air_free, self._air)

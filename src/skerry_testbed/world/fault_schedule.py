@@ -67,9 +67,9 @@ class FaultSchedule:
                     : fault.count
                 ]
                 short = 0 if fault.kind == "freeze" else fault.count - len(nodes)
-            yield self.strike(fault, nodes, now, short, since_s=at_s)
+            yield self.inject(fault, nodes, now, short, since_s=at_s)
 
-    def strike(
+    def inject(
         self, fault: FaultSpec, nodes: list[NodeId], now: float, short: int = 0, since_s: float | None = None
     ) -> FaultChange:
         """Starts a fault on these nodes, and schedules its end. A driver may add its own this way."""
@@ -94,7 +94,7 @@ class FaultSchedule:
             Kind.INDUCT: fleet_setup.inducts,
             Kind.EJECT: fleet_setup.ejects,
         }[kind]
-        return self._scenario.dice(f"victims/{occasion}").sample(nodes, len(nodes))
+        return self._scenario.rng(f"victims/{occasion}").sample(nodes, len(nodes))
 
     def _island(self, count: int, physics: Physics, now: float) -> tuple[list[NodeId], int]:
         """Robots that are down don't count, but like stations they belong to the side on which they stand."""

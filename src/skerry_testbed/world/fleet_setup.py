@@ -44,14 +44,14 @@ class FleetSetup:
         """Read here, so that a bad file is refused before a run has touched its folder."""
 
         self.start_cells = self._draw_cells()
-        dice = scenario.dice("speeds")
-        self.speeds_m_s = [dice.uniform(*scenario.fleet.speed_m_s) for _ in self.robots]
-        dice, first = scenario.dice("charges"), scenario.battery.start if scenario.battery else (1.0, 1.0)
-        self.first_charges = [dice.uniform(*first) for _ in self.robots]
-        dice, clocks = scenario.dice("clocks"), scenario.clocks
+        rng = scenario.rng("speeds")
+        self.speeds_m_s = [rng.uniform(*scenario.fleet.speed_m_s) for _ in self.robots]
+        rng, first = scenario.rng("charges"), scenario.battery.start if scenario.battery else (1.0, 1.0)
+        self.first_charges = [rng.uniform(*first) for _ in self.robots]
+        rng, clocks = scenario.rng("clocks"), scenario.clocks
         self.clocks = {
             node: NodeClock(
-                dice.uniform(-1, 1) * clocks.skew_s, 1 + dice.uniform(-1, 1) * clocks.drift_ppm / 1e6
+                rng.uniform(-1, 1) * clocks.skew_s, 1 + rng.uniform(-1, 1) * clocks.drift_ppm / 1e6
             )
             for node in self.nodes
         }
@@ -77,5 +77,5 @@ class FleetSetup:
     def _draw_cells(self) -> list[Cell]:
         # A free cell that shelving walls in is no place to start from.
         cells: list[Cell] = np.flatnonzero(self.floor.reachable).tolist()
-        dice, robots = self.scenario.dice("cells"), len(self.robots)
-        return dice.sample(cells, robots) if robots <= len(cells) else dice.choices(cells, k=robots)
+        rng, robots = self.scenario.rng("cells"), len(self.robots)
+        return rng.sample(cells, robots) if robots <= len(cells) else rng.choices(cells, k=robots)

@@ -68,22 +68,22 @@ class Load:
     def _draw(self) -> Iterator[tuple[float, NodeId, NodeId, float]]:
         scenario = self.scenario
         for number, load in enumerate(scenario.load):
-            dice, at_s = scenario.dice(f"load/{number}"), load.from_s
-            while load.per_hour and (at_s := at_s + dice.expovariate(load.per_hour / 3600)) < scenario.end_of(
+            rng, at_s = scenario.rng(f"load/{number}"), load.from_s
+            while load.per_hour and (at_s := at_s + rng.expovariate(load.per_hour / 3600)) < scenario.end_of(
                 load
             ):
-                yield at_s, *self._task(load, _shuffle(load, at_s), dice)
+                yield at_s, *self._task(load, _shuffle(load, at_s), rng)
         for number, burst in enumerate(scenario.burst):
-            dice = scenario.dice(f"burst/{number}")
+            rng = scenario.rng(f"burst/{number}")
             for _ in range(burst.tasks if burst.at_s <= scenario.duration_s else 0):
-                yield burst.at_s, *self._task(burst, 0, dice)
+                yield burst.at_s, *self._task(burst, 0, rng)
         for replay in scenario.replay:
             yield from self._fleet_setup.replayed[replay]
 
-    def _task(self, mix: Mix, shuffle: int, dice: Random) -> tuple[NodeId, NodeId, float]:
+    def _task(self, mix: Mix, shuffle: int, rng: Random) -> tuple[NodeId, NodeId, float]:
         flow = self._flow(mix, shuffle)
-        induct = _pick(self._inflows[mix, shuffle], dice)
-        return Kind.INDUCT + induct, Kind.EJECT + _pick(flow[induct], dice), dice.uniform(*mix.cutoff_s)
+        induct = _pick(self._inflows[mix, shuffle], rng)
+        return Kind.INDUCT + induct, Kind.EJECT + _pick(flow[induct], rng), rng.uniform(*mix.cutoff_s)
 
     def _flow(self, mix: Mix, shuffle: int) -> Shares:
         """The share of tasks that go from each induct station (rows) to each eject station."""
@@ -108,7 +108,7 @@ class Load:
 
     def _shares(self, kind: Kind, zipf: float, shuffle: int) -> Shares:
         stations = len(self._fleet_setup.inducts if kind is Kind.INDUCT else self._fleet_setup.ejects)
-        ranks = self.scenario.dice(f"ranks/{kind.name}/{shuffle}").sample(range(1, stations + 1), stations)
+        ranks = self.scenario.rng(f"ranks/{kind.name}/{shuffle}").sample(range(1, stations + 1), stations)
         weights: Shares = np.array(ranks, float) ** -zipf
         return weights / float(weights.sum())
 
@@ -117,6 +117,6 @@ def _shuffle(load: LoadSpec, at_s: float) -> int:
     return int((at_s - load.from_s) // load.reshuffle_s) if load.reshuffle_s else 0
 
 
-def _pick(shares: Shares, dice: Random) -> int:
+def _pick(shares: Shares, rng: Random) -> int:
     totals = shares.cumsum()
-    return int(totals.searchsorted(dice.random() * totals[-1], side="right"))
+    return int(totals.searchsorted(rng.random() * totals[-1], side="right"))

@@ -19,15 +19,15 @@ _SHORTEST_TAPE_BITS, _LONGEST_TAPE_BITS = 16, 22
 class Fades:
     def __init__(self, fleet_setup: FleetSetup) -> None:
         radio, radios = fleet_setup.scenario.radio, len(fleet_setup.radios)
-        dice = np.random.default_rng(fleet_setup.scenario.dice("fades").getrandbits(64))
+        rng = np.random.default_rng(fleet_setup.scenario.rng("fades").getrandbits(64))
         # Long enough that two links seldom read the same outage at the same time.
         bits = min(max((radios * radios * 64).bit_length(), _SHORTEST_TAPE_BITS), _LONGEST_TAPE_BITS)
         self._mask = np.uint64((1 << bits) - 1)
         self._shift = np.uint64(64 - bits)
-        self._keys = dice.integers(0, 1 << 63, radios, dtype=np.uint64) * np.uint64(2) + np.uint64(1)
+        self._keys = rng.integers(0, 1 << 63, radios, dtype=np.uint64) * np.uint64(2) + np.uint64(1)
         self._clear = np.ones(1 << bits, np.bool_)
         if radio.fade_share:
-            self._clear = _tape(1 << bits, radio.fade_share, radio.fade_s / TICK_S, dice)
+            self._clear = _tape(1 << bits, radio.fade_share, radio.fade_s / TICK_S, rng)
 
     def clear(self, a: NDArray[np.intp], b: NDArray[np.intp], fade_time_s: float) -> NDArray[np.bool_]:
         """For each pair of radios, by their indices, whether it is not faded."""
@@ -37,9 +37,9 @@ class Fades:
         return clear
 
 
-def _tape(ticks: int, share: float, fade_ticks: float, dice: np.random.Generator) -> NDArray[np.bool_]:
+def _tape(ticks: int, share: float, fade_ticks: float, rng: np.random.Generator) -> NDArray[np.bool_]:
     """A link whose state is drawn anew at random instants has spells of exponential length."""
     forgets = -np.expm1(-1 / (fade_ticks * (1 - share)))
-    lengths = dice.geometric(forgets, int(ticks * forgets * 1.2) + 64)
+    lengths = rng.geometric(forgets, int(ticks * forgets * 1.2) + 64)
     lengths = np.diff(np.minimum(lengths.cumsum(), ticks), prepend=0)
-    return np.resize(np.repeat(dice.random(lengths.size) >= share, lengths), ticks)
+    return np.resize(np.repeat(rng.random(lengths.size) >= share, lengths), ticks)

@@ -30,13 +30,13 @@ class FrameTooLong(ValueError):
 
 
 class RadioModel:
-    def __init__(self, fleet_setup: FleetSetup, dice: Random, receivers: Iterable[int] | None = None) -> None:
+    def __init__(self, fleet_setup: FleetSetup, rng: Random, receivers: Iterable[int] | None = None) -> None:
         radio, radios = fleet_setup.scenario.radio, len(fleet_setup.radios)
         self.lost_to_airtime = 0
         self._mtu = radio.mtu
         self._delay_s, self._jitter_s = radio.delay_ms / 1000, radio.jitter_ms / 1000
         self._cap_bytes = radio.kbit_s * 1000 / 8 * WINDOW_S
-        self._random = dice.random
+        self._random = rng.random
         self._mine = None if receivers is None else np.isin(np.arange(radios), list(receivers))
         self._heard = [0] * radios  # bytes, ever
         self._heard_by_slice = deque([self._heard.copy()] * (_SLICES + 1), maxlen=_SLICES + 1)

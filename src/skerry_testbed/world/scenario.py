@@ -170,7 +170,7 @@ class Scenario(_Table, frozen=True):
             battery=battery,
         )
 
-    def dice(self, purpose: str) -> Random:
+    def rng(self, purpose: str) -> Random:
         """A random stream for each purpose, so that drawing more for one changes no other."""
         return Random(f"{self.seed}/{purpose}")
 
