@@ -4,9 +4,9 @@
         ^            |                           |
         '------------'<--------------------------'   the ledger, or its sequencer, has moved
 
-Every replica that has recovered clears unloadings and files receipts. The generation's first replica is also
-the sequencer: it commits a new epoch, and is then the primary, which pursues lost parcels. Only the owner has
-a bay and an intake. They all react to the ledger's changes, one task at a time.
+Every replica that has recovered permits unloadings and commits receipts. The generation's first replica is
+also the sequencer: it commits a new epoch, and is then the primary, which tracks overdue parcels. Only the
+owner has a handover and an intake. They all react to the ledger's changes, one task at a time.
 """
 
 from dataclasses import dataclass
@@ -20,15 +20,19 @@ from skerry.induct.handover import HandoverControl
 from skerry.induct.intake import Intake
 from skerry.induct.overdue import OverdueTracker
 from skerry.induct.pending_requests import PendingRequests
-from skerry.induct.task_status import status_of
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.errors import MustStop
-from skerry.model.node_names import NodeId, name_of
+from skerry.model.floor import Floor
+from skerry.model.ledger_rows import OutcomeKind, Row
+from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Label, NodeContext
 from skerry.model.strategy import Auctioneer
-from skerry.model.tasks import TaskStatus
+from skerry.model.task_id import TaskId, parse_task
+from skerry.model.tasks import State, TaskRequest, TaskStatus
 from skerry.net.wire.messages import Wire
+
+_STATES = {OutcomeKind.DELIVERED: State.DELIVERED, OutcomeKind.CANCELLED: State.CANCELLED}
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,7 +42,7 @@ class Recovering:
 
 @dataclass(frozen=True, slots=True)
 class Mirror:
-    """It answers reads, clears unloadings and files receipts."""
+    """It answers reads, permits unloadings and commits receipts."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +63,8 @@ Role = Recovering | Mirror | TakingOver | Primary
 
 
 class HeldLedger:
+    """A replica on this station, together with the parts that its present role needs."""
+
     def __init__(
         self,
         context: NodeContext,
@@ -66,14 +72,14 @@ class HeldLedger:
         ledger: Replica,
         pending: PendingRequests,
         config: InductConfig,
-        front: tuple[HandoverControl, Auctioneer] | None,
+        own_parts: tuple[HandoverControl, Auctioneer] | None,
     ) -> None:
-        """`front` is given for the station's own ledger."""
+        """`own_parts` is given for the station's own ledger."""
         self._context = context
         self._wire = wire
         self._config = config
-        self._handover = front[0] if front else None
-        self._auctioneer = front[1] if front else None
+        self._handover = own_parts[0] if own_parts else None
+        self._auctioneer = own_parts[1] if own_parts else None
         self.ledger = ledger
         self.delivery = Delivery(context, wire, ledger, pending)
         self.role: Role = Recovering()
@@ -92,7 +98,7 @@ class HeldLedger:
 
     def status(self, task: str) -> TaskStatus:
         claimant = self._auctioneer.claimant(task) if self._auctioneer and self.intake else None
-        return status_of(self.ledger, task, self._context.floor, claimant)
+        return _status_of(self.ledger, task, self._context.floor, claimant)
 
     def on_plan(self) -> None:
         if isinstance(self.role, Primary | TakingOver):
@@ -155,10 +161,7 @@ class HeldLedger:
             intake = Intake(self._context, ledger, sequencer, handover, self._config, self.status)
         else:
             self._context.recorder.count("ledger_inherited")
-        belt, withhold = (handover.parcels, handover.withhold) if handover else ({}, _withhold_nothing)
-        overdue_tracker = OverdueTracker(
-            self._context, self._wire, ledger, sequencer, self._config, belt, withhold
-        )
+        overdue_tracker = OverdueTracker(self._context, self._wire, ledger, sequencer, self._config, handover)
         return Primary(sequencer, overdue_tracker, intake)
 
     def _on_change(self, primary: Primary, task: str, now: float) -> None:
@@ -175,5 +178,33 @@ class HeldLedger:
             self.ledger.write_header(replace(self.ledger.header, gap_epoch=sequencer.epoch))
 
 
-def _withhold_nothing(eject: NodeId, on: bool) -> None:
-    pass
+def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None = None) -> TaskStatus:
+    """A committed task as a client sees it. Its outcome and eject station are the committed ones."""
+    row, committed = ledger.rows[task], ledger.committed[task]
+    barcode, attempt, _, _ = parse_task(task) or TaskId(task, 1, ledger.owner)
+    state = _state(row, committed.end.kind, claimant)
+    robot = claimant if state is State.CLAIMED else row.carrier
+    seen_at = committed.eject if row.carrier_status.at_eject or row.permits else ledger.owner
+    # A mirror whose plan is older than the task may not know where the eject station is.
+    seen = state in (State.PICKED_UP, State.UNDELIVERABLE) and floor.knows(seen_at)
+    return TaskStatus(
+        TaskRequest(barcode, committed.eject, row.terms.cutoff, row.level, attempt),
+        ledger.owner,
+        state,
+        robot=None if robot == NOBODY else robot,
+        overdue=state is State.PICKED_UP and row.carrier_status.overdue,
+        last_seen=floor.cell_of(seen_at) if seen else None,
+        reason=committed.end.kind.name.lower() if state is State.UNDELIVERABLE else None,
+        task=task,
+        saved_at=row.saved_at or None,
+        picked_up_at=row.picked_up_at or None,
+        ended_at=committed.end.at or None,
+    )
+
+
+def _state(row: Row, kind: OutcomeKind, claimant: NodeId | None) -> State:
+    if kind is not OutcomeKind.OPEN:
+        return _STATES.get(kind, State.UNDELIVERABLE)
+    if row.picked:
+        return State.PICKED_UP
+    return State.WAITING if claimant in (None, NOBODY) else State.CLAIMED

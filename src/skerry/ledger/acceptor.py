@@ -1,4 +1,4 @@
-"""The other side of a proposal: a replica promises, lends its rows, and fetches the initial state."""
+"""The acceptor's side of forming a generation. `proposer.py` describes the rounds."""
 
 from collections.abc import Callable
 from math import inf
@@ -24,6 +24,8 @@ _PATIENCE_S = (1.0, 1.0, 2.0, 4.0, 8.0)  # by the number of promises that have c
 
 
 class Acceptor:
+    """Promises a ballot, lends its rows to the proposer, and fetches the new initial state."""
+
     def __init__(
         self,
         env: ReplicaEnvironment,
@@ -95,11 +97,8 @@ class Acceptor:
     def on_install(self, sender: NodeId, generation: Generation, now: float) -> None:
         if self._holds(generation.ballot) and not self._installing:
             self.busy_until = now + self.patience_s
-            base = self.snapshot()
-            self._installing = (
-                generation,
-                Transfer(self._owner, generation.ballot, sender, base, initial=True),
-            )
+            transfer = Transfer(self._owner, generation.ballot, sender, self.snapshot(), initial=True)
+            self._installing = generation, transfer
 
     def on_page(self, page: RowPage, now: float) -> None:
         if self._installing and self._holds(page.ballot):

@@ -17,16 +17,16 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.ledger.committed_values import Commits
 from skerry.ledger.environment import ReplicaEnvironment
 from skerry.ledger.quorum import can_commit, can_read
 from skerry.ledger.state_transfer import Snapshot, in_batches
 from skerry.ledger.storage import LedgerStorage
-from skerry.model.ledger_rows import Row
+from skerry.model.ledger_rows import LedgerHeader, Row
 from skerry.model.node_names import NodeId
+from skerry.net.backoff import Backoff
 from skerry.net.wire.replication import Generation, Purpose, Replicate
 
-_HEADER = ""  # stands for the head among the tasks
+_HEADER = ""  # stands for the header among the tasks
 _FIRST_RETRY_S = 0.05
 _LAST_RETRY_S = 1.0
 _IN_FLIGHT = 32
@@ -35,13 +35,47 @@ _TAKE_UP_S = 3.0
 _PROBES_MAX = 1024
 
 
+class Commits:
+    """Each row's latest committed value. It is kept in memory only, and outlasts a generation."""
+
+    def __init__(self) -> None:
+        self.rows: dict[str, Row] = {}
+        self._changed: dict[str, None] = {}
+        self.header = LedgerHeader()
+
+    def add(self, row: Row) -> None:
+        """Committed values form a chain, so their join is the later of the two."""
+        held = self.rows.get(row.task)
+        if held != row and (joined := held.join(row) if held else row) != held:
+            self.rows[row.task] = joined
+            self._changed[row.task] = None
+
+    def add_header(self, header: LedgerHeader) -> None:
+        self.header = self.header.join(header)
+
+    def forget(self, task: str) -> None:
+        self.rows.pop(task, None)
+
+    def take_changes(self) -> dict[str, None]:
+        changed, self._changed = self._changed, {}
+        return changed
+
+    def all_in(self, state: Snapshot) -> bool:
+        """False only if more disks were lost than the quorums can bear."""
+        for task, row in self.rows.items():
+            found = state.rows.get(task)
+            if found != row and (found.join(row) != found if found else row.position >= state.header.horizon):
+                return False
+        return state.header.epoch >= self.header.epoch
+
+
 class _Outbox:
     """The tasks whose rows one peer has not acknowledged as they are now."""
 
     def __init__(self) -> None:
         self._unsent: dict[str, None] = {}
         self._sent: dict[str, None] = {}
-        self._retry_s = _FIRST_RETRY_S
+        self._backoff = Backoff(_FIRST_RETRY_S, _LAST_RETRY_S)
         self.retry_at = inf
 
     def __len__(self) -> int:
@@ -56,18 +90,18 @@ class _Outbox:
         self._sent.pop(task, None)
 
     def heard(self, now: float) -> None:
-        if self._retry_s >= _LAST_RETRY_S:
+        if self._backoff.wait_s >= _LAST_RETRY_S:
             self.retry_at = now
-        self._retry_s = _FIRST_RETRY_S
+        self._backoff.reset()
 
     def take_due(self, now: float) -> list[str]:
         """The newest go first, since a client may be waiting on them. A silent peer gets one at a time."""
         if self._sent and now >= self.retry_at:
             self._unsent, self._sent = self._sent | self._unsent, {}
-            self._retry_s = min(2 * self._retry_s, _LAST_RETRY_S)
+            self._backoff.count_try()
         if not self._sent:
-            self.retry_at = now + self._retry_s if self._unsent else inf
-        room = (1 if self._retry_s >= _LAST_RETRY_S else _IN_FLIGHT) - len(self._sent)
+            self.retry_at = now + self._backoff.wait_s if self._unsent else inf
+        room = (1 if self._backoff.wait_s >= _LAST_RETRY_S else _IN_FLIGHT) - len(self._sent)
         tasks = list(islice(reversed(self._unsent), max(room, 0)))
         for task in tasks:
             self._sent[task] = self._unsent.pop(task)
@@ -89,6 +123,8 @@ class _Probe:
 
 
 class Replication:
+    """Sends changed rows to the generation's other members, and counts who holds each value."""
+
     def __init__(
         self,
         env: ReplicaEnvironment,
@@ -224,7 +260,7 @@ class Replication:
             self._env.wire.send(sender, self._message(Purpose.REPLY, rows, request.probe))
 
     def step(self, now: float) -> float:
-        """Only to be called while everything is on the disk."""
+        assert self._storage.clean, "a replica sends only what is on its disk"
         if now >= self._take_up_at:
             for task in [task for task, pending in self._pending.items() if now >= pending.take_up_at]:
                 self.send(task)

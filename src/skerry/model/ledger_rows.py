@@ -1,4 +1,4 @@
-"""What a ledger is made of: a row for each task, and a head.
+"""What a ledger is made of: a row for each task, and a header.
 
 Every field only ever grows, and `join` keeps the greater of each. The join is commutative, associative and
 idempotent, so copies may be exchanged in any order, any number of times, and any replica may write.
@@ -19,7 +19,7 @@ NO_INCARNATION = 0
 
 
 class OutcomeKind(IntEnum):
-    """The sequencer writes at most one of those in between; a receipt, from any replica, beats them all."""
+    """The greater wins a join. Any replica may write DELIVERED, and only the sequencer the others."""
 
     OPEN = 0
     UNCONFIRMED = 1
@@ -62,10 +62,10 @@ class CarrierStatus(NamedTuple):
 
 
 UnloadPermits = tuple[tuple[int, int], ...]
-"""Lives of an eject station, each with the number of its latest request to unload the parcel."""
+"""Incarnations of an eject station, each with the number of its latest request to unload the parcel."""
 
 INCARNATIONS_MAX = 4
-"""A row with this many may have had more."""
+"""A row's `permits` list at most this many. Once it is full, any incarnation may have had a permit."""
 
 
 def join_permits(some: UnloadPermits, others: UnloadPermits) -> UnloadPermits:
@@ -83,7 +83,7 @@ class Row(Struct, frozen=True, array_like=True):
     carrier: NodeId = NOBODY
     speed_m_s: float = 0.0  # the carrier's; 0 if it isn't known
     carrier_status: CarrierStatus = CarrierStatus()
-    cleared: UnloadPermits = ()
+    permits: UnloadPermits = ()
     void: bool = False
     end: RowOutcome = RowOutcome()
     rejected: bool = False  # its carrier has put it into a reject lane
@@ -131,7 +131,7 @@ class Row(Struct, frozen=True, array_like=True):
             min(self.carrier, other.carrier),
             max(self.speed_m_s, other.speed_m_s),
             max(self.carrier_status, other.carrier_status),
-            join_permits(self.cleared, other.cleared),
+            join_permits(self.permits, other.permits),
             self.void or other.void,
             max(self.end, other.end),
             self.rejected or other.rejected,
@@ -178,15 +178,11 @@ class ServiceMode(IntEnum):
 
 
 class ServiceState(NamedTuple):
-    """An operator's word on a node. The later version wins, except that retirement is for good."""
+    """What an operator has set for a node. The later version wins, except that retirement is for good."""
 
     node: NodeId
     version: int = 0
     service: ServiceMode = ServiceMode.IN_SERVICE
 
     def join(self, other: "ServiceState") -> "ServiceState":
-        return max(
-            self,
-            other,
-            key=lambda service_state: (max(service_state.service, ServiceMode.DRAINED), service_state),
-        )
+        return max(self, other, key=lambda state: (max(state.service, ServiceMode.DRAINED), state))

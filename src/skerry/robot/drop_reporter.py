@@ -1,7 +1,7 @@
-"""What a robot alone may know: that it was unloaded, or used the reject lane. It says so at every dock.
+"""Reports what only the robot may know: that it was unloaded (a *drop*), or that it used the reject lane.
 
 An eject station can't take a parcel and write that down in one step. So a robot stays there until the
-station has noted the drop, and repeats its word wherever it stands until one of the replicas has filed it.
+station has stored the receipt, and repeats its report at every dock until the ledger has committed it.
 """
 
 from math import inf
@@ -13,10 +13,12 @@ from skerry.net import dock as said
 from skerry.net.dock import REPEAT_S, Dock
 from skerry.robot.store import RobotStore
 
-_ONLY_WITNESS_GAP_S = 0.25  # an eject station that has crashed once may not be back for long
+_STAYING_GAP_S = 0.25  # an eject station that has crashed once may not be back for long
 
 
 class DropReporter:
+    """Notices drops and rejections in the vehicle's reports, and repeats them to stations."""
+
     def __init__(
         self, floor: Floor, recorder: Recorder, dock: Dock, store: RobotStore, patience_s: float
     ) -> None:
@@ -25,16 +27,16 @@ class DropReporter:
         self._dock = dock
         self._store = store
         self._patience_s = patience_s
-        self.ordered_reject: Label | None = None  # only the vehicle knows whether a take came first
-        self._unfiled_reject: Label | None = None
-        self.staying_for: Label | None = None  # the last drop, until its eject station has noted it
+        self._ordered_reject: Label | None = None  # only the vehicle knows whether a take came first
+        self._uncommitted_reject: Label | None = None
+        self.staying_for: Label | None = None  # the last drop, until its eject station has stored it
         self._stay_until = self._spoke_at = -inf
         self._hearer: NodeId | None = None
-        self._noted = ""
+        self._stored = ""
 
     @property
-    def has_word(self) -> bool:
-        return bool(self._store.drops or self._unfiled_reject)
+    def has_report(self) -> bool:
+        return bool(self._store.drops or self._uncommitted_reject)
 
     def on_plan(self, floor: Floor, patience_s: float) -> None:
         self._floor, self._patience_s = floor, patience_s
@@ -43,33 +45,38 @@ class DropReporter:
 
     def on_vehicle(self, before: VehicleState | None, state: VehicleState, now: float) -> None:
         if state.rejected and not (before and before.rejected == state.rejected):
-            self._unfiled_reject = state.rejected
+            self._uncommitted_reject = state.rejected
         gone = before.deck if before and before.deck != state.deck else None
-        if gone and gone != self.ordered_reject and self._floor.station_at(state.cell) == gone.eject:
+        if gone and gone != self._ordered_reject and self._floor.station_at(state.cell) == gone.eject:
             self._store.keep_drop(gone)
             self.staying_for, self._stay_until = gone, now + self._patience_s
-            self._spoke_at = now  # the eject station's own word normally comes before the first reminder
+            self._spoke_at = now  # the eject station's own message normally comes before the first reminder
             self._hearer = gone.eject
 
+    def on_reject_ordered(self, label: Label) -> bool:
+        """True for the first such order for this parcel."""
+        is_first, self._ordered_reject = label != self._ordered_reject, label
+        return is_first
+
     def on_receipt_stored(self, task: str) -> None:
-        self._noted = task
+        self._stored = task
 
     def on_receipt_committed(self, task: str) -> None:
         self._store.forget_drop(task)
-        if self._unfiled_reject and self._unfiled_reject.task == task:
-            self._unfiled_reject = None
+        if self._uncommitted_reject and self._uncommitted_reject.task == task:
+            self._uncommitted_reject = None
 
     def release(self, now: float) -> bool:
         """True at the moment when the robot need stay no longer. Had it driven on, it could be lost too."""
         if (label := self.staying_for) is None:
             return False
-        if label not in self._store.drops or label.task == self._noted or now >= self._stay_until:
+        if label not in self._store.drops or label.task == self._stored or now >= self._stay_until:
             self.staying_for = None
         return self.staying_for is None
 
     def speak(self, station: NodeId | None, now: float) -> float:
         """To the station that it stands at, if any. Says when to be called again."""
-        gap_s = _ONLY_WITNESS_GAP_S if self.staying_for else REPEAT_S
+        gap_s = _STAYING_GAP_S if self.staying_for else REPEAT_S
         # A robot may be at a dock for less than the time between two reminders, so it speaks as it arrives.
         arrived, self._hearer = station not in (None, self._hearer), station
         if arrived or now >= self._spoke_at + gap_s:
@@ -79,6 +86,6 @@ class DropReporter:
                 for label in self._store.drops:
                     self._recorder.count("robot_vouched")
                     self._dock.send(station, said.Dropped(label))
-                if self._unfiled_reject:
-                    self._dock.send(station, said.Rejected(self._unfiled_reject))
+                if self._uncommitted_reject:
+                    self._dock.send(station, said.Rejected(self._uncommitted_reject))
         return self._spoke_at + gap_s

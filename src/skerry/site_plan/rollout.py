@@ -17,15 +17,15 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
-from skerry.site_plan.signed_plan import SignedPlan
+from skerry.site_plan.signed_plan import SignedPlan, SitePlan, read_body
 from skerry.site_plan.succession import descends_from
 from skerry.site_plan.transfer import (
-    Canvass,
     Downloads,
     FetchPiece,
     Message,
     Piece,
     PlanStamp,
+    RequestVote,
     Vote,
     cut,
     decode,
@@ -53,6 +53,8 @@ class Agreement(NamedTuple):
 
 
 class Rollout:
+    """What one command has learned from the stations, and its three steps: `survey`, `agree`, `spread`."""
+
     def __init__(self, local: SignedPlan) -> None:
         self.plans = {local.digest: local}
         """The operator's own plan, and every one of this site's that a station has been found to hold."""
@@ -73,9 +75,8 @@ class Rollout:
 
     def survey(self) -> Exchanges[None]:
         """Ends when every station has answered and its plan has been fetched. It changes nothing."""
-        question = encode(
-            PlanStamp(self._site, NOBODY, 0, b"", "", is_reply=False)
-        )  # so nobody asks for ours
+        # The stamp names no plan, so that nobody asks for ours.
+        question = encode(PlanStamp(self._site, NOBODY, 0, b"", "", is_reply=False))
         for _ in _repeats(SURVEY_S):
             yield [question]
             stamps = map(self.stamps.get, self.heads()[0].plan.existing(Kind.INDUCT, Kind.EJECT))
@@ -89,8 +90,13 @@ class Rollout:
         key: Ed25519PrivateKey,
         random: Random,
         patience_s: float,
+        check_other: Callable[[SitePlan, bool], None] = lambda _plan, _proposed: None,
     ) -> Exchanges[Agreement]:
-        """Finds the one plan that has this version. `own` is given to nobody, with its signature, before."""
+        """Finds the one plan that has this version. `own` is given to nobody, with its signature, before.
+
+        A station may have accepted another command's plan, which must then be proposed instead of `own`.
+        `check_other` is first given that plan and `Agreement.proposed` so far, and may raise to stop it.
+        """
         repeats, proposer, proposed = iter(_repeats(patience_s)), random.randbytes(16), False
         # With this stamp a station that is behind catches up, and one that is ahead says so.
         stamp = encode(stamp_of(self.heads()[0], NOBODY, is_reply=False))
@@ -98,14 +104,14 @@ class Rollout:
         def released() -> SignedPlan | None:
             return next((signed for signed in self.heads() if signed.version >= own.version), None)
 
-        def canvass(ballot: PlanBallot) -> Exchanges[list[SignedBallot] | None]:
+        def collect_votes(ballot: PlanBallot) -> Exchanges[list[SignedBallot] | None]:
             """What its voters had accepted, once they are enough. None if it has lost, or time is up."""
             signed = SignedBallot.sign(ballot, key)
             self._ballots[signed.digest] = signed
             while not (released() or self._highest(own.version) > ballot):
                 if next(repeats, None) is None:
                     break
-                yield [stamp, encode(Canvass(signed.digest))]
+                yield [stamp, encode(RequestVote(signed.digest))]
                 votes = self._votes.get(signed.digest, {})
                 votes = {node: held for node, held in votes.items() if not held or held in self._ballots}
                 if all(len(votes.keys() & set(voters)) >= needed for voters, needed in electorates):
@@ -114,10 +120,12 @@ class Rollout:
 
         while not released() and next(repeats, None) is not None:
             number = self._highest(own.version).round + 1
-            if (found := (yield from canvass(PlanBallot(own.version, number, proposer)))) is not None:
+            if (found := (yield from collect_votes(PlanBallot(own.version, number, proposer)))) is not None:
                 body = max(signed.ballot for signed in found).body if found else own.body
+                if body != own.body:
+                    check_other(read_body(body), proposed)
                 proposed |= body == own.body
-                if (yield from canvass(PlanBallot(own.version, number, proposer, body))) is not None:
+                if (yield from collect_votes(PlanBallot(own.version, number, proposer, body))) is not None:
                     return Agreement(SignedPlan.sign_body(body, key), proposed)
             for _ in zip(range(random.randint(1, _BACKOFF_REPEATS_MAX)), repeats, strict=False):
                 yield [stamp]

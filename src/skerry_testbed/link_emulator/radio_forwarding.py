@@ -54,7 +54,7 @@ class RadioForwarder:
     def __init__(self, run_context: RunContext) -> None:
         self._shared_memory = run_context.shared_memory
         self._peers = {machine: _Peer(machine) for machine in run_context.machines.peers}
-        self._transport = PeerTransport(run_context.machines, Port.TRANSPORT, run_context.play)
+        self._transport = PeerTransport(run_context.machines, Port.TRANSPORT, run_context.digest)
         self._last_digests = [0] * len(run_context.fleet_setup.radios)
 
     def forward(self, record: bytes, sender: int, machines: int) -> None:

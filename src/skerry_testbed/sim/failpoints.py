@@ -1,4 +1,4 @@
-"""Mischief below the level of a scenario's faults. This class makes none; the fuzzer's makes plenty."""
+"""Hooks for faults finer than a scenario can name. Here they do nothing; `fuzz.nemesis` overrides them."""
 
 from collections.abc import Sequence
 from typing import Literal
@@ -12,8 +12,7 @@ Port = Literal["radio", "dock", "wire", "vehicle", "belt", "chute", "disk", "cli
 
 
 class PowerCut(BaseException):
-    """Ends a node's incarnation in the middle of a call. It is no `Exception`, so that no handler can outlive
-    it."""
+    """Crashes a node in the middle of a call. It is not an `Exception`, so that the node can't catch it."""
 
     def __init__(self, fault: FaultSpec) -> None:
         self.fault = fault

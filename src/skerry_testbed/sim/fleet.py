@@ -1,4 +1,4 @@
-"""Builds each incarnation of each node on its host, and stops and starts hosts as the faults say."""
+"""Builds each incarnation of each node, and stops and starts their simulated processes as faults demand."""
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -34,7 +34,7 @@ _LATEST_CLOCK_START_S = 1e6
 
 
 class ConfigOverrides(Struct, frozen=True, kw_only=True):
-    """Settings that are to differ from their defaults, by the field names of each node's rules."""
+    """Settings that are to differ from their defaults, by the field names of each node's config."""
 
     robot: Mapping[str, Any] = {}
     induct: Mapping[str, Any] = {}
@@ -78,33 +78,22 @@ class SimFleet:
         self._robot_config = RobotConfig(**config.robot)
         self.induct_config = replace(fleet_setup.induct_config(hosts), **config.induct)
         self._eject_config = replace(fleet_setup.eject_config(hosts), **config.eject)
-        self._site_key = fleet_setup.scenario.dice("site key").randbytes(32)
+        self._site_key = fleet_setup.scenario.rng("site key").randbytes(32)
         self.disks = {node: MemoryDisk(node, timeline, failpoints) for node in fleet_setup.nodes}
         self._memo: Any = cache(lru_cache(maxsize=256))  # one memory for each function, whoever asks
         self._incarnations = dict.fromkeys(fleet_setup.nodes, 0)
         self.install: Callable[[Parts], Parts] | None = None  # set by a `Deployment`
         self._machineries: dict[NodeId, SimHardware] = {}
-        self._witnesses: dict[NodeId, SimRecorder] = {}
+        self._recorders: dict[NodeId, SimRecorder] = {}
         self._dispatcher = self._start_dispatcher() if strategy.name == CENTRAL.name else None
 
     def boot(self, node: NodeId) -> None:
         self._incarnations[node] += 1
-        dice = self._fleet_setup.scenario.dice(f"life/{node}/{self._incarnations[node]}")
-        self._witnesses[node] = witness = SimRecorder(node, self._writer)
-        fleet_setup = self._fleet_setup
-        context = NodeContext(
-            node,
-            fleet_setup.floor,
-            fleet_setup.scenario.fleet.handling_s,
-            self._site_key,
-            dice,
-            self._wall(node),
-            witness,
-            self._memo,
-            fleet_setup.equipment,
-            robots=fleet_setup.robots,
-        )
-        self._network.hosts[node].boot(partial(self._build, context), dice.uniform(0, _LATEST_CLOCK_START_S))
+        rng = self._fleet_setup.scenario.rng(f"life/{node}/{self._incarnations[node]}")
+        self._recorders[node] = recorder = SimRecorder(node, self._writer)
+        context = self._fleet_setup.node_context(node, self._site_key, rng, self._wall(node), recorder)
+        context.memo = self._memo
+        self._network.hosts[node].boot(partial(self._build, context), rng.uniform(0, _LATEST_CLOCK_START_S))
 
     def stop(self, change: FaultChange) -> None:
         for node in change.nodes:
@@ -128,13 +117,12 @@ class SimFleet:
 
     def claiming(self, robot: NodeId) -> bool:
         """Under the dispatcher too: a robot names itself for the waiting parcel that it is matched to."""
-        return robot in self._witnesses[robot].claimants.values()
+        return robot in self._recorders[robot].claimants.values()
 
     def split_off(self, node: NodeId) -> Host:
-        """Moves a node's running incarnation to a host of its own, with its disk, but unrecorded and
-        powerless."""
+        """Makes a running node a second copy, with its disk, but with no hardware and no recorded views."""
         self._machineries[node].attached = False
-        self._witnesses[node].mute()
+        self._recorders[node].mute()
         self.disks[node] = self.disks[node].copy(node)
         return self._network.hosts[node].split_off()
 

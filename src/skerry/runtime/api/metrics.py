@@ -16,9 +16,10 @@ from prometheus_client import (
     generate_latest,
 )
 
-from skerry.induct import Health, InductConfig
+from skerry.induct import InductConfig
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
+from skerry.model.requests import Health
 
 MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
@@ -36,6 +37,8 @@ _GAUGES = {
 
 
 class Metrics:
+    """A `Recorder` that also counts, and writes the page for Prometheus."""
+
     def __init__(self, context: NodeContext, config: InductConfig) -> None:
         self._recorder = context.recorder
         self._uncollected: Tally[str] = Tally()
