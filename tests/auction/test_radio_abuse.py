@@ -17,7 +17,7 @@ INTRUDER, TWIN = 2000, -1
 
 
 def broadcast(rig: Rig, frames: Iterable[bytes]) -> None:
-    rig.in_flight += [(member, frame, True) for frame in frames for member in rig.members.values()]
+    rig.in_flight += [(member, frame) for frame in frames for member in rig.members.values()]
 
 
 def is_only_a_greeting(opened: Opened) -> bool:
@@ -28,7 +28,7 @@ def tape(rig: Rig, seconds: float) -> set[bytes]:
     frames: set[bytes] = set()
     for _ in range(round(seconds / 0.01)):
         rig.run(0.01)
-        frames.update(frame for _, frame, _ in rig.in_flight)
+        frames.update(frame for _, frame in rig.in_flight)
     return frames
 
 

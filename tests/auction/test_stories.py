@@ -256,6 +256,7 @@ def test_a_parcel_that_is_offered_again_is_never_in_a_view_twice() -> None:
     assert rig.agreed() == {"b": 0}
 
 
+@pytest.mark.plain_python
 def test_nonsense_from_a_node_that_has_the_key_crashes_nobody(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(Member, "view", lambda self, task_key, claimant: None)  # it makes lots up
     rig = hall(10, 50, 70, halted=False)
@@ -266,9 +267,9 @@ def test_nonsense_from_a_node_that_has_the_key_crashes_nobody(monkeypatch: pytes
 
     def garble(payload: bytes, now: float) -> None:
         for _ in range(20):
-            mutant = bytearray(payload + rig.dice.randbytes(rig.dice.choice((0, 0, 7, 40))))
-            mutant[rig.dice.randrange(len(mutant))] = rig.dice.randrange(256)
-            send(bytes(mutant[: rig.dice.choice((link.payload_bytes, 30, 10))]), now)
+            mutant = bytearray(payload + rig.rng.randbytes(rig.rng.choice((0, 0, 7, 40))))
+            mutant[rig.rng.randrange(len(mutant))] = rig.rng.randrange(256)
+            send(bytes(mutant[: rig.rng.choice((link.payload_bytes, 30, 10))]), now)
 
     link.send = garble
     rig.run(30)
@@ -369,7 +370,7 @@ def catch_up_s(seed: int) -> float:
     rig.run(1.5)
     rig.offer(*"abc")
     rig.run(2 + seed % 10 / 33)
-    rig.hears = lambda a, b: (a in west) == (b in west) or ({a, b} == {0, 5} and rig.dice.random() > 0.3)
+    rig.hears = lambda a, b: (a in west) == (b in west) or ({a, b} == {0, 5} and rig.rng.random() > 0.3)
     start_s = rig.now
     while rig.view(9) != rig.view(INDUCT):
         rig.run(0.05)
@@ -428,7 +429,7 @@ def test_a_station_names_its_winner_while_it_waits_to_begin_a_new_epoch() -> Non
     for awarded in (False, True):  # after the second time, it waits before it lists again
         rig.run(1)
         assert not awarded or auctioneer.award([1], station.now) == ("a", 1)
-        stray = Claim(INDUCT, 0, auctioneer._epoch + 1, 0).pack()
+        stray = Claim(INDUCT, 0, auctioneer._slots.epoch + 1, 0).pack()
         auctioneer._gossip.merge([stray], auctioneer._gossip.clock.at(station.now), relay=False)
         auctioneer.step(station.now, ())
     assert (auctioneer.claimant("a"), rig.view(INDUCT)) == (1, {"a": 1})

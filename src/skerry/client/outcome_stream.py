@@ -1,7 +1,7 @@
 """One resumable stream of all the hub's outcomes.
 
-Each ledger numbers its own outcomes, so a place in the joined stream is one number for each ledger. A thread
-follows each ledger, at its station or, once that is retired, at whichever station has taken it over. A
+Each ledger numbers its own outcomes, so a position in the joined stream is one number for each ledger. A
+thread follows each ledger, at its station or, once that is retired, at whichever station has taken it over. A
 station that is down holds back only its own outcomes, which come when it is back.
 """
 
@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from skerry.client.records import Task
+from skerry.api_schema import Task
 from skerry.client.transport import Refused, Transport, Unknown
 from skerry.model.errors import BadInput
 
@@ -42,7 +42,7 @@ class _Event(NamedTuple):
 def ledger_outcomes(
     transport: Transport, induct: str, after: int, *, follow: bool, among: Sequence[str] | None = None
 ) -> Iterator[tuple[int, Task] | None]:
-    """One connection's outcomes of one ledger, each with its position, and None for each sign of incarnation.
+    """One connection's outcomes of one ledger, each with its position, and None for each keep-alive.
 
     It raises `Unknown` if no station streams this ledger now, and `Refused` if none ever will.
     """
@@ -59,7 +59,7 @@ def ledger_outcomes(
                 raise
             failure = failure if isinstance(failure, Unknown) else error
         else:
-            transport.note_replica(induct, station)
+            transport.remember_replica(induct, station)
             return
     raise failure or Unknown("no station answers")
 

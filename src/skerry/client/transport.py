@@ -1,7 +1,10 @@
 """Requests to the induct stations. It keeps a client's side of the contract: it repeats what is unknown.
 
 Every request names its station, and has the last stamp that this station gave (see `induct.request_stamps`).
-So it acts nowhere else, and a copy of it that arrives late changes nothing.
+So it acts nowhere else, and a late copy changes nothing once that station has answered a repeat of it.
+
+Until then the write is *in doubt* at that station: it may have acted, or may yet. No other station's refusal
+is reported as final meanwhile, and neither is a mirror's "no such task".
 """
 
 import re
@@ -12,13 +15,15 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any, NamedTuple, Self, TypeVar
+from typing import Any, NamedTuple, TypeVar
+from urllib.parse import quote
 
 import httpx
 import msgspec
 
-from skerry.client.records import Station
+from skerry.api_schema import Station
 from skerry.model.errors import BadInput
+from skerry.model.task_id import NEWEST
 from skerry.model.tasks import NO_STAMP, STAMP_HEADER, STATION_HEADER
 
 T = TypeVar("T")
@@ -32,6 +37,9 @@ _PAUSE_S = 0.5
 _STALE_TRIES = 4  # a second try fails only if another write about the same thing has come between
 _AT_ONCE = 64
 _NETWORK_ERRORS = (httpx.HTTPError, httpx.InvalidURL, OSError, ValueError)
+_NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
+# These are answered before the station's logic sees the request, so they say nothing of an earlier try.
+_TURNED_AWAY = (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN, HTTPStatus.MISDIRECTED_REQUEST)
 # A 412 or a 421 changes nothing, but an earlier try of the same request may have.
 _UNKNOWN = (
     NO_ANSWER,
@@ -68,6 +76,10 @@ class Reply(NamedTuple):
     status: int
     body: Any  # the answer's JSON; a problem, for an error
 
+    @classmethod
+    def problem(cls, status: int, detail: str) -> "Reply":
+        return cls(int(status), {"status": int(status), "detail": detail})
+
     @property
     def ok(self) -> bool:
         return self.status in (HTTPStatus.OK, HTTPStatus.CREATED)
@@ -93,7 +105,7 @@ class Reply(NamedTuple):
 
 
 class Transport:
-    """`site` is an endpoints.json, or its folder. `token` replaces the file's. Threads may share one."""
+    """Sends requests to the stations of an endpoints.json. Its arguments are those of `Client`."""
 
     def __init__(
         self,
@@ -106,6 +118,7 @@ class Transport:
         self._path = Path(site) / "endpoints.json" if Path(site).is_dir() else Path(site)
         self._given_token = None if token is None else _checked_token(token, "token")
         self._endpoints = self._read_endpoints()
+        self._addresses = self._endpoints.inducts  # and of removed stations, which a call may have listed
         try:
             self._tls = ssl.create_default_context(cafile=ca_file)
         except OSError as error:
@@ -113,12 +126,7 @@ class Transport:
         self._pools: dict[str, httpx.Client] = {}
         self._replica_that_answered: dict[str, str] = {}
         self._stamps: dict[str, str] = {}
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
+        self._in_doubt: set[tuple[str, str]] = set()  # stations, each with the `_subject` of a write
 
     def close(self) -> None:
         for pool in list(self._pools.values()):
@@ -133,28 +141,42 @@ class Transport:
         return self._given_token or self._endpoints.token
 
     def reload(self) -> None:
-        """Takes up stations and a token that a new plan has written to the file. A bad file is ignored."""
         with suppress(BadInput):
-            self._endpoints = self._read_endpoints()
+            endpoints = self._read_endpoints()
+            self._addresses = self._addresses | endpoints.inducts
+            self._endpoints = endpoints
 
     def insist(self, induct: str, method: str, path: str, body: Mapping[str, object] | None = None) -> Reply:
         """Repeats a request while its outcome is unknown, for as long as its patience lasts."""
+        if induct not in self._endpoints.inducts:
+            raise self._no_such_station(induct)
         return self.insist_at_any([induct], method, path, body)
 
     def insist_at_any(
         self, inducts: Sequence[str], method: str, path: str, body: Mapping[str, object] | None = None
     ) -> Reply:
         """The first success; else, once all have refused or patience ends, the most telling answer."""
+        subject = _subject(path, body)
 
         def attempt() -> Reply:
-            replies = []
+            replies, conflict = [], None
             for induct in inducts:
-                replies.append(reply := self.ask(induct, method, path, body))
-                if reply.ok or reply.status == HTTPStatus.CONFLICT:
-                    return reply
-            return _most_telling(replies)
+                if conflict is None or (induct, subject) in self._in_doubt:
+                    replies.append(reply := self.ask(induct, method, path, body))
+                    if reply.ok:
+                        return reply
+                    conflict = reply if reply.status == HTTPStatus.CONFLICT else conflict
+            return self.unless_in_doubt(conflict or _most_telling(replies), inducts, subject)
 
         return self.patiently(attempt)
+
+    def unless_in_doubt(self, refusal: Reply, inducts: Sequence[str], subject: str) -> Reply:
+        """The refusal, or "unknown" if an earlier write about the subject is in doubt at one of these."""
+        doubtful = [induct for induct in inducts if (induct, subject) in self._in_doubt]
+        if refusal.unknown or not doubtful:
+            return refusal
+        detail = f"an earlier try at {', '.join(doubtful)} may still take effect, though {refusal.detail}"
+        return Reply.problem(NO_ANSWER, detail)
 
     def patiently(self, attempt: Callable[[], Reply]) -> Reply:
         deadline = time.monotonic() + self.patience_s
@@ -172,6 +194,7 @@ class Transport:
     ) -> Reply:
         """One attempt. If the station finds its stamp stale, it is sent again at once with the new one."""
         pool, url = self._route(induct, path)
+        write, sent = (induct, _subject(path, body)), True
         try:
             for _ in range(_STALE_TRIES):
                 headers = self._headers(induct) | {STAMP_HEADER: self._stamps.get(induct, NO_STAMP)}
@@ -179,18 +202,25 @@ class Transport:
                 self._stamps[induct] = answer.headers.get(STAMP_HEADER, NO_STAMP)
                 if answer.status_code != HTTPStatus.PRECONDITION_FAILED:
                     break
-            return Reply(answer.status_code, msgspec.json.decode(answer.content))
+            reply = Reply(answer.status_code, msgspec.json.decode(answer.content))
         except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
-            return _no_answer(induct, error)
+            reply, sent = _no_answer(induct, error), not isinstance(error, _NEVER_SENT)
+        if method != "GET" and sent and reply.status not in (*_TURNED_AWAY, HTTPStatus.PRECONDITION_FAILED):
+            (self._in_doubt.add if reply.unknown else self._in_doubt.discard)(write)
+        return reply
 
     def ask_ledger(self, induct: str, path: str, among: Sequence[str] | None = None) -> Reply:
         """One attempt to read from a station's ledger: at the station, or else at one that has a replica."""
         path += f"{'&' if '?' in path else '?'}induct={induct}"
-        replies = []
+        replies, subject = [], _subject(path)
         for station in self.candidates(induct, among):
             replies.append(reply := self.ask(station, "GET", path))
+            if reply.status == HTTPStatus.NOT_FOUND and (induct, subject) in self._in_doubt:
+                if station != induct and not self._is_retired(induct, station):
+                    return self.unless_in_doubt(reply, [induct], subject)
+                self._in_doubt.discard((induct, subject))
             if reply.ok or reply.status == HTTPStatus.NOT_FOUND:
-                self.note_replica(induct, station)
+                self.remember_replica(induct, station)
                 return reply
         return _most_telling(replies)
 
@@ -209,12 +239,12 @@ class Transport:
         allowed = set(ring if among is None else among)
         return [station for station in dict.fromkeys(likeliest) if station in allowed]
 
-    def note_replica(self, induct: str, station: str) -> None:
+    def remember_replica(self, induct: str, station: str) -> None:
         if station != induct:
             self._replica_that_answered[induct] = station
 
     def events(self, station: str, path: str, after: int) -> Iterator[tuple[int, bytes] | None]:
-        """The id and the data of each server-sent event, and None for each sign of incarnation between them.
+        """The id and the data of each server-sent event, and None for each keep-alive between them.
 
         It raises `Refused` or `Unknown` if the stream can't be opened, or breaks off.
         """
@@ -241,9 +271,17 @@ class Transport:
         with ThreadPoolExecutor(_AT_ONCE) as threads:
             return dict(zip(names, threads.map(call, names), strict=True))
 
+    def _is_retired(self, induct: str, mirror: str) -> bool:
+        reply = self.ask(mirror, "GET", "/v1/station")
+        ledgers = reply.as_type(Station).ledgers if reply.ok else ()
+        return any(ledger.induct == induct and induct not in ledger.replicas for ledger in ledgers)
+
+    def _no_such_station(self, induct: str) -> BadInput:
+        return BadInput(f"{induct}: {self._path} has no such induct station")
+
     def _route(self, induct: str, path: str) -> tuple[httpx.Client, str]:
-        if (address := self._endpoints.inducts.get(induct)) is None:
-            raise BadInput(f"{induct}: {self._path} has no such induct station")
+        if (address := self._addresses.get(induct)) is None:
+            raise self._no_such_station(induct)
         if induct not in self._pools:
             # Stations are on the site's own network, and a proxy has no business seeing the token.
             self._pools.setdefault(induct, httpx.Client(verify=self._tls, trust_env=False))
@@ -265,15 +303,25 @@ class Transport:
         return endpoints
 
 
-def _checked_token(token: str, place: str) -> str:
+def task_path(barcode: str, attempt: int = NEWEST, action: str = "") -> str:
+    # A barcode that is only dots would be taken for a relative path.
+    return f"/v1/tasks/{quote(barcode, safe='').replace('.', '%2E')}{action}?attempt={attempt}"
+
+
+def _subject(path: str, body: Mapping[str, object] | None = None) -> str:
+    """What a request is about: its path without the query. That of a submission is its task's path."""
+    return (task_path(str(body["id"])) if body and "id" in body else path).partition("?")[0]
+
+
+def _checked_token(token: str, source: str) -> str:
     if not re.fullmatch("[!-~]+", token):
-        raise BadInput(f"{place}: expected printable ASCII characters, and no spaces")
+        raise BadInput(f"{source}: expected printable ASCII characters, and no spaces")
     return token
 
 
 def _no_answer(induct: str, error: Exception) -> Reply:
     why = str(error) or type(error).__name__
-    return Reply(NO_ANSWER, {"status": NO_ANSWER, "detail": f"no answer from {induct}: {why}"})
+    return Reply.problem(NO_ANSWER, f"no answer from {induct}: {why}")
 
 
 def _most_telling(replies: Sequence[Reply]) -> Reply:
@@ -281,5 +329,5 @@ def _most_telling(replies: Sequence[Reply]) -> Reply:
     if unknown := [reply for reply in replies if reply.unknown]:
         return max(unknown, key=lambda reply: reply.status)
     if not replies:
-        return Reply(NO_ANSWER, {"status": NO_ANSWER, "detail": "no station answers"})
+        return Reply.problem(NO_ANSWER, "no station answers")
     return min(replies, key=lambda reply: reply.status)

@@ -2,23 +2,24 @@
 
 Its disk may come back old or empty, and it can't tell. So it doesn't trust the disk to remember that a token
 is void: just before each unloading it asks the parcel's ledger, which any of its replicas can answer.
-The ledger notes which incarnation of this station it has cleared, and so knows later whether this station's
-"I never took it" covers all the time in which it could have (docs/ledger.md).
+The ledger records which incarnations of this station got a permit. So when the station later says that it
+never took the parcel, the ledger can tell whether an earlier incarnation might have (docs/ledger.md).
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from msgspec import Struct
 
-from skerry.eject.berth_queue import BerthQueue
 from skerry.eject.receipt_store import ReceiptStore
 from skerry.eject.telemetry import StatusSender
 from skerry.ledger.placement import EVERYWHERE, Hosts, Placement
+from skerry.model.equipment import PUSH_CLEAR_S
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import Chute, Disk, Label, Link, NodeContext
 from skerry.net import dock as said
+from skerry.net.backoff import Backoff
 from skerry.net.dock import PRESENT_S, open_dock
 from skerry.net.wire import messages as wired
 from skerry.net.wire.messages import open_wire
@@ -31,12 +32,13 @@ _FIRST_RETRY_S = 0.1
 _LAST_RETRY_S = 1.0
 _CHUTE_RETRY_S = 0.02
 _ASKS_FOR_A_LOW_BATTERY = 6  # they take 3.5 s, which is within a robot's turn in the berth
+_GREETING_S = 2.0  # for a robot that has got the berth to be heard
 
 
 class EjectConfig(Struct, kw_only=True, forbid_unknown_fields=True):
     hosts: Hosts
     retention_s: float = 900.0
-    """How long filed receipts and voids are kept."""
+    """How long committed receipts and voids are kept."""
 
 
 @dataclass(slots=True)
@@ -47,14 +49,40 @@ class _Visit:
     heard_at: float
     turn_at: float = inf  # when its turn came
     ask_at: float = -inf
-    asks: int = 0
+    backoff: Backoff = field(default_factory=lambda: Backoff(_FIRST_RETRY_S, _LAST_RETRY_S))
     echoed: bool = False  # the robot has answered since the visit began
-    cleared: bool = False
+    permitted: bool = False
     aboard: bool = False  # the robot is sure that it had the parcel after this incarnation began
     battery_low: bool = False
 
 
+class BerthQueue:
+    """Tells whether a robot may be waiting behind the berth, where it has no dock link.
+
+    That needs a swap time. The queue is known to be empty once nobody has used the berth for a while.
+    """
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._heard_at = inf
+
+    def heard(self, now: float) -> None:
+        """A robot has spoken from the berth."""
+        self._heard_at = now
+
+    def may_hide_a_robot(self, now: float) -> bool:
+        if self._heard_at == inf:  # the station has just started
+            self._heard_at = now
+        swap_s = self._context.equipment.swap_s
+        # The longest silence with robots queued: one is unloaded, and crashes; the next crashes as it
+        # arrives.
+        longest_gap_s = self._context.handling_s + 2 * (PUSH_CLEAR_S + swap_s) + _GREETING_S
+        return swap_s > 0 and now < self._heard_at + longest_gap_s
+
+
 class EjectNode:
+    """Unloads the robots at its dock in turn, and answers the ledgers' questions about their parcels."""
+
     def __init__(
         self, context: NodeContext, chute: Chute, dock: Link, wire: Link, disk: Disk, config: EjectConfig
     ) -> None:
@@ -69,45 +97,45 @@ class EjectNode:
         self._visits: dict[NodeId, _Visit] = {}  # in the order of arrival
         self._placement = Placement(config.hosts)
         self._visited = self._passed_on = 0
-        self._line = BerthQueue(context)
+        self._berth_queue = BerthQueue(context)
         self._free_at = -inf
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
-        if (plan_port := self._context.plan_port) and plan_port.adopt(None):
+        if self._context.plan_port.adopt(None):
             self._on_plan()
-        self._dock.now = self._wire.now = now
+        self._dock.advance(now)
+        self._wire.advance(now)
         wake = self._serve(now)
         for label, robot, tries in self._receipts.due(now):
             self._tell_replicas(label, self._receipt(label, robot), tries)
         return min(wake, self._receipts.tidy(now), self._telemetry.step(len(self._visits), now))
 
     def on_dock(self, message: bytes, now: float) -> None:
-        self._wire.now = now
+        self._wire.advance(now)
         received = self._dock.receive(message, now)
         if received is None or kind_of(robot := received.sender) is not Kind.ROBOT:
             return
         match received.message:
             case said.Arrived(label, token, outlasted, number) as arrived:
                 self._telemetry.on_report(robot, arrived.status, now)
-                self._line.heard(now)
+                self._berth_queue.heard(now)
                 if visit := self._arrived(robot, label, token, now):
                     visit.echoed |= number == visit.number
                     visit.aboard |= outlasted == self._dock.incarnation
                     visit.battery_low = arrived.battery_low
             case said.Halted():
                 self._wire.send(self._context.random.choice(sorted(self._config.hosts)), wired.FleetHalted())
-            case said.Dropped(label) if label.eject == self._context.me and self._has_ledger(label):
-                if self._receipts[label].taken_from is None and not self._receipts.full:
-                    self._receipts.take(label, robot, now, reported_by_robot=True)
-                self._dock.send(robot, said.ReceiptStored(label.task))
-                self._pass_on(label, wired.Receipt(label, robot, reported_by_robot=True))
             case said.Dropped(label):
+                if label.eject == self._context.me and self._has_ledger(label):
+                    if self._receipts[label].taken_from is None and not self._receipts.full:
+                        self._receipts.take(label, robot, now, reported_by_robot=True)
+                    self._dock.send(robot, said.ReceiptStored(label.task))
                 self._pass_on(label, wired.Receipt(label, robot, reported_by_robot=True))
             case said.Rejected(label):
                 self._pass_on(label, wired.RejectReport(label, robot))
 
     def on_wire(self, message: bytes, now: float) -> None:
-        self._dock.now = now
+        self._dock.advance(now)
         received = self._wire.receive(message, now)
         if received is None or kind_of(sender := received.sender) is not Kind.INDUCT:
             return
@@ -115,7 +143,7 @@ class EjectNode:
             case wired.UnloadPermit() as permit:
                 self._answered(permit, now)
             case wired.ReceiptAck(label, robot):
-                self._receipts.file(label, now)
+                self._receipts.on_committed(label, now)
                 self._dock.send(robot, said.ReceiptCommitted(label.task))
             case wired.Inquiry(owner, tasks):
                 self._report(sender, owner, tasks, now)
@@ -154,8 +182,7 @@ class EjectNode:
         return None
 
     def _serve(self, now: float) -> float:
-        """Gives robots their turns in order. Unload permit is asked late, so few are cleared but not
-        taken."""
+        """Gives robots their turns in order. It asks for a permit late, so that few go unused."""
         for robot in [robot for robot, visit in self._visits.items() if now >= visit.heard_at + PRESENT_S]:
             self._end_visit(robot, now)
         if not self._visits:
@@ -164,10 +191,10 @@ class EjectNode:
             return self._free_at - _ASK_AHEAD_S
         wake = min(visit.heard_at for visit in self._visits.values()) + PRESENT_S
         for robot, visit in list(self._visits.items()):
-            if not visit.echoed:  # its words may have lain in a buffer since before it died
+            if not visit.echoed:  # its messages may have lain in a buffer since before it died
                 continue
             visit.turn_at = min(visit.turn_at, now)
-            if not visit.cleared:
+            if not visit.permitted:
                 wake = min(wake, self._ask(robot, visit, now))
             elif now < self._free_at:
                 return self._free_at
@@ -182,29 +209,27 @@ class EjectNode:
     def _ask(self, robot: NodeId, visit: _Visit, now: float) -> float:
         """A ledger that can't commit costs time and no parcel, so it is asked while the robot can wait."""
         if now >= visit.ask_at:
-            retry_s = min(_FIRST_RETRY_S * 2 ** min(visit.asks, 8), _LAST_RETRY_S)
-            if visit.battery_low and visit.asks >= _ASKS_FOR_A_LOW_BATTERY:
+            if visit.battery_low and visit.backoff.tries >= _ASKS_FOR_A_LOW_BATTERY:
                 self._turn_away(robot, visit.label, "battery_too_low_to_wait", now)
                 return inf
-            self._receipts.sign()
-            clear = wired.UnloadRequest(visit.label, robot, visit.token, visit.number)
-            self._tell_replicas(visit.label, clear, visit.asks)
-            visit.ask_at = now + retry_s
-            visit.asks += 1
+            self._receipts.record_incarnation()
+            request = wired.UnloadRequest(visit.label, robot, visit.token, visit.number)
+            self._tell_replicas(visit.label, request, visit.backoff.tries)
+            visit.ask_at = now + visit.backoff.count_try()
         return visit.ask_at
 
     def _answered(self, permit: wired.UnloadPermit, now: float) -> None:
         for robot, visit in self._visits.items():
             if (self._wire.incarnation, visit.number) == (permit.incarnation, permit.number):
                 if permit.granted:
-                    visit.cleared = True
+                    visit.permitted = True
                 else:
-                    self._turn_away(
-                        robot, visit.label, "voided_token" if permit.void else "uncleared_parcel", now
-                    )
+                    why = "voided_token" if permit.void else "uncleared_parcel"
+                    self._turn_away(robot, visit.label, why, now)
                 return
 
     def _take(self, robot: NodeId, label: Label, now: float) -> bool:
+        assert self._visits[robot].permitted, "no parcel is unloaded without a permit"
         if self._receipts.full or not self._chute.take(label.task, robot):
             self._recorder.count("chute_refused")
             return False
@@ -221,9 +246,8 @@ class EjectNode:
         self._dock.send(robot, said.TurnedAway(label.task))
 
     def _end_visit(self, robot: NodeId, now: float) -> None:
-        """With no unloading. An unload permit for it is worth nothing from now on, and the receipt store says
-        so."""
-        if (visit := self._visits.pop(robot, None)) and (visit.asks or visit.aboard):
+        """Ends a visit without an unloading, and records that its permit will never be used."""
+        if (visit := self._visits.pop(robot, None)) and (visit.backoff.tries or visit.aboard):
             self._recorder.count("clearance_unused")
             self._receipts.leave_unused(visit.label, visit.number, now, aboard=visit.aboard)
 
@@ -236,7 +260,7 @@ class EjectNode:
                 self._wire.send(sequencer, self._receipt(label, robot))
             elif label in waiting:
                 present.append(task)
-            elif not self._line.may_hide_a_robot(now):
+            elif not self._berth_queue.may_hide_a_robot(now):
                 absent.append(task)
         self._wire.send(sequencer, wired.Report(owner, tuple(present), tuple(absent)))
 
@@ -258,10 +282,10 @@ class EjectNode:
     def _has_ledger(self, label: Label) -> bool:
         return kind_of(label.induct) is Kind.INDUCT and self._context.floor.knows(label.induct)
 
-    def _pass_on(self, label: Label, word: wired.Message) -> None:
-        """A robot repeats its word until that is filed, and each repeat goes to other stations."""
+    def _pass_on(self, label: Label, report: wired.Message) -> None:
+        """A robot repeats its report until that is committed, and each repeat goes to other stations."""
         self._passed_on += 1
-        self._tell_replicas(label, word, EVERYWHERE + self._passed_on)
+        self._tell_replicas(label, report, EVERYWHERE + self._passed_on)
 
     def _tell_replicas(self, label: Label, message: wired.Message, tries: int) -> None:
         if self._has_ledger(label):

@@ -2,14 +2,15 @@
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
-from skerry.model.telemetry import unpack_report
+from skerry.model.telemetry import EJECT_STATUS_EVERY_S, collectors_of, unpack_report
 from skerry.net.wire.messages import SIGHTINGS_A_MESSAGE, EjectStatus, Wire
-from skerry.net.wire.telemetry import EJECT_STATUS_EVERY_S, collectors_of
 
 _PHASES = 97
 
 
 class StatusSender:
+    """Sends the status to each of the station's collectors in turn."""
+
     def __init__(self, context: NodeContext, wire: Wire) -> None:
         self._wire = wire
         self._collectors = collectors_of(context.me, context.floor)

@@ -1,9 +1,9 @@
-"""For how long has each eject station been silent? It is asked while it has open tasks or fails to answer.
+"""Measures for how long each eject station has been silent, by asking it while it has open tasks.
 
 Silence proves nothing to a station that is itself cut off or paused. So it is not measured by the clock, but
-summed over questions that went unanswered *while somebody else on the wire did answer*. While tasks
-hang on it, a silent station is also called ten times a second, lest loss hide a brief return. Only a silence
-throughout which the ledger could commit decides an outcome.
+summed over questions that went unanswered *while somebody else on the wire did answer*. While it has
+open tasks, a silent station is also pinged ten times a second, so that loss can't hide a brief return. Only a
+silence throughout which the ledger could commit decides an outcome.
 """
 
 from collections.abc import Callable, Iterable
@@ -12,13 +12,15 @@ from math import inf
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
-from skerry.net.wire.messages import Ping, Wire
+from skerry.net.wire.messages import Ping, Suspect, Wire
 
 _QUIET_S = 10.0  # between questions to a station that answers
-_KEEN_S = 4.0  # to one that doesn't, or that a late parcel is expected at
+_URGENT_S = 4.0  # to one that doesn't, or that a late parcel is expected at
 _ANSWER_S = 0.5
 _CALL_GAP_S = 0.1  # the first answer of a new incarnation takes six messages, any of which may be lost
 _REFERENCES = 2
+MONITORS = 3
+ROUND_S = 20.0
 
 
 @dataclass(slots=True)
@@ -28,12 +30,14 @@ class _Watch:
     missed: bool = False
     silent_s: float = 0.0
     watched_s: float = 0.0  # the last part of that, in which it had open tasks
-    surveyed: bool = False  # it has had no task, so one answer ends the watch
+    probe_only: bool = False  # it has had no task, so one answer ends the watch
     unproven_s: float = 0.0  # the first part of the silence, before it had any task or the ledger worked
     reported_s: float = 0.0  # how much longer another station has found it silent
 
 
 class EjectMonitor:
+    """Asks eject stations whether they are there, and sums up their silences."""
+
     def __init__(self, context: NodeContext, wire: Wire, ask: Callable[[NodeId, float], None]) -> None:
         self._context = context
         self._wire = wire
@@ -48,7 +52,7 @@ class EjectMonitor:
         return self._watches[eject].silent_s if eject in self._watches else 0.0
 
     def suspected_s(self, eject: NodeId) -> float:
-        """Takes other stations' word too, so it may delay a parcel but must never decide an outcome."""
+        """Includes other stations' reports, so it may delay a parcel but must never decide an outcome."""
         return self.silent_s(eject) + (self._watches[eject].reported_s if eject in self._watches else 0.0)
 
     def proven_s(self, eject: NodeId) -> float:
@@ -65,7 +69,7 @@ class EjectMonitor:
 
     def watch(self, eject: NodeId, reported_s: float = 0.0) -> None:
         """Asks it at the next step, and from then on until it answers."""
-        watch = self._watches.setdefault(eject, _Watch(surveyed=True))
+        watch = self._watches.setdefault(eject, _Watch(probe_only=True))
         watch.reported_s = max(watch.reported_s, reported_s - watch.silent_s)
 
     def watched_s(self, eject: NodeId) -> float:
@@ -81,7 +85,7 @@ class EjectMonitor:
             return False
         was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
         watch.watched_s = watch.unproven_s = watch.reported_s = 0.0
-        if watch.surveyed:
+        if watch.probe_only:
             del self._watches[eject]
         return was_silent
 
@@ -94,29 +98,29 @@ class EjectMonitor:
             watch.judge_at = inf
 
     def step(
-        self, now: float, wanted: set[NodeId], keen: set[NodeId], references: Iterable[NodeId]
+        self, now: float, wanted: set[NodeId], urgent: set[NodeId], references: Iterable[NodeId]
     ) -> tuple[list[NodeId], float]:
         """Asks those that are due. Returns those just found silent once more, and when to look again."""
         silent, wake, in_doubt = [], inf, False
         for eject in sorted(wanted - self._watches.keys()):
             self._watches[eject] = _Watch()
         for eject, watch in list(self._watches.items()):
-            watch.surveyed &= eject not in wanted
+            watch.probe_only &= eject not in wanted
             if now >= watch.judge_at:
                 if watch.missed and self._wire_heard_at >= watch.asked_at:
-                    watch.silent_s += _KEEN_S
-                    watch.unproven_s += _KEEN_S if watch.surveyed else 0.0
-                    watch.watched_s = watch.watched_s + _KEEN_S if eject in wanted else 0.0
+                    watch.silent_s += _URGENT_S
+                    watch.unproven_s += _URGENT_S if watch.probe_only else 0.0
+                    watch.watched_s = watch.watched_s + _URGENT_S if eject in wanted else 0.0
                     silent.append(eject)
                 watch.judge_at, watch.missed = inf, True
-            if now >= watch.asked_at + (_KEEN_S if watch.missed or eject in keen else _QUIET_S):
-                if eject not in wanted and not (watch.missed or watch.surveyed):
+            if now >= watch.asked_at + (_URGENT_S if watch.missed or eject in urgent else _QUIET_S):
+                if eject not in wanted and not (watch.missed or watch.probe_only):
                     del self._watches[eject]
                     continue
                 watch.asked_at, watch.judge_at = now, now + _ANSWER_S
                 in_doubt |= watch.missed
                 self._ask(eject, now)
-            wake = min(wake, watch.judge_at, watch.asked_at + _KEEN_S if watch.missed else inf)
+            wake = min(wake, watch.judge_at, watch.asked_at + _URGENT_S if watch.missed else inf)
         if missing := [eject for eject, watch in self._watches.items() if watch.missed and eject in wanted]:
             if now >= self._call_at:
                 self._call_at = now + _CALL_GAP_S
@@ -128,3 +132,40 @@ class EjectMonitor:
             for node in (*references, *others):
                 self._wire.send(node, Ping())
         return silent, wake
+
+
+class EjectProber:
+    """Notices a dead eject station before any parcel for it has come.
+
+    Otherwise every induct station would hand out a minute's parcels for one that has been dead for an hour.
+    It would cost too much for all to ask all, so each eject station is probed by three induct stations. One
+    that gets no answer tells the others, and each then watches for itself.
+    """
+
+    def __init__(self, context: NodeContext, wire: Wire, eject_monitor: EjectMonitor) -> None:
+        self._wire = wire
+        self._eject_monitor = eject_monitor
+        self._turn = 0
+        self.on_plan(context)
+
+    def on_plan(self, context: NodeContext) -> None:
+        inducts = context.floor.induct_ids
+        self._others = [induct for induct in inducts if induct != context.me]
+        stride = max(len(inducts) // MONITORS, 1)  # neighbours in the list are likely to share a host
+        self._monitored: list[NodeId] = [
+            eject
+            for number, eject in enumerate(context.floor.eject_ids)
+            if context.me in (inducts[(number + k * stride) % len(inducts)] for k in range(MONITORS))
+        ]
+        self.due = -inf if self._monitored else inf
+
+    def step(self, now: float) -> None:
+        if now < self.due:
+            return
+        self.due = now + ROUND_S / len(self._monitored)
+        eject = self._monitored[self._turn % len(self._monitored)]
+        self._turn += 1
+        self._eject_monitor.watch(eject)
+        if silent_s := self._eject_monitor.silent_s(eject):
+            for induct in self._others:
+                self._wire.send(induct, Suspect(eject, silent_s))

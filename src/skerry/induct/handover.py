@@ -1,9 +1,18 @@
-"""The loading bay: the parcels on the belt, the robots on the dock, and the handover between them.
+"""The handover of parcels from an induct station's belt to the robots on its dock.
 
 *The belt decides whether a parcel can be handed over, not the ledger.* A parcel is offered only after a scan
-has shown it, and is forgotten in the same breath as its loading starts. So there is no second handover
+has shown it, and is forgotten in the step in which its loading starts. So there is no second handover
 whatever the disk forgets, and a handover waits for no disk and no mirror: the ledger is told afterwards. If
 that is lost, the next scan shows the parcel gone, and the eject station names the carrier when it arrives.
+
+    a parcel that is   becomes      when
+    saved              held back    its row is committed, and a scan shows it (`_admit`)
+    held back          on offer     it is open, its label is right, and its eject station is not withheld
+    on offer           held back    one of those three is no longer true
+    on offer           awarded      a berth is free, and the auctioneer pairs it with a robot (`load`)
+    awarded            on offer     the robot leaves, or the belt refuses for too long (`_still_stands`)
+    awarded            handed over  the belt starts loading (`_hand_over`)
+    on the belt        diverted     an outcome is committed, such as a cancellation
 """
 
 from dataclasses import dataclass
@@ -51,6 +60,8 @@ class _Award:
 
 
 class HandoverControl:
+    """Keeps the belt, the auctioneer's offers and the ledger in agreement, and starts each loading."""
+
     def __init__(
         self,
         context: NodeContext,
@@ -74,10 +85,8 @@ class HandoverControl:
         self._award: _Award | None = None
         self._berths_free_at = [-inf] * context.equipment.berths  # the soonest first
         self.parcels: dict[str, _Parcel] = {}
-        self.robots: dict[NodeId, _Waiter] = {}  # longest first
-        self.undecided = (
-            False  # the dock is free, with robots and parcels, but the auctioneer has named no pair
-        )
+        self.robots: dict[NodeId, _Waiter] = {}  # the one that has waited longest comes first
+        self.undecided = False  # a berth is free, with robots and parcels, but the auctioneer named no pair
 
     @property
     def _free_at(self) -> float:
@@ -92,10 +101,9 @@ class HandoverControl:
         labels = sorted(
             self._belt.scan(), key=lambda label: rows[label.task].serial if label.task in rows else 0
         )
-        for place, label in enumerate(labels):  # when they came is forgotten, but not in what order
-            self.parcels[label.task] = _Parcel(
-                now - (len(labels) - place) * self._context.handling_s, label.eject
-            )
+        for index, label in enumerate(labels):  # when they came is forgotten, but not in what order
+            arrived_at = now - (len(labels) - index) * self._context.handling_s
+            self.parcels[label.task] = _Parcel(arrived_at, label.eject)
         return [label for label in labels if label.task not in rows]
 
     def shut(self, now: float) -> None:
@@ -129,14 +137,11 @@ class HandoverControl:
             self._take_off_offer(task, now)
             self._belt.admit(Label(task, self._context.me, row.eject))
             parcel.eject = row.eject
+        in_transition = row.end.kind is OutcomeKind.EJECT_DOWN or self._is_redirecting(row)
         if routed and row.eject not in self._withheld and self._context.floor.has(row.eject):
             if parcel.rank_s is None or parcel.level != row.level:
                 self._offer(row, parcel, now)
-        elif not (
-            committed
-            and committed.open
-            and (row.end.kind is OutcomeKind.EJECT_DOWN or self._is_redirecting(row))
-        ):
+        elif not (committed and committed.open and in_transition):
             # One that is being given up or redirected stays in the views until that is committed, or a robot
             # comes (`load`). So the views of a fleet that stands still change no sooner than the belt does.
             self._take_off_offer(task, now)
@@ -170,17 +175,12 @@ class HandoverControl:
     def load(self, now: float, *, halted: bool = False) -> float:
         """Starts a loading if one can start, and says when to try next."""
         self.undecided = False
-        if self._withheld == self._to_withhold:
-            self._switch_by = inf
-        else:
-            self._switch_by = now + _SWITCH_S if halted else min(self._switch_by, now + _SWITCH_S)
-            if now >= self._switch_by or (now >= self._free_at and self._candidates(now)):
-                self._switch(now)
+        self._switch_if_due(now, halted=halted)
         for task in self.parcels if self.robots or self._award else ():
             if (row := self._ledger.rows.get(task)) and (not row.open or self._is_redirecting(row)):
                 self._take_off_offer(task, now)
         if self._award and not self._still_stands(self._award, now):
-            self.call_off(now)
+            self._call_off(now)
         if self._award is None:
             if not self.robots or all(parcel.rank_s is None for parcel in self.parcels.values()):
                 return inf
@@ -194,7 +194,12 @@ class HandoverControl:
             self._award = _Award(*pair, self.robots[pair[1]].speed_m_s, now)
         return self._hand_over(self._award, now)
 
-    def call_off(self, now: float) -> None:
+    def suspend(self, now: float) -> None:
+        """Takes the place of `load` while the station is not serving."""
+        self._call_off(now)
+        self.undecided = False
+
+    def _call_off(self, now: float) -> None:
         if (award := self._award) is None:
             return
         self._award = None
@@ -213,7 +218,16 @@ class HandoverControl:
             self.parcels[task].rank_s = None
             self._auctioneer.close(task, now)
 
+    def _switch_if_due(self, now: float, *, halted: bool) -> None:
+        if self._withheld == self._to_withhold:
+            self._switch_by = inf
+        else:
+            self._switch_by = now + _SWITCH_S if halted else min(self._switch_by, now + _SWITCH_S)
+            if now >= self._switch_by or (now >= self._free_at and self._candidates(now)):
+                self._switch(now)
+
     def _switch(self, now: float) -> None:
+        """Puts the calls of `withhold` into effect."""
         changed, self._withheld, self._switch_by = self._withheld ^ self._to_withhold, self._to_withhold, inf
         for task in list(self.parcels) if changed else ():
             if (row := self._ledger.rows.get(task)) and row.eject in changed:
@@ -223,13 +237,14 @@ class HandoverControl:
     def _hand_over(self, award: _Award, now: float) -> float:
         task, robot = award.task, award.robot
         row = self._ledger.rows[task]
+        assert self.parcels[task].rank_s is not None, "only a parcel on offer is handed over"
         if not self._belt.hand_over(task, robot, token := row.token(robot)):
             self._recorder.count("belt_refused")
             return now + _RETRY_S
         self._award = None
         self._berths_free_at = [*self._berths_free_at[1:], now + self._context.handling_s]
         del self.parcels[task], self.robots[robot]
-        for waiter in self.robots.values():  # so it was the dock that had been blocked
+        for waiter in self.robots.values():  # earlier refusals were the dock's fault, not theirs
             waiter.failed_at = -inf
         self._auctioneer.close(task, now)
         self._dock.send(robot, Grant(task, token))

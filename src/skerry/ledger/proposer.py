@@ -114,9 +114,7 @@ class Proposer:
         elif polled.refused == self.ballot != NO_BALLOT:
             self.phase = ProposalPhase.FAILED
         elif polled.nonce == self._nonce + 1 and self.phase in (ProposalPhase.PREPARE, ProposalPhase.CONFIRM):
-            self.phase = (
-                ProposalPhase.FAILED
-            )  # a member without which there is no quorum is back: start again
+            self.abandon()  # a member without which there is no quorum is back: start again
 
     def on_greeting(self, station: NodeId) -> None:
         """A station that has just started need not wait for the next repeat of the poll."""
@@ -136,6 +134,9 @@ class Proposer:
         if self._transfer and sender == self._transfer.source:
             self._transfer.on_page(page)
             self._since = now
+
+    def abandon(self) -> None:
+        self.phase = ProposalPhase.FAILED
 
     def step(self, now: float, patience_s: float) -> float:
         if self.phase is ProposalPhase.POLL:
@@ -159,7 +160,8 @@ class Proposer:
             current = generation.replicas if generation else ()
             candidates = env.wanted_replicas(self._owner, current) if self._may_move() else ()
             members = generation.members if generation else ()
-            self._asked = {*members, *candidates, *witnesses} - env.retired
+            planned = env.planned_replicas(self._owner)  # they can show that it is not outgrown
+            self._asked = {*members, *candidates, *planned, *witnesses} - env.retired
             self._repeat(now, lambda node: Poll(self._owner, self._nonce), self._asked - answered)
         if generation is None:
             enough = self._can_found(set(answered))
@@ -300,5 +302,8 @@ class Proposer:
             self._send(node, request(node))
 
     def _may_proceed(self, now: float, *, enough: bool, complete: bool) -> bool:
+        """Whoever is left out will propose again, which stops the ledger. So stragglers are asked often."""
         self._proceed_at = min(self._proceed_at, now + _STRAGGLER_S) if enough else inf
+        if enough:
+            self._retry_at = min(self._retry_at, now + _FIRST_RETRY_S)
         return enough and (complete or now >= self._proceed_at)

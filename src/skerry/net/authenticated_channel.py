@@ -78,15 +78,15 @@ class _Peer:
 class Channel(Generic[M]):
     """`name` keys the tags and prefixes the counters. `peers` bounds the tickets and messages remembered."""
 
-    def __init__(self, context: NodeContext, line: Link, name: str, decoder: Decoder[M], peers: int) -> None:
+    def __init__(self, context: NodeContext, link: Link, name: str, decoder: Decoder[M], peers: int) -> None:
         self._me = context.me
         self._random = context.random
         self._recorder = context.recorder
-        self._line = line
+        self._link = link
         self._name = name
         self._decoder = decoder
-        self._plan_port = plan_port = context.plan_port
-        self._binding = plan_port.binding if plan_port else b""
+        self._plan_port = context.plan_port
+        self._binding = context.plan_port.binding
         self._key_for = context.key_for
         self._macs: dict[bytes, blake2b] = {}  # by key
         self._room = peers
@@ -96,14 +96,16 @@ class Channel(Generic[M]):
         self._complain_at = -inf
         self.incarnation = self._fresh()
         self.now = 0.0
-        """Set by `receive`, and by the node before it sends of its own accord."""
 
     def __len__(self) -> int:
         return len(self._peers)
 
+    def advance(self, now: float) -> None:
+        """Sets the time, as `receive` does. A node calls it before it sends of its own accord."""
+        self.now = now
+
     def on_plan(self) -> None:
-        """The keys change. Lives and tickets stay, so no peer takes this node for restarted."""
-        assert self._plan_port is not None
+        """The keys change. Incarnations and tickets stay, so no peer takes this node for restarted."""
         self._binding = self._plan_port.binding
         self._macs.clear()
 
@@ -128,8 +130,10 @@ class Channel(Generic[M]):
         if addressee != self._me:
             return self._drop("misaddressed")
         if their_format != FORMAT:
-            return self._other_format(sender, their_format)
-        if self._plan_port and not self._plan_port.has(sender):
+            difference = f"{name_of(sender)} sends format {their_format}, and this node reads format {FORMAT}"
+            self._complain("other_format", difference, "run one version of Skerry")
+            return self._drop("other_format")
+        if not self._plan_port.has(sender):
             return self._drop("not_in_plan")
         if kind == _CHALLENGE:
             return self._meet_challenge(sender, incarnation, ticket, counter)
@@ -138,17 +142,13 @@ class Channel(Generic[M]):
         peer = self._peer(sender)
         if incarnation in peer.superseded and kind_of(self._me) is not Kind.ROBOT:
             # If that incarnation has ended, as is usual, then nobody heeds this.
-            self._emit(
-                sender, _HEADER.pack(self._me, sender, FORMAT, _SUPERSEDED, incarnation, _NO_TICKET, counter)
-            )
+            self._emit(sender, _SUPERSEDED, incarnation, _NO_TICKET, counter)
             return self._drop("stale")
         if ticket == peer.offer != _NO_TICKET:
             self._accept_incarnation(sender, peer, incarnation)
         if ticket == _NO_TICKET or (ticket, incarnation) != (peer.ours, peer.incarnation):
             peer.offer = peer.offer or self._fresh()
-            self._emit(
-                sender, _HEADER.pack(self._me, sender, FORMAT, _CHALLENGE, incarnation, peer.offer, counter)
-            )
+            self._emit(sender, _CHALLENGE, incarnation, peer.offer, counter)
             return self._drop("unticketed" if ticket == _NO_TICKET else "stale")
         if not _first_time(peer, counter):
             return self._drop("replayed")
@@ -158,12 +158,7 @@ class Channel(Generic[M]):
             return self._drop("malformed")
 
     def _unauthentic(self, packet: bytes, why: str) -> Received[M] | None:
-        return None if self._plan_port and self._plan_port.on_unauthentic(packet) else self._drop(why)
-
-    def _other_format(self, sender: NodeId, theirs: int) -> Received[M] | None:
-        difference = f"{name_of(sender)} sends format {theirs}, and this node reads format {FORMAT}"
-        self._complain("other_format", difference, "run one version of Skerry")
-        return self._drop("other_format")
+        return None if self._plan_port.on_unauthentic(packet) else self._drop(why)
 
     def _complain(self, ev: str, difference: str, remedy: str) -> None:
         if self.now >= self._complain_at:
@@ -179,13 +174,8 @@ class Channel(Generic[M]):
         if peer.incarnation not in (0, incarnation):
             earlier = (other for other in peer.superseded if other != incarnation)
             peer.superseded = (*earlier, peer.incarnation)[-_SUPERSEDED_KEPT:]
-        peer.ours, peer.offer, peer.incarnation, peer.highest, peer.seen = (
-            peer.offer,
-            _NO_TICKET,
-            incarnation,
-            0,
-            0,
-        )
+        peer.ours, peer.offer, peer.incarnation = peer.offer, _NO_TICKET, incarnation
+        peer.highest = peer.seen = 0
 
     def _stop_if_superseded(self, sender: NodeId, incarnation: int) -> Received[M] | None:
         if incarnation != self.incarnation or kind_of(sender) is Kind.ROBOT:
@@ -215,13 +205,14 @@ class Channel(Generic[M]):
         ticket = self._peer(to).theirs
         self._sent[self._counter] = _Sent(to, body, at)
         self._sent.pop(self._counter - min(self._room, _WINDOW), None)
-        self._emit(
-            to, _HEADER.pack(self._me, to, FORMAT, _MESSAGE, self.incarnation, ticket, self._counter) + body
-        )
+        self._emit(to, _MESSAGE, self.incarnation, ticket, self._counter, body)
 
-    def _emit(self, to: NodeId, signed: bytes) -> None:
+    def _emit(
+        self, to: NodeId, kind: int, incarnation: int, ticket: int, counter: int, body: bytes = b""
+    ) -> None:
+        signed = _HEADER.pack(self._me, to, FORMAT, kind, incarnation, ticket, counter) + body
         if tag := self._tag(to, signed):
-            self._line.send(to, signed + tag)
+            self._link.send(to, signed + tag)
 
     def _peer(self, node: NodeId) -> _Peer:
         """Forgetting the least recent peer is safe: it costs that peer one more challenge."""

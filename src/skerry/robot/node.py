@@ -15,19 +15,18 @@ from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Disk, Docking, Label, Link, NodeContext, Vehicle, VehicleState
 from skerry.model.strategy import Availability, Bidder
-from skerry.model.telemetry import REPORT_EVERY_S
+from skerry.model.telemetry import REPORT_EVERY_S, Reporter
 from skerry.net import dock as said
 from skerry.net.dock import REPEAT_S, open_dock
-from skerry.robot.berth_yielding import Yielding
+from skerry.robot.berth_yielding import BerthYielding
 from skerry.robot.dock_session import SILENT_S, DockSession
 from skerry.robot.drop_reporter import DropReporter
 from skerry.robot.store import RobotStore
-from skerry.robot.telemetry import Reporter
 
 _STATIONS_REMEMBERED = 16
 _REORDER_S = 0.5
 _OUTWAITING = 1.5
-_RESERVE = 0.03  # of a battery, for the line at the berth and the line at a charger
+_RESERVE = 0.03  # of a battery, for the queues at the berth and at a charger
 
 
 class RobotConfig(Struct, kw_only=True, forbid_unknown_fields=True):
@@ -36,6 +35,8 @@ class RobotConfig(Struct, kw_only=True, forbid_unknown_fields=True):
 
 
 class RobotNode:
+    """Turns the vehicle's reports and the bidder's goal into drive orders and dock messages."""
+
     def __init__(
         self,
         context: NodeContext,
@@ -46,9 +47,8 @@ class RobotNode:
         config: RobotConfig | None = None,
     ) -> None:
         self._context = context
-        self._plan_port = context.plan_port
-        self._read_setting()
-        self._yielding = Yielding(context.floor)
+        self._floor = context.floor
+        self._yielding = BerthYielding(context.floor)
         self._recorder = context.recorder
         self._bidder = bidder
         self._vehicle = vehicle
@@ -69,19 +69,11 @@ class RobotNode:
         self._reporter = Reporter(context, self._dock.incarnation)
         self._report_at = -inf
 
-    def _read_setting(self) -> None:
-        context = self._context
-        self._floor = context.floor
-        self._travel = context.travel
-        self._handling_s = context.handling_s
-        self._battery = context.equipment.battery
-        self._swaps = context.equipment.swap_s > 0
-
     def _on_plan(self, now: float) -> None:
-        """Its stay, and so its patience with a station that doesn't answer, goes on while that exists."""
+        """The dock session goes on if its station still exists, so the robot's patience is not renewed."""
         if self._floor is not self._context.floor:
-            self._yielding = Yielding(self._context.floor)
-        self._read_setting()
+            self._yielding = BerthYielding(self._context.floor)
+        self._floor = self._context.floor
         if self._session and not self._floor.has(self._session.station):
             self._session = None
         self._dock.on_plan()
@@ -91,10 +83,9 @@ class RobotNode:
         self._due = now
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
-        if self._plan_port:
-            frames = self._plan_port.step(now, frames)
-            if self._plan_port.adopt(self._state.cell if self._state else None):
-                self._on_plan(now)
+        frames = self._context.plan_port.step(now, frames)
+        if self._context.plan_port.adopt(self._state.cell if self._state else None):
+            self._on_plan(now)
         if now >= self._report_at:
             self._report_at = now + REPORT_EVERY_S
             if status := self._status(now):
@@ -103,7 +94,8 @@ class RobotNode:
         if now < self._due and self._bidder.goal == self._goal and self._bidder.charger == self._charger:
             return wake if wake < self._due else self._due
         self._goal, self._charger = self._bidder.goal, self._bidder.charger
-        self._due, self._dock.now = inf, now
+        self._due = inf
+        self._dock.advance(now)
         if self._state is not None and self._act(self._state, now):
             wake = min(self._bidder.step(now, ()), self._report_at)
             if self._bidder.goal != self._goal or self._bidder.charger != self._charger:
@@ -113,7 +105,7 @@ class RobotNode:
     def on_vehicle(self, state: VehicleState, now: float) -> None:
         before, self._state = self._state, state
         if state.handling and not (before and before.handling):
-            self._handled_at = now + self._handling_s
+            self._handled_at = now + self._context.handling_s
         if before is None and state.deck:
             self._recorder.count("robot_started_loaded")
         self._drop_reporter.on_vehicle(before, state, now)
@@ -130,17 +122,11 @@ class RobotNode:
         session = self._session if self._session and self._session.station == received.sender else None
         match received.message:
             case said.Welcome() as welcome:
-                self._welcomed(welcome, session, now)
+                self._on_welcome(welcome, session, now)
             case said.Grant(task, token):
                 self._store.keep_token(task, token)
             case said.Hold(task, visit) if session and session.task == task:
-                was_silent = session.silent_s >= SILENT_S
-                session.held_by(received.incarnation, now)
-                if visit != session.visit and self._state and self._state.deck:
-                    session.visit = visit
-                    self._dock.send(session.station, self._arrival(session, self._state.deck, outlasted=0))
-                if was_silent:
-                    self._tell_availability(now)
+                self._on_hold(session, received.incarnation, visit, now)
             case said.TurnedAway(task) if session and session.task == task:
                 session.turn_away(now)
             case said.ReceiptStored(task):
@@ -171,30 +157,38 @@ class RobotNode:
         stays = state.charge > 0 and self._steer(state, station, now)
         linked = state.goal is None and state.docking is not Docking.WAITING_FOR_BERTH
         here = self._station_at(state.cell) if linked else None
+        self._speak_outside_session(state, here, now)
+        if here is None or not stays or state.handling or not (state.deck or kind_of(here) is Kind.INDUCT):
+            self._leave(state)
+            return False
+        session = self._session_at(here, state, now)
+        if speaks := now >= session.due:
+            if state.deck:
+                self._wait_to_unload(session, state.deck, now)
+            else:
+                self._wait_to_load(session, state, now)
+        self._due = min(self._due, session.due)
+        return speaks
+
+    def _speak_outside_session(self, state: VehicleState, here: NodeId | None, now: float) -> None:
+        """Sends the dock messages that need no session. `here` is the station with which it has a link."""
         if state.halted:
             self._say_halted(state, now)
-        if self._drop_reporter.has_word:
+        if self._drop_reporter.has_report:
             hearer = self._station_at(state.cell) if state.handling else here
             self._due = min(self._due, self._drop_reporter.speak(hearer, now))
         if state.deck and state.handling and self._store.token(state.deck.task) == "":
             self._ask_token(state.deck, now)
-        wanted = stays and not state.handling
-        if here is None or not wanted or (state.deck is None and kind_of(here) is not Kind.INDUCT):
-            self._leave(state)
-            return False
+
+    def _session_at(self, here: NodeId, state: VehicleState, now: float) -> DockSession:
+        """Begins, resumes or continues the session with this station."""
         task = state.deck.task if state.deck else None
         if not self._session or (self._session.station, self._session.task) != (here, task):
             self._session = DockSession(here, task, now)
         elif self._session.interrupted:  # it must find the station silent once more before it gives up
             patience_s = self._patience_s(self._session)
             self._session.resume(now, min(patience_s / 4, patience_s - SILENT_S - self._session.silent_s))
-        session, spoke = self._session, now >= self._session.due
-        if spoke and state.deck:
-            self._wait_to_unload(session, state.deck, now)
-        elif spoke:
-            self._wait_to_load(session, state, now)
-        self._due = min(self._due, session.due)
-        return spoke
+        return self._session
 
     def _destination(self, state: VehicleState) -> NodeId | None:
         if state.deck:
@@ -242,10 +236,11 @@ class RobotNode:
         return self._floor.station_at(cell)
 
     def _leave(self, state: VehicleState) -> None:
-        if self._session and self._session.task is None and state.deck is None:
-            self._dock.send(self._session.station, said.Leaving())
-        if self._swaps and self._session and state.deck and self._session.task == state.deck.task:
-            self._session.interrupted = True
+        session, swaps = self._session, self._context.equipment.swap_s > 0
+        if session and session.task is None and state.deck is None:
+            self._dock.send(session.station, said.Leaving())
+        if swaps and session and state.deck and session.task == state.deck.task:
+            session.interrupt()
         else:
             self._session = None
 
@@ -256,22 +251,19 @@ class RobotNode:
             session.answered()
         # A drained robot goes on asking, with no speed, so that it hears when it is put back.
         speed_m_s = 0.0 if self._store.drained else state.speed_m_s
-        self._dock.send(
-            session.station,
-            said.Ready(speed_m_s, self._bidder.dock_sync(now), state.halted, self._status(now)),
-        )
+        ready = said.Ready(speed_m_s, self._bidder.dock_sync(now), state.halted, self._status(now))
+        self._dock.send(session.station, ready)
         session.spoke(now)
 
     def _patience_s(self, session: DockSession) -> float:
-        # A station that answered may have been cleared to unload it, and the parcel on the deck is the best
-        # proof that it didn't. So the robot tries to outwait the ledger.
+        # A station that answered may hold a permit, and the parcel on the deck is the best proof that it
+        # didn't use it. So the robot tries to wait longer than the ledger does.
         return self._config.eject_patience_s * (_OUTWAITING if session.was_answered else 1)
 
     def _wait_to_unload(self, session: DockSession, label: Label, now: float) -> None:
         if session.turned_away or session.silent_s >= self._patience_s(session):
-            if self._drop_reporter.ordered_reject != label:
+            if self._drop_reporter.on_reject_ordered(label):
                 self._recorder.count("robot_turned_away" if session.turned_away else "robot_gave_up_waiting")
-            self._drop_reporter.ordered_reject = label
             self._vehicle.reject(label.task)
         else:
             self._dock.send(session.station, self._arrival(session, label, session.outlasted))
@@ -285,17 +277,17 @@ class RobotNode:
 
     def _battery_is_low(self) -> bool:
         """Whether little more is left than it takes to plug in at the nearest charger."""
-        if self._battery is None or (state := self._state) is None:
+        if (battery := self._context.equipment.battery) is None or (state := self._state) is None:
             return False
-        drive_s = min(self._travel.to_chargers_s(state.cell, state.speed_m_s).tolist(), default=0.0)
-        return state.charge <= self._battery.used(drive_s, self._battery.plug_s) + _RESERVE
+        drive_s = min(self._context.travel.to_chargers_s(state.cell, state.speed_m_s).tolist(), default=0.0)
+        return state.charge <= battery.used(drive_s, battery.plug_s) + _RESERVE
 
     def _status(self, now: float) -> bytes:
         return b"" if self._state is None else self._reporter.packed(self._state, self.drained, now)
 
     def _ask_token(self, label: Label, now: float) -> None:
         """The grant is normally here within moments of the parcel. It is asked for again half way."""
-        ask_at = self._handled_at - self._handling_s / 2
+        ask_at = self._handled_at - self._context.handling_s / 2
         if now < ask_at:
             self._due = min(self._due, ask_at)
         elif self._state and self._floor.station_at(self._state.cell) == label.induct:
@@ -308,12 +300,20 @@ class RobotNode:
                 self._dock.send(station, said.Halted())
             self._due = min(self._due, self._say_halted_at)
 
-    def _welcomed(self, welcome: said.Welcome, session: DockSession | None, now: float) -> None:
+    def _on_hold(self, session: DockSession, incarnation: int, visit: int, now: float) -> None:
+        was_silent = session.silent_s >= SILENT_S
+        session.held_by(incarnation, now)
+        if self._state and self._state.deck and session.begin_visit(visit):
+            self._dock.send(session.station, self._arrival(session, self._state.deck, outlasted=0))
+        if was_silent:
+            self._tell_availability(now)
+
+    def _on_welcome(self, welcome: said.Welcome, session: DockSession | None, now: float) -> None:
         if welcome.dock_sync:
             self._bidder.on_dock_sync(welcome.dock_sync, now)
         if session and welcome.open:
             session.answered()
-        if self._store.heed(welcome.service_state, welcome.drained):
+        if self._store.heed(welcome.service_version, welcome.drained):
             self._tell_availability(now)
 
     def _tell_availability(self, now: float) -> None:
@@ -325,8 +325,8 @@ class RobotNode:
             if state.goal == free_cell or state.cell == free_cell or not self._floor.has(state.deck.induct):
                 to_go_s = state.to_go_m / state.speed_m_s if state.to_go_s is None else state.to_go_s
             else:  # the vehicle has no route yet
-                to_go_s = self._travel.induct_s(free_cell, state.deck.induct, state.speed_m_s)
-            free_in_s = max(0.0, self._handled_at - now) + to_go_s + self._handling_s
+                to_go_s = self._context.travel.induct_s(free_cell, state.deck.induct, state.speed_m_s)
+            free_in_s = max(0.0, self._handled_at - now) + to_go_s + self._context.handling_s
         stuck = state.deck is not None and self._session is not None and self._session.silent_s >= SILENT_S
         stuck = stuck or (self._drop_reporter.staying_for is not None and not state.handling)
         available = not (stuck or self._store.drained) and state.charge > 0

@@ -10,10 +10,10 @@ eject stations are not bound.
 import math
 from collections.abc import Sequence
 
-from skerry.induct import InductNode, Protection
+from skerry.induct import InductNode
 from skerry.ledger.placement import ENOUGH_REPLICAS
 from skerry.model.node_names import NodeId
-from skerry.model.requests import Query
+from skerry.model.requests import Protection, Query
 from skerry.model.tasks import StatusCode
 from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.sim import Simulation
@@ -56,7 +56,7 @@ class DiskLossLimit:
         return allowed
 
     def watch(self) -> None:
-        """Call it every second. They have caught up once all are ready, and answer for their mirrors."""
+        """Call it every second. Lost disks have caught up once all are ready and answer as mirrors."""
         if len(self._inducts) == 1 or not (self._behind or self._alone):
             return
         now = self._simulation.timeline.now
@@ -69,12 +69,12 @@ class DiskLossLimit:
         if host.paused or not isinstance(host.node, InductNode):
             return False
         station, now = host.node, host.clock()
-        active_faults = station.health(now)
+        active_faults = station.requests.health(now)
         return (
             active_faults.ready
             and active_faults.protection is not Protection.DEGRADED
             and all(
-                station.page(Query(induct=owner, limit=1), now).code is StatusCode.OK
-                for owner in station.mirrored()
+                station.requests.page(Query(induct=owner, limit=1), now).code is StatusCode.OK
+                for owner in station.requests.mirrored()
             )
         )

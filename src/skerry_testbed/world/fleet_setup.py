@@ -1,5 +1,7 @@
 """Who is in a run: the nodes, where each robot starts, its speed and charge, and how wrong each clock is."""
 
+from random import Random
+
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
@@ -9,6 +11,7 @@ from skerry.induct import InductConfig
 from skerry.ledger.placement import Hosts
 from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import Kind, NodeId
+from skerry.model.ports import NodeContext, Recorder, WallClock
 from skerry.model.travel_times import TravelTimes
 from skerry_testbed.world.csv_arrivals import read_arrivals
 from skerry_testbed.world.scenario import Scenario
@@ -22,6 +25,8 @@ class NodeClock(Struct, frozen=True):
 
 
 class FleetSetup:
+    """What the scenario and its seed fix about each node before the run starts."""
+
     def __init__(self, scenario: Scenario, floor: Floor) -> None:
         self.scenario = scenario
         self.floor = floor
@@ -33,23 +38,31 @@ class FleetSetup:
         self.radios: tuple[NodeId, ...] = (*self.robots, *self.inducts)
         self.nodes: tuple[NodeId, ...] = (*self.radios, *self.ejects)
         self.place = {node: place for place, node in enumerate(self.nodes)}
-        """Each node's place in `nodes`, and so in `radios`: the index of every array in the world."""
+        """Each node's index in `nodes`, and so in `radios`. Every array of the world is indexed by it."""
 
         self.replayed = {spec: read_arrivals(spec, floor, scenario.duration_s) for spec in scenario.replay}
         """Read here, so that a bad file is refused before a run has touched its folder."""
 
         self.start_cells = self._draw_cells()
-        dice = scenario.dice("speeds")
-        self.speeds_m_s = [dice.uniform(*scenario.fleet.speed_m_s) for _ in self.robots]
-        dice, first = scenario.dice("charges"), scenario.battery.start if scenario.battery else (1.0, 1.0)
-        self.first_charges = [dice.uniform(*first) for _ in self.robots]
-        dice, clocks = scenario.dice("clocks"), scenario.clocks
+        rng = scenario.rng("speeds")
+        self.speeds_m_s = [rng.uniform(*scenario.fleet.speed_m_s) for _ in self.robots]
+        rng, first = scenario.rng("charges"), scenario.battery.start if scenario.battery else (1.0, 1.0)
+        self.first_charges = [rng.uniform(*first) for _ in self.robots]
+        rng, clocks = scenario.rng("clocks"), scenario.clocks
         self.clocks = {
             node: NodeClock(
-                dice.uniform(-1, 1) * clocks.skew_s, 1 + dice.uniform(-1, 1) * clocks.drift_ppm / 1e6
+                rng.uniform(-1, 1) * clocks.skew_s, 1 + rng.uniform(-1, 1) * clocks.drift_ppm / 1e6
             )
             for node in self.nodes
         }
+
+    def node_context(
+        self, node: NodeId, site_key: bytes, random: Random, wall: WallClock, recorder: Recorder
+    ) -> NodeContext:
+        handling_s = self.scenario.fleet.handling_s
+        context = NodeContext(node, self.floor, handling_s, site_key, random, wall, recorder)
+        context.equipment, context.robots = self.equipment, self.robots
+        return context
 
     def induct_config(self, hosts: Hosts) -> InductConfig:
         stations = self.scenario.stations
@@ -64,5 +77,5 @@ class FleetSetup:
     def _draw_cells(self) -> list[Cell]:
         # A free cell that shelving walls in is no place to start from.
         cells: list[Cell] = np.flatnonzero(self.floor.reachable).tolist()
-        dice, robots = self.scenario.dice("cells"), len(self.robots)
-        return dice.sample(cells, robots) if robots <= len(cells) else dice.choices(cells, k=robots)
+        rng, robots = self.scenario.rng("cells"), len(self.robots)
+        return rng.sample(cells, robots) if robots <= len(cells) else rng.choices(cells, k=robots)

@@ -1,9 +1,9 @@
-"""Vehicles, docks, belts and chutes: what stands behind the hub's ports.
+"""Vehicles, docks, belts and chutes: what stands behind the nodes' ports.
 
 Each machine has a `Physics` that knows the whole floor but decides only for its own nodes. A port call is
-*decided* here and becomes facts, which are applied at once and handed to `tell`; facts from other machines
-and from the fault schedule come in through `apply`. Only a robot's own machine moves it: it learns of a
-handover, a crash or a freeze like any other, and answers with a new trip.
+decided here and becomes *facts* (`physical_events`), which are applied at once and handed to `tell`. Facts
+from other machines and from the fault schedule come in through `apply`. Only a robot's own machine moves it:
+that learns of a handover, a crash or a freeze like any other machine, and answers with a new trip.
 
 Any number of robots may stand on a station's cell, as a line of them would stand beside it. With no swap
 time, those in the dock are the ones being served and, while berths remain, those that came first. With a swap
@@ -47,6 +47,8 @@ _LEAST_WAIT_S = 1e-6
 
 
 class Physics:
+    """Decides what the nodes' port calls do to vehicles and parcels."""
+
     def __init__(
         self, fleet_setup: FleetSetup, tell: Callable[[Fact], None], mine: Container[NodeId] | None = None
     ) -> None:
@@ -321,7 +323,7 @@ class Physics:
             self._wake(next(iter(places.waiting)), places.next_s)
 
     def _stop(self, robot: NodeId, now: float) -> None:
-        """It has crashed, paused or run flat."""
+        """For a robot that has crashed, paused or run flat."""
         cell = self.motion.cell(robot, now)
         station = self._floor.station_at(cell)
         if station and (not self._swaps or self.docked(robot, station, now)):
@@ -349,7 +351,7 @@ class Physics:
         self._decide(self.motion.stop_on(robot, self._floor.beside(self.motion.cell(robot, now)), now))
 
     def _in_dock(self, station: NodeId, now: float) -> list[NodeId]:
-        """With no swap time."""
+        """For floors that have no swap time."""
         busy, cell = self._busy(station, now), self._cells[station]
         line = [robot for robot in self.motion.standing_on(cell, now) if robot not in busy]
         return [*busy, *sorted(line, key=self.motion.ends_s.__getitem__)][

@@ -39,11 +39,11 @@ class UnloadPermit(_Message, frozen=True, tag=7):
 class Receipt(_Message, frozen=True, tag=8):
     label: Label
     robot: NodeId
-    reported_by_robot: bool = False  # the robot's word, passed on by whichever station it stands at
+    reported_by_robot: bool = False  # it comes from the robot, passed on by whichever station it stands at
 
 
 class RejectReport(_Message, frozen=True, tag=17):
-    """The robot's word that the parcel is in a reject lane. Any station passes it on."""
+    """A robot's report that the parcel is in a reject lane. Any station passes it on."""
 
     label: Label
     robot: NodeId
@@ -145,5 +145,5 @@ Wire = Channel[Message]
 _DECODER: Decoder[Message] = Decoder(Message)
 
 
-def open_wire(context: NodeContext, line: Link) -> Wire:
-    return Channel(context, line, "wire", _DECODER, CAPACITY[Kind.INDUCT] + CAPACITY[Kind.EJECT])
+def open_wire(context: NodeContext, link: Link) -> Wire:
+    return Channel(context, link, "wire", _DECODER, CAPACITY[Kind.INDUCT] + CAPACITY[Kind.EJECT])
