@@ -1,6 +1,8 @@
 """A compiled build changes nothing but speed, and one that is out of date is never used."""
 
+import ast
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -36,6 +38,22 @@ def python(folder: Path, *arguments: str, **env: str) -> subprocess.CompletedPro
     env = os.environ | {"SKERRY_COMPILED": "1", "PYTHONPATH": str(ROOT / "src")} | env
     command = [sys.executable, *arguments]
     return subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True, check=True)
+
+
+@pytest.mark.parametrize("path", sorted((ROOT / "src").rglob("*.pxd")), ids=lambda path: path.stem)
+def test_a_compiled_class_declares_just_the_attributes_that_it_sets(path: Path) -> None:
+    """Without this, a developer who has no compiler could break the compiled build and not know."""
+    classes = ast.parse(path.with_suffix(".py").read_text()).body
+    for name, body in re.findall(r"^cdef class (\w+).*\n((?: .*\n|\n)*)", path.read_text(), re.MULTILINE):
+        declared = re.findall(r"(\w+)(?:,|$)", "\n".join(re.findall(r"cdef [^(]*?\n", body)), re.MULTILINE)
+        (source,) = (node for node in classes if isinstance(node, ast.ClassDef) and node.name == name)
+        assert set(declared) == {
+            node.attr
+            for node in ast.walk(source)
+            if isinstance(node, ast.Attribute)
+            and isinstance(node.ctx, ast.Store)
+            and ast.unparse(node.value) == "self"
+        }
 
 
 @pytest.fixture

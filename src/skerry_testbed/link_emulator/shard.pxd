@@ -13,7 +13,7 @@ cdef class _Slot:
     cdef list due, checks
 
 cdef class RadioShard:
-    cdef object _run_context, _sock, _air, _egress, _now, _news_of_links, _dice
+    cdef object _run_context, _sock, _air, _egress, _now, _news_of_links, _rng
     cdef Downlink _downlink
     cdef long long[::1] _digests
     cdef double[::1] _naps_until_s, _next_steps_s
