@@ -7,7 +7,6 @@ bit that marks a greeting. No sender uses a head twice, so the head also identif
 from functools import lru_cache
 from hashlib import blake2b
 from hmac import compare_digest
-from typing import NamedTuple
 
 from skerry.model.node_names import NodeId
 
@@ -16,14 +15,20 @@ _TAG_BYTES = 8
 OVERHEAD_BYTES = _HEAD_BYTES + _TAG_BYTES
 SERIAL_BITS = 6
 _STAMP_MASK = (1 << 47) - 1
+_TIME_MASK, _TIME_SHIFT = _STAMP_MASK << 1, SERIAL_BITS + 1
 
 
-class Opened(NamedTuple):
-    head: int
-    sender: NodeId
-    sent_s: float
-    greeting: bool
-    payload: bytes
+class Opened:
+    """An authentic frame, taken apart."""
+
+    __slots__ = ("greeting", "head", "payload", "sender", "sent_s")
+
+    def __init__(self, head: int, payload: bytes) -> None:
+        self.head = head
+        self.sender: NodeId = self.head >> 48
+        self.sent_s = ((self.head & _TIME_MASK) >> _TIME_SHIFT) / 1000
+        self.greeting = self.head & 1 > 0
+        self.payload = payload
 
 
 class FrameMac:
@@ -38,13 +43,17 @@ class FrameMac:
         return body + tag.digest()
 
     def open(self, frame: bytes) -> Opened | None:
-        tag = self._keyed.copy()
-        tag.update(frame[:-_TAG_BYTES])
-        if len(frame) < OVERHEAD_BYTES or not compare_digest(tag.digest(), frame[-_TAG_BYTES:]):
+        if len(frame) < OVERHEAD_BYTES:
             return None
-        head = int.from_bytes(frame[:_HEAD_BYTES])
-        sent_s = ((head >> 1 & _STAMP_MASK) >> SERIAL_BITS) / 1000
-        return tuple.__new__(Opened, (head, head >> 48, sent_s, head & 1 > 0, frame[_HEAD_BYTES:-_TAG_BYTES]))
+        data, tag_at = (
+            frame,
+            len(frame) - _TAG_BYTES,
+        )  # compiled, `data` is a pointer, which is cheap to slice
+        tag = self._keyed.copy()
+        tag.update(data[:tag_at])
+        if not compare_digest(tag.digest(), data[tag_at : tag_at + _TAG_BYTES]):
+            return None
+        return Opened(int.from_bytes(data[:_HEAD_BYTES]), data[_HEAD_BYTES:tag_at])
 
 
 @lru_cache(maxsize=4)

@@ -1,5 +1,6 @@
 cimport cython
 
+from skerry.net.radio.frame_auth cimport Opened
 from skerry.net.radio.logical_clock cimport LogicalClock
 
 cdef double LAST_TIME_S
@@ -14,6 +15,6 @@ cdef class Transceiver:
     cdef public set _heads, _older_heads
 
     cpdef send(self, bytes payload, double now)
-    @cython.locals(frame=bytes, sent_s=double, sender=int, greeting=bint)
+    @cython.locals(frame=bytes, opened=Opened, head=object, sent_s=double)
     cpdef list receive(self, frames, double now)
     cdef _transmit(self, bytes payload, double now, bint greeting)

@@ -84,13 +84,13 @@ class Transceiver:
             if opened is None:
                 self._count("radio_oversized" if len(frame) > self._mtu else "radio_forged")
                 continue
-            head, sender, sent_s, greeting, payload = opened
+            head, sender, sent_s, payload = opened.head, opened.sender, opened.sent_s, opened.payload
             if sender == self._me:
                 continue
             if sent_s >= LAST_TIME_S:
                 self._count("radio_impossible_time")
                 continue
-            if greeting:
+            if opened.greeting:
                 nonces_at = max(0, len(payload) - 1 - _NONCE_BYTES * int.from_bytes(payload[-1:]))
                 payload, nonces = payload[:nonces_at], payload[nonces_at:-1]
                 greeted_by_some |= self._on_greeting(nonces, sent_s, now)
