@@ -115,6 +115,20 @@ def test_a_freeze_stops_it_at_once_and_it_sets_off_again_from_a_stand():
     assert physics.motion.ends_s[0] == pytest.approx(10 + leg_s(9.75))
 
 
+@pytest.mark.parametrize("body", ["", BODY])
+def test_a_vehicle_keeps_its_way_through_a_freeze(body, monkeypatch):
+    """Finding new ways for a whole fleet at once would hold up the links."""
+    fleet_setup = maze(Random(1), body)
+    physics = Physics(fleet_setup, lambda fact: None)
+    physics.drive(0, fleet_setup.floor.inducts[0], 0.0)
+    way = physics.motion.ways[0]
+    for name in ("route", "route_with_fewest_turns"):
+        monkeypatch.delattr(f"skerry_testbed.world.motion.{name}")
+    for at_s, on in ((1.1, True), (5.0, False)):
+        physics.apply(FaultChange(at_s, 0, "freeze", (), on=on))
+    assert len(rest := physics.motion.ways[0]) > 2 and rest == way[-len(rest) :]
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_no_sequence_of_orders_makes_it_jump_or_exceed_its_acceleration(seed):
     rng, tick_s = Random(seed), 0.05

@@ -14,6 +14,7 @@ from skerry.model.node_names import NodeId
 from skerry_testbed.process.world_rpc import Call, Connect
 
 _CALL_BYTES = 4096
+_CALLS_A_TURN = 16  # when a whole fleet asks for routes at once, the links must still be posted on time
 _CREDENTIALS = struct.Struct("iII")
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -47,7 +48,7 @@ class RpcServer:
         return len(self._waiting)
 
     def serve_ready(self) -> None:
-        for fd, _ in self._epoll.poll(0):
+        for fd, _ in self._epoll.poll(0, _CALLS_A_TURN):
             if fd == self._listener.fileno():
                 self._accept()
             elif fd in self._socks:

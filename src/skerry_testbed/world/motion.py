@@ -107,6 +107,8 @@ class Motion:
             return self._set_out_with_body(robot, goal, now, free_s, steps_s)
         whole, done = divmod(self.done(robot, now), 1)
         behind = int(whole)
+        if way[-1] == goal:  # it keeps its way, as below
+            return Trip(max(now, free_s), robot, way[behind], self.trips[robot].moves[behind:], done, steps_s)
         origin, moves = way[behind], route(floor, way[behind], goal)
         if done:  # between two cells it can turn round
             step, onward = self.trips[robot].moves[behind : behind + 1], route(floor, way[behind + 1], goal)
@@ -133,7 +135,10 @@ class Motion:
         if stop <= behind:
             done, rolling, stop = behind, 0.0, behind
         way = self.ways[robot]
-        onward = route_with_fewest_turns(self._fleet_setup.floor, way[stop], goal, phase.heading)
+        if way[-1] == goal:  # a freeze has begun or ended, and new routes for a whole fleet take too long
+            onward = self.trips[robot].moves[stop:]
+        else:
+            onward = route_with_fewest_turns(self._fleet_setup.floor, way[stop], goal, phase.heading)
         moves = self.trips[robot].moves[behind:stop] + onward
         done = max(done - behind, 0.0)
         return Trip(max(now, free_s), robot, way[behind], moves, done, steps_s, phase.heading, rolling)
