@@ -15,6 +15,7 @@ ROOT = Path(__file__).parents[1]
 SIMULATE = """
 import gc, hashlib, sys
 from pathlib import Path
+from msgspec.structs import replace
 import skerry
 from skerry.strategies import DEFAULT, STRATEGIES
 from skerry_testbed.history import MemoryWriter
@@ -23,7 +24,7 @@ from skerry_testbed.sim.simulation import Simulation
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import read_scenario
 
-scenario = read_scenario(Path(sys.argv[1]))
+scenario = replace(read_scenario(Path(sys.argv[1])), duration_s=float(sys.argv[2]), warmup_s=0.0)
 simulation = Simulation(FleetSetup(scenario, scenario.read_floor()), STRATEGIES[DEFAULT], MemoryWriter, None)
 simulation.run(0)
 writer = simulation.writer
@@ -100,9 +101,32 @@ def built(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 
 @pytest.mark.full
-@pytest.mark.parametrize("scenario", ["small", "other/shed", "real-burst"])
-def test_both_builds_make_the_same_history_and_show_the_same_tables(built: Path, scenario: str) -> None:
-    path = str(ROOT / "scenarios" / f"{scenario}.toml")
-    compiled, plain = (python(built, "-c", SIMULATE, path, SKERRY_COMPILED=on).stdout for on in "10")
+@pytest.mark.parametrize(("scenario", "seconds"), [("small", 60), ("other/shed", 20), ("other/storm", 5)])
+def test_both_builds_make_the_same_history_and_show_the_same_tables(
+    built: Path, scenario: str, seconds: int
+) -> None:
+    arguments = ("-c", SIMULATE, str(ROOT / "scenarios" / f"{scenario}.toml"), str(seconds))
+    compiled, plain = (python(built, *arguments, SKERRY_COMPILED=on).stdout for on in "10")
     assert compiled.startswith("compiled\n") and "auction.RecordStore.by_owner" in compiled
     assert compiled.splitlines()[1:] == plain.splitlines()[1:]
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("seed", range(12))
+def test_both_builds_make_the_same_history_of_a_fuzzed_site(built: Path, seed: int, tmp_path: Path) -> None:
+    histories = []
+    for on in "10":
+        python(
+            built,
+            "-m",
+            "skerry",
+            "fuzz",
+            "--seed",
+            str(seed),
+            "--out",
+            str(tmp_path / on),
+            SKERRY_COMPILED=on,
+        )
+        lines = python(built, "-m", "skerry", "history", str(tmp_path / on)).stdout.splitlines()
+        histories.append([line for line in lines if '"ev":"usage"' not in line])
+    assert histories[0] and histories[0] == histories[1]

@@ -23,6 +23,7 @@ from skerry_testbed.process.resource_usage import memory_of
 
 EVERY_S = 60.0
 
+_OURS = ("skerry.", "skerry_testbed.")
 _CONTAINERS = frozenset({dict, defaultdict, Counter, set, frozenset, list, deque, tuple, bytearray})
 _GROWING = _CONTAINERS - {tuple, frozenset}
 
@@ -66,7 +67,8 @@ def _attributes(kind: type) -> tuple[tuple[str, str], ...]:
     but it slows an object down for good."""
     found: dict[str, str] = {}
     for base in kind.__mro__:
-        if str(base.__module__).startswith(("skerry.", "skerry_testbed.")):
+        # Cython puts a class of its own, `memoryview`, into the modules that it compiles.
+        if str(base.__module__).startswith(_OURS) and "memoryview" not in base.__name__:
             names = [name for name, member in vars(base).items() if type(member) is GetSetDescriptorType]
             if type(init := vars(base).get("__init__")) is FunctionType:
                 names += init.__code__.co_names
