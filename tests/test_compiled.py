@@ -24,6 +24,7 @@ from skerry_testbed.sim.simulation import Simulation
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import read_scenario
 
+gc.freeze()  # as in the fork server
 scenario = replace(read_scenario(Path(sys.argv[1])), duration_s=float(sys.argv[2]), warmup_s=0.0)
 simulation = Simulation(FleetSetup(scenario, scenario.read_floor()), STRATEGIES[DEFAULT], MemoryWriter, None)
 simulation.run(0)
