@@ -110,3 +110,4 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [94](94-one-vocabulary.md) One vocabulary and two packages, with a table of old and new names.
 - [95](95-untangling-the-stations.md) Untangling the stations' logic, with the same histories.
 - [96](96-one-http-stack.md) One HTTP stack, one schema, and a small install.
+- [97](97-a-compiled-step.md) A compiled step, a filter in the kernel, and the emulator's stall.
