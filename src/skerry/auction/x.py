@@ -1,3 +1,6 @@
 class X:
     lone = 0.0; busy = 0.3; quiet = 1.0; weaknap = 0.3; ride = 1; few = 3; award = 0; waves = 0; storm = 0
     former = 1; burst = 8.0; eager_s = 0.02; retry_s = 0.025
+    restate = 0; halt = 1; backoff = 0.04; patience = 0.05; churn = 50; hold = 1.0; unclaimed = 8; repeats = 2; strong = 3.0
+    share = 0.2; fewn = 2; weakbeacon = 0; qbeacon = 0.33; adv = 1; window = 0.03; shared = 2; spare = 5; least = 3
+    trade2 = 1; outbid2 = 1; bundle = 2; restate2 = 1; most = 40

@@ -62,4 +62,4 @@ class Admission:
         claims = [claim for claim in listed if claim.robot != NOBODY]
         if logical_now_s > self._belt_changed_s + _HALTED_LISTING_S and all(claim.halted for claim in claims):
             return False
-        return len(listed) - len(claims) < self._most_unclaimed
+        return len(listed) - len(claims) < X.unclaimed

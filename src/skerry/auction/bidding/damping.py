@@ -10,6 +10,7 @@ first seconds after a *calm* has ended, which is two seconds in which no claim c
 import math
 
 from skerry.auction.bidding.config import BiddingConfig
+from skerry.auction.x import X
 
 _CHURN_FADE_S = 0.5
 _CALM_S = 2.0
@@ -33,7 +34,7 @@ class Damping:
             self._renamings, self._renamed_s = renamings, logical_now_s
 
     def is_storm(self, logical_now_s: float) -> bool:
-        return self._churn_at(logical_now_s) > self._config.churn_limit
+        return self._churn_at(logical_now_s) > X.churn
 
     def tradable_from_s(self, named_s: float, logical_now_s: float, *, halted: bool) -> float:
         """From when a claim that was first heard at `named_s` may be traded; never, as things stand."""
@@ -42,7 +43,7 @@ class Damping:
         ):
             return math.inf
         # What has ended the calm may be the first of a storm, such as a merge.
-        return (max(named_s, self._calm_ended_s) if halted else named_s) + self._config.hold_down_s
+        return (max(named_s, self._calm_ended_s) if halted and X.halt else named_s) + X.hold
 
     def _churn_at(self, logical_now_s: float) -> float:
         """A caller's time may be from before the last renaming, by as much as the clock has jumped."""

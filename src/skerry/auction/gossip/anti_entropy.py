@@ -78,7 +78,7 @@ class AntiEntropy:
             self.ask_s = min(self.ask_s, max(ask_s, self._rested_s))
         elif difference is None or message.flags & BUSY or (to_me and message.flags & REPLY):
             # Over a strong link, what is missing is very likely still to come by another way.
-            patience = self._config.strong_link_patience if sender in self._neighbours.strong else 1
+            patience = X.strong if sender in self._neighbours.strong else 1
             ask_s = sent_s + self.round_trip_s * patience * (1 + self._random.random() / 2)
             self.differences[sender] = _Difference(message.digest, sent_s, ask_s)
             self.ask_s = min(self.ask_s, max(ask_s, self._rested_s))
@@ -103,7 +103,7 @@ class AntiEntropy:
                 if node != peer or self._changed_s > logical_now_s - self.round_trip_s:
                     differences[node].ask_s = max(
                         differences[node].ask_s,
-                        logical_now_s + self._config.strong_link_patience * self.round_trip_s,
+                        logical_now_s + X.strong * self.round_trip_s,
                     )
         self.ask_s = max(self._rested_s, min([d.ask_s for d in differences.values()], default=inf))
         return peer, summary
@@ -129,7 +129,7 @@ class AntiEntropy:
         retry_s = 1.5 * self.round_trip_s if difference.tries < _TRIES_IN_A_ROW else _FORGOTTEN_AFTER_S / 4
         difference.ask_s = logical_now_s + retry_s
         # A large table is always changing somewhere, and asking about it must not crowd out the changes.
-        share = 1.0 if self._neighbours.count <= FEW else self._config.summary_share
+        share = 1.0 if self._neighbours.count <= FEW else X.share
         rest_s = summary_bytes / (share * self._neighbours.bytes_s)
         self._rested_s = logical_now_s + max(self.round_trip_s, rest_s)
         if difference.tries < _TRIES_IN_A_ROW and self._few(logical_now_s):

@@ -159,7 +159,7 @@ class Gossip:
                     self.reports.receive(message.reports, neighbours.hops, sender_hops, relay, logical_now_s)
         self._woken = woken
         if self._news_s == logical_now_s:
-            if self._in_burst(logical_now_s) or former_news_s > logical_now_s - 0.03:
+            if self._in_burst(logical_now_s) or former_news_s > logical_now_s - X.window:
                 round_trips = (X.busy if relay else X.quiet) * (X.weaknap if neighbours.weak else 1)
             else:
                 round_trips = X.lone
@@ -245,7 +245,7 @@ class Gossip:
             message.records = queue.peek(max(1, room // codec.COMPRESSED_RECORD_BYTES))
         room -= len(message.records) * (RECORD_BYTES + codec.ITEM_FRAMING_BYTES)
         # In a burst a longer frame is likelier to collide, and adverts can wait for the next hello.
-        if room > 0 and (message.hello or not self._in_burst(logical_now_s)):
+        if room > 0 and (message.hello or not X.adv or not self._in_burst(logical_now_s)):
             self._add_background(message, room, logical_now_s)
         while True:
             message.flags |= BUSY * queue.holds_more_than(message.records)
@@ -260,10 +260,10 @@ class Gossip:
             self._shown.clear()
         spent_s = (len(payload) + _AIR_OVERHEAD_BYTES) / neighbours.bytes_s
         self._air_free_s = max(self._air_free_s, logical_now_s - _BURST_S) + spent_s
-        gap_s = (self._config.quiet_beacon_s if neighbours.quiet else self._config.beacon_s) * (
+        gap_s = (X.qbeacon if neighbours.quiet else self._config.beacon_s) * (
             0.9 + 0.3 * self._random.random()
         )
-        if neighbours.count <= self._config.few_neighbours:
+        if neighbours.count <= X.fewn or (X.weakbeacon and neighbours.weak):
             gap_s /= 2
         self._beacon_s, self._early_beacon_s = (
             logical_now_s + gap_s,

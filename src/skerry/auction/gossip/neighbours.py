@@ -16,6 +16,7 @@ from random import Random
 from typing import NamedTuple
 
 from skerry.auction.gossip.config import GossipConfig
+from skerry.auction.x import X
 from skerry.model.node_names import Kind, NodeId
 
 UNREACHABLE_HOPS = 24
@@ -70,12 +71,12 @@ class Neighbours:
         tags = bytes(relays)
         shared = {node: len(other[2]) - len(other[2].translate(None, tags)) for node, other in known.items()}
         self.count = len(known)
-        self.weak = {node for node, count in shared.items() if count < config.shared_relays}
+        self.weak = {node for node, count in shared.items() if count < X.shared}
         self.strong = known.keys() - self.weak
         if self.quiet:
-            needless = min(shared.values(), default=0) >= config.least_relays
+            needless = min(shared.values(), default=0) >= X.least
         else:
-            needless = min(shared.values(), default=0) >= config.spare_relays and not self._is_station
+            needless = min(shared.values(), default=0) >= X.spare and not self._is_station
             needless = needless and self._random.random() < _RESIGNING_CHANCE
         self.quiet = needless and _are_connected(relays)
         if not self._is_station:

@@ -64,10 +64,10 @@ class SendQueue:
             key = record[:KEY_BYTES]
             if key in unsent:
                 del unsent[key]
-                if doubtful and self._repeats and len(repeating) < _MOST_REPEATED:
-                    repeating[key] = self._repeats
+                if doubtful and X.repeats and len(repeating) < X.most:
+                    repeating[key] = X.repeats
                     self._unconfirmed.update(doubtful)
-                elif X.ride and len(repeating) < _MOST_REPEATED:
+                elif X.ride and len(repeating) < X.most:
                     repeating[key] = X.ride
             elif repeating[key] > 1:
                 repeating[key] -= 1
