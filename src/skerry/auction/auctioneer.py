@@ -92,7 +92,7 @@ class DefaultAuctioneer:
         """Makes everything that holds a logical time, or is derived from the plan."""
         context = self._context
         self._basis = basis_of_bids(context, self._radio)
-        self._table = ClaimTable(context.floor, context.recorder.view)
+        self._table = ClaimTable(context.floor, context.recorder.view, context.me)
         self._admission = Admission(self._me, self._table, self._config.bidding, context.equipment.berths)
         self._adverts = Adverts(context.floor, context.random)
         self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
@@ -178,8 +178,7 @@ class DefaultAuctioneer:
         return task, robot
 
     def dock_sync(self, now: float) -> bytes:
-        held = self._table.store.by_key
-        records = [held[record.key] for record in self._slots.records if record.key in held]
+        records = [held for record in self._slots.records if (held := self._table.store.held(record.key))]
         return write_dock_sync(self._me, records, self._adverts.own(self._me), self._gossip.clock.at(now))
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
@@ -355,7 +354,7 @@ class DefaultAuctioneer:
 
     def _fleet_halted(self, logical_now_s: float) -> bool:
         """Whether there is word of robots, and all of it says that they are halted."""
-        claims = (claim for listing in self._table.listings.values() for claim in listing.parcels.values())
+        claims = (claim for listing in self._table.listings.values() for claim in listing.in_order())
         halted = [claim.halted for claim in claims if claim.robot != NOBODY]
         halted += [intent.halted for intent in self._adverts.recent_intents(logical_now_s)]
         return bool(halted) and all(halted)
