@@ -69,6 +69,7 @@ def line(records: list[Record]) -> str:
         f" (bound {shown(service.dock_bound_s.p99)})"
         f" | allocation p50 {shown(allocation.p50, 2)} p99 {shown(allocation.p99, 2)}"
         f" | changes {shown(service.settled_changes_in_5_s, 2)}, kept {shown(service.claims_kept, 3)}"
+        f" | disagreement {max(record.figures.longest_disagreement_s or 0 for record in records):.2f}"
         f" | {fmean(record.figures.flow.deliveries_an_hour or 0 for record in records):.0f}/h"
         f" | {fmean(record.cost.robot_tx_bytes_s or 0 for record in records):.0f} B/s"
         f" ({fmean(record.cost.robot_air_bytes_s or 0 for record in records):.0f} on the air)"

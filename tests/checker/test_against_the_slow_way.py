@@ -5,15 +5,17 @@ Everything happens on ticks, so a view that holds at a tick holds until the next
 
 import math
 from dataclasses import dataclass
-from itertools import combinations
+from itertools import combinations, takewhile
 from random import Random
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from skerry.model.node_names import NOBODY
 from skerry_testbed.checker import Evidence
 from skerry_testbed.checker.metrics.allocation import parcel_metrics
+from skerry_testbed.checker.metrics.disagreement import longest_disagreement_s
 from skerry_testbed.checker.metrics.merges import merges
 from skerry_testbed.checker.promises import agreement, lease
 from skerry_testbed.history.events import Ack, Down, Fault, FaultEnd, Groups, Handover, Submit, Up
@@ -91,6 +93,17 @@ def test_agreement_in_an_unchanged_group(run: Run) -> None:
         for group in run.groups[window.start]
     )
     assert agreement.check_steady(Evidence(run.story.history())).broken == broken
+
+
+@settings(max_examples=200, deadline=None)
+@given(runs())
+def test_the_longest_disagreement(run: Run) -> None:
+    longest = 0
+    for first in range(TICKS):
+        for group in run.groups[first]:
+            at_odds = (group in run.groups[t] and not run.agree(group, t) for t in range(first, TICKS))
+            longest = max(longest, len(list(takewhile(bool, at_odds))))
+    assert longest_disagreement_s(Evidence(run.story.history())) == pytest.approx(longest * TICK_S)
 
 
 @settings(max_examples=200, deadline=None)

@@ -122,6 +122,7 @@ def _pooled(scenario: str, pools: Sequence[Pool]) -> Table:
         "Changes of claimant a task": lambda p: number(p.service.claimant_changes_a_task),
         "  once settled, in its first 5 s": lambda p: number(p.service.settled_changes_in_5_s),
         "Claims kept": lambda p: percent(p.service.claims_kept),
+        "Longest disagreement": lambda p: number(p.worst(lambda r: r.figures.longest_disagreement_s), "s"),
         "Merge time, worst": lambda p: number(p.worst(lambda r: r.figures.merge_time_s), "s"),
         "Saved": lambda p: share(p, "saved", "submitted"),
         "Delivered, of those saved": lambda p: share(p, "delivered", "saved"),

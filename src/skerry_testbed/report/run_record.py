@@ -78,6 +78,7 @@ class Record(Struct, frozen=True):
             **fields(figures.flow),
             **fields(figures.churn),
             **(fields(figures.batteries) if figures.batteries else {}),
+            "longest_disagreement_s": figures.longest_disagreement_s,
             "merge_time_s": figures.merge_time_s,
             "merges": figures.merges,
             "promises": [{"status": finding.status, **fields(finding)} for finding in findings],

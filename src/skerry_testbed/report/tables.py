@@ -154,6 +154,7 @@ def _auction(record: Record) -> Table:
         ("Changes of claimant a task", number(service.claimant_changes_a_task)),
         ("  once settled, in its first 5 s", number(service.settled_changes_in_5_s)),
         ("Claims kept", percent(service.claims_kept)),
+        ("Longest disagreement", number(record.figures.longest_disagreement_s, "s")),
         ("Islands; merges a minute", f"{number(churn.islands_a_minute)}; {number(churn.merges_a_minute)}"),
         ("Groups, on average", number(churn.mean_groups)),
     ]

@@ -17,6 +17,7 @@ from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
 from skerry_testbed.checker.metrics.batteries import BatteryFigures, battery_figures
+from skerry_testbed.checker.metrics.disagreement import longest_disagreement_s
 from skerry_testbed.checker.metrics.merges import Churn, Merge, churn, merges
 from skerry_testbed.checker.metrics.resource_cost import share
 from skerry_testbed.checker.metrics.who_chose import Chooser, shares
@@ -105,6 +106,7 @@ class Figures(Struct, frozen=True):
     merges: list[Merge]
     merge_time_s: float | None  # the longest
     batteries: BatteryFigures | None = None
+    longest_disagreement_s: float | None = None
 
 
 def measured(evidence: Evidence) -> tuple[float, float]:
@@ -119,7 +121,13 @@ def figures(evidence: Evidence, parcel_metrics: Sequence[ParcelMetrics]) -> Figu
     longest = max((merge.merge_s for merge in ended), default=None)
     span = measured(evidence)
     return Figures(
-        service, _flow(evidence), churn(evidence, *span), ended, longest, battery_figures(evidence, *span)
+        service,
+        _flow(evidence),
+        churn(evidence, *span),
+        ended,
+        longest,
+        battery_figures(evidence, *span),
+        longest_disagreement_s(evidence),
     )
 
 

@@ -6,7 +6,7 @@ unchanged members and the limit 2 s; for promise 4 it is any set that stays in o
 implies at most one claimant, since a claimant is a robot that its own view names.
 
 There are far too many sets and windows to try each, so a prefilter comes first. Time is cut into cells of
-half the limit, and so every window holds a whole cell. A set that disagreements throughout a window lies
+half the limit, and so every window holds a whole cell. A set that disagrees throughout a window lies
 within one class of the nodes that were together throughout that cell, and that class differs at both of the
 cell's ends. Only such classes are then followed change by change. The prefilter saves work and changes no
 answer.
@@ -54,7 +54,7 @@ class Prefilter:
         self._cell_s = limit_s / 2
         origin = float(evidence.islands.t[1:].min(initial=0.0))
         self.edges: Times = origin + self._cell_s * np.arange((self._end - origin) // self._cell_s + 1)
-        # For each cell and seat, one seat that stands for its class. At first everyone stands alone.
+        # For each cell and node, one node that stands for its class. At first everyone stands alone.
         self.heads = np.tile(np.arange(evidence.node_indices.size, dtype=np.uint16), (len(self.edges) - 1, 1))
 
     def suspects(self, track: Track) -> tuple[int, list[tuple[int, int]]]:
@@ -67,7 +67,7 @@ class Prefilter:
             return 0, []
         views = track.views_at(self.edges[first : last + 1])
         heads = self.heads[first:last]
-        # Flat indices, from each seat to the head of its class in the same cell.
+        # Flat indices, from each node to the head of its class in the same cell.
         own = np.arange(heads.size)
         head = (heads + own[:: heads.shape[1], None]).ravel()
         named, opening, closing = np.zeros((3, heads.size), bool)
