@@ -4,3 +4,4 @@ class X:
     restate = 0; halt = 1; backoff = 0.04; patience = 0.05; churn = 50; hold = 1.0; unclaimed = 8; repeats = 2; strong = 3.0
     share = 0.2; fewn = 2; weakbeacon = 0; qbeacon = 0.33; adv = 1; window = 0.03; shared = 2; spare = 5; least = 3
     trade2 = 1; outbid2 = 1; bundle = 2; restate2 = 1; most = 40
+    qshare = 1; hs = 1; fewhello = 1; wake = 1; qrelay = 1; bucket = 0.12; backlog = 1; air = 1.0

@@ -149,7 +149,7 @@ class Gossip:
                     self._anti_entropy.on_delay(
                         logical_now_s - max(sent_s, min(self._rested_s, logical_now_s))
                     )
-                    self.merge(news, logical_now_s, relay=relay)
+                    self.merge(news, logical_now_s, relay=relay or (X.qrelay and (sender not in neighbours.strong or (X.qrelay > 1 and message.flags & QUIET > 0 and message.peer == self._me))))
             if message.adverts:
                 adverts += message.adverts
             if message.hello:
@@ -236,10 +236,12 @@ class Gossip:
             if queue.unsent or peer in self._anti_entropy.differences:
                 message.summary = self._anti_entropy.summary(self._room_bytes * 3 // 4)
         room = self._room_bytes - len(message.summary)
-        if logical_now_s >= self._hello_s and not message.summary:
+        if (logical_now_s >= self._hello_s or (X.fewhello and neighbours.count <= FEW)) and (X.hs or not message.summary):
             self._hello_s = logical_now_s + _HELLO_EVERY_S
             message.hello = neighbours.hello(room // 2, logical_now_s)
             room -= len(message.hello)
+        if X.backlog and len(queue.unsent) > 50:
+            neighbours.quiet = False
         message.flags |= QUIET * neighbours.quiet
         if queue.unsent or queue.repeating:
             message.records = queue.peek(max(1, room // codec.COMPRESSED_RECORD_BYTES))
@@ -252,14 +254,14 @@ class Gossip:
             if len(payload := codec.encode(message)) <= self._link.payload_bytes:
                 break
             assert message.records, "everything else was given only the room that is there"
-            message.records = message.records[: len(message.records) * 3 // 4]  # less compressible than hoped
+            message.records = message.records[: len(message.records) * (self._link.payload_bytes * 19 // 20) // len(payload)]
         self._link.send(payload, now)
         if message.records or queue.repeating or queue.repeat_s < inf:
             doubtful = [node for node in neighbours.weak if self._shown.get(node) != digest]
             queue.on_sent(message.records, doubtful, logical_now_s + _REPEAT_S)
             self._shown.clear()
         spent_s = (len(payload) + _AIR_OVERHEAD_BYTES) / neighbours.bytes_s
-        self._air_free_s = max(self._air_free_s, logical_now_s - _BURST_S) + spent_s
+        self._air_free_s = max(self._air_free_s, logical_now_s - X.bucket) + spent_s
         gap_s = (X.qbeacon if neighbours.quiet else self._config.beacon_s) * (
             0.9 + 0.3 * self._random.random()
         )

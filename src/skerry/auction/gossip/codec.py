@@ -23,7 +23,7 @@ REPLY = 4
 FRAMING_BYTES = 24
 """The most that a message without records takes beyond its fields' contents."""
 ITEM_FRAMING_BYTES = 2
-COMPRESSED_RECORD_BYTES = 12
+COMPRESSED_RECORD_BYTES = 16
 """What a record seldom exceeds in a full frame."""
 
 _WORTH_COMPRESSING = 10
