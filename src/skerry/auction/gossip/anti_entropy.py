@@ -65,7 +65,7 @@ class AntiEntropy:
     def on_delay(self, delay_s: float) -> None:
         """An urgent frame was this old when it was read, not counting the nap that the node chose to take."""
         self._delay_s += (delay_s - self._delay_s) * _DELAY_GAIN
-        self.round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, 3 * self._delay_s))
+        self.round_trip_s = min(X.mostrt, max(_LEAST_ROUND_TRIP_S, 3 * self._delay_s))
 
     def compare(self, sender: NodeId, message: Message, sent_s: float, *, to_me: bool) -> None:
         if self._was_held(message.digest, sent_s):

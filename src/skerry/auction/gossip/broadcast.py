@@ -116,12 +116,12 @@ class Gossip:
             self._table.advance(logical_now_s)
         return logical_now_s
 
-    def merge(self, records: Sequence[bytes], logical_now_s: float, *, relay: bool) -> None:
+    def merge(self, records: Sequence[bytes], logical_now_s: float, *, relay: bool, heard: bool = False) -> None:
         former_digest = self._store.digest
         if changed := self._table.merge(records, logical_now_s):
             self._anti_entropy.on_change(former_digest, logical_now_s)
             if relay:
-                self._queue.add(changed)
+                (self._queue.relay if heard else self._queue.add)(changed)
 
     def merge_adverts(self, adverts: Sequence[bytes], logical_now_s: float, *, relay: bool) -> None:
         self._advert_queue.count_copies(adverts)
@@ -149,7 +149,9 @@ class Gossip:
                     self._anti_entropy.on_delay(
                         logical_now_s - max(sent_s, min(self._rested_s, logical_now_s))
                     )
-                    self.merge(news, logical_now_s, relay=relay or (X.qrelay and (sender not in neighbours.strong or (X.qrelay > 1 and message.flags & QUIET > 0 and message.peer == self._me))))
+                    self.merge(news, logical_now_s, heard=True, relay=relay or (X.qrelay and (sender not in neighbours.strong or (X.qrelay > 1 and message.flags & QUIET > 0 and message.peer == self._me))))
+                if self._queue.unsent and (k := X.kweak if neighbours.weak else X.k):
+                    self._queue.count_copies(message.records, k)
             if message.adverts:
                 adverts += message.adverts
             if message.hello:
@@ -164,7 +166,8 @@ class Gossip:
             else:
                 round_trips = X.lone
             if round_trips:
-                nap_s = round_trips * self._anti_entropy.round_trip_s * (0.5 + self._random.random())
+                nap_s = round_trips * self._anti_entropy.round_trip_s
+                nap_s = min(X.mostnap, max(nap_s, X.slow * (self._anti_entropy._delay_s - 0.006))) * (0.5 + self._random.random())
                 self._nap(nap_s)
                 self._rested_s = logical_now_s + nap_s + _TICK_S
         if adverts:
@@ -218,7 +221,7 @@ class Gossip:
         while logical_now_s >= self._air_free_s:
             peer, summary = self._reply_to, b""
             napping = self.neighbours.quiet and not self._woken and logical_now_s < self._rested_s
-            if peer is None and not napping and len(queue.unsent) * RECORD_BYTES < self._room_bytes:
+            if peer is None and not napping and (X.askbusy or len(queue.unsent) * RECORD_BYTES < self._room_bytes):
                 peer, summary = anti_entropy.question(self._room_bytes * 3 // 4, logical_now_s)
             urgent = bool(queue.unsent) or peer is not None or logical_now_s >= queue.repeat_s - _REPEAT_S / 2
             if not urgent and logical_now_s < self._early_beacon_s:

@@ -31,6 +31,21 @@ class SendQueue:
     def add(self, keys: Iterable[bytes]) -> None:
         self.unsent.update(dict.fromkeys(keys))
 
+    def relay(self, keys: Iterable[bytes]) -> None:
+        for key in keys:
+            if self.unsent.get(key, 0) is not None:
+                self.unsent[key] = 0
+
+    def count_copies(self, records: Iterable[bytes], enough: int) -> None:
+        unsent, held = self.unsent, self._store.held
+        for record in records:
+            if (copies := unsent.get(key := record[:KEY_BYTES])) is not None and record == held(key):
+                if copies + 1 < enough:
+                    unsent[key] = copies + 1
+                else:
+                    del unsent[key]
+                    self.repeating.pop(key, None)
+
     def confirm(self, neighbour: NodeId) -> None:
         """That neighbour has all that this node has."""
         if neighbour in self._unconfirmed:
