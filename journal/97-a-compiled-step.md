@@ -7,19 +7,21 @@ A robot's step ran through about thirty Python functions, and with 640 processes
 a `.pxd` file beside it gives the C types, and without a compiler the same file runs as it is.
 
 ## How it was measured
-The load was moving-storm.toml cut to 40 s (the burst at 5 s, the split from 12 to 30 s), as real processes on 16 cores, under `perf`.
-**The machine was not quiet,** and the same build differed by up to a third between one quarter of an hour and the next. So compare only within a column.
+The load was moving-storm.toml cut to 40 s (the burst at 5 s, the split from 12 to 30 s), as real processes on 16 cores, and profiled with `perf`.
 
 Cores say little, because the load is elastic: cheaper steps come sooner, so they send more frames, which cause more steps.
-The figure is therefore the robots' processor time for each frame that was heard. Each number is one run.
+The figure is therefore the robots' processor time for each frame that was heard. All four builds had the gossip of eb34f21, which was still being tuned.
+Two runs went on at once, on the halves of a 32-core machine that did nothing else, and there were three seeds.
 
-| build | µs a frame, early runs | µs a frame, later runs |
-| --- | --- | --- |
-| plain Python, with records as tuples in dictionaries | 82 | |
-| plain Python, with records packed in lists | 78 | |
-| compiled: the table, the transceiver, the loop and the emulator | 55, 56, 57, 61 | 80 |
-| and gossip | | 64 |
-| and bidding, rebalancing and `RobotNode` | 52, 54 | 60, 66 |
+| build | µs a frame heard | million frames heard | cores, all processes | merge time, s |
+| --- | --- | --- | --- | --- |
+| plain Python | 97, 102, 99 | 4.5, 4.0, 4.2 | 15.0, 14.2, 14.4 | never, three times |
+| compiled: the table, the transceiver, the loop and the emulator | 70, 72, 77 | 6.0, 5.4, 5.1 | 14.4, 13.8, 14.0 | 3.2, 4.2, 4.0 |
+| **and gossip** | **65, 65, 67** | 6.0, 5.6, 5.6 | 13.7, 13.0, 13.2 | 1.3, 5.6, 2.8 |
+| and the bidder, its bundle, damping and adverts (dropped) | 64, 65, 69 | 5.9, 5.6, 5.5 | 13.2, 12.9, 13.4 | 1.4, 1.4, 6.4 |
+
+**Compiling takes a third off a frame, but only a tenth off the storm.** Every one of these runs was short of processors and broke promise 3.
+The rest has to come from fewer steps. On a busy machine, compiling the planner, rebalancing and `RobotNode` as well gained no more than the noise.
 
 ## What was changed
 **The claim table** keeps each record as its 25 bytes, in a list for each belt, and reads single fields from the bytes. It used to make a tuple of ten numbers for
@@ -37,6 +39,8 @@ Two sockets with opposite filters would lose or double a frame that came between
 woken every neighbour, so a stamp borrows the digest that its sender last heard. Between machines, a frame leaves at once if its digest is new for its sender or differs from the other machine's.
 
 ## The emulator
+These are single runs on a busy machine. In the runs above, with all 32 cores nearly full, lag p99 was 12 to 25 ms compiled, and 21 to 30 ms as plain Python.
+
 | | before | after |
 | --- | --- | --- |
 | lag p99; most, in the storm | 13 ms; 37 ms (13cb8e3) | 6.6 to 7.3 ms; 19 to 105 ms, with a fifth more frames |
