@@ -2,6 +2,7 @@
 
 import zlib
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -71,6 +72,7 @@ def test_the_framing_of_the_fullest_message_without_records_is_allowed_for() -> 
         assert len(encode(message)) <= contents_bytes + codec.FRAMING_BYTES
 
 
+@pytest.mark.plain_python
 def test_a_reply_that_is_full_of_reports_and_adverts_is_sent(monkeypatch) -> None:
     """It was a byte too long, and the node went on trimming records from it for ever, though it had none."""
     rig, sizes = hall(10), []

@@ -28,7 +28,7 @@ from skerry.auction.gossip.status_relay import ReportRelay
 from skerry.auction.x import X
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext, Radio
-from skerry.net.radio import Transceiver
+from skerry.net.radio.transceiver import Transceiver
 
 _HELLO_EVERY_S = 0.4
 _EXPIRE_EVERY_S = 2.0

@@ -83,8 +83,8 @@ class Neighbours:
             needless = needless and self._random.random() < _RESIGNING_CHANCE
         self.quiet = needless and _are_connected(relays)
         if not self._is_station:
-            self.hops = min([UNREACHABLE_HOPS, *[other[1] + 1 for other in relays.values()]])
-        crowd = max([FEW, len(tags), *[len(other[2]) for other in relays.values()]])
+            self.hops = min([UNREACHABLE_HOPS] + [other[1] + 1 for other in relays.values()])
+        crowd = max([FEW, len(tags)] + [len(other[2]) for other in relays.values()])
         self.bytes_s = self._airtime_bytes_s / crowd / (X.qshare if self.quiet else 1) * X.air
         return (bytes([self.hops]) + tags)[:most_bytes]
 

@@ -37,9 +37,9 @@ class SendQueue:
                 self.unsent[key] = 0
 
     def count_copies(self, records: Iterable[bytes], enough: int) -> None:
-        unsent, held = self.unsent, self._store.held
+        unsent, store = self.unsent, self._store
         for record in records:
-            if (copies := unsent.get(key := record[:KEY_BYTES])) is not None and record == held(key):
+            if (copies := unsent.get(key := record[:KEY_BYTES])) is not None and record == store.held(key):
                 if copies + 1 < enough:
                     unsent[key] = copies + 1
                 else:

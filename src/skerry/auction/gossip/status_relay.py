@@ -42,7 +42,8 @@ class ReportRelay:
         self._newest[robot] = report
         self._pending[robot] = _Pending(report, logical_now_s + _KEEP_S)
         if len(self._newest) > _REMEMBERED:
-            del self._newest[oldest := next(iter(self._newest))]
+            oldest = next(iter(self._newest))
+            del self._newest[oldest]
             self._pending.pop(oldest, None)
 
     def receive(
