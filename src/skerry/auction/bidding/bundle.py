@@ -111,6 +111,8 @@ class Bundle:
         while len(self._claims) < X.bundle:
             mine = held.pop(0) if held else None
             tradable = mine is None or logical_now_s >= selection.tradable_from_s(mine)
+            if not X.second and self._claims and mine is None and self._damping.is_storm(logical_now_s):
+                break
             if mine and self._claims and not X.trade2:
                 tradable = False
             if mine and tradable and self._has_fallen_behind(mine, trips, logical_now_s):

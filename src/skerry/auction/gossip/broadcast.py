@@ -167,7 +167,7 @@ class Gossip:
                 round_trips = X.lone
             if round_trips:
                 nap_s = round_trips * self._anti_entropy.round_trip_s
-                nap_s = min(X.mostnap, max(nap_s, X.slow * (self._anti_entropy._delay_s - 0.006))) * (0.5 + self._random.random())
+                nap_s = min(X.mostnap, max(nap_s, X.slow * (1 if relay else X.qslow) * (self._anti_entropy._delay_s - X.base))) * (0.5 + self._random.random())
                 self._nap(nap_s)
                 self._rested_s = logical_now_s + nap_s + _TICK_S
         if adverts:
