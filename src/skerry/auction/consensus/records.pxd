@@ -1,6 +1,6 @@
 cimport cython
 
-cdef int _BUCKETS
+cdef int _BUCKETS, _RECORD_BYTES
 cdef unsigned long long _SCRAMBLE_HIGH, _SCRAMBLE_LOW
 
 cdef class RecordStore:
@@ -11,10 +11,11 @@ cdef class RecordStore:
     cdef double[::1] _changed_s
 
     cpdef list slots_of(self, owner)
-    @cython.locals(slots=list, slot=int)
     cpdef bytes held(self, bytes key)
-    @cython.locals(record=bytes)
-    cpdef list not_held(self, records)
+    @cython.locals(held=bytes, number=Py_ssize_t, at=Py_ssize_t)
+    cpdef list not_held(self, bytes rows)
+    @cython.locals(slots=list, slot=int)
+    cdef bytes _held_at(self, bytes rows, Py_ssize_t at)
     @cython.locals(owner=int, slot=int, bucket=int, change=cython.uint)
     cpdef put(self, bytes key, bytes record, double logical_now_s)
     @cython.locals(mine=bytes, theirs=bytes, slots=list, record=bytes, owner=int, first=int, width=int, bucket=int)

@@ -7,13 +7,13 @@ there are about as many as are in use. A salt picks which byte is used, so that 
 """
 
 from array import array
-from collections.abc import Iterable
 from zlib import crc32
 
 RECORD_BYTES = 25
 KEY_BYTES = 3
 SALTS = 4
 
+_RECORD_BYTES = RECORD_BYTES  # compiled, this one is a C integer
 _BUCKETS = 512
 _FEWEST_BUCKETS = 16
 _BYTE_ORDER = array("I", [0x03020100]).tobytes()[0]
@@ -45,11 +45,21 @@ class RecordStore:
 
     def held(self, key: bytes) -> bytes:
         """Empty if there is none."""
-        slots, slot = self._by_owner.get(key[0] << 8 | key[1]), key[2]
-        return slots[slot] if slots is not None and slot < len(slots) else b""
+        return self._held_at(key, 0)
 
-    def not_held(self, records: Iterable[bytes]) -> list[bytes]:
-        return [record for record in records if record != self.held(record)]
+    def not_held(self, rows: bytes) -> list[bytes]:
+        """Those of some records, given one after another, that differ from what is held."""
+        differing = []
+        for number in range(len(rows) // _RECORD_BYTES):
+            at = number * _RECORD_BYTES
+            held = self._held_at(rows, at)
+            if not held or not rows.startswith(held, at):
+                differing.append(rows[at : at + _RECORD_BYTES])
+        return differing
+
+    def _held_at(self, rows: bytes, at: int) -> bytes:
+        slots, slot = self._by_owner.get(rows[at] << 8 | rows[at + 1]), rows[at + 2]
+        return slots[slot] if slots is not None and slot < len(slots) else b""
 
     def put(self, key: bytes, record: bytes, logical_now_s: float) -> None:
         """An empty record removes the one that is held."""

@@ -123,6 +123,9 @@ class Gossip:
             if relay:
                 (self._queue.relay if heard else self._queue.add)(changed)
 
+    def merge_rows(self, rows: bytes, logical_now_s: float) -> None:
+        self.merge(self._store.not_held(rows), logical_now_s, relay=True)
+
     def merge_adverts(self, adverts: Sequence[bytes], logical_now_s: float, *, relay: bool) -> None:
         self._advert_queue.count_copies(adverts)
         for packed in filterfalse(self._adverts.current.__contains__, adverts):
@@ -143,15 +146,15 @@ class Gossip:
             messages.append((sender, message, sent_s))
             if message.records:
                 woken = True
-                if news := store.not_held(message.records):
+                if message.digest != store.digest and (news := store.not_held(message.records)):
                     self._recent_news = self._recent_news_at(logical_now_s) + len(news)
                     self._news_s = logical_now_s
                     self._anti_entropy.on_delay(
                         logical_now_s - max(sent_s, min(self._rested_s, logical_now_s))
                     )
-                    self.merge(news, logical_now_s, heard=True, relay=relay or (X.qrelay and (sender not in neighbours.strong or (X.qrelay > 1 and message.flags & QUIET > 0 and message.peer == self._me))))
-                if self._queue.unsent and (k := X.kweak if neighbours.weak else X.k):
-                    self._queue.count_copies(message.records, k)
+                    self.merge(news, logical_now_s, heard=True, relay=relay)
+                if X.k and self._queue.unsent and not neighbours.weak:
+                    self._queue.count_copies(message.records, X.k)
             if message.adverts:
                 adverts += message.adverts
             if message.hello:
@@ -243,25 +246,24 @@ class Gossip:
             self._hello_s = logical_now_s + _HELLO_EVERY_S
             message.hello = neighbours.hello(room // 2, logical_now_s)
             room -= len(message.hello)
-        if X.backlog and len(queue.unsent) > 50:
-            neighbours.quiet = False
         message.flags |= QUIET * neighbours.quiet
-        if queue.unsent or queue.repeating:
-            message.records = queue.peek(max(1, room // codec.COMPRESSED_RECORD_BYTES))
-        room -= len(message.records) * (RECORD_BYTES + codec.ITEM_FRAMING_BYTES)
+        records = queue.peek(max(1, room // codec.COMPRESSED_RECORD_BYTES)) if queue.unsent or queue.repeating else []
+        room -= len(records) * RECORD_BYTES
         # In a burst a longer frame is likelier to collide, and adverts can wait for the next hello.
         if room > 0 and (message.hello or not X.adv or not self._in_burst(logical_now_s)):
             self._add_background(message, room, logical_now_s)
         while True:
-            message.flags |= BUSY * queue.holds_more_than(message.records)
-            if len(payload := codec.encode(message)) <= self._link.payload_bytes:
+            message.flags |= BUSY * queue.holds_more_than(records)
+            compress = room < 0 or len(records) >= X.zip
+            message.records = b"".join(sorted(records) if compress else records)
+            if len(payload := codec.encode(message, compress=compress)) <= self._link.payload_bytes:
                 break
-            assert message.records, "everything else was given only the room that is there"
-            message.records = message.records[: len(message.records) * (self._link.payload_bytes * 19 // 20) // len(payload)]
+            assert records, "everything else was given only the room that is there"
+            records = records[: len(records) * 7 // 8]  # less compressible than hoped
         self._link.send(payload, now)
-        if message.records or queue.repeating or queue.repeat_s < inf:
+        if records or queue.repeating or queue.repeat_s < inf:
             doubtful = [node for node in neighbours.weak if self._shown.get(node) != digest]
-            queue.on_sent(message.records, doubtful, logical_now_s + _REPEAT_S)
+            queue.on_sent(records, doubtful, logical_now_s + _REPEAT_S)
             self._shown.clear()
         spent_s = (len(payload) + _AIR_OVERHEAD_BYTES) / neighbours.bytes_s
         self._air_free_s = max(self._air_free_s, logical_now_s - X.bucket) + spent_s

@@ -1,4 +1,4 @@
-cdef int RECORD_BYTES, _WORTH_COMPRESSING, _MOST_RECORDS, _RAW_DEFLATE
+cdef int RECORD_BYTES, _COMPRESSED, _DIGEST_BYTES, _MOST_RECORDS, _RAW_DEFLATE
 
-cdef bytes _compress(records)
-cdef list _decompress(bytes data)
+cdef bytes _compress(bytes rows)
+cdef bytes _decompress(bytes data)

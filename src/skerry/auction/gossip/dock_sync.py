@@ -12,13 +12,13 @@ from skerry.model.strategy import DOCK_SYNC_BYTES
 _HEAD = struct.Struct(">HQ")  # the writer, and its logical time in milliseconds
 _ADVERT_BYTES = 128
 _ROOM_BYTES = DOCK_SYNC_BYTES - _HEAD.size - codec.FRAMING_BYTES - _ADVERT_BYTES
-_MOST_RECORDS = _ROOM_BYTES // (RECORD_BYTES + codec.ITEM_FRAMING_BYTES)
+_MOST_RECORDS = _ROOM_BYTES // RECORD_BYTES
 
 
 def write_dock_sync(
     writer: NodeId, records: Sequence[bytes], advert: bytes | None, logical_now_s: float
 ) -> bytes:
-    message = codec.Message(records=records[:_MOST_RECORDS], adverts=[advert] if advert else ())
+    message = codec.Message(records=b"".join(records[:_MOST_RECORDS]), adverts=[advert] if advert else ())
     return _HEAD.pack(writer, int(logical_now_s * 1000)) + codec.encode(message)
 
 
@@ -29,6 +29,6 @@ def read_dock_sync(gossip: Gossip, dock_sync: bytes, now: float) -> tuple[NodeId
     writer, written_ms = _HEAD.unpack_from(dock_sync)
     gossip.clock.catch_up(written_ms / 1000, now)
     logical_now_s = gossip.advance(now)
-    gossip.merge(message.records, logical_now_s, relay=True)
+    gossip.merge_rows(message.records, logical_now_s)
     gossip.merge_adverts(message.adverts, logical_now_s, relay=True)
     return writer, written_ms / 1000

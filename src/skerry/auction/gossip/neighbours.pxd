@@ -7,7 +7,6 @@ cdef class Neighbours:
     cdef public double _airtime_bytes_s, bytes_s
     cdef public object _config, _random
     cdef public dict _known
-    cdef public bytes _tags
 
     cpdef on_hello(self, sender, bytes hello, bint quiet, double logical_now_s)
     cpdef bint is_quiet(self, neighbour)

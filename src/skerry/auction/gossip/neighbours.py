@@ -52,9 +52,6 @@ class Neighbours:
         self._known: dict[NodeId, _Neighbour] = {}
 
     def on_hello(self, sender: NodeId, hello: bytes, quiet: bool, logical_now_s: float) -> None:
-        if X.wake and self.quiet and sender not in self._known and len(hello) - len(hello[1:].translate(None, self._tags)) <= X.least:
-            self.quiet = False
-            self.weak.add(sender)
         self._known[sender] = tuple.__new__(_Neighbour, (logical_now_s, hello[0], hello[1:], quiet))
 
     def is_quiet(self, neighbour: NodeId) -> bool:
@@ -71,7 +68,7 @@ class Neighbours:
         since_s, config = logical_now_s - _REMEMBERED_S, self._config
         self._known = known = {node: other for node, other in self._known.items() if other[0] > since_s}
         relays = {(node ^ node >> 8) & 0xFF: other for node, other in known.items() if not other[3]}
-        self._tags = tags = bytes(relays)
+        tags = bytes(relays)
         shared = {node: len(other[2]) - len(other[2].translate(None, tags)) for node, other in known.items()}
         self.count = len(known)
         self.weak = {node for node, count in shared.items() if count < X.shared}

@@ -10,7 +10,7 @@ cdef class SendQueue:
     cdef public long long _repeats
     cdef public set _unconfirmed
 
-    cpdef count_copies(self, records, enough)
+    cpdef count_copies(self, bytes records, int enough)
     cpdef confirm(self, neighbour)
     cpdef list peek(self, most)
     cpdef on_sent(self, records, doubtful, double repeat_s)

@@ -38,8 +38,8 @@ class SendQueue:
 
     def count_copies(self, records: Iterable[bytes], enough: int) -> None:
         unsent, store = self.unsent, self._store
-        for record in records:
-            if (copies := unsent.get(key := record[:KEY_BYTES])) is not None and record == store.held(key):
+        for at in range(0, len(records), 25):
+            if (copies := unsent.get(key := records[at : at + KEY_BYTES])) is not None and records.startswith(store.held(key), at):
                 if copies + 1 < enough:
                     unsent[key] = copies + 1
                 else:
