@@ -86,7 +86,7 @@ def _compress(rows: bytes) -> bytes:
 
 def _decompress(data: bytes) -> bytes:
     inflater = zlib.decompressobj(_RAW_DEFLATE)
-    columns = inflater.decompress(data, _MOST_RECORDS * RECORD_BYTES)
+    columns = bytearray(inflater.decompress(data, _MOST_RECORDS * RECORD_BYTES))
     count, odd_bytes = divmod(len(columns), RECORD_BYTES)
     if odd_bytes or not inflater.eof:
         raise ValueError("not a whole number of records")
