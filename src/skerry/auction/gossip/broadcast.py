@@ -163,7 +163,7 @@ class Gossip:
                     sender_hops = message.hello[0]
                     self.reports.receive(message.reports, neighbours.hops, sender_hops, relay, logical_now_s)
         self._woken = woken
-        if self._news_s == logical_now_s:
+        if self._news_s == logical_now_s or (X.always and logical_now_s >= self._rested_s - 0.002 and self._in_burst(logical_now_s)):
             if self._in_burst(logical_now_s) or former_news_s > logical_now_s - X.window:
                 round_trips = (X.busy if relay else X.quiet) * (X.weaknap if neighbours.weak else 1)
             else:
