@@ -5,7 +5,7 @@ class X:
     share = 0.2; fewn = 2; weakbeacon = 0; qbeacon = 0.33; adv = 1; window = 0.03; shared = 2; spare = 5; least = 3
     trade2 = 1; outbid2 = 1; bundle = 2; restate2 = 1; most = 40
     qshare = 1; hs = 1; fewhello = 1; wake = 1; qrelay = 1; bucket = 0.4; backlog = 0; air = 1.0
-    k = 0; kweak = 0; slow = 6; mostrt = 0.12; askbusy = 0; mostnap = 0.15; always = 1; zip = 99; second = 1; base = 0.006; qslow = 2
+    k = 0; kweak = 0; slow = 6; mostrt = 0.12; askbusy = 0; mostnap = 0.15; always = 0; zip = 99; second = 1; base = 0.006; qslow = 2
 
 
 import ast, os
