@@ -14,11 +14,12 @@ from msgspec import Raw, msgpack
 from skerry.model.floor import read_floor
 from skerry.model.node_names import id_of
 from skerry.model.ports import Label, NodeContext
+from skerry.runtime.drivers import transfer_stand
 from skerry.runtime.drivers.bench_chassis import BenchChassis
 from skerry.runtime.drivers.chassis import route
 from skerry.runtime.drivers.interlock import HOLD_S, Ask, Begun, Go, seal, unseal
 from skerry.runtime.drivers.sqlite_disk import SqliteDisk
-from skerry.runtime.drivers.transfer_stand import StandBelt
+from skerry.runtime.drivers.transfer_stand import StandBelt, TransferStand
 from skerry.runtime.drivers.udp_link import bind_udp
 from skerry.runtime.drivers.vehicle import ChassisVehicle, VehicleDock
 from tests.runtime.bench import ENV, MAP
@@ -126,6 +127,28 @@ def test_a_belt_hands_a_parcel_over_once_across_restarts(memory):
     belt.admit(LABEL)
     assert belt.scan() == [] and not belt.hand_over("P", ROBOT, "token")
     stand.go.assert_called_once()
+
+
+def test_a_station_waits_only_once_for_a_silent_vehicle_and_finds_its_answer_later(memory, monkeypatch):
+    rig, now = Rig(memory), [0.0]
+    clock = Mock(monotonic=lambda: now[0])
+    monkeypatch.setattr(transfer_stand, "time", clock)
+    stand = TransferStand(replace(rig.context, me=INDUCT), {INDUCT: ("127.0.0.1", 0), ROBOT: ("robot", 1)})
+    stand.close()
+    stand._sock = sock = Mock()
+
+    def silence(_size):
+        now[0] += sock.settimeout.call_args.args[0]
+        raise TimeoutError
+
+    sock.recv.side_effect = silence
+    for _ in range(10):
+        assert stand.hold("P", ROBOT, loading=True) is None
+    assert now[0] == pytest.approx(0.25)
+    held = rig.vehicle.on_signal(unseal(sock.sendto.call_args.args[0], rig.context)[1])
+    sock.recv.side_effect = [seal(held, rig.context, INDUCT)]
+    monkeypatch.setattr(transfer_stand, "deferred_sigterm", Mock())
+    assert stand.hold("P", ROBOT, loading=True) == held.hold
 
 
 def test_an_incarnation_that_ends_for_a_new_plan_first_takes_the_parcel_that_it_held_still_for(memory):

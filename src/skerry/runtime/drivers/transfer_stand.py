@@ -3,6 +3,7 @@
 There is no scanner, so the belt is a list of what was admitted and has not left. It is kept in a file of its
 own, apart from the station's disk, since replacing a disk moves no parcel. The ports answer before they
 return, so a transfer waits for the vehicle: one round trip for each step, `_ANSWER_S` at worst.
+The whole station waits meanwhile, and it tries a refused transfer again at once. So only its first try waits.
 """
 
 import logging
@@ -18,7 +19,7 @@ from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import Disk, DiskError, Label, NodeContext
 from skerry.runtime.drivers import deferred_sigterm
 from skerry.runtime.drivers.interlock import HOLD_S, Ask, Begun, Go, Held, seal, unseal
-from skerry.runtime.drivers.udp_link import DATAGRAM_BYTES, Address
+from skerry.runtime.drivers.udp_link import DATAGRAM_BYTES, DRAIN_LIMIT, Address
 
 log = logging.getLogger(__name__)
 
@@ -35,7 +36,8 @@ class TransferStand:
         self._docks = docks
         self._sock = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self._sock.bind((docks[context.me][0], 0))
-        self._sock.settimeout(_REPEAT_S)
+        self._unanswered: Ask | None = None
+        self._asked_at = 0.0
         self._busy_until: list[float] = []  # of the berths that are in use
 
     def close(self) -> None:
@@ -52,33 +54,40 @@ class TransferStand:
         berths = self._context.equipment.berths if kind_of(self._context.me) is Kind.INDUCT else 1
         if len(self._busy_until) >= berths or robot not in self._docks:
             return None
-        answer = self._call(robot, Ask(secrets.token_bytes(8), self._context.me, robot, task, loading))
+        answer = self._ask(task, robot, loading=loading)
         hold = answer.hold if isinstance(answer, Held) else None
         deferred_sigterm.defer(HOLD_S if hold else 0)
         return hold
 
     def go(self, task: str, robot: NodeId, hold: bytes, deck: Label | None) -> None:
         self._busy_until.append(time.monotonic() + self._context.handling_s)
-        if self._call(robot, Go(secrets.token_bytes(8), hold, deck)) is None:
+        if self._call(robot, Go(secrets.token_bytes(8), hold, deck), _ANSWER_S) is None:
             log.error("transfer_unconfirmed", extra={"task": task, "robot": name_of(robot)})
         deferred_sigterm.defer(0)
 
-    def _call(self, robot: NodeId, signal: Ask | Go) -> Held | Begun | None:
-        deadline = time.monotonic() + _ANSWER_S
-        repeat = True
-        while time.monotonic() < deadline:
-            if repeat:
-                with suppress(OSError):
-                    self._sock.sendto(seal(signal, self._context, robot), self._docks[robot])
-            try:
-                sender, answer = unseal(self._sock.recv(DATAGRAM_BYTES), self._context) or (None, None)
-            except OSError:
-                repeat = True
-                continue
-            if sender == robot and isinstance(answer, Held | Begun) and answer.nonce == signal.nonce:
-                return answer
-            repeat = False  # a late answer to an earlier call: the one to this may be right behind it
-        return None
+    def _ask(self, task: str, robot: NodeId, *, loading: bool) -> Held | Begun | None:
+        """An `Ask` that went unanswered is repeated without waiting, and a later call finds the answer."""
+        ask, now = self._unanswered, time.monotonic()
+        repeat = ask is not None and (ask.task, ask.robot) == (task, robot)
+        if ask is None or not repeat or now >= self._asked_at + _ANSWER_S:  # an old hold may be about to end
+            ask, self._asked_at = Ask(secrets.token_bytes(8), self._context.me, robot, task, loading), now
+        answer = self._call(robot, ask, 0.0 if repeat else _ANSWER_S)
+        self._unanswered = ask if answer is None else None
+        return answer
+
+    def _call(self, robot: NodeId, signal: Ask | Go, wait_s: float) -> Held | Begun | None:
+        deadline = time.monotonic() + wait_s
+        while True:
+            with suppress(OSError):
+                self._sock.sendto(seal(signal, self._context, robot), self._docks[robot])
+            with suppress(OSError):
+                for _ in range(DRAIN_LIMIT):  # late answers to earlier calls may come first
+                    self._sock.settimeout(min(_REPEAT_S, max(0.0, deadline - time.monotonic())))
+                    sender, answer = unseal(self._sock.recv(DATAGRAM_BYTES), self._context) or (None, None)
+                    if sender == robot and isinstance(answer, Held | Begun) and answer.nonce == signal.nonce:
+                        return answer
+            if time.monotonic() >= deadline:
+                return None
 
 
 class _Entry(Struct, frozen=True, array_like=True):
