@@ -488,6 +488,20 @@ class TestSplitWire:
         assert (site.outcome("p"), site.outcome("on the belt")) == ("delivered", "delivered")
         assert not site.rejected and not site.counts["unconfirmed_corrected"]
 
+    def test_the_reject_lane_counts_though_it_is_reported_to_replicas_that_know_of_no_permit(self) -> None:
+        """Found by the fuzzer: they acknowledged the report and dropped it, and the permit came later."""
+        site = loaded(inducts=6)
+        self.split(site, 1, eject_is_near=True)
+        site.run(30)
+        site.crash(EJECT)
+        site.run(900, until=lambda: site.rejected)
+        self.split(site, 1, eject_is_near=False)
+        site.start(EJECT)
+        site.run(30)
+        site.parted.clear()
+        site.run(400)
+        assert site.outcome("p") == "carrier_lost"
+
     def test_a_carriers_absence_counts_only_from_the_healing(self) -> None:
         site = loaded(inducts=6)
         site.pause(0)

@@ -108,8 +108,14 @@ class Delivery:
     def _commit_rejection(
         self, report: RejectReport, acknowledge: Callable[[], None], row: Row | None
     ) -> Steps:
-        """A parcel in the reject lane proves that no incarnation of the eject station used its permit."""
-        if row and row.open and row.permits and row.carrier == report.robot:
+        """A parcel in the reject lane proves that no incarnation of the eject station used its permit.
+
+        A replica behind a split may yet commit a permit, or the carrier's name, that no other has seen. So
+        the report is kept though the row lists no permit, and is not acknowledged while it names no carrier.
+        """
+        if row and row.open and row.carrier == NOBODY:
+            return
+        if row and row.open and row.carrier == report.robot:
             if not row.rejected:
                 self._recorder.count("rejection_from_robot")
                 self._ledger.write(replace(row, rejected=True))
