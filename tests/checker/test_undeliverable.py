@@ -249,6 +249,17 @@ class TestCannotSave:
         retired = Retire(MIRRORS[0], t=80)
         assert refused(*crashed(MIRRORS[0], 50, 900), *crashed(restarted, 60, 61), retired) == NEEDLESS
 
+    def test_on_two_hosts_a_restart_waits_five_seconds_for_an_eject_station_that_is_away(self) -> None:
+        def dies_after(seconds: float, hosts: str, *more: Event) -> Broken:
+            named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}
+            plan = Note(INDUCT, "plan_signed", {"hosts": named}, t=0)
+            return refused(plan, *crashed(INDUCT, 60, 61), *crashed(MIRRORS[0], 61 + seconds, 900), *more)
+
+        away = crashed(EJECT, 50, 900)
+        assert not dies_after(7, "aabb", *away)
+        assert dies_after(9, "aabb", *away) == dies_after(4, "aabb") == NEEDLESS
+        assert dies_after(4, "aabc", *away) == NEEDLESS
+
     def test_a_ledger_is_lost_only_with_its_own_stations_disk_and_a_mirrors(self) -> None:
         def losing(*nodes: NodeId) -> Broken:
             return refused(*(event for node in nodes for event in crashed(node, 10, 12, "empty")))

@@ -24,6 +24,7 @@ Generation = tuple[float, list[tuple[NodeId, ...]]]
 
 _CATCH_UP_S = 3.0
 _GROWING_S = 10.0
+_PLAN_CHECK_S = 5.0
 _RETIRING_S = 5.0  # from an operator's request until the replicas know of it
 _LOSSES_THAT_MAY_STOP_IT = 3
 _ENOUGH_REPLICAS = 5
@@ -60,6 +61,8 @@ class Quorums:
         if not evidence.replanned:
             self._generations = list(self._grown(self._generations))
         self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
+        self._signed_plans, self._ejects = evidence.plans, evidence.floor.eject_ids if evidence.floor else ()
+        self._checking_plan = cache(self._find_plan_checks)
         self._catching_up = cache(self._find_catching_up)
         self.nodes = tuple(
             dict.fromkeys(
@@ -101,11 +104,28 @@ class Quorums:
 
     def _find_catching_up(self, replica: NodeId) -> list[Span]:
         def away(node: NodeId) -> list[Span]:
-            return self._outages.away(node, [replica])
+            return [*self._outages.away(node, [replica]), *self._checking_plan(node)]
 
-        hindered = [*self._outages.away(replica), *self._too_few(TO_RECOVER, away)]
+        hindered = [
+            *self._outages.away(replica),
+            *self._checking_plan(replica),
+            *self._too_few(TO_RECOVER, away),
+        ]
         restarts = [outage.end for outage in self._outages.of(replica) if outage.kind == "crash"]
         return [self._founding, *((start, _first_chance(hindered, start)) for start in restarts)]
+
+    def _find_plan_checks(self, station: NodeId) -> list[Span]:
+        """On one or two hosts, a station that restarts first asks every eject station for a newer plan. It
+        waits for those that it can't reach, but not for long (docs/plan.md)."""
+        checks = []
+        for start in (outage.end for outage in self._outages.of(station) if outage.kind == "crash"):
+            hosts = next((hosts for since, hosts in reversed(self._signed_plans) if since <= start), {})
+            if 0 < len({hosts[node] for node in hosts.keys() - self._granted(start)}) < _HOSTS_KEPT_APART:
+                absences = (
+                    span for eject in self._ejects for span in union(self._outages.away(eject, [station]))
+                )
+                checks += [(start, min(b, start + _PLAN_CHECK_S)) for a, b in absences if a <= start < b]
+        return checks
 
     @cached_property
     def _founding(self) -> Span:
