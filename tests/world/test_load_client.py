@@ -141,6 +141,18 @@ def test_a_loss_is_accepted_only_after_a_refusal_and_of_a_station_known_to_be_go
     assert [event.accept_loss for event in saved.told(events.Retire)] == flags
 
 
+def test_a_retirement_is_asked_for_again_if_a_station_says_that_its_ledger_waits_for_the_loss(saved):
+    def answer(request):
+        if request.verb != "retire":
+            return TaskResponse(StatusCode.UNAVAILABLE, detail="`skerry retire --accept-loss` lets it go on")
+        granted = request.accept_loss or not saved.told(events.Retired)
+        return TaskResponse(StatusCode.OK if granted else StatusCode.CONFLICT)
+
+    saved.client.retire(saved.mirrors[0], 20.0, gone_for_good=True)
+    saved.until(100, answer)
+    assert [event.accept_loss for event in saved.told(events.Retire)] == [False, True]
+
+
 def test_only_a_station_that_never_returns_is_retired_after_five_minutes(saved):
     saved.client.apply(FaultChange(20.0, 0, "crash", (saved.mirrors[0],)))
     saved.client.apply(FaultChange(20.0, 1, "crash", (saved.home,), endless=True))

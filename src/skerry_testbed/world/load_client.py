@@ -93,6 +93,7 @@ class LoadClient:
         self._retire_s: dict[NodeId, float] = {}
         self._retiring: set[tuple[NodeId, bool]] = set()  # whom it has asked to retire, and with what flag
         self._gone_for_good: set[NodeId] = set()
+        self._retired_without_loss: set[NodeId] = set()
         self._stamps: dict[NodeId, str] = {}
         self._last_readings: int | None = None  # how many are still out
         self._task_request = itertools.count()
@@ -213,6 +214,15 @@ class LoadClient:
         request = replace(request, stale_tries=0)
         if request.verb == "retire" and answer is not None and answer.code is StatusCode.OK:
             self._write(events.Retired(request.induct))
+            if not request.accept_loss:
+                self._retired_without_loss.add(request.induct)
+        elif (
+            answer is not None and answer.code is StatusCode.UNAVAILABLE and "--accept-loss" in answer.detail
+        ):
+            # The station that granted a retirement may not have known of this ledger, so it is asked again.
+            for node in sorted(self._retired_without_loss & self._gone_for_good):
+                self.retire(node, now)
+            self._retired_without_loss.clear()
         if request.arrival is None:
             if answer is None or answer.code is not StatusCode.OK:
                 mirrors = self._mirrors[request.induct]
