@@ -15,13 +15,13 @@ PLAN = signed(**SIX)
 ROTATION = with_new_radio_key(PLAN.plan, [])
 
 
-def reviewed(draft, answering, *accepted, task="", rival=None):
+def reviewed(draft, answering, *accepted, task="", rival=None, catching_up=()):
     rollout = Rollout(PLAN)
     for number in answering:
         held = rival if rival and number == 0 else PLAN
         rollout.plans[held.digest] = held
         stamp = transfer.stamp_of(held, id_of(f"induct-{number}"), is_reply=True)
-        rollout.answer(transfer.encode(stamp), print)
+        rollout.answer(transfer.encode(replace(stamp, catching_up=number in catching_up)), print)
     return review(draft, rollout, lambda *_: task, accepted)
 
 
@@ -36,6 +36,11 @@ def test_a_majority_suffices_and_a_minority_must_name_each_station_that_is_off()
     assert risks(ROTATION, range(3), *off[:2]) == off[2:]
     found = reviewed(ROTATION, range(3), *off)
     assert not found.objections and [needed for _, needed in found.electorates] == [3]
+
+
+def test_a_station_that_is_catching_up_counts_only_if_every_silent_one_is_said_to_be_off():
+    assert risks(ROTATION, range(5), catching_up=[0]) == risks(ROTATION, range(6), catching_up=range(6)) == []
+    assert risks(ROTATION, range(4), catching_up=[0]) == ["off:induct-4", "off:induct-5"]
 
 
 @pytest.mark.parametrize("draft", [ROTATION, draft_of(PLAN.plan)])

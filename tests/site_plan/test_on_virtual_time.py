@@ -7,6 +7,7 @@ from skerry.auction import STRATEGY
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.site_plan import Draft, Member, SignedPlan, successor
+from skerry.site_plan.rollout import Rollout
 from skerry.site_plan.signed_plan import Layout
 from skerry_testbed.fuzz.random_scenario import HASTY
 from skerry_testbed.history import MemoryWriter, events
@@ -226,3 +227,17 @@ def test_a_retirement_that_leaves_two_stations_with_old_disks_makes_them_ask_for
     assert site.submit("P", EJECT) is StatusCode.UNAVAILABLE
     site.run(30)
     assert site.submit("P", EJECT) is StatusCode.OK
+
+
+def test_after_a_power_cut_with_one_of_six_dead_the_others_catch_up_on_their_votes():
+    site = Site("EEEEEE.S")
+    dead, *others = site.simulation.fleet_setup.inducts
+    site.simulation.inject(FaultSpec(kind="crash"), [dead])
+    site.simulation.inject(FaultSpec(kind="crash", for_s=1), others)
+    site.run(5)
+    rollout = Rollout(site.plans[0])
+    (question,) = next(rollout.survey())
+    for station in others:
+        site.deployment.ask(station, question, lambda answer: rollout.answer(answer, print))
+    site.run(1)
+    assert rollout.answering() - rollout.catching_up() == set(others)

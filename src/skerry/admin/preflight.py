@@ -4,12 +4,13 @@ Each objection names its remedy. Most also name a *risk*, such as `stranded:robo
 accept with `--accept`. That overrules this objection and no other.
 """
 
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence, Set
 from typing import NamedTuple
 
 from skerry.ledger.placement import ENOUGH_REPLICAS
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.site_plan import Draft, Member, MemberStatus, SitePlan, describe, successor
+from skerry.site_plan.plan_vote import majority
 from skerry.site_plan.rollout import Electorate, Rollout
 from skerry.site_plan.succession import id_of_draft, needs_restart
 
@@ -65,7 +66,7 @@ def review(
     electorates = []
     for old in heads:
         if running:
-            electorate, objections = _electorate(old, running)
+            electorate, objections = _electorate(old, running, rollout.catching_up())
             electorates.append(electorate)
             found += objections
         found += _to_changing(old, new, running, None if new_site else find_task)
@@ -103,22 +104,26 @@ def _is_stale(draft: Draft, heads: Sequence[SitePlan]) -> bool:
     return not {draft.edited_from, id_of_draft(draft)} & {old.draft_id for old in heads}
 
 
-def _electorate(old: SitePlan, running: Collection[NodeId]) -> tuple[Electorate, list[Objection]]:
+def _electorate(
+    old: SitePlan, running: Collection[NodeId], catching_up: Set[NodeId]
+) -> tuple[Electorate, list[Objection]]:
     """A majority of the induct stations. Without one, all that answer, if the others are said to be off."""
     voters = list(old.existing(Kind.INDUCT))
     present, needed = [node for node in voters if node in running], _majority(old)
-    if len(present) >= needed:
+    if len(set(present) - catching_up) >= needed:
         return Electorate(voters, needed), []
+    restarted = ", not counting those that have yet to catch up after a start" * (len(present) >= needed)
     why = (
-        f"a new plan needs {needed} of the {len(voters)} induct stations, and {{}} does not answer. It may "
-        "be working beyond a cut, under another plan: reach it, or make sure that it is switched off"
+        f"a new plan needs {needed} of the {len(voters)} induct stations{restarted}, and {{}} does not "
+        "answer. It may be working beyond a cut, under another plan: reach it, or make sure that it is "
+        "switched off"
     )
     silent = (name_of(node) for node in voters if node not in running)
     return Electorate(present, len(present)), [Objection(why.format(name), f"off:{name}") for name in silent]
 
 
 def _majority(plan: SitePlan) -> int:
-    return len(plan.existing(Kind.INDUCT)) // 2 + 1
+    return majority(len(plan.existing(Kind.INDUCT)))
 
 
 def _to_growing(old: SitePlan, new: SitePlan) -> Iterator[Objection]:

@@ -152,10 +152,10 @@ def launch_induct(path: Path, on_plan_file: OnPlanFile | None = None) -> NoRetur
 
     def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
         context = config.context
-        config.exchange.use_acceptor(PlanAcceptor(context.me, process.disk))
         http = resolve(config.signed.plan.nodes[context.me].http)
         listener = opened.enter_context(_listen(http))
         dock, wire = _links(config, opened)
+        config.exchange.use_acceptor(PlanAcceptor(context.me, process.disk, wire, context.random))
         belt = StandBelt(opened.enter_context(closing(TransferStand(context, config.docks))), memory)
         radio = _radio(config, node, opened)
         url = "{}://{}:{}".format("https" if tls else "http", *http)

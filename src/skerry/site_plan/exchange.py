@@ -27,6 +27,7 @@ from math import inf, log
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from skerry.model.errors import BadInput
@@ -123,7 +124,9 @@ class PlanExchange:
         match message := decode(packet):
             case PlanStamp():
                 if not message.is_reply:
-                    packet.reply(encode(stamp_of(self._signed, self._me, is_reply=True)))
+                    stamp = stamp_of(self._signed, self._me, is_reply=True)
+                    catching_up = self._acceptor is not None and self._acceptor.catching_up
+                    packet.reply(encode(replace(stamp, catching_up=catching_up)))
                 answer = self._compare(message)
             case FetchPiece():
                 answer = piece_of(self._signed, message)
@@ -142,6 +145,8 @@ class PlanExchange:
         return message is not None
 
     def step(self, now: float, frames: Sequence[bytes]) -> Sequence[bytes]:
+        if self._acceptor:
+            self._acceptor.step(now, self._signed)
         if self._radio is None:
             return frames
         others = []

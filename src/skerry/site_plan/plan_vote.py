@@ -6,27 +6,43 @@ ballot. The second has a plan, which the station *accepts*: it keeps the plan on
 Once a majority has accepted, the command releases the plan with its signature, and it spreads as any plan
 does. A command that finds an accepted plan among the promises must propose that one instead of its own.
 
+A station can't tell whether its disk is old. So after each start it *catches up*: it fetches the ballots of
+enough other induct stations, and keeps the highest. Until then its vote does not count towards a majority.
+
 Ballots are signed with the site's key, so that nobody else can block a change with a high round.
 """
 
 from contextlib import suppress
 from dataclasses import dataclass
+from math import inf
+from random import Random
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from msgspec import DecodeError, Struct, msgpack
 
 from skerry.model.errors import BadInput
-from skerry.model.node_names import NodeId
-from skerry.model.ports import DiskError
+from skerry.model.node_names import Kind, NodeId
+from skerry.model.ports import DiskError, Link
 from skerry.site_plan.labelled_disk import LabelledDisk
 from skerry.site_plan.signed_plan import SignedPlan, digest_of, read_body, site_of
 from skerry.site_plan.succession import check_acceptable
-from skerry.site_plan.transfer import Downloads, FetchPiece, Message, Piece, RequestVote, Vote, cut
+from skerry.site_plan.transfer import (
+    Downloads,
+    FetchPiece,
+    Message,
+    Piece,
+    RequestBallots,
+    RequestVote,
+    Vote,
+    cut,
+    encode,
+)
 
 _PURPOSE = b"skerry ballot\n"  # signed with each ballot, so that its signature is never that of a plan
 _KEY_BYTES = 32
 _CONTENTS_AT = _KEY_BYTES + 64
+_ASK_EVERY_S = 0.25
 
 
 class PlanBallot(Struct, frozen=True, array_like=True, order=True):
@@ -61,44 +77,91 @@ class SignedBallot:
         return None
 
 
-class PlanAcceptor:
-    """An induct station's part. All that it must remember is on its disk."""
+def majority(voters: int) -> int:
+    return voters // 2 + 1
 
-    def __init__(self, me: NodeId, disk: LabelledDisk) -> None:
+
+def needed_to_catch_up(voters: int) -> int:
+    """So many other voters include one that remembers what any majority took, though some have lost disks.
+
+    The failure bound is at most two lost disks among a ledger's six replicas, and so a third of the site's.
+    """
+    lost_disks = max(1, voters // 3)  # this station's is one of them
+    return min(voters - 1, voters - majority(voters) + lost_disks)
+
+
+class PlanAcceptor:
+    """An induct station's part. It keeps its highest ballot on its disk, and the highest that has a plan."""
+
+    def __init__(self, me: NodeId, disk: LabelledDisk, wire: Link, random: Random) -> None:
+        self.catching_up = True
         self._me = me
         self._disk = disk
+        self._wire = wire
+        self._incarnation = 1 + random.getrandbits(62)
         self._downloads = Downloads()
+        self._considered: set[bytes] = set()  # the digests of the ballots fetched while it catches up
+        self._heard: set[NodeId] = set()  # the stations whose ballots it has taken over
+        self._ask_at = -inf
+
+    def step(self, now: float, running: SignedPlan) -> None:
+        if not self.catching_up or now < self._ask_at:
+            return
+        self._ask_at = now + _ASK_EVERY_S
+        if self._still_catching_up(running):
+            for station in sorted(running.plan.existing(Kind.INDUCT).keys() - self._heard - {self._me}):
+                self._wire.send(station, encode(RequestBallots(running.site, self._incarnation)))
 
     def answer(self, message: Message, running: SignedPlan) -> Message | None:
         match message:
             case RequestVote() if message.digest != self._vote().promised:
                 return self._downloads.resume(message.digest)
             case RequestVote():
-                return self._vote()
-            case FetchPiece():
+                return self._vote(message.number)
+            case RequestBallots() if message.site == running.site:
+                return self._vote(message.number)
+            case Vote() if self.catching_up and message.number == self._incarnation:
+                known = {b"", *self._considered, *map(digest_of, self._disk.ballots)}
+                for digest in (message.accepted, message.promised):
+                    if digest not in known:
+                        return self._downloads.resume(digest)
+                self._heard.add(message.node)
+                self._still_catching_up(running)
+            case FetchPiece() if message.digest != running.digest:
                 held = (data for data in self._disk.ballots if digest_of(data) == message.digest)
                 return cut(next(held, b""), message)
             case Piece():
                 if not isinstance(outcome := self._downloads.add(message), bytes):
                     return outcome
                 if signed := SignedBallot.read(outcome, running.site):
-                    with suppress(BadInput, DiskError):
-                        self._take(signed, running)
+                    with suppress(DiskError):
+                        with suppress(BadInput):
+                            self._take(signed, running)
+                        if self.catching_up:
+                            self._considered.add(signed.digest)
                     return self._vote()
         return None
 
-    def _take(self, signed: SignedBallot, running: SignedPlan) -> None:
-        ballot = signed.ballot
-        promised, accepted = (SignedBallot.read(data, running.site) for data in self._disk.ballots)
-        if ballot.version <= running.version or (promised and ballot <= promised.ballot):
-            return
-        if ballot.body:
-            check_acceptable(self._me, running.plan, read_body(ballot.body))
-            accepted = signed
-        elif accepted and accepted.ballot.version < ballot.version:
-            accepted = None  # that version has been chosen, or nobody would ask about a later one
-        self._disk.keep_ballots(signed.data, accepted.data if accepted else b"")
+    def _still_catching_up(self, running: SignedPlan) -> bool:
+        voters = running.plan.existing(Kind.INDUCT).keys()
+        self.catching_up = len(voters & self._heard) < needed_to_catch_up(len(voters))
+        return self.catching_up
 
-    def _vote(self) -> Vote:
+    def _take(self, signed: SignedBallot, running: SignedPlan) -> None:
+        """A plan is kept even if a higher ballot was promised. That is no vote, which goes to the highest
+        ballot alone, and does no harm: any plan that is proposed after one was chosen is the same plan."""
+        if signed.ballot.version <= running.version:
+            return
+        if signed.ballot.body:
+            check_acceptable(self._me, running.plan, read_body(signed.ballot.body))
+        held = filter(None, (SignedBallot.read(data, running.site) for data in self._disk.ballots))
+        ballots = sorted([signed, *held], key=lambda one: one.ballot, reverse=True)
+        # An earlier version has been chosen, or nobody would ask about this one.
+        version = ballots[0].ballot.version
+        plans = (one.data for one in ballots if one.ballot.body and one.ballot.version == version)
+        if (kept := [ballots[0].data, next(plans, b"")]) != self._disk.ballots:
+            self._disk.keep_ballots(*kept)
+
+    def _vote(self, number: int = 0) -> Vote:
         promised, accepted = (data and digest_of(data) for data in self._disk.ballots)
-        return Vote(self._me, promised, accepted)
+        return Vote(self._me, promised, accepted, self._incarnation, number, self.catching_up)

@@ -6,7 +6,7 @@ It has no socket or clock. Each of its steps is a generator, which yields the da
 to get. Its driver sends them, passes the replies to `answer` for `REPEAT_S`, and resumes it.
 """
 
-from collections.abc import Callable, Collection, Generator, Sequence
+from collections.abc import Callable, Collection, Generator, Iterator, Sequence
 from contextlib import suppress
 from math import ceil
 from random import Random
@@ -46,6 +46,18 @@ class Electorate(NamedTuple):
     voters: Collection[NodeId]
     needed: int
 
+    def is_satisfied_by(self, votes: Collection[Vote]) -> bool:
+        """Stations that are catching up count only if every voter has voted, so that none knows better."""
+        own = [vote for vote in votes if vote.node in self.voters]
+        return len(own) == len(self.voters) or sum(not vote.catching_up for vote in own) >= self.needed
+
+
+class _HeldVote(NamedTuple):
+    """A station has held this vote without a restart, from before one request until it answered another."""
+
+    first_request: int
+    latest: Vote
+
 
 class Agreement(NamedTuple):
     chosen: SignedPlan | None  # perhaps another operator's; None if too few stations voted in time
@@ -63,10 +75,14 @@ class Rollout:
         self._site = local.site
         self._downloads = Downloads()
         self._ballots: dict[bytes, SignedBallot] = {}
-        self._votes: dict[bytes, dict[NodeId, bytes]] = {}  # who has taken a ballot, and what it had accepted
+        self._votes: dict[bytes, dict[NodeId, _HeldVote]] = {}  # by the ballot's digest
+        self._requests = 0  # for votes, so far
 
     def answering(self) -> set[NodeId]:
         return {node for node, stamp in self.stamps.items() if stamp.digest in self.plans}
+
+    def catching_up(self) -> set[NodeId]:
+        return {node for node, stamp in self.stamps.items() if stamp.catching_up}
 
     def heads(self) -> list[SignedPlan]:
         """The known plans that no other replaces, the newest first. More than one are rivals."""
@@ -111,11 +127,11 @@ class Rollout:
             while not (released() or self._highest(own.version) > ballot):
                 if next(repeats, None) is None:
                     break
-                yield [stamp, encode(RequestVote(signed.digest))]
-                votes = self._votes.get(signed.digest, {})
-                votes = {node: held for node, held in votes.items() if not held or held in self._ballots}
-                if all(len(votes.keys() & set(voters)) >= needed for voters, needed in electorates):
-                    return [self._ballots[held] for held in votes.values() if held]
+                self._requests += 1
+                yield [stamp, encode(RequestVote(signed.digest, self._requests))]
+                for votes in self._simultaneous_votes(signed.digest):
+                    if all(electorate.is_satisfied_by(votes) for electorate in electorates):
+                        return [self._ballots[vote.accepted] for vote in votes if vote.accepted]
             return None
 
         while not released() and next(repeats, None) is not None:
@@ -157,7 +173,7 @@ class Rollout:
                 if message.site == self._site and message.digest not in self.plans:
                     return self._downloads.resume(message.digest)
             case Vote():
-                self._votes.setdefault(message.promised, {})[message.node] = message.accepted
+                self._note(message)
                 for digest in (message.promised, message.accepted):
                     if digest and digest not in self._ballots:
                         return self._downloads.resume(digest)
@@ -174,6 +190,26 @@ class Rollout:
                     with suppress(BadInput):
                         self.plans[message.digest] = SignedPlan.read(outcome, self._site)
         return None
+
+    def _note(self, vote: Vote) -> None:
+        votes = self._votes.setdefault(vote.promised, {})
+        held = votes.get(vote.node)
+        if held is None or held.latest.incarnation != vote.incarnation:
+            votes[vote.node] = _HeldVote(self._requests + 1, vote)
+        elif vote.number > held.latest.number:
+            votes[vote.node] = held._replace(latest=vote)
+
+    def _simultaneous_votes(self, digest: bytes) -> Iterator[list[Vote]]:
+        """For each request, the votes for this ballot that were all on disks when it was sent.
+
+        Otherwise one station could vote, lose its disk, and catch up from others that vote only afterwards.
+        """
+        votes = self._votes.get(digest, {}).values()
+        usable = [
+            (first, vote) for first, vote in votes if not vote.accepted or vote.accepted in self._ballots
+        ]
+        for request in sorted({vote.number for _, vote in usable}):
+            yield [vote for first, vote in usable if first <= request <= vote.number]
 
     def _highest(self, version: int) -> PlanBallot:
         ballots = (signed.ballot for signed in self._ballots.values() if signed.ballot.version == version)

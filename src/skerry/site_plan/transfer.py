@@ -18,7 +18,7 @@ _PIECES_MAX = 4096
 _DOWNLOADS_MAX = 4
 
 
-class PlanStamp(Struct, frozen=True, array_like=True, tag=1):
+class PlanStamp(Struct, frozen=True, array_like=True, omit_defaults=True, tag=1):
     """Says which plan its sender holds."""
 
     site: str
@@ -27,6 +27,7 @@ class PlanStamp(Struct, frozen=True, array_like=True, tag=1):
     digest: bytes
     release: str
     is_reply: bool
+    catching_up: bool = False  # as in a `Vote`; only a reply says so
 
 
 class FetchPiece(Struct, frozen=True, array_like=True, tag=2):
@@ -45,6 +46,7 @@ class RequestVote(Struct, frozen=True, array_like=True, tag=4):
     """Asks an induct station to fetch this ballot, and to say how it has voted."""
 
     digest: bytes
+    number: int = 0  # of this request among the command's
 
 
 class Vote(Struct, frozen=True, array_like=True, tag=5):
@@ -53,9 +55,19 @@ class Vote(Struct, frozen=True, array_like=True, tag=5):
     node: NodeId
     promised: bytes
     accepted: bytes
+    incarnation: int  # random, and new at each start of the station
+    number: int  # of the request that it answers, or 0
+    catching_up: bool  # it may have forgotten a vote
 
 
-Message = PlanStamp | FetchPiece | Piece | RequestVote | Vote
+class RequestBallots(Struct, frozen=True, array_like=True, tag=6):
+    """An induct station that has just started asks another for its `Vote`."""
+
+    site: str
+    number: int
+
+
+Message = PlanStamp | FetchPiece | Piece | RequestVote | Vote | RequestBallots
 
 _DECODER: msgpack.Decoder[Message] = msgpack.Decoder(Message)
 

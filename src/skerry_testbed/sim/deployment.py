@@ -142,7 +142,7 @@ class Deployment:
 
         exchange = PlanExchange(me, signed, parts.context.recorder, parts.context.random, adopt)
         if kind_of(me) is Kind.INDUCT:
-            exchange.use_acceptor(PlanAcceptor(me, disk))
+            exchange.use_acceptor(PlanAcceptor(me, disk, parts.wire, parts.context.random))
         if parts.radio:
             exchange.use_radio(parts.radio)
         parts.context.plan_port = exchange
