@@ -147,8 +147,11 @@ def test_stations_that_are_cut_off_from_all_who_remember_make_no_majority(voters
 
 def test_a_vote_that_is_forgotten_before_the_others_have_voted_does_not_count(stations):
     command = Command(RIVALS[0], Random(0))
-    for voters in (stations, stations, stations[:1], stations[:1]):
-        command.step(voters)
+    for voter in itertools.cycle(stations[:2]):
+        command.step([voter])
+        if stations[0].acceptor.answer(transfer.RequestBallots(BASE.site, 1), BASE).accepted:
+            break
+    command.step(stations[:1])
     stations[0].restart(empty=True)
     stations[0].catch_up(stations)
     first = command.finish(stations[1:2]).chosen
