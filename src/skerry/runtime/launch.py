@@ -5,6 +5,7 @@ radio's channel or its strategy does the incarnation end: its sockets are closed
 the disk in the same process.
 """
 
+import gc
 import logging
 import socket
 import ssl
@@ -144,6 +145,7 @@ def launch_induct(path: Path, on_plan_file: OnPlanFile | None = None) -> NoRetur
     from skerry.runtime.api.server import BoundedConnection
     from skerry.runtime.induct_process import InductProcess
 
+    gc.freeze()  # a full collection that walks the framework's objects holds the station up for 0.3 s
     node = read_file(path, InductFile)
     process = _Process(path, node, Kind.INDUCT, on_plan_file)
     with blaming(path, "tls"):
