@@ -117,6 +117,9 @@ class Rollout:
         # With this stamp a station that is behind catches up, and one that is ahead says so.
         stamp = encode(stamp_of(self.heads()[0], NOBODY, is_reply=False))
 
+        if not electorates:  # the site is stopped
+            return Agreement(own, True)
+
         def released() -> SignedPlan | None:
             return next((signed for signed in self.heads() if signed.version >= own.version), None)
 
