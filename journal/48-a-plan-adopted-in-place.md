@@ -3,7 +3,7 @@
 **Problem.** A new plan was a restart ([43](43-the-site-plan.md)), and a restart forgets what is not on the disk. An audit killed an eject
 station and then ran `keys rotate`. A parcel for the dead chute was handed out, `status` said that nothing was wrong, and every timeout began
 again. At full size, each change also made a station refuse work for 7 to 9 s. The aim was no restart, and no refusal over 1 s.
-**The first is met. The second is missed.**
+**The first is met. The second is narrowly missed: 2 of the last 12 changes took 1.1 s.**
 
 ## Design
 
@@ -47,5 +47,26 @@ them helped. In those four runs, every gap of over 1 s began 0.4 to 1.3 s after 
 already agreed again. A last run, of the first three changes, gave 0.68, 1.15 and 1.16 s, but 36 of the 40 stations stayed within 0.7 s each time,
 and an idle process on the same cores was never held up for 0.25 s. So single stations stall, and not the machine.
 
-**The cause is not established.** The next thing to test is the station's broadcast of the whole plan by radio (`_broadcast` in `plan/exchange.py`).
-It begins at about that time, only some stations make it, and it shares a thread with the API.
+**A second wrong guess** was the station's broadcast of the plan by radio.
+
+## The cause: waiting for a robot that is busy with the plan
+
+In one more run, a thread in each induct station sampled the main thread's stack every 40 ms. In all six gaps of over 1 s that were examined, the station used no more than 0.03 s of processor time.
+It was in `TransferStand.hold`, waiting for a robot in its berth to answer. That wait is 0.25 s at most, but a refused handover is tried again at once, so the API got one turn every 0.25 s
+for as long as the robot was silent. Presumably the robot was adopting the plan, as 600 then do on 19 cores. One that dies in the berth is just as silent. Now only the first try waits, and a later one picks up the answer.
+
+The samples also showed a full garbage collection of 0.3 s during the last change. An induct station now calls `gc.freeze()` after its imports.
+
+| change | only the first try waits (e583f2c) | and `gc.freeze()` (cbbd035) |
+| --- | --- | --- |
+| add a token | 0.53, 0.79, 0.55 | 0.60, 0.60 |
+| close an aisle | 0.77, 0.75, 0.72 | **1.09**, 0.89 |
+| add a station | 0.72, 0.53, 0.60 | 0.78, 0.61 |
+| rotate keys | 0.78, 0.63, 0.83 | 0.62, **1.13** |
+| remove a station | 0.72, 0.61, 0.78 | 0.65, 0.50 |
+| revoke a robot | **1.59**, 0.69, 0.74 | 0.61, 0.52 |
+| median | 0.73 | 0.62 |
+| time for which the induct stations' plans differed, in the last change | 0.52, 0.35, 0.38 | 0.10, 0.10 |
+| slowest answer to a parcel | 0.67 | 0.48 |
+
+Three of these 30 changes had a gap of over 1 s, where it had been 9 of 18. Those three were not traced. A gap includes the 0.1 s between probes and the time that the probes' own process waits for a core.

@@ -57,12 +57,29 @@ Then `skerry fuzz --first 21000000 --seeds 50000` ran at 2aacf6a, in 40 slices. 
 so the two were all the stations in service, and they recovered alone. A site on two hosts first asks the eject stations for a newer plan, but that was decided only at the start. It is now also decided at a retirement,
 for as long as the station has not recovered. The 50,000 seeds were not run again after this.
 
+## Four more of those seeds
+| seed | cause | mend |
+| --- | --- | --- |
+| 21005791, two plans of one version | A voter lost its disk after a plan was chosen and before it was published. | A station catches up before its vote counts (below). |
+| 21047189, `unconfirmed` | Behind a split, the owner wrote a permit that it could not commit, and the eject station crashed. The carrier reported the reject lane to the other side, whose row had no permit, so the report was acknowledged and dropped. The permit was committed later. | The report is kept whether or not the row has a permit, and is not acknowledged until the row names a carrier. |
+| 21040575, 503 | The checker did not know that on two hosts a restart waits up to 5 s for eject stations that it can't reach. | The checker allows that wait, on such a site and while an eject station is away. |
+| 21041464, no outcome | The fuzzer's operator removed one of a ledger's two replicas from the plan while the other was down. A new station, which knew nothing of that ledger, confirmed the retirement. The ledger then waited for `--accept-loss`, and its 503s said so, but the operator never read them. | On such a 503 the operator asks for the retirement again, is refused, and accepts the loss. |
+
+Each has a test that fails without its mend, and the last three seeds pass with those mends alone. The first mend adds messages, which gives every seed with a plan another history.
+At e583f2c, `skerry fuzz --first 22000000 --seeds 1500` had no failure.
+
+### Votes that outlive a disk
+After each start, an induct station fetches the ballots of other induct stations and keeps the highest (`site_plan/plan_vote.py`). It has to hear so many that one of them remembers
+whatever a majority took, though a third of the site's disks are lost. That is both others on a site of three, and leaves room for one dead station from four on.
+It votes meanwhile, but says that it is catching up, and the command decides what counts. Such a vote counts only if every station votes that is not said to be off, so `--accept off:NAME` needs no rule at the stations.
+
+Catching up is not enough by itself. A station could vote, lose its disk, and catch up from others that vote only afterwards. So the command counts only votes that were all held at one instant,
+which it sees from each voter's answering twice in one incarnation. That costs 0.2 s in each of the vote's two rounds.
+
+Larger quorums were not built, since they don't help when the voters lose their disks one after another.
+
 ## Still open
 | seeds | what happens |
 | --- | --- |
-| 21005791 | Two plans get one version. One of three induct stations lost its disk just after a vote. Probably it forgot its vote, which a majority does not bear. |
-| 21047189 | `unconfirmed`, where the checker sees no cause. In a split the eject station crashed, probably with a request for clearance outstanding, and the carrier used the reject lane. Why its word did not settle it is not known. |
-| 21040575 | A 503 that the checker finds needless. Two stations on a site of two hosts waited their 5 s for eject stations that were cut off, and one then died. The checker allows a restart 3 s. |
-| 21041464 | A parcel never ends. One of a ledger's two replicas was retired while the other was down. Probably the ledger waits for `--accept-loss`, which the fuzzer's operator gives only after a refusal. |
 | 21001420 21013824 21029401 | Pickups stop for good while one robot is on a charger, and none is flat. |
 | 21006930 21007358 21011287 21012061 21015030 21018425 21022919 21025465 21027047 21029804 21036498 21039056 | Robots were still picking parcels up when the run ended. All but the last have batteries of 100 s. |
