@@ -65,7 +65,7 @@ The samples also showed a full garbage collection of 0.3 s during the last chang
 | rotate keys | 0.78, 0.63, 0.83 | 0.62, **1.13** |
 | remove a station | 0.72, 0.61, 0.78 | 0.65, 0.50 |
 | revoke a robot | **1.59**, 0.69, 0.74 | 0.61, 0.52 |
-| median | 0.73 | 0.62 |
+| median | 0.72 | 0.62 |
 | time for which the induct stations' plans differed, in the last change | 0.52, 0.35, 0.38 | 0.10, 0.10 |
 | slowest answer to a parcel | 0.67 | 0.48 |
 
