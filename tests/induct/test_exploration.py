@@ -38,7 +38,7 @@ def test_no_single_fault_breaks_a_promise(story: Story) -> None:
 def test_no_fault_in_a_change_of_replicas_breaks_a_promise() -> None:
     """At every eighth point. `python -m tests.induct.explorer 1 4 change_of_replicas` strikes them all."""
     run = next(explore(explorer.change_of_replicas, 0))
-    assert run.hall.counts["ledger_moved"] and len(run.points) > 100
+    assert run.site.counts["ledger_moved"] and len(run.points) > 100
     for number in range(0, len(run.points), 8):
         for fault in explorer.faults_at(run.points[number]):
             next(explore(explorer.change_of_replicas, 0, {number: fault}))
