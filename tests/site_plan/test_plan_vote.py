@@ -101,9 +101,8 @@ def test_commands_that_interleave_under_loss_and_restarts_all_find_the_same_plan
         stations, commands = started(), [Command(plan, rng) for plan in RIVALS]
         for _ in range(rng.randint(0, 40)):
             rng.choice(commands).step(rng.sample(stations, 2), lambda rng=rng: rng.random() < 0.05)
-            if rng.random() < 0.5:
-                (station := rng.choice(stations)).restart(empty=rng.random() < 0.5)
-                station.catch_up(stations)
+            (station := rng.choice(stations)).restart(empty=rng.random() < 0.5)
+            station.catch_up(stations)
         (winner,) = {command.finish(rng.sample(stations, 2)).chosen.digest for command in commands}
         winners.add(winner)
     assert winners == {plan.digest for plan in RIVALS}
@@ -121,6 +120,13 @@ def test_the_next_command_completes_one_that_was_abandoned_after_its_plan_was_ac
     assert Command(RIVALS[1], Random(1)).finish(stations[1:]) == (RIVALS[0], False)
 
 
+def test_a_chosen_plan_outlives_a_power_cut(stations):
+    assert Command(RIVALS[0], Random(0)).finish(stations[:2]).chosen == RIVALS[0]
+    for station in stations:
+        station.restart()
+    assert Command(RIVALS[1], Random(1)).finish(stations).chosen == RIVALS[0]
+
+
 @pytest.mark.parametrize("voters", [3, 4, 5, 6])
 def test_a_chosen_plan_outlives_the_disks_of_all_who_chose_it(voters):
     base, (first, second, _) = plans_for(voters)
@@ -132,7 +138,7 @@ def test_a_chosen_plan_outlives_the_disks_of_all_who_chose_it(voters):
     assert Command(second, Random(1), base).finish(stations[-needed:]).chosen == first
 
 
-@pytest.mark.parametrize(("voters", "lost"), [(3, 1), (5, 1), (6, 2)])
+@pytest.mark.parametrize(("voters", "lost"), [(3, 1), (4, 2), (5, 2), (6, 2)])
 def test_stations_that_are_cut_off_from_all_who_remember_make_no_majority(voters, lost):
     base, (first, second, _) = plans_for(voters)
     stations, needed = started(base), voters // 2 + 1
@@ -143,6 +149,23 @@ def test_stations_that_are_cut_off_from_all_who_remember_make_no_majority(voters
     for station in near:
         station.catch_up(near)
     assert Command(second, Random(1), base).finish(near).chosen is None
+
+
+@pytest.mark.parametrize("adopts", [False, True])
+def test_catching_up_under_the_first_plan_of_a_site_that_has_grown_does_not_count(adopts):
+    lone = signed()
+    grown = signed(lone, induct_1=1, induct_2=2)
+    first, second = (signed(grown, induct_1=1, induct_2=2, eject_2=cell) for cell in (10, 11))
+    restored, _, other = stations = started(grown)
+    assert Command(first, Random(0), grown).finish(stations[:2]).chosen == first
+    restored.base = lone
+    restored.restart(empty=True)
+    restored.catch_up([other])
+    restored.base = grown if adopts else lone
+    assert Command(second, Random(1), grown).finish([restored, other]).chosen is None
+    restored.base = grown
+    restored.catch_up(stations)
+    assert Command(second, Random(2), grown).finish([restored, other]).chosen == first
 
 
 def test_a_vote_that_is_forgotten_before_the_others_have_voted_does_not_count(stations):
@@ -158,7 +181,7 @@ def test_a_vote_that_is_forgotten_before_the_others_have_voted_does_not_count(st
     assert first in (None, Command(RIVALS[1], Random(1)).finish(stations[::2]).chosen)
 
 
-@pytest.mark.parametrize("voters", [4, 5, 6, 7, 12])
+@pytest.mark.parametrize("voters", [6, 7, 12])
 def test_one_dead_station_blocks_no_change_though_all_the_others_have_restarted(voters):
     assert needed_to_catch_up(voters) <= voters - 2
 

@@ -125,7 +125,7 @@ class PlanExchange:
             case PlanStamp():
                 if not message.is_reply:
                     stamp = stamp_of(self._signed, self._me, is_reply=True)
-                    catching_up = self._acceptor is not None and self._acceptor.catching_up
+                    catching_up = self._acceptor is not None and self._acceptor.catching_up(self._signed)
                     packet.reply(encode(replace(stamp, catching_up=catching_up)))
                 answer = self._compare(message)
             case FetchPiece():

@@ -8,6 +8,7 @@ does. A command that finds an accepted plan among the promises must propose that
 
 A station can't tell whether its disk is old. So after each start it *catches up*: it fetches the ballots of
 enough other induct stations, and keeps the highest. Until then its vote does not count towards a majority.
+Its plan may be old too, and a later one may have other voters. So it has caught up only for the plan it runs.
 
 Ballots are signed with the site's key, so that nobody else can block a change with a high round.
 """
@@ -84,9 +85,9 @@ def majority(voters: int) -> int:
 def needed_to_catch_up(voters: int) -> int:
     """So many other voters include one that remembers what any majority took, though some have lost disks.
 
-    The failure bound is at most two lost disks among a ledger's six replicas, and so a third of the site's.
+    The failure bound is two lost disks among a ledger's replicas. With six, that is a third of the site's.
     """
-    lost_disks = max(1, voters // 3)  # this station's is one of them
+    lost_disks = max(2, voters // 3)  # this station's is one of them
     return min(voters - 1, voters - majority(voters) + lost_disks)
 
 
@@ -94,7 +95,6 @@ class PlanAcceptor:
     """An induct station's part. It keeps its highest ballot on its disk, and the highest that has a plan."""
 
     def __init__(self, me: NodeId, disk: LabelledDisk, wire: Link, random: Random) -> None:
-        self.catching_up = True
         self._me = me
         self._disk = disk
         self._wire = wire
@@ -102,31 +102,36 @@ class PlanAcceptor:
         self._downloads = Downloads()
         self._considered: set[bytes] = set()  # the digests of the ballots fetched while it catches up
         self._heard: set[NodeId] = set()  # the stations whose ballots it has taken over
+        self._caught_up_for = b""  # a plan's digest
         self._ask_at = -inf
 
+    def catching_up(self, running: SignedPlan) -> bool:
+        if self._caught_up_for != running.digest:
+            voters = running.plan.existing(Kind.INDUCT).keys()
+            if len(voters & self._heard) >= needed_to_catch_up(len(voters)):
+                self._caught_up_for = running.digest
+        return self._caught_up_for != running.digest
+
     def step(self, now: float, running: SignedPlan) -> None:
-        if not self.catching_up or now < self._ask_at:
-            return
-        self._ask_at = now + _ASK_EVERY_S
-        if self._still_catching_up(running):
+        if now >= self._ask_at and self.catching_up(running):
+            self._ask_at = now + _ASK_EVERY_S
             for station in sorted(running.plan.existing(Kind.INDUCT).keys() - self._heard - {self._me}):
                 self._wire.send(station, encode(RequestBallots(running.site, self._incarnation)))
 
     def answer(self, message: Message, running: SignedPlan) -> Message | None:
         match message:
-            case RequestVote() if message.digest != self._vote().promised:
+            case RequestVote() if message.digest != self._vote(running).promised:
                 return self._downloads.resume(message.digest)
             case RequestVote():
-                return self._vote(message.number)
+                return self._vote(running, message.number)
             case RequestBallots() if message.site == running.site:
-                return self._vote(message.number)
-            case Vote() if self.catching_up and message.number == self._incarnation:
+                return self._vote(running, message.number)
+            case Vote() if message.number == self._incarnation and self.catching_up(running):
                 known = {b"", *self._considered, *map(digest_of, self._disk.ballots)}
                 for digest in (message.accepted, message.promised):
                     if digest not in known:
                         return self._downloads.resume(digest)
                 self._heard.add(message.node)
-                self._still_catching_up(running)
             case FetchPiece() if message.digest != running.digest:
                 held = (data for data in self._disk.ballots if digest_of(data) == message.digest)
                 return cut(next(held, b""), message)
@@ -137,15 +142,10 @@ class PlanAcceptor:
                     with suppress(DiskError):
                         with suppress(BadInput):
                             self._take(signed, running)
-                        if self.catching_up:
+                        if self.catching_up(running):
                             self._considered.add(signed.digest)
-                    return self._vote()
+                    return self._vote(running)
         return None
-
-    def _still_catching_up(self, running: SignedPlan) -> bool:
-        voters = running.plan.existing(Kind.INDUCT).keys()
-        self.catching_up = len(voters & self._heard) < needed_to_catch_up(len(voters))
-        return self.catching_up
 
     def _take(self, signed: SignedBallot, running: SignedPlan) -> None:
         """A plan is kept even if a higher ballot was promised. That is no vote, which goes to the highest
@@ -162,6 +162,7 @@ class PlanAcceptor:
         if (kept := [ballots[0].data, next(plans, b"")]) != self._disk.ballots:
             self._disk.keep_ballots(*kept)
 
-    def _vote(self, number: int = 0) -> Vote:
+    def _vote(self, running: SignedPlan, number: int = 0) -> Vote:
         promised, accepted = (data and digest_of(data) for data in self._disk.ballots)
-        return Vote(self._me, promised, accepted, self._incarnation, number, self.catching_up)
+        caught_up_for = b"" if self.catching_up(running) else running.digest
+        return Vote(self._me, promised, accepted, self._incarnation, number, caught_up_for)

@@ -46,10 +46,10 @@ class Electorate(NamedTuple):
     voters: Collection[NodeId]
     needed: int
 
-    def is_satisfied_by(self, votes: Collection[Vote]) -> bool:
-        """Stations that are catching up count only if every voter has voted, so that none knows better."""
+    def is_satisfied_by(self, votes: Collection[Vote], heads: Collection[bytes]) -> bool:
+        """A station that has not caught up for a newest plan counts only if every voter has voted."""
         own = [vote for vote in votes if vote.node in self.voters]
-        return len(own) == len(self.voters) or sum(not vote.catching_up for vote in own) >= self.needed
+        return len(own) == len(self.voters) or sum(vote.caught_up_for in heads for vote in own) >= self.needed
 
 
 class _HeldVote(NamedTuple):
@@ -116,6 +116,7 @@ class Rollout:
         repeats, proposer, proposed = iter(_repeats(patience_s)), random.randbytes(16), False
         # With this stamp a station that is behind catches up, and one that is ahead says so.
         stamp = encode(stamp_of(self.heads()[0], NOBODY, is_reply=False))
+        heads = {signed.digest for signed in self.heads()}
 
         if not electorates:  # the site is stopped
             return Agreement(own, True)
@@ -133,7 +134,7 @@ class Rollout:
                 self._requests += 1
                 yield [stamp, encode(RequestVote(signed.digest, self._requests))]
                 for votes in self._simultaneous_votes(signed.digest):
-                    if all(electorate.is_satisfied_by(votes) for electorate in electorates):
+                    if all(electorate.is_satisfied_by(votes, heads) for electorate in electorates):
                         return [self._ballots[vote.accepted] for vote in votes if vote.accepted]
             return None
 

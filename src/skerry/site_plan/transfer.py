@@ -27,7 +27,7 @@ class PlanStamp(Struct, frozen=True, array_like=True, omit_defaults=True, tag=1)
     digest: bytes
     release: str
     is_reply: bool
-    catching_up: bool = False  # as in a `Vote`; only a reply says so
+    catching_up: bool = False  # it may have forgotten a vote; only a reply says so
 
 
 class FetchPiece(Struct, frozen=True, array_like=True, tag=2):
@@ -57,7 +57,7 @@ class Vote(Struct, frozen=True, array_like=True, tag=5):
     accepted: bytes
     incarnation: int  # random, and new at each start of the station
     number: int  # of the request that it answers, or 0
-    catching_up: bool  # it may have forgotten a vote
+    caught_up_for: bytes  # the digest of its plan; empty while it may have forgotten a vote
 
 
 class RequestBallots(Struct, frozen=True, array_like=True, tag=6):
