@@ -89,6 +89,14 @@ def test_a_held_vehicle_stands_until_the_hold_runs_out(memory):
     assert rig.vehicle.on_signal(Go(b"2", hold, LABEL)) is None
 
 
+def test_a_late_copy_of_an_earlier_ask_does_not_end_the_hold(memory):
+    """The station would count the parcel as moved, and the vehicle would ignore its `Go`."""
+    rig = Rig(memory)
+    hold = rig.vehicle.on_signal(Ask(b"a later try", INDUCT, ROBOT, "P", loading=True)).hold
+    rig.vehicle.on_signal(LOAD)
+    assert rig.vehicle.on_signal(Go(b"2", hold, LABEL)) == Begun(b"2")
+
+
 def test_a_restart_keeps_the_parcel_and_finishes_the_lift(memory):
     Rig(memory).load()
     rig = Rig(memory)

@@ -166,7 +166,9 @@ class ChassisVehicle:
             index = ask.station - (Kind.INDUCT if ask.loading else Kind.EJECT)
             if not (fits and 0 <= index < len(stations) and self.standing_at == stations[index]):
                 return Held(ask.nonce, None)
-            self._hold = _Hold(ask, secrets.token_bytes(8), self._clock() + HOLD_S)
+            # A late copy of an earlier try must not end the hold that the station is about to use.
+            same = self._hold if self._hold and replace(self._hold.ask, nonce=ask.nonce) == ask else None
+            self._hold = _Hold(ask, same.hold if same else secrets.token_bytes(8), self._clock() + HOLD_S)
             deferred_sigterm.defer(HOLD_S)
         return Held(ask.nonce, self._hold.hold)
 
