@@ -132,12 +132,20 @@ def test_a_station_that_returns_after_all_is_not_retired(saved):
     assert not saved.told(events.Retire)
 
 
-@pytest.mark.parametrize(("presumed", "flags"), [(False, [False, True]), (True, [False])])
-def test_a_loss_is_accepted_only_after_a_refusal_and_of_a_station_known_to_be_gone(saved, presumed, flags):
+@pytest.mark.parametrize(
+    ("presumed", "why", "flags"),
+    [
+        (False, "use --accept-loss", [False, True]),
+        (True, "use --accept-loss", [False]),
+        (False, "alive", [False]),
+    ],
+)
+def test_a_loss_is_accepted_only_after_a_refusal_that_asks_for_it_and_of_a_station_known_to_be_gone(
+    saved, presumed, why, flags
+):
     saved.client.apply(FaultChange(20.0, 0, "crash", (saved.home,), endless=True), presumed=presumed)
-    saved.until(
-        400, lambda request: TaskResponse(StatusCode.OK if request.accept_loss else StatusCode.CONFLICT)
-    )
+    refusal = TaskResponse(StatusCode.CONFLICT, detail=why)
+    saved.until(400, lambda request: TaskResponse(StatusCode.OK) if request.accept_loss else refusal)
     assert [event.accept_loss for event in saved.told(events.Retire)] == flags
 
 
@@ -146,7 +154,7 @@ def test_a_retirement_is_asked_for_again_if_a_station_says_that_its_ledger_waits
         if request.verb != "retire":
             return TaskResponse(StatusCode.UNAVAILABLE, detail="`skerry retire --accept-loss` lets it go on")
         granted = request.accept_loss or not saved.told(events.Retired)
-        return TaskResponse(StatusCode.OK if granted else StatusCode.CONFLICT)
+        return TaskResponse(StatusCode.OK if granted else StatusCode.CONFLICT, detail="--accept-loss")
 
     saved.client.retire(saved.mirrors[0], 20.0, gone_for_good=True)
     saved.until(100, answer)

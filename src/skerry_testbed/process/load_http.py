@@ -100,7 +100,7 @@ def _answer(request: Request, status: int, data: bytes) -> TaskResponse:
             f"{name_of(request.to)} answered {status} to a {request.verb}: {data[:200]!r}"
         ) from None
     if request.arrival is None or code not in (StatusCode.OK, StatusCode.SAVED):
-        return TaskResponse(code)
+        return TaskResponse(code, detail=data.decode(errors="replace"))  # the operator reads its remedy
     task = msgspec.json.decode(data, type=Task)
     task_request = TaskRequest(task.id, id_of(task.eject))
     return TaskResponse(code, TaskStatus(task_request, id_of(task.induct), task.state, reason=task.reason))

@@ -143,7 +143,7 @@ class LoadClient:
     def retire(self, node: NodeId, at_s: float, *, gone_for_good: bool = False) -> None:
         """From then on, asks an induct station's mirrors in turn until one has retired it.
 
-        If they refuse, it accepts the loss, but only of a station that it knows to be gone for good.
+        If a refusal names that remedy, it accepts the loss of a station that it knows to be gone for good.
         """
         if gone_for_good:
             self._gone_for_good.add(node)
@@ -216,9 +216,7 @@ class LoadClient:
             self._write(events.Retired(request.induct))
             if not request.accept_loss:
                 self._retired_without_loss.add(request.induct)
-        elif (
-            answer is not None and answer.code is StatusCode.UNAVAILABLE and "--accept-loss" in answer.detail
-        ):
+        elif _asks_to_accept_a_loss(answer, StatusCode.UNAVAILABLE):
             # The station that granted a retirement may not have known of this ledger, so it is asked again.
             for node in sorted(self._retired_without_loss & self._gone_for_good):
                 self.retire(node, now)
@@ -226,7 +224,7 @@ class LoadClient:
         if request.arrival is None:
             if answer is None or answer.code is not StatusCode.OK:
                 mirrors = self._mirrors[request.induct]
-                refused = answer is not None and answer.code is StatusCode.CONFLICT
+                refused = _asks_to_accept_a_loss(answer, StatusCode.CONFLICT)
                 accept_loss = (refused or request.accept_loss) and request.induct in self._gone_for_good
                 if accept_loss and not request.accept_loss:
                     self._plan(now, replace(request, accept_loss=True))
@@ -325,6 +323,10 @@ class LoadClient:
     def _plan(self, at_s: float, request: Request) -> None:
         if at_s < math.inf and (request.last or self._last_readings is None):
             heapq.heappush(self._agenda, (at_s, next(self._task_request), request))
+
+
+def _asks_to_accept_a_loss(answer: TaskResponse | None, code: StatusCode) -> bool:
+    return answer is not None and answer.code is code and "--accept-loss" in answer.detail
 
 
 def drained(now: float, client: LoadClient, faults: FaultSchedule, physics: Physics) -> bool:
