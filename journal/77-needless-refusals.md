@@ -70,7 +70,7 @@ At e583f2c, `skerry fuzz --first 22000000 --seeds 1500` had no failure.
 
 ### Votes that outlive a disk
 After each start, an induct station fetches the ballots of other induct stations and keeps the highest (`site_plan/plan_vote.py`). It has to hear so many that one of them remembers
-whatever a majority took, though a third of the site's disks are lost. That is both others on a site of three, and leaves room for one dead station from four on.
+whatever a majority took, though a third of the site's disks are lost. That is both others on a site of three, and left room for one dead station from four on ([a later check](93-auditing-late-requests-and-changes.md#a-second-check-the-changed-tests-and-the-last-mends) made that six).
 It votes meanwhile, but says that it is catching up, and the command decides what counts. Such a vote counts only if every station votes that is not said to be off, so `--accept off:NAME` needs no rule at the stations.
 
 Catching up is not enough by itself. A station could vote, lose its disk, and catch up from others that vote only afterwards. So the command counts only votes that were all held at one instant,

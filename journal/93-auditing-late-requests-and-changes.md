@@ -80,3 +80,21 @@ None loses a task or causes a second pickup.
    one after the other are enough. A second operator's plan then takes the version, and the first one's revocation is not made. The first operator is told of the rival plans at the next apply, and `--accept rival-plans` mends it.
 5. **A mirror's 404 can be contradicted** by the late copy of a submission that ended `Unknown`. [integration.md](../docs/integration.md#late-copies) says so, but the promise does not, and `Client.task` asks mirrors by itself.
 6. **The README and plan.md still say that each plan restarts the stations.**
+
+## A second check: the changed tests, and the last mends
+Somebody who wrote none of it read the changes to the checker, the fuzzer and the fault tests from 13cb8e3 to a39430e, and the mends of [77](77-needless-refusals.md#four-more-of-those-seeds). Each mend below has a test that was seen to fail.
+
+| what was checked | finding | what was done |
+| --- | --- | --- |
+| Catching up on votes | On four or five stations it bore only one lost disk. With two, and a third station silent, a second plan got the same version. | It bears two. So on fewer than six stations, a change may need `--accept off:NAME` for a dead one. |
+| The same, with an old plan file | A station caught up among its old plan's voters, who may be itself alone, and its vote then counted on the grown site. | It catches up for each plan that it runs, and its vote names that plan. |
+| The retry that does not wait | An answer counts for 0.25 s from its question, and a hold lasts 3 s, so a late `Held` is harmless. But a late `Ask` replaced the vehicle's hold, as it had before. The vehicle then ignored `Go`, and the parcel counted as moved. | A repeated try keeps its hold. |
+| The report of the reject lane | It only ever turns `unconfirmed` into `carrier_lost`, and on the carrier's own word. | Nothing. |
+| A late drain at another station | While the wire is split, it undoes an acknowledged later request. A mend needs an order of requests that all clients and stations share. | [The promises](../docs/promises.md) name it. |
+| The interleaving test of votes | It restarted a station on only half its steps, though it passes with all. And catching up hid a planted bug: a station that never read its ballots from its disk. | Every step restarts one again, and a test of a power cut catches that bug. |
+| The checker's allowance of 5 s on two hosts | It is what the product waits. But a planted wait of 15 s passed 46 nearby tests and 95 seeds, since a client asks for 30 s. | A test bounds the wait. |
+| The test bed's operator | It accepted a loss after any 409, also "is alive". In runs of real processes it never saw a refusal's text, so it could not follow a 503's remedy. | It accepts a loss only if the refusal names that remedy, and it gets the text. |
+| A split that holds up a carried parcel; the date of a retirement | Both follow the promises. The fuzzer still catches both bugs that are planted for splits. | Nothing. |
+
+The checker does not judge whether a retirement had to be refused. A planted refusal of one that could be spared fails two of the ledger's own tests.
+After these mends, `skerry fuzz --first 24000000 --seeds 400` had no failure.

@@ -241,3 +241,11 @@ def test_after_a_power_cut_with_one_of_six_dead_the_others_catch_up_on_their_vot
         site.deployment.ask(station, question, lambda answer: rollout.answer(answer, print))
     site.run(1)
     assert rollout.answering() - rollout.catching_up() == set(others)
+
+
+def test_on_two_hosts_a_dead_eject_station_delays_a_restart_by_no_more_than_the_checker_allows():
+    site = Site("EE..S.S")
+    site.simulation.inject(FaultSpec(kind="crash"), [OTHER_EJECT])
+    site.simulation.inject(FaultSpec(kind="crash", for_s=0.01), [HOME, HOME + 1])
+    site.run(5)
+    assert site.submit("P", EJECT) is StatusCode.SAVED
