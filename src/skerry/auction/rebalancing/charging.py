@@ -1,9 +1,8 @@
 """A robot's battery: what work it can still finish, what charging is worth, and which chargers it may take.
 
-The guard is safety, and needs no radio. A robot goes to a dock only if it could take a parcel from there to
-the farthest eject station, since the dock may give it any, and then reach a charger, with an allowance for
-waiting. If not even the nearest dock passes, the robot is *recharging*: it does no work until it has a good
-margin again. So is a robot with nothing to do that fails the guard for a dock where it is wanted.
+A robot goes to a dock only if it will pass the `guard` there. If not even the nearest dock passes, the robot
+is *recharging*: it does no work until it has had a short turn on a charger. So is a robot with nothing to do
+that fails the guard for a dock where it is wanted.
 
 Everything else is economy. A second on a charger has a price, which falls as the battery fills, and the
 rebalancer weighs it against the waiting that the robot could save meanwhile. So robots charge where and when
@@ -14,23 +13,17 @@ displaces one that is not. A robot that finds a charger held by a robot that say
 """
 
 import math
-from functools import lru_cache
-
-import numpy as np
 
 from skerry.auction.gossip import Publisher
+from skerry.auction.rebalancing import guard
 from skerry.auction.rebalancing.adverts import Adverts, Target, Unusable
 from skerry.auction.rebalancing.chargers import FIRST_CHARGER, chargers_of
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.trip_times import Trips
-from skerry.model.floor import Floor
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.model.ports import Docking, NodeContext
 from skerry.model.strategy import Availability
 
-_ALLOWANCE_S = 300.0
-_MOST_ALLOWANCE = 0.15
-"""Kept for queues, a silent eject station and a taken charger: so much work, or so much of a battery."""
 _MOST_NEEDED = 0.9
 """A site whose longest errand needs more than this is beyond its batteries. Its robots leave a charger with
 this much, and do not turn back for having used some of it on the way to the dock."""
@@ -91,7 +84,7 @@ class Charging:
             self._from_charger = trips
 
         if self.recharging:
-            enough = min(_FULL, self._needed_at(self._recharging_for) + self._config.recharge)
+            enough = min(_FULL, self._needed_at(self._recharging_for) + guard.margin(battery))
             self.recharging = self._charge < enough and not self._flat
         elif goal is None or not self.can_work_at(goal):  # a dock on the way may need more than the goal
             self.prepare_for(Kind.INDUCT + int(self._context.floor.to_inducts[trips.cell].argmin()))
@@ -162,7 +155,7 @@ class Charging:
             other.recharging and other.robot != self._context.me and other.remaining_s(logical_now_s) < turn_s
             for other in self._adverts.inbound(charger).values()
         )
-        stay_s = self._battery.plug_s + self._config.recharge * self._battery.charge_s
+        stay_s = self._battery.plug_s + guard.margin(self._battery) * self._battery.charge_s
         out_of_range = self._battery.used(drive_s) > self._charge / 2
         last_resort_s = _LAST_RESORT_S * (
             self.is_unusable(charger) + 2 * (self._battery.used(drive_s) > self._charge)
@@ -173,10 +166,10 @@ class Charging:
         """The charge with which the robot may set out for a dock."""
         battery, trips, context = self._battery, self._trips, self._context
         assert battery is not None
-        steps, legs = _longest_errand(context.floor, induct, context.equipment.has_body)
-        errand_s = steps * context.floor.cell_m / trips.speed_m_s + 2 * context.handling_s
-        errand_s += legs * context.equipment.leg_overhead_s(trips.speed_m_s)
-        allowance = min(_MOST_ALLOWANCE, battery.used(_ALLOWANCE_S))
+        errand_s = guard.longest_errand_s(
+            context.floor, context.equipment, context.handling_s, induct, trips.speed_m_s
+        )
+        allowance = guard.allowance(battery)
         at_dock = battery.used(errand_s) + allowance
         if self._from_charger is not None:
             at_dock = min(at_dock, _MOST_NEEDED - battery.used(self._from_charger.drive_s(induct)))
@@ -194,21 +187,3 @@ class Charging:
                 self._context.recorder.count("auction_charger_unusable")
                 advert = Unusable(charger, adverts.next_stamp_s(charger, logical_now_s))
                 self._publisher.advertise(advert.pack(), logical_now_s)
-
-
-@lru_cache(maxsize=1024)
-def _longest_errand(floor: Floor, induct: NodeId, has_body: bool) -> tuple[int, int]:
-    """The most steps, and the most legs, from a station to an eject station and on to a charger."""
-    ejects, steps, legs = _ejects_to_chargers(floor, has_body)
-    steps = steps + floor.to_inducts[ejects, induct - Kind.INDUCT]
-    if has_body:
-        legs = legs + floor.legs_to_inducts[ejects, induct - Kind.INDUCT]
-    return int(steps.max()), int(legs.max())
-
-
-@lru_cache(maxsize=2)
-def _ejects_to_chargers(floor: Floor, has_body: bool) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    ejects = np.array([floor.cell_of(eject) for eject in floor.eject_ids])
-    chargers = np.array([floor.to_chargers[cell].argmin() for cell in ejects])
-    legs = floor.legs_to_chargers[ejects, chargers] if has_body else np.zeros(1)
-    return ejects, floor.to_chargers[ejects, chargers].astype(int), legs.astype(int)

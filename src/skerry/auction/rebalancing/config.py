@@ -71,5 +71,3 @@ class RebalancingConfig:
     """A free charger is worth this much more, since a stay that has begun can be prolonged."""
     charger_hysteresis_s: float = 1.0
     """A robot changes between a dock and a charger only for the price of this much charging."""
-    recharge: float = 0.2
-    """A robot that had to stop work takes on this much of a battery before it works again."""

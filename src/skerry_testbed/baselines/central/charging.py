@@ -6,17 +6,22 @@ missed, no two are sent to one charger, and a charging robot remains a reserve f
 The price of a second of charging is low while the fleet is as full as it has ever been, so that only robots
 that nobody needs top up. It grows exponentially as the fleet's mean charge falls below that level, until the
 chargers put back what the work takes out. Charge above `RESERVE` is there to be spent on a rush.
+
+A robot takes a turn at a dock only if it will pass the auction's `guard` there. One that would pass nowhere
+is *too low*, and is left out of the assignment. It queues for the charger on which it can begin soonest, and
+makes way for the next once it is a margin above the guard.
 """
 
-from math import exp, sqrt
+from collections.abc import Iterable
+from math import exp, inf, sqrt
 
 import numpy as np
-from numpy.typing import NDArray
 
-from skerry.model.equipment import BatteryModel
+from skerry.auction.rebalancing import guard
+from skerry.model.equipment import Equipment
 from skerry.model.floor import Floor
-from skerry.model.travel_times import TravelTimes
 from skerry_testbed.baselines.central.demand import Floats
+from skerry_testbed.baselines.central.matching import Charge, ChargerOptions
 
 LEAST_PRICE = 0.05
 """Of a second of charging, where a second of a new parcel's wait costs 1."""
@@ -34,18 +39,19 @@ FULL = 0.995
 
 _MOST_PRICE = 100.0
 _MOST_NEEDED = 0.45  # a battery that is too small for the floor's worst case must still do some work
-_URGENT_PRICE = 1e4
-_LONGEST_STAND_S = 400.0  # at an eject station that doesn't answer
+_SWITCH_GAIN_S = 10.0
+_OUT_OF_RANGE_S = 1e5
 
 
 class ChargingPolicy:
-    def __init__(self, floor: Floor, travel: TravelTimes, battery: BatteryModel, handling_s: float) -> None:
+    def __init__(self, floor: Floor, equipment: Equipment, handling_s: float) -> None:
+        assert equipment.battery is not None
         self._floor = floor
-        self._travel = travel
-        self._battery = battery
+        self._equipment = equipment
+        self._battery = equipment.battery
         self._handling_s = handling_s
         self._defended = 0.0
-        self._job_s: dict[float, float] = {}  # by speed
+        self._errands_s: dict[float, Floats] = {}  # by speed
         self.price = LEAST_PRICE
 
     def observe(self, charges: Floats) -> None:
@@ -54,28 +60,47 @@ class ChargingPolicy:
         missing = max(self._defended - mean, 0.0) * sqrt(len(charges)) / SLACK
         self.price = min(LEAST_PRICE * exp(min(missing, 100.0)), _MOST_PRICE)
 
-    def too_low(
-        self, charges: Floats, speeds_m_s: Floats, on_charger: NDArray[np.bool_]
-    ) -> NDArray[np.bool_]:
-        """Which robots might not finish another parcel and still reach a charger. One that is charging needs
-        twice as much, or it would be too low again as soon as it had left."""
-        job_s = np.array([self._longest_job_s(speed_m_s) for speed_m_s in speeds_m_s.tolist()])
-        needed = self._battery.used(1.0) * job_s + self._battery.used(0.0, _LONGEST_STAND_S)
-        return np.asarray(charges < np.minimum(needed, _MOST_NEEDED) * (1 + on_charger))
+    def needed(self, drive_s: Floats, speeds_m_s: Floats) -> Floats:
+        """The charge with which each robot (rows) may set out for each station (columns)."""
+        errands_s = np.array([self._longest_errands_s(speed_m_s) for speed_m_s in speeds_m_s.tolist()])
+        needed = self._battery.used(1.0) * (drive_s + errands_s) + guard.allowance(self._battery)
+        return np.minimum(needed, _MOST_NEEDED)
 
-    def worth_a_second(
-        self, charges: Floats, too_low: NDArray[np.bool_], on_charger: NDArray[np.bool_]
-    ) -> Floats:
-        """A robot that is too low keeps its charger against any other, or they would do nothing but swap."""
-        room = np.where(charges < FULL, 1 - charges, 0.0)
-        room[too_low & on_charger] = 1.0
-        return np.where(too_low, _URGENT_PRICE, self.price) * room**PREFERENCE
+    def worth_a_second(self, charges: Floats) -> Floats:
+        return self.price * np.where(charges < FULL, 1 - charges, 0.0) ** PREFERENCE
 
-    def _longest_job_s(self, speed_m_s: float) -> float:
-        """Across the floor to a parcel, across it again with the parcel, and on to the nearest charger."""
-        if speed_m_s not in self._job_s:
-            ejects = [self._floor.cell_of(eject) for eject in self._floor.eject_ids]
-            across_s = self._travel.to_inducts_s(ejects, speed_m_s).max()
-            home_s = self._travel.to_chargers_s(ejects, speed_m_s).min(axis=1).max()
-            self._job_s[speed_m_s] = float(2 * across_s + home_s + 2 * self._handling_s)
-        return self._job_s[speed_m_s]
+    def queue(
+        self,
+        low: Iterable[int],
+        free_in_s: Floats,
+        charges: Floats,
+        enough: Floats,
+        chargers: ChargerOptions,
+    ) -> tuple[dict[int, Charge], Floats]:
+        """A charger for each robot that is too low, and when the first of them is due at each charger."""
+        battery, plan = self._battery, {}
+        arrival_s = free_in_s[:, None] + chargers.drive_s
+        columns = np.arange(arrival_s.shape[1])
+        due_s, vacant_s = np.full(len(columns), inf), np.zeros(len(columns))
+        for robot in sorted(
+            low if len(columns) else (), key=lambda r: (chargers.held[r] < 0, arrival_s[r].min())
+        ):
+            begin_s, drive_s = np.maximum(arrival_s[robot], vacant_s), chargers.drive_s[robot]
+            cost_s = begin_s + drive_s - _SWITCH_GAIN_S * (columns == chargers.goals[robot])
+            cost_s += _OUT_OF_RANGE_S * drive_s * (battery.used(1.0) * drive_s > charges[robot] / 2)
+            column = int(cost_s.argmin() if chargers.held[robot] < 0 else chargers.held[robot])
+            stay_s = chargers.plug_s[robot, column] + (enough[robot] - charges[robot]) * battery.charge_s
+            vacant_s[column] = begin_s[column] + stay_s
+            due_s[column] = min(due_s[column], begin_s[column])
+            plan[robot] = Charge(column)
+        return plan, due_s
+
+    def _longest_errands_s(self, speed_m_s: float) -> Floats:
+        if speed_m_s not in self._errands_s:
+            self._errands_s[speed_m_s] = np.array(
+                [
+                    guard.longest_errand_s(self._floor, self._equipment, self._handling_s, induct, speed_m_s)
+                    for induct in self._floor.induct_ids
+                ]
+            )
+        return self._errands_s[speed_m_s]

@@ -8,13 +8,14 @@ from math import inf
 
 import numpy as np
 
+from skerry.auction.rebalancing import guard
 from skerry.model.equipment import Equipment
 from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import Kind, NodeId, number_of
 from skerry.model.ports import Docking, Link
 from skerry.model.strategy import Availability
 from skerry.model.travel_times import TravelTimes
-from skerry_testbed.baselines.central.charging import ChargingPolicy
+from skerry_testbed.baselines.central.charging import FULL, ChargingPolicy
 from skerry_testbed.baselines.central.demand import Demand, Floats
 from skerry_testbed.baselines.central.matching import Charge, ChargerOptions, Matcher, Queue, Robots, Turn
 from skerry_testbed.baselines.central.node_strategy import (
@@ -50,7 +51,7 @@ class Dispatcher:
         self._matcher = Matcher(self._demand.rates, handling_s + equipment.swap_s)
         self._travel = TravelTimes(floor, equipment)
         self._battery = battery = equipment.battery
-        self._charging = ChargingPolicy(floor, self._travel, battery, handling_s) if battery else None
+        self._charging = ChargingPolicy(floor, equipment, handling_s) if battery else None
         self._robots: dict[NodeId, tuple[CentralRobotReport, float]] = {}
         self._stations: dict[int, tuple[CentralStationReport, float]] = {}
         self._assignments: dict[NodeId, Assignment] = {}
@@ -97,8 +98,9 @@ class Dispatcher:
         elsewhere = robots.goals[:, None] != np.arange(len(self._floor.inducts))
         robots.drive_s[fetching[:, None] & elsewhere] += _TURNING_BACK_S
         queues = [self._queue(station, now) for station in range(len(self._floor.inducts))]
-        charger_cells, chargers = self._chargers(availabilities, speeds_m_s)
+        charger_cells, chargers, queued = self._chargers(availabilities, robots, speeds_m_s)
         plan = self._matcher.match(robots, queues, self._demand.beliefs(), chargers)
+        plan = [queued.get(row, choice) for row, choice in enumerate(plan)]
         for robot, choice in zip(availabilities, plan, strict=True):
             assignment = (
                 Assignment(charger=charger_cells[choice.charger])
@@ -114,11 +116,12 @@ class Dispatcher:
         return self._charging is not None and availability.charge > 0 and not availability.free_in_s
 
     def _chargers(
-        self, availabilities: dict[NodeId, Availability], speeds_m_s: Floats
-    ) -> tuple[list[Cell], ChargerOptions | None]:
-        """The chargers' cells and their terms, but for those that a silent or flat robot stands on."""
+        self, availabilities: dict[NodeId, Availability], robots: Robots, speeds_m_s: Floats
+    ) -> tuple[list[Cell], ChargerOptions | None, dict[int, Charge]]:
+        """The chargers' cells and their terms, but for those that a silent or flat robot stands on; and the
+        charger of each robot that is too low, by its row."""
         if self._charging is None or self._battery is None:
-            return [], None
+            return [], None, {}
         known = {robot: report.availability for robot, (report, _) in self._robots.items()}
         self._charging.observe(
             np.array([availability.charge for availability in known.values() if availability.charge > 0])
@@ -138,16 +141,24 @@ class Dispatcher:
         charges = np.array(
             [o.charge - self._battery.used(o.free_in_s) for o in availabilities.values()]
         ).clip(min=0)
-        too_low = self._charging.too_low(charges, speeds_m_s, held >= 0)
+        needed = self._charging.needed(robots.drive_s, speeds_m_s)
+        least = needed.min(axis=1)
+        enough = np.minimum(least + guard.margin(self._battery), FULL)
+        too_low = charges < np.where(held >= 0, enough, least)
+        available = np.array([availability.available for availability in availabilities.values()])
         free_cells = [availability.free_cell for availability in availabilities.values()]
-        return cells, ChargerOptions(
+        chargers = ChargerOptions(
             drive_s=self._travel.to_chargers_s(free_cells, speeds_m_s[:, None])[:, numbers],
             plug_s=self._battery.plug_s * (held[:, None] != np.arange(len(cells))),
             goals=np.array([columns.get(self._assignments[robot].charger, -1) for robot in availabilities]),
-            worth_a_second=self._charging.worth_a_second(charges, too_low, held >= 0),
-            may_fetch=~too_low
-            & np.array([availability.available for availability in availabilities.values()]),
+            held=held,
+            worth_a_second=self._charging.worth_a_second(charges) * ~too_low,
+            may_fetch=(charges[:, None] >= needed) & (available & ~too_low)[:, None],
+            due_s=np.zeros(len(cells)),
         )
+        low = np.flatnonzero(too_low).tolist()
+        queued, due_s = self._charging.queue(low, robots.free_in_s, charges, enough, chargers)
+        return cells, chargers._replace(due_s=due_s), queued
 
     def _assignment(self, turn: Turn | None) -> Assignment:
         if turn is None:

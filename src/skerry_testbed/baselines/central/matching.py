@@ -48,6 +48,7 @@ _HORIZON_S = 300
 _MOST_CALLS = 48
 _SPARE_TURNS = 1.4
 _FORBIDDEN = 1e3
+_MAKE_WAY_S = 3.0
 
 
 class Robots(NamedTuple):
@@ -62,8 +63,10 @@ class ChargerOptions(NamedTuple):
     drive_s: Floats  # robots x chargers
     plug_s: Floats  # likewise: 0 for the robot that holds the charger
     goals: NDArray[np.int64]  # the column of the charger that each is bound for, or -1
+    held: NDArray[np.int64]  # the column of the charger that each is on, or -1
     worth_a_second: Floats
-    may_fetch: NDArray[np.bool_]  # False for a robot that may only charge
+    may_fetch: NDArray[np.bool_]  # robots x stations
+    due_s: Floats  # not by robot: when one that is too low will need each charger
 
 
 class Queue(NamedTuple):
@@ -117,7 +120,7 @@ class Matcher:
         cost = trouble[:, stations] - before - (after - before) * (arrival_s - second)[:, stations]
         assignments: list[Turn | Charge] = [*turns]
         if chargers is not None:
-            cost[~chargers.may_fetch[pool]] = _FORBIDDEN
+            cost[~chargers.may_fetch[pool][:, stations]] = _FORBIDDEN
             cost = np.hstack([cost, _charging_cost(robots, chargers)[pool]])
             assignments += map(Charge, range(chargers.drive_s.shape[1]))
         for row, column in zip(*linear_sum_assignment(cost), strict=True):
@@ -156,7 +159,8 @@ def _charging_cost(robots: Robots, chargers: ChargerOptions) -> Floats:
     start_s = robots.free_in_s[:, None] + chargers.drive_s + chargers.plug_s
     worth = chargers.worth_a_second[:, None] * CHARGING_FORESIGHT_S * np.exp(-start_s / CHARGING_FORESIGHT_S)
     changed = chargers.goals[:, None] != np.arange(start_s.shape[1])
-    return np.where(worth > 0, DRIVING * chargers.drive_s + LOYALTY * changed - worth, _FORBIDDEN)
+    usable = (worth > 0) & (start_s + _MAKE_WAY_S < chargers.due_s)
+    return np.where(usable, DRIVING * chargers.drive_s + LOYALTY * changed - worth, _FORBIDDEN)
 
 
 def _from_then_on(each_second: Floats) -> Floats:

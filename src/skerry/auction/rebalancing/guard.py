@@ -1,0 +1,59 @@
+"""The guard: how much charge a robot needs before it may be loaded. It uses only the map and the data sheets.
+
+A dock gives its oldest parcel to whoever comes. So a robot must be able to do the dock's *longest errand*:
+to take a parcel to the eject station that is worst for it, and go on to a charger. It also keeps an
+*allowance* for mishaps. The guard is kept as low as safety permits, because a fleet whose batteries are all
+below it does no work. Keeping batteries well above it is the job of the price in `charging`.
+"""
+
+from functools import lru_cache
+
+import numpy as np
+
+from skerry.model.equipment import BatteryModel, Equipment
+from skerry.model.floor import Floor
+from skerry.model.node_names import Kind, NodeId
+
+_DETOUR_S = 20.0
+"""The drive from a charger that turns out to be taken to another."""
+_LONGEST_STAND_S = 400.0
+"""At an eject station that has stopped answering, or in the queue for a charger."""
+_MOST_ALLOWANCE = 0.15
+
+
+def allowance(battery: BatteryModel) -> float:
+    return min(_MOST_ALLOWANCE, battery.used(_DETOUR_S, _LONGEST_STAND_S))
+
+
+def margin(battery: BatteryModel) -> float:
+    """How far above the guard a robot that had to stop work charges before it makes way for the next.
+
+    A second allowance keeps it from falling below the guard again while it waits for a parcel. It then stays
+    for as long as plugging in took, so that no charger spends most of its time on that.
+    """
+    return allowance(battery) + battery.plug_s / battery.charge_s
+
+
+def longest_errand_s(
+    floor: Floor, equipment: Equipment, handling_s: float, induct: NodeId, speed_m_s: float
+) -> float:
+    steps, legs = _longest_errand(floor, induct, equipment.has_body)
+    return steps * floor.cell_m / speed_m_s + legs * equipment.leg_overhead_s(speed_m_s) + 2 * handling_s
+
+
+@lru_cache(maxsize=1024)
+def _longest_errand(floor: Floor, induct: NodeId, has_body: bool) -> tuple[int, int]:
+    """The most steps, and the most legs, from a station to an eject station and on to a charger."""
+    ejects, steps, legs = _ejects_to_chargers(floor, has_body)
+    steps = steps + floor.to_inducts[ejects, induct - Kind.INDUCT]
+    if has_body:
+        legs = legs + floor.legs_to_inducts[ejects, induct - Kind.INDUCT]
+    return int(steps.max()), int(legs.max())
+
+
+@lru_cache(maxsize=2)
+def _ejects_to_chargers(floor: Floor, has_body: bool) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    ejects = np.array([floor.cell_of(eject) for eject in floor.eject_ids])
+    chargers = np.array([floor.to_chargers[cell].argmin() for cell in ejects])
+    legs = floor.legs_to_chargers[ejects, chargers] if has_body else np.zeros(1)
+    return ejects, floor.to_chargers[ejects, chargers].astype(int), legs.astype(int)
