@@ -13,7 +13,8 @@ from tests.auction.rig import INDUCT, OTHER_INDUCT, Member, Rig
 FLOOR = parse_floor("type octile\nheight 1\nwidth 101\nmap\nE..C" + "." * 36 + "C" + "." * 59 + "S")
 NEAR, FAR = FLOOR.chargers
 BATTERY = BatteryModel(run_s=1000, charge_s=100)
-"""At 1 m/s the longest errand, to the eject station and back to FAR, takes 16.6%. 15% is kept in hand."""
+"""At 1 m/s the longest errand, to the eject station and back to FAR, takes 16.6%. The allowance is
+10%, and the margin 20%."""
 
 
 def hall() -> Rig:
@@ -55,7 +56,7 @@ def stock_the_dock(rig: Rig) -> None:
 
 def test_a_robot_takes_no_work_that_it_could_not_finish() -> None:
     rig = hall()
-    low = robot(rig, 0, 10, 0.32)
+    low = robot(rig, 0, 10, 0.27)
     rig.offer("a")
     rig.run(5)
     assert (low.goal, low.charger, rig.agreed()) == (None, NEAR, {})
@@ -64,7 +65,7 @@ def test_a_robot_takes_no_work_that_it_could_not_finish() -> None:
 def test_with_a_little_more_charge_it_takes_the_work() -> None:
     rig = hall()
     rig.offer("a")
-    enough = robot(rig, 0, 10, 0.34)
+    enough = robot(rig, 0, 10, 0.29)
     rig.run(5)
     assert (enough.goal, enough.charger, rig.agreed()) == (INDUCT, None, {"a": 0})
 
@@ -80,10 +81,34 @@ def test_a_robot_that_had_to_stop_work_goes_back_only_with_a_good_margin() -> No
     rig = hall()
     low = robot(rig, 0, NEAR, 0.2, Docking.ON_CHARGER)
     rig.offer(*"abc")
-    for charge, charger in ((0.2, NEAR), (0.5, NEAR), (0.53, None)):
+    for charge, charger in ((0.2, NEAR), (0.45, NEAR), (0.48, None)):
         report(rig, 0, NEAR, charge, Docking.ON_CHARGER)
         rig.run(8)
         assert low.charger == charger
+
+
+LONG_LIVED = BatteryModel()
+"""The longest errand takes 3.1% of it, the allowance is 1.9%, and the margin 3.5%."""
+
+
+def test_a_robot_with_a_few_percent_of_a_long_lived_battery_goes_on_working() -> None:
+    rig = hall()
+    rig.offer("a")
+    low = robot(rig, 0, 10, 0.06, battery=LONG_LIVED)
+    rig.run(5)
+    assert (low.goal, low.charger, rig.agreed()) == (INDUCT, None, {"a": 0})
+
+
+def test_a_robot_makes_way_for_the_next_in_the_queue_after_a_short_turn() -> None:
+    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 101\nmap\nE..C" + "." * 96 + "S"))
+    rig.station()
+    first = robot(rig, 0, NEAR, 0.04, Docking.ON_CHARGER, LONG_LIVED)
+    rig.run(2)
+    second = robot(rig, 1, NEAR, 0.04, Docking.WAITING_FOR_CHARGER, LONG_LIVED)
+    for charge, stays in ((0.09, True), (0.095, False)):  # after 30 s of charging, and after 33 s
+        report(rig, 0, NEAR, charge, Docking.ON_CHARGER)
+        rig.run(5)
+        assert (first.charger == NEAR, second.charger) == (stays, NEAR)
 
 
 def test_a_spare_robot_tops_up_until_its_station_needs_it() -> None:
@@ -165,7 +190,7 @@ def test_a_drained_robot_still_charges_when_it_must() -> None:
 
 
 TWO_DOCKS = parse_floor("type octile\nheight 1\nwidth 201\nmap\nE..C.S" + "." * 194 + "E")
-"""From the charger, work at INDUCT takes 17% of the battery, and at OTHER_INDUCT 55%."""
+"""From the charger, work at INDUCT takes 12% of the battery, and at OTHER_INDUCT 50%."""
 
 
 def two_docks() -> Rig:
@@ -185,7 +210,7 @@ def test_an_idle_robot_charges_for_a_far_dock_that_is_waiting_for_it(heard: bool
         rig.split([OTHER_INDUCT])
     rig.run(30 if heard else 330)
     assert rig.counts["auction_recharging"] == 1
-    for charge, charger in ((0.7, 3), (0.8, None)):
+    for charge, charger in ((0.65, 3), (0.8, None)):
         report(rig, 0, 3, charge, Docking.ON_CHARGER)
         rig.run(5)
         assert idle.charger == charger

@@ -22,8 +22,10 @@ WEST, EAST = Kind.INDUCT + 0, Kind.INDUCT + 1
 class Corridor:
     """Robots stay where they are put: only their goals are looked at."""
 
-    def __init__(self, cells: list[int], floor: Floor = FLOOR, equipment: Equipment | None = None) -> None:
-        self.floor, self.equipment = floor, equipment or Equipment()
+    def __init__(
+        self, cells: list[int], floor: Floor = FLOOR, equipment: Equipment | None = None, charge: float = 1.0
+    ) -> None:
+        self.floor, self.equipment, self.charge = floor, equipment or Equipment(), charge
         self.now = 0.0
         self.up: list[bytes] = []
         self.down: dict[NodeId, list[bytes]] = {}
@@ -50,7 +52,9 @@ class Corridor:
         self.down.setdefault(to, []).append(message)
 
     def put(self, robot: NodeId, cell: int, free_in_s: float = 0.0) -> None:
-        self.robots[robot].on_availability(Availability(cell, 1.0, cell, free_in_s, False, True), self.now)
+        self.robots[robot].on_availability(
+            Availability(cell, 1.0, cell, free_in_s, False, True, self.charge), self.now
+        )
 
     def offer(self, task: str, induct: NodeId, waited_s: float = 0.0, fresh: bool = False) -> None:
         self.auctioneers[induct].offer(task, Kind.EJECT, self.now - waited_s, self.now, fresh=fresh)
@@ -146,20 +150,41 @@ def test_an_auctioneer_names_the_robot_at_the_dock_for_its_most_urgent_parcel() 
     assert [call.args for call in hall.recorder.view.call_args_list] == [(task_key, 7), (task_key, NOBODY)]
 
 
+WITH_CHARGERS = parse_floor("type octile\nheight 1\nwidth 61\nmap\nE.C" + "." * 27 + "S" + "." * 27 + "C.E")
+
+
 def corridor_with_chargers(*charges: float) -> Corridor:
     """The chargers are on the cells 2 and 58, and the robots on cell 5."""
-    floor = parse_floor("type octile\nheight 1\nwidth 61\nmap\nE.C" + "." * 27 + "S" + "." * 27 + "C.E")
-    hall = Corridor([5] * len(charges), floor, Equipment(battery=BatteryModel()))
+    hall = Corridor([5] * len(charges), WITH_CHARGERS, Equipment(battery=BatteryModel()))
     for robot, charge in zip(hall.robots, charges, strict=True):
         robot.on_availability(Availability(5, 1.0, 5, 0.0, False, True, charge), hall.now)
     return hall
 
 
-def test_robots_that_are_too_low_get_a_charger_each_and_no_parcel() -> None:
-    hall = corridor_with_chargers(0.03, 0.03, 0.03)
+def test_robots_that_are_too_low_get_no_parcel_and_queue_unless_driving_on_is_better() -> None:
+    hall = corridor_with_chargers(*[0.02] * 4)
     hall.offer("a", WEST, waited_s=100)
-    assert hall.goals_after(2) == [None] * 3
-    assert sorted(robot.charger or 0 for robot in hall.robots) == [0, 2, 58]
+    assert hall.goals_after(2) == [None] * 4
+    assert sorted(robot.charger or 0 for robot in hall.robots) == [2, 2, 2, 58]
+
+
+def test_a_low_robot_is_sent_only_to_a_dock_whose_errands_it_can_finish() -> None:
+    hall = Corridor([5], WITH_CHARGERS, Equipment(battery=BatteryModel()), charge=0.035)
+    hall.offer("far", EAST, waited_s=100)
+    hall.offer("near", WEST)
+    assert hall.goals_after(2) == [WEST]
+
+
+def test_a_robot_that_was_too_low_makes_way_for_the_next_after_a_short_turn() -> None:
+    hall = corridor_with_chargers(0.02, 0.02)
+    first, second = hall.robots
+    for charge, stays in ((0.06, True), (0.07, False)):
+        first.on_availability(Availability(2, 1.0, 2, 0.0, False, True, charge, Docking.ON_CHARGER), hall.now)
+        second.on_availability(
+            Availability(2, 1.0, 2, 0.0, False, True, 0.02, Docking.WAITING_FOR_CHARGER), hall.now
+        )
+        hall.goals_after(2)
+        assert (first.charger == 2, second.charger) == (stays, 2)
 
 
 def test_a_charger_that_a_silent_robot_holds_is_given_to_nobody() -> None:
