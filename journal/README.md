@@ -24,6 +24,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [65](65-scarcity.md) Why a tight fleet was short-sighted, and a weight for each station.
 - [66](66-charging.md) Chargers as the fleet's reserve.
 - [67](67-claims-kept.md) Who is named for a parcel, two seconds before it leaves.
+- [68](68-low-batteries.md) A fleet that keeps working on low batteries.
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
