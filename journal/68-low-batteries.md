@@ -57,11 +57,11 @@ But a robot in a berth could then be unfit for the oldest parcel, so the order o
 
 ## At full size
 `python benchmarks/service.py SCENARIO --strategy auction --seeds 6801-6803 --drain 40`, and `--strategy central` with a drain of 60 s. No promise was broken, nothing was refused, and no robot ran flat.
-The figures in the first paragraph are from other seeds. Time ran out for some runs, so two rows are not of the final code on fresh seeds, and say so.
+The figures in the first paragraph are from other seeds. Time ran out for some runs, so one row is not of the final code on fresh seeds, and says so.
 
 | | mean wait | p99 | change in mean charge, points | least charge |
 | --- | --- | --- | --- | --- |
-| low-batteries, **seed 1, with a margin of 150 s** | 0.17 | 4.4 | +4.8 | 2% |
+| low-batteries, merged with 1584e46 and compiled | 0.13 | 3.8 | +5.0 | 1% |
 | short-batteries, **seed 1, with a margin of 150 s** | 0.12 | 3.3 | +8.9 | 5% |
 | low-batteries, central | 0.08 | 2.6 | +5.6 | 2% |
 | short-batteries, central | 0.05 | 1.9 | +8.6 | 6% |
