@@ -76,7 +76,7 @@ We had taken these ([77](77-needless-refusals.md)) for the same fault. They are 
 **The three that stall for good have a dead robot on the floor's only charger.** It was crashed or paused for ever while it held the charger or queued for it. The others wait behind it, and
 since a standing robot uses no charge in these cases, they never run flat, which the checker would have excused. In 21001420 one robot with 15 s of work left faces twelve parcels, and in 21029401 three robots with
 under 80 s each face twenty. No dispatcher could finish from there. Central finishes these two seeds, presumably because its robots were elsewhere when the fault came.
-The checker now excuses a parcel on a belt if robots that are down hold every charger, and all robots that can drive are queueing there. 21013824 now takes another course, and finishes.
+A rule that excused such parcels in the checker (66de184) was taken out again, since promise 1 names no such exception. So these two still count as failures. 21013824 now takes another course, and finishes.
 
 **The other twelve run out of time, and are not mended.** In eleven, one robot is left to do all the work: it was alone, or the others started too low or were stopped. On a battery of 100 s it must charge after every errand or two.
 The twelfth, 21025465, has eight such robots and one charger. Central can't run with an operator who changes the site, so we compared the two with `--fixed-site`:

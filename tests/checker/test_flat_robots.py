@@ -6,17 +6,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from skerry_testbed.history.events import (
-    Battery,
-    Charges,
-    Down,
-    Flat,
-    OutcomeRead,
-    Positions,
-    Setup,
-    Start,
-    Up,
-)
+from skerry_testbed.history.events import Battery, Down, Flat, OutcomeRead, Setup, Start, Up
 from skerry_testbed.report import conclude
 from tests.checker.story import Story
 
@@ -31,20 +21,6 @@ def test_a_parcel_may_stay_on_the_belt_only_if_no_robot_can_drive_any_more() -> 
     assert story().add(Down(2, "crash", t=7), Up(2, t=190)).broken() == {(1, "no outcome")}
     assert not story().add(Down(2, "crash", t=7)).broken()
     assert not story().add(Flat(2, t=7)).broken()
-
-
-def test_a_parcel_may_stay_on_the_belt_if_all_robots_queue_for_chargers_that_dead_robots_hold() -> None:
-    def broken(row: str = "ECS", holder: int = 0, cells: tuple[int, ...] = (1, 1, 1)) -> bool:
-        charges = Charges.of([1.0, 0.1, 0.1], [robot == holder for robot in range(3)])
-        last_seen = [replace(event, t=50) for event in (charges, Positions.of(range(3), cells, [False] * 3))]
-        return bool(
-            Story().add(replace(SETUP, rows=[row]), Down(0, "crash", t=7), *last_seen).saved().broken()
-        )
-
-    assert not broken()
-    assert broken(row="ECSC")  # another charger is free
-    assert broken(holder=1)  # the robot on the charger could leave it
-    assert broken(cells=(1, 1, 0))  # a robot idles at the dock
 
 
 def test_a_flat_carriers_parcel_needs_an_outcome_but_not_a_hasty_one() -> None:

@@ -15,7 +15,7 @@ from skerry_testbed.checker.evidence.outages import STOPS
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.findings import Finding
 from skerry_testbed.checker.promises.undeliverable import UndeliverableCauses
-from skerry_testbed.history.events import Charges, OutcomeRead, Positions, Submit
+from skerry_testbed.history.events import OutcomeRead, Submit
 
 RETAINED_S = 1800.0
 """A finished task must stay readable for this long after its submission. Then it may be pruned.
@@ -29,7 +29,7 @@ Breach = tuple[str, float, str]  # the clause, the time and the story
 def check(evidence: Evidence) -> Finding:
     finding = Finding(1, "Saved", {"saved tasks": 0, "outcomes read": 0})
     on_their_way = unfetchable = 0
-    out_of_charge = _fleet_is_flat(evidence) or _chargers_are_blocked(evidence)
+    fleet_is_flat = _fleet_is_flat(evidence)
     for parcel in evidence.parcels.values():
         if not parcel.submit:
             continue
@@ -39,7 +39,7 @@ def check(evidence: Evidence) -> Finding:
         finding.judged["outcomes read"] += len(outcomes)
         if parcel.ack and not outcomes and not evidence.drained:
             on_their_way += 1
-        elif parcel.ack and not outcomes and not parcel.handovers and out_of_charge:
+        elif parcel.ack and not outcomes and not parcel.handovers and fleet_is_flat:
             unfetchable += 1
         elif parcel.ack:
             finding.judged["saved tasks"] += 1
@@ -57,24 +57,6 @@ def _fleet_is_flat(evidence: Evidence) -> bool:
     robots, end = range(evidence.setup.robots if evidence.setup else 0), evidence.end
     stops = [{outage.kind for outage in evidence.outages.during(robot, end, end)} for robot in robots]
     return any("flat" in kinds for kinds in stops) and all(kinds & {"flat", *STOPS} for kinds in stops)
-
-
-def _chargers_are_blocked(evidence: Evidence) -> bool:
-    """Whether the run ended with a robot that is down on every charger, and all that can drive queueing
-    behind those. Only a person can free a charger, and the others could work on only by running flat."""
-    charges, positions = evidence.history.of(Charges), evidence.history.of(Positions)
-    if not (charges and positions and evidence.floor):
-        return False
-    chargers, end = set(evidence.floor.chargers), evidence.end
-    holding = charges[-1].arrays()[1]
-    cell_of = dict(zip(*(array.tolist() for array in positions[-1].arrays()[:2]), strict=True))
-    stopped = [
-        any(outage.kind in ("flat", *STOPS) for outage in evidence.outages.during(robot, end, end))
-        for robot in range(len(holding))
-    ]
-    return holding[stopped].sum() == len(chargers) and all(
-        is_stopped or cell_of.get(robot) in chargers for robot, is_stopped in enumerate(stopped)
-    )
 
 
 def _breaches(evidence: Evidence, parcel: Parcel, submit: Submit) -> Iterator[Breach]:
