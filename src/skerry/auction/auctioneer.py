@@ -17,6 +17,7 @@ from itertools import takewhile
 from math import inf
 
 from skerry.auction.bidding.admission import Admission
+from skerry.auction.bidding.damping import Damping
 from skerry.auction.bidding.standing_bids import StandingBids, has_stopped
 from skerry.auction.config import AuctionConfig
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, UNBEATABLE, Claim
@@ -93,7 +94,8 @@ class DefaultAuctioneer:
         context = self._context
         self._basis = basis_of_bids(context, self._radio)
         self._table = ClaimTable(context.floor, context.recorder.view, context.me)
-        self._admission = Admission(self._me, self._table, self._config.bidding, context.equipment.berths)
+        self._admission = Admission(self._me, self._table, self._config.bidding)
+        self._damping = Damping(self._config.bidding)
         self._adverts = Adverts(context.floor, context.random)
         self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
         self._demand = DemandAdvertiser(context, self._adverts, self._gossip, self._config.rebalancing)
@@ -242,13 +244,14 @@ class DefaultAuctioneer:
 
     def _hold_auction(self, now: float, logical_now_s: float) -> None:
         self._admission.observe(len(self._parcels), logical_now_s)
+        self._damping.observe(self._table.renamings, logical_now_s)
         self._list_at = max(self._list_at, self._started + self._listen_s)
         if now >= self._list_at or (self._holding_back and self._admission.allows(logical_now_s)):
             self._list(now, logical_now_s)
         if self._demand.is_due(logical_now_s):
             self._advertise(now, logical_now_s)
         # In a storm the first names may not have reached everyone yet.
-        if self._parcels and now >= self._reorder_at and not self._admission.is_storm(logical_now_s):
+        if self._parcels and now >= self._reorder_at and not self._damping.is_storm(logical_now_s):
             self._reorder_at = now + _REORDER_EVERY_S
             inbound = self._demand.inbound(logical_now_s)
             for claim in list(self._standing_bids.reordered(inbound, logical_now_s)):

@@ -81,10 +81,13 @@ class DefaultBidder:
             self._review_s = 0.0
         elif availability.halted and (before.free_in_s or not availability.free_in_s):
             return  # it can fetch nothing anyway, and only a pickup may change the claims of a halted fleet
-        elif availability.free_in_s > before.free_in_s + self._context.handling_s:
-            self._review_s = 0.0
-        elif (availability.available, availability.docking) != (before.available, before.docking):
-            self._review_s = 0.0
+        else:
+            is_loaded = availability.free_in_s > before.free_in_s + self._context.handling_s
+            if is_loaded or (availability.available, availability.docking) != (
+                before.available,
+                before.docking,
+            ):
+                self._review_s = 0.0
         self._availability, self._availability_at = availability, now
 
     def report(self, packed: bytes, now: float) -> None:

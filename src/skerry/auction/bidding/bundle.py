@@ -18,7 +18,6 @@ from skerry.auction.consensus.leases import INTERVAL_S, first_lease
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.trip_times import Trips
-from skerry.auction.x import X
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import LEASE_S, NodeContext
 
@@ -108,13 +107,11 @@ class Bundle:
             held.remove(claim)
             self._withdraw(claim, logical_now_s)
         again_s = inf
-        while len(self._claims) < X.bundle:
+        while len(self._claims) < self._config.bundle:
             mine = held.pop(0) if held else None
             tradable = mine is None or logical_now_s >= selection.tradable_from_s(mine)
-            if not X.second and self._claims and mine is None and self._damping.is_storm(logical_now_s):
-                break
-            if mine and self._claims and not X.trade2:
-                tradable = False
+            if mine is None and self._claims and self._damping.is_storm(logical_now_s):
+                break  # a later parcel can wait until the first claims have reached everyone
             if mine and tradable and self._has_fallen_behind(mine, trips, logical_now_s):
                 self._withdraw(mine, logical_now_s)  # the robot's plans have changed, so others get a fair go
                 continue
@@ -214,10 +211,6 @@ class Bundle:
             slip_s = cost_s + (0.0 if halted else logical_now_s) - claim.bid_s
             rested = logical_now_s >= self._stated_s.get(claim.key, logical_now_s) + INTERVAL_S
             is_out = slip_s < -_GAIN_S or (rested and abs(slip_s) > _SLIP_S)
-            if X.restate:
-                is_out = abs(slip_s) > X.restate or (not halted and slip_s > 3 and claim.bid_s < logical_now_s)
-            if self._claims and not X.restate2:
-                is_out = False
             if not is_out or self._damping.is_storm(logical_now_s):
                 return claim
         bid_key = bid_key_of(cost_s, logical_now_s, halted=halted)

@@ -18,19 +18,14 @@ class BiddingConfig:
     backoff: float = 0.04
     """A bid waits for this many round trips of the radio for each second of its cost, so that the best bid is
     mostly heard before the others are made."""
-    halted_wait: float = 10.0
-    halted_backoff: float = 4.0
-    """In a storm a halted robot waits this many round trips, and then backs off this many times as long."""
     most_unclaimed: int = 8
     """A station lists no more parcels while this many of its own have no claimant."""
-    backlog: int = 8
-    """A belt that stays this many parcels a berth deep lists new ones only once a heartbeat interval."""
     patience_s: float = 0.05
     """How long a parcel is left to the robots that are bound for its station."""
     hold_down_s: float = 1.0
     """How long a new claim is left in peace, so that a group hears one name at a time."""
-    churn_limit: float = 50.0
-    """No claim is traded while more than this many have changed hands in the last half second."""
+    churn_limit: float = 15.0
+    """It is a *storm* while more claims than this have changed hands in the last half second."""
     stale_s: float = 4.0
     """Only robots that are bound for a station bid for its parcels if it was last heard longer ago."""
     tie_s: float = 1.0

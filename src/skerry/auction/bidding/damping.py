@@ -1,7 +1,8 @@
 """When a claim that stands may be outbid or given up for a better one.
 
 A group agrees on a parcel only while one name has reached all its members and no newer one has set out. So
-a claim is left alone when it is new, and all claims are during a *storm*, when many are changing hands.
+a claim is left alone when it is new, and all claims are during a *storm*, when many are changing hands. In a
+storm a robot also bids only for the first parcel of its bundle.
 
 A fleet under an emergency stop must come to rest altogether. So a halted robot trades claims only in the
 first seconds after a *calm* has ended, which is two seconds in which no claim changed hands.
@@ -10,7 +11,6 @@ first seconds after a *calm* has ended, which is two seconds in which no claim c
 import math
 
 from skerry.auction.bidding.config import BiddingConfig
-from skerry.auction.x import X
 
 _CHURN_FADE_S = 0.5
 _CALM_S = 2.0
@@ -34,7 +34,7 @@ class Damping:
             self._renamings, self._renamed_s = renamings, logical_now_s
 
     def is_storm(self, logical_now_s: float) -> bool:
-        return self._churn_at(logical_now_s) > X.churn
+        return self._churn_at(logical_now_s) > self._config.churn_limit
 
     def tradable_from_s(self, named_s: float, logical_now_s: float, *, halted: bool) -> float:
         """From when a claim that was first heard at `named_s` may be traded; never, as things stand."""
@@ -42,8 +42,7 @@ class Damping:
             halted and logical_now_s >= self._calm_ended_s + _HALTED_TRADING_S
         ):
             return math.inf
-        # What has ended the calm may be the first of a storm, such as a merge.
-        return (max(named_s, self._calm_ended_s) if halted and X.halt else named_s) + X.hold
+        return named_s + self._config.hold_down_s
 
     def _churn_at(self, logical_now_s: float) -> float:
         """A caller's time may be from before the last renaming, by as much as the clock has jumped."""

@@ -18,7 +18,6 @@ from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.trip_times import Trips
-from skerry.auction.x import X
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
 
@@ -75,14 +74,7 @@ class Selection:
         return max(self._config.least_margin_s(halted=self._halted), self._config.margin_share * cost_s)
 
     def backoff_s(self, cost_s: float) -> float:
-        """A halted robot has nothing to gain by haste, so it lets a storm thin out."""
-        backoff_s = X.backoff * self._publisher.round_trip_s * cost_s
-        if X.halt and self._halted and self._damping.is_storm(self._now_s):
-            backoff_s = (
-                self._config.halted_wait * self._publisher.round_trip_s
-                + self._config.halted_backoff * backoff_s
-            )
-        return min(backoff_s, self._longest_backoff_s)
+        return min(self._config.backoff * self._publisher.round_trip_s * cost_s, self._longest_backoff_s)
 
     def choose(
         self, trips: Trips, mine: Claim | None, is_barred: Callable[[NodeId], bool], *, first: bool
@@ -107,7 +99,7 @@ class Selection:
             parcels = listing.in_order()
             if unclaimed := [claim for claim in parcels if claim.robot == NOBODY]:
                 return self._in_turn(parcels, unclaimed, cost_s, first=first)
-            if self._trading and (first or X.outbid2) and (choice := self._outbid(parcels, cost_s)):
+            if self._trading and (choice := self._outbid(parcels, cost_s)):
                 return choice
         return None
 
@@ -127,7 +119,7 @@ class Selection:
         ahead = inbound.index(self._me) if is_inbound else len(inbound)
         if ahead >= len(unclaimed):
             claim = unclaimed[ahead % len(unclaimed)]
-            wait_s = X.patience + self.backoff_s(cost_s)
+            wait_s = self._config.patience_s + self.backoff_s(cost_s)
         elif is_inbound:
             claim, wait_s = unclaimed[ahead], self.backoff_s(0.0)
         else:

@@ -18,7 +18,6 @@ from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S, first_lease
 from skerry.auction.rebalancing.adverts import RobotIntent
 from skerry.auction.rebalancing.intent import NEAR_DOCK_S
-from skerry.auction.x import X
 from skerry.model.ports import NodeContext
 
 _LEAST_LEASE_S = 2.5
@@ -46,8 +45,6 @@ class StandingBids:
         for intent in inbound:
             if intent.robot in taken:
                 continue
-            if X.halt and intent.halted and len(taken) > 1:
-                break  # there is no hurry, and in a flood these bids would meet the radio at its busiest
             if _is_sound(intent, logical_now_s):
                 return _bid(listed, intent)
             if intent.remaining_s(logical_now_s) > NEAR_DOCK_S and not intent.halted:

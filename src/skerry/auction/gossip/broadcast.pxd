@@ -2,13 +2,14 @@ from skerry.auction.consensus.claim_table cimport ClaimTable
 from skerry.auction.consensus.records cimport RecordStore
 from skerry.auction.gossip.advert_queue cimport AdvertQueue
 from skerry.auction.gossip.anti_entropy cimport AntiEntropy
+from skerry.auction.gossip.naps cimport Naps
 from skerry.auction.gossip.neighbours cimport Neighbours
 from skerry.auction.gossip.send_queue cimport SendQueue
 from skerry.auction.gossip.status_relay cimport ReportRelay
 from skerry.net.radio.logical_clock cimport LogicalClock
 from skerry.net.radio.transceiver cimport Transceiver
 
-cdef double inf, _HELLO_EVERY_S, _EXPIRE_EVERY_S, _REPEAT_S, _NEWS_HALF_LIFE_S, _TICK_S, _EARLY_SHARE
+cdef double inf, _HELLO_EVERY_S, _EXPIRE_EVERY_S, _REPEAT_S, _EARLY_SHARE
 cdef int RECORD_BYTES, BUSY, QUIET, REPLY, FEW, _AIR_OVERHEAD_BYTES
 
 cdef class Gossip:
@@ -17,16 +18,16 @@ cdef class Gossip:
     cdef public Neighbours neighbours
     cdef public ReportRelay reports
     cdef public long long _me, _filtered, _room_bytes
-    cdef public object _nap, _radio, _config, _random, _count, _decode, _adverts, _reply_to
-    cdef public dict _heard, _shown
+    cdef public object _radio, _config, _random, _count, _decode, _adverts, _reply_to
+    cdef public dict _shown
     cdef public ClaimTable _table
     cdef public RecordStore _store
     cdef public AdvertQueue _advert_queue
     cdef public SendQueue _queue
     cdef public AntiEntropy _anti_entropy
+    cdef public Naps _naps
     cdef public bint _woken
-    cdef public double _news_s, _recent_news, _beacon_s, _early_beacon_s, _hello_s, _expire_s, _rested_s
-    cdef public double _air_free_s
+    cdef public double _beacon_s, _early_beacon_s, _hello_s, _expire_s, _air_free_s
     cdef public bytes _own_advert
 
     cpdef publish(self, claim, double logical_now_s)
@@ -34,14 +35,14 @@ cdef class Gossip:
     cpdef advertise(self, bytes packed, double logical_now_s)
     cpdef resend(self, keys)
     cpdef double advance(self, double now)
-    cpdef merge(self, records, double logical_now_s, bint relay, bint heard=*)
+    cpdef merge(self, records, double logical_now_s, bint relay)
     cpdef merge_adverts(self, adverts, double logical_now_s, bint relay)
     cpdef double receive(self, frames, double now)
-    cdef double _recent_news_at(self, double logical_now_s)
-    cdef bint _in_burst(self, double logical_now_s)
     cdef _compare(self, list messages, double logical_now_s)
     cdef list _missing_from(self, bytes summary, double logical_now_s)
     cpdef double send(self, double now, double logical_now_s, double due_s=*)
     cdef double _send_frames(self, double now, double logical_now_s)
     cdef _send_frame(self, peer, bytes summary, double now, double logical_now_s)
+    cdef list _add_records(self, message, room_bytes)
+    cdef _on_sent(self, int payload_bytes, double logical_now_s)
     cdef _add_background(self, message, room_bytes, double logical_now_s)

@@ -1,18 +1,20 @@
-"""Keeps a node's claim table equal to its neighbours', at two speeds.
+"""Keeps a node's claim table equal to its neighbours'.
 
 Claims and heartbeats must reach a whole group within a second, so they are *flooded*: a node that learns a
-record sends it on at once, in an urgent frame, as fast as its share of the air allows. Loss is mended by
-repeats over weak links (`send_queue`) and by `anti_entropy`, for which every frame carries a digest.
+record sends it on at once, as fast as its share of the air allows. Loss is mended by repeats (`send_queue`)
+and by `anti_entropy`, for which every frame carries a digest of its sender's records.
 
-Everything else goes in *beacons*, which a node sends when it has been silent for a quarter of a second. They
-are background frames, which wake nobody: a node reads those that have gathered when it next wakes, at the
-latest to send its own. Waking is most of what a node costs, so a fleet with no news is nearly free. For the
-same reason a node that records have woken then *naps*: it lets further frames gather for a few milliseconds.
+Everything else goes in frames that are leaving anyway, or in a *beacon*, which a node sends when it has been
+silent for a quarter of a second.
+
+Waking is most of what a node costs. So a frame wakes a node only if its digest differs from the node's own,
+and neither the copies of a flood nor the beacons of a group that agrees wake anybody. A node reads those when
+it next wakes, at the latest to send its own beacon. When records come thick and fast, it also `naps`.
 """
 
 from collections.abc import Callable, Iterable, Sequence
 from itertools import filterfalse
-from math import exp2, inf
+from math import inf
 
 from skerry.auction.consensus.claim import Claim
 from skerry.auction.consensus.claim_table import ClaimTable
@@ -22,10 +24,10 @@ from skerry.auction.gossip.advert_queue import AdvertQueue
 from skerry.auction.gossip.anti_entropy import AntiEntropy
 from skerry.auction.gossip.codec import BUSY, QUIET, REPLY, Message
 from skerry.auction.gossip.config import GossipConfig
+from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import FEW, Neighbours
 from skerry.auction.gossip.send_queue import SendQueue
 from skerry.auction.gossip.status_relay import ReportRelay
-from skerry.auction.x import X
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.net.radio.transceiver import Transceiver
@@ -33,14 +35,7 @@ from skerry.net.radio.transceiver import Transceiver
 _HELLO_EVERY_S = 0.4
 _EXPIRE_EVERY_S = 2.0
 _AIR_OVERHEAD_BYTES = 76
-_BURST_S = 0.12
-"""A node that has been silent may send this much of its share of the air at once."""
 _REPEAT_S = 0.024
-_BUSY_S = 0.08
-_NEWS_HALF_LIFE_S = 0.1
-_LATE_ROUND_TRIP_S = 0.05
-"""A longer round trip means that processors are short, and then more steps would only slow a burst."""
-_TICK_S = 0.001
 _EARLY_SHARE = 0.25
 """A node that is awake anyway sends its beacon up to this share of the gap early, to save a wake-up."""
 
@@ -59,10 +54,9 @@ class Gossip:
         self.neighbours = Neighbours(context.me, config, radio.kbit_s, context.random)
         self.reports = ReportRelay()
         self._me = context.me
-        self._nap = radio.nap
         self._radio = radio
         self._filtered = -1
-        self._heard: dict[NodeId, float] = {}
+        """The digest that the radio was last told to sleep through."""
         self._config = config
         self._random = context.random
         self._count = context.recorder.count
@@ -71,26 +65,22 @@ class Gossip:
         self._store = table.store
         self._adverts = adverts
         self._advert_queue = AdvertQueue()
-        self._queue = SendQueue(table.store, config.repeats)
-        self._anti_entropy = AntiEntropy(table.store, self.neighbours, config, context.random)
+        self._queue = SendQueue(table.store, config)
+        self._naps = Naps(config, context.random)
+        self._anti_entropy = AntiEntropy(table.store, self.neighbours, self._naps, config, context.random)
         self._room_bytes = self._link.payload_bytes - codec.FRAMING_BYTES
         self._shown: dict[NodeId, int] = {}
         """The digests heard since this node last sent records."""
         self._reply_to: NodeId | None = None
         self._woken = False
-        self._news_s = 0.0
-        self._recent_news = 0.0
-        """A fading count of the records that this node has learnt, as it stood at `_news_s`."""
         self._own_advert: bytes | None = None
         self._beacon_s = self._early_beacon_s = self._hello_s = self._expire_s = 0.0
-        self._rested_s = 0.0
-        """The end of the nap. No timer asks for a step before then, since one is likely to come anyway."""
         self._air_free_s = 0.0
         """The logical time up to which this node has used its share of the air."""
 
     @property
     def round_trip_s(self) -> float:
-        return self._anti_entropy.round_trip_s
+        return self._naps.round_trip_s
 
     def publish(self, claim: Claim, logical_now_s: float) -> None:
         self.merge([claim.pack()], logical_now_s, relay=True)
@@ -116,12 +106,12 @@ class Gossip:
             self._table.advance(logical_now_s)
         return logical_now_s
 
-    def merge(self, records: Sequence[bytes], logical_now_s: float, *, relay: bool, heard: bool = False) -> None:
+    def merge(self, records: Sequence[bytes], logical_now_s: float, *, relay: bool) -> None:
         former_digest = self._store.digest
         if changed := self._table.merge(records, logical_now_s):
             self._anti_entropy.on_change(former_digest, logical_now_s)
             if relay:
-                (self._queue.relay if heard else self._queue.add)(changed)
+                self._queue.add(changed)
 
     def merge_rows(self, rows: bytes, logical_now_s: float) -> None:
         self.merge(self._store.not_held(rows), logical_now_s, relay=True)
@@ -137,7 +127,7 @@ class Gossip:
         heard = self._link.receive(frames, now) if frames else ()
         logical_now_s = self.advance(now)
         store, neighbours, relay = self._store, self.neighbours, not self.neighbours.quiet
-        messages, woken, former_news_s = [], False, self._news_s
+        messages, woken = [], False
         adverts: list[bytes] = []
         for sender, payload, sent_s in heard:
             if (message := self._decode(payload)) is None:
@@ -147,14 +137,8 @@ class Gossip:
             if message.records:
                 woken = True
                 if message.digest != store.digest and (news := store.not_held(message.records)):
-                    self._recent_news = self._recent_news_at(logical_now_s) + len(news)
-                    self._news_s = logical_now_s
-                    self._anti_entropy.on_delay(
-                        logical_now_s - max(sent_s, min(self._rested_s, logical_now_s))
-                    )
-                    self.merge(news, logical_now_s, heard=True, relay=relay)
-                if X.k and self._queue.unsent and not neighbours.weak:
-                    self._queue.count_copies(message.records, X.k)
+                    self._naps.on_news(len(news), sent_s, logical_now_s)
+                    self.merge(news, logical_now_s, relay=relay)
             if message.adverts:
                 adverts += message.adverts
             if message.hello:
@@ -163,35 +147,19 @@ class Gossip:
                     sender_hops = message.hello[0]
                     self.reports.receive(message.reports, neighbours.hops, sender_hops, relay, logical_now_s)
         self._woken = woken
-        if self._news_s == logical_now_s or (X.always and logical_now_s >= self._rested_s - 0.002 and self._in_burst(logical_now_s)):
-            if self._in_burst(logical_now_s) or former_news_s > logical_now_s - X.window:
-                round_trips = (X.busy if relay else X.quiet) * (X.weaknap if neighbours.weak else 1)
-            else:
-                round_trips = X.lone
-            if round_trips:
-                nap_s = round_trips * self._anti_entropy.round_trip_s
-                nap_s = min(X.mostnap, max(nap_s, X.slow * (1 if relay else X.qslow) * (self._anti_entropy._delay_s - X.base))) * (0.5 + self._random.random())
-                self._nap(nap_s)
-                self._rested_s = logical_now_s + nap_s + _TICK_S
+        if nap_s := self._naps.take(logical_now_s, quiet=not relay, weak=bool(neighbours.weak)):
+            self._radio.nap(nap_s)
         if adverts:
             self.merge_adverts(adverts, logical_now_s, relay=relay)
         self._compare(messages, logical_now_s)
         return logical_now_s
-
-    def _recent_news_at(self, logical_now_s: float) -> float:
-        return self._recent_news * exp2(min(0.0, self._news_s - logical_now_s) / _NEWS_HALF_LIFE_S)
-
-    def _in_burst(self, logical_now_s: float) -> bool:
-        return self._recent_news_at(logical_now_s) >= X.burst
 
     def _compare(self, messages: list[tuple[NodeId, Message, float]], logical_now_s: float) -> None:
         """Compares digests only after every frame is merged, since most differences are gone by then."""
         digest, anti_entropy, weak = self._store.digest, self._anti_entropy, self.neighbours.weak
         for sender, message, sent_s in messages:
             to_me = message.peer == self._me
-            anti_entropy.heard[sender] = sent_s
-            if message.digest != digest or sender in anti_entropy.differences:
-                anti_entropy.compare(sender, message, sent_s, to_me=to_me)
+            anti_entropy.compare(sender, message, sent_s, to_me=to_me)
             if message.digest == digest and sender in weak:
                 self._shown[sender] = digest
                 self._queue.confirm(sender)
@@ -208,12 +176,13 @@ class Gossip:
         keys = self._store.differing(summary, inf)
         if len(keys) * RECORD_BYTES <= self._room_bytes:
             return keys
-        return self._store.differing(summary, logical_now_s - self._anti_entropy.round_trip_s)
+        return self._store.differing(summary, logical_now_s - self._naps.round_trip_s)
 
     def send(self, now: float, logical_now_s: float, due_s: float = inf) -> float:
         """Sends what is due, and says when to step next, on the node's own clock. The caller has something
         else to do at the logical time `due_s`."""
-        due_s = max(self._rested_s, min(due_s, self._send_frames(now, logical_now_s)))
+        # No timer asks for a step during a nap, since one is likely to come at its end anyway.
+        due_s = max(self._naps.until_s, min(due_s, self._send_frames(now, logical_now_s)))
         if self._filtered != self._store.digest:
             self._filtered = self._store.digest
             self._radio.sleep_through(self._filtered.to_bytes(4))
@@ -223,8 +192,8 @@ class Gossip:
         queue, anti_entropy = self._queue, self._anti_entropy
         while logical_now_s >= self._air_free_s:
             peer, summary = self._reply_to, b""
-            napping = self.neighbours.quiet and not self._woken and logical_now_s < self._rested_s
-            if peer is None and not napping and (X.askbusy or len(queue.unsent) * RECORD_BYTES < self._room_bytes):
+            napping = self.neighbours.quiet and not self._woken and logical_now_s < self._naps.until_s
+            if peer is None and not napping and len(queue.unsent) * RECORD_BYTES < self._room_bytes:
                 peer, summary = anti_entropy.question(self._room_bytes * 3 // 4, logical_now_s)
             urgent = bool(queue.unsent) or peer is not None or logical_now_s >= queue.repeat_s - _REPEAT_S / 2
             if not urgent and logical_now_s < self._early_beacon_s:
@@ -242,40 +211,44 @@ class Gossip:
             if queue.unsent or peer in self._anti_entropy.differences:
                 message.summary = self._anti_entropy.summary(self._room_bytes * 3 // 4)
         room = self._room_bytes - len(message.summary)
-        if (logical_now_s >= self._hello_s or (X.fewhello and neighbours.count <= FEW)) and (X.hs or not message.summary):
+        # A crowd seldom hears a node at its edge, and must know it from whichever frame gets through.
+        if logical_now_s >= self._hello_s or neighbours.count <= FEW:
             self._hello_s = logical_now_s + _HELLO_EVERY_S
             message.hello = neighbours.hello(room // 2, logical_now_s)
             room -= len(message.hello)
-        message.flags |= QUIET * neighbours.quiet
-        records = queue.peek(max(1, room // codec.COMPRESSED_RECORD_BYTES)) if queue.unsent or queue.repeating else []
-        room -= len(records) * RECORD_BYTES
-        # In a burst a longer frame is likelier to collide, and adverts can wait for the next hello.
-        if room > 0 and (message.hello or not X.adv or not self._in_burst(logical_now_s)):
+        records = self._add_records(message, room) if queue.unsent or queue.repeating else []
+        message.flags |= QUIET * neighbours.quiet | BUSY * queue.holds_more_than(records)
+        room -= len(message.records)
+        # In a rush a longer frame is likelier to collide, and adverts can wait for the next hello.
+        if message.hello or not self._naps.in_rush(logical_now_s):
             self._add_background(message, room, logical_now_s)
-        while True:
-            message.flags |= BUSY * queue.holds_more_than(records)
-            compress = room < 0 or len(records) >= X.zip
-            message.records = b"".join(sorted(records) if compress else records)
-            if len(payload := codec.encode(message, compress=compress)) <= self._link.payload_bytes:
-                break
-            assert records, "everything else was given only the room that is there"
-            records = records[: len(records) * 7 // 8]  # less compressible than hoped
+        payload = codec.encode(message)
         self._link.send(payload, now)
         if records or queue.repeating or queue.repeat_s < inf:
             doubtful = [node for node in neighbours.weak if self._shown.get(node) != digest]
             queue.on_sent(records, doubtful, logical_now_s + _REPEAT_S)
             self._shown.clear()
-        spent_s = (len(payload) + _AIR_OVERHEAD_BYTES) / neighbours.bytes_s
-        self._air_free_s = max(self._air_free_s, logical_now_s - X.bucket) + spent_s
-        gap_s = (X.qbeacon if neighbours.quiet else self._config.beacon_s) * (
-            0.9 + 0.3 * self._random.random()
-        )
-        if neighbours.count <= X.fewn or (X.weakbeacon and neighbours.weak):
+        self._on_sent(len(payload), logical_now_s)
+
+    def _add_records(self, message: Message, room_bytes: int) -> list[bytes]:
+        """Takes as many from the queue as fit."""
+        records = self._queue.peek(max(1, room_bytes // codec.USUAL_RECORD_BYTES))
+        while len(shortened := codec.shorten(records)) > room_bytes:
+            del records[len(records) * room_bytes // len(shortened) :]
+        message.records = shortened
+        return records
+
+    def _on_sent(self, payload_bytes: int, logical_now_s: float) -> None:
+        """Charges a frame to the node's share of the air, and puts off the next beacon."""
+        config, neighbours = self._config, self.neighbours
+        spent_s = (payload_bytes + _AIR_OVERHEAD_BYTES) / neighbours.bytes_s
+        self._air_free_s = max(self._air_free_s, logical_now_s - config.airtime_window_s) + spent_s
+        gap_s = config.quiet_beacon_s if neighbours.quiet else config.beacon_s
+        gap_s *= 0.9 + 0.3 * self._random.random()
+        if neighbours.count <= config.few_neighbours:
             gap_s /= 2
-        self._beacon_s, self._early_beacon_s = (
-            logical_now_s + gap_s,
-            logical_now_s + gap_s * (1 - _EARLY_SHARE),
-        )
+        self._beacon_s = logical_now_s + gap_s
+        self._early_beacon_s = logical_now_s + gap_s * (1 - _EARLY_SHARE)
 
     def _add_background(self, message: Message, room_bytes: int, logical_now_s: float) -> None:
         neighbours, adverts = self.neighbours, self._adverts

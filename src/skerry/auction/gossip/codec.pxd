@@ -1,4 +1,8 @@
-cdef int RECORD_BYTES, _COMPRESSED, _DIGEST_BYTES, _MOST_RECORDS, _RAW_DEFLATE
+cimport cython
 
-cdef bytes _compress(bytes rows)
-cdef bytes _decompress(bytes data)
+cdef int RECORD_BYTES, _DIGEST_BYTES, _MASK_BYTES, _SLOT_COLUMN
+
+@cython.locals(data=bytearray, former=bytes, record=bytes, mask_at=Py_ssize_t, mask=int, bit=int, column=int)
+cpdef bytes shorten(records)
+@cython.locals(rows=bytearray, row=bytearray, at=Py_ssize_t, mask=int, column=int)
+cdef bytes _restore(bytes data)

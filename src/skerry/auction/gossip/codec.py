@@ -1,12 +1,12 @@
 """What one frame says: the sender's digest, and then a MessagePack array that leaves out empty last fields.
 
-Every neighbour decodes every frame, and nearly all the records in it are copies of what it has. So records
-travel as one byte string, which the hearer compares with its own without taking it apart. Only records that
-would not fit in a frame are compressed: column by column (every first byte, then every second, ...) and
-deflated, which saves a third, because neighbouring records differ in little.
+Every neighbour decodes every frame, and nearly all the records in it are copies of what it has. So a message
+holds its records as one byte string, which the hearer compares with its own without taking it apart.
+
+Sorted records differ in little, and on the air each has only the bytes in which it differs from the one
+before, after a *mask* of three bytes that says which those are. That halves them, and is cheap to undo.
 """
 
-import zlib
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -21,17 +21,18 @@ QUIET = 2
 """A flag: the sender leaves relaying to others that stand beside it."""
 REPLY = 4
 """A flag: this frame answers `peer`'s summary."""
-_COMPRESSED = 8
 
 FRAMING_BYTES = 24
 """The most that a message takes beyond its fields' contents and their items' framing."""
 ITEM_FRAMING_BYTES = 2
-COMPRESSED_RECORD_BYTES = 17
-"""What a record seldom exceeds in a full frame."""
+MOST_RECORD_BYTES = RECORD_BYTES + 3
+USUAL_RECORD_BYTES = 12
+"""About what a record takes on the air, in a full frame."""
 
 _DIGEST_BYTES = 4
-_MOST_RECORDS = 1024
-_RAW_DEFLATE = -10  # no header, and the least window: only runs of one byte are looked for
+_MASK_BYTES = 3
+_SLOT_COLUMN = 2
+"""This byte of a record is always sent, so that the others need only 24 bits of mask."""
 
 _Item = Annotated[bytes, msgspec.Meta(min_length=4, max_length=255)]
 
@@ -39,7 +40,7 @@ _Item = Annotated[bytes, msgspec.Meta(min_length=4, max_length=255)]
 class Message(msgspec.Struct, array_like=True, gc=False):
     flags: int = 0
     records: bytes = b""
-    """One after another."""
+    """One after another: shortened on the air, and in full once decoded."""
     adverts: Sequence[_Item] = ()
     hello: bytes = b""
     """See `neighbours`."""
@@ -56,10 +57,8 @@ _decode = msgspec.msgpack.Decoder(Message).decode
 _fields_of = msgspec.structs.astuple
 
 
-def encode(message: Message, *, compress: bool = False) -> bytes:
-    if compress:
-        flags, records = message.flags | _COMPRESSED, _compress(message.records)
-        message = msgspec.structs.replace(message, flags=flags, records=records)
+def encode(message: Message) -> bytes:
+    """`message.records` must already be shortened."""
     fields = _fields_of(message)[:-1]
     used = len(fields)
     while message.peer is None and used and not fields[used - 1]:
@@ -68,29 +67,46 @@ def encode(message: Message, *, compress: bool = False) -> bytes:
 
 
 def decode(payload: bytes) -> Message | None:
+    """Gives the records in full."""
     try:
         message = _decode(payload[_DIGEST_BYTES:])
-        message.digest = int.from_bytes(payload[:_DIGEST_BYTES])
-        if message.flags & _COMPRESSED:
-            message.flags, message.records = message.flags ^ _COMPRESSED, _decompress(message.records)
-    except (ValueError, zlib.error, msgspec.MsgspecError, RecursionError):
+        if message.records:
+            message.records = _restore(message.records)
+    except (ValueError, IndexError, msgspec.MsgspecError, RecursionError):
         return None
-    return None if len(message.records) % RECORD_BYTES else message
+    message.digest = int.from_bytes(payload[:_DIGEST_BYTES])
+    return message
 
 
-def _compress(rows: bytes) -> bytes:
-    deflater = zlib.compressobj(1, zlib.DEFLATED, _RAW_DEFLATE, 3, zlib.Z_RLE)
-    columns = b"".join([rows[at::RECORD_BYTES] for at in range(RECORD_BYTES)])
-    return deflater.compress(columns) + deflater.flush()
+def shorten(records: Sequence[bytes]) -> bytes:
+    """What stands for these records on the air."""
+    data, former = bytearray(), bytes(RECORD_BYTES)
+    for record in sorted(records):
+        mask_at, mask, bit = len(data), 0, 1
+        data += bytes(_MASK_BYTES)
+        for column in range(RECORD_BYTES):
+            if column == _SLOT_COLUMN:
+                data.append(record[column])
+                continue
+            if record[column] != former[column]:
+                data.append(record[column])
+                mask |= bit
+            bit <<= 1
+        data[mask_at], data[mask_at + 1], data[mask_at + 2] = mask >> 16, mask >> 8 & 0xFF, mask & 0xFF
+        former = record
+    return bytes(data)
 
 
-def _decompress(data: bytes) -> bytes:
-    inflater = zlib.decompressobj(_RAW_DEFLATE)
-    columns = bytearray(inflater.decompress(data, _MOST_RECORDS * RECORD_BYTES))
-    count, odd_bytes = divmod(len(columns), RECORD_BYTES)
-    if odd_bytes or not inflater.eof:
-        raise ValueError("not a whole number of records")
-    rows = bytearray(len(columns))
-    for at in range(RECORD_BYTES):
-        rows[at::RECORD_BYTES] = columns[at * count : (at + 1) * count]
+def _restore(data: bytes) -> bytes:
+    rows, row, at = bytearray(), bytearray(RECORD_BYTES), 0
+    while at < len(data):
+        mask = data[at] << 16 | data[at + 1] << 8 | data[at + 2]
+        at += _MASK_BYTES
+        for column in range(RECORD_BYTES):
+            if column == _SLOT_COLUMN or mask & 1:
+                row[column] = data[at]
+                at += 1
+            if column != _SLOT_COLUMN:
+                mask >>= 1
+        rows += row
     return bytes(rows)

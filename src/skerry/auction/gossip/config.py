@@ -11,21 +11,29 @@ class GossipConfig:
     """A node with no more neighbours than this sends beacons twice as often."""
     shared_relays: int = 2
     """A link is weak unless its ends have this many relays in common."""
-    spare_relays: int = 5
-    least_relays: int = 3
+    spare_relays: int = 3
+    least_relays: int = 2
     """A relay goes quiet if it shares the first number of other relays with each neighbour, and a quiet node
     relays again if it shares fewer than the second with any."""
     repeats: int = 2
     """How many times a record is repeated while the far end of a weak link has not shown that it has it."""
-    nap: float = 1.0
-    busy_nap: float = 0.3
-    """After records have woken it, a node leaves further ones waiting for about this many round trips: the
-    second for a relay that is getting one change after another, or is in a burst."""
-    burst_records: float = 8.0
-    """A node that has learnt this many records in about the last seventh of a second is in a *burst*."""
+    rides: int = 1
+    """Any other record goes out this many more times, in frames that are leaving anyway."""
+    rush_records: float = 8.0
+    """A node that has learnt this many records in about the last seventh of a second is in a *rush*."""
+    nap_s: float = 0.012
+    """How long a relay naps in a rush, unless it has a weak link."""
+    quiet_naps: float = 3.0
+    """A quiet node naps this many times as long."""
+    late_naps: float = 6.0
+    """When processors or the air are short, a nap is this many times as long as frames are late."""
     strong_link_patience: float = 3.0
     """How many round trips a difference over a strong link is left to mend itself."""
+    few_senders: int = 3
+    """A node that has lately heard no more neighbours than this asks about a difference at once."""
     airtime_share: float = 0.75
+    airtime_window_s: float = 0.4
+    """A node that has been silent may send its share of this much time on the air at once."""
     summary_share: float = 0.2
     """Summaries take at most this much of a node's share of the air."""
     advert_copies: int = 3

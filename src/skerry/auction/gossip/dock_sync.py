@@ -3,7 +3,6 @@
 import struct
 from collections.abc import Sequence
 
-from skerry.auction.consensus.records import RECORD_BYTES
 from skerry.auction.gossip import codec
 from skerry.auction.gossip.broadcast import Gossip
 from skerry.model.node_names import NodeId
@@ -12,13 +11,15 @@ from skerry.model.strategy import DOCK_SYNC_BYTES
 _HEAD = struct.Struct(">HQ")  # the writer, and its logical time in milliseconds
 _ADVERT_BYTES = 128
 _ROOM_BYTES = DOCK_SYNC_BYTES - _HEAD.size - codec.FRAMING_BYTES - _ADVERT_BYTES
-_MOST_RECORDS = _ROOM_BYTES // RECORD_BYTES
+_MOST_RECORDS = _ROOM_BYTES // codec.MOST_RECORD_BYTES
 
 
 def write_dock_sync(
     writer: NodeId, records: Sequence[bytes], advert: bytes | None, logical_now_s: float
 ) -> bytes:
-    message = codec.Message(records=b"".join(records[:_MOST_RECORDS]), adverts=[advert] if advert else ())
+    message = codec.Message(
+        records=codec.shorten(records[:_MOST_RECORDS]), adverts=[advert] if advert else ()
+    )
     return _HEAD.pack(writer, int(logical_now_s * 1000)) + codec.encode(message)
 
 

@@ -9,14 +9,14 @@ byte of the name of each *relay* that it hears. From the hellos a node works out
 - Whether it is needed as a relay. It is not if it shares several relays with each neighbour, and those that
   it hears are connected without it. Then it may go *quiet*, and pass nothing on. The relays that are left
   form a connected dominating set, as in Dai and Wu's rule, with several ways in to every node.
-- Its share of the air: an equal part of what its most crowded neighbour can hear.
+- Its share of the air: an equal part of what its most crowded neighbour can hear. A quiet node has a full
+  share too, since it may be the one that meets another island.
 """
 
 from random import Random
 from typing import NamedTuple
 
 from skerry.auction.gossip.config import GossipConfig
-from skerry.auction.x import X
 from skerry.model.node_names import Kind, NodeId
 
 UNREACHABLE_HOPS = 24
@@ -24,7 +24,6 @@ FEW = 4
 """A node with this many neighbours or fewer has the air to itself, and few chances to hear of anything."""
 
 _REMEMBERED_S = 1.6
-_QUIET_SHARE = 4
 _RESIGNING_CHANCE = 0.3
 """Of two relays that each make the other needless, only one should go quiet."""
 
@@ -71,18 +70,18 @@ class Neighbours:
         tags = bytes(relays)
         shared = {node: len(other[2]) - len(other[2].translate(None, tags)) for node, other in known.items()}
         self.count = len(known)
-        self.weak = {node for node, count in shared.items() if count < X.shared}
+        self.weak = {node for node, count in shared.items() if count < config.shared_relays}
         self.strong = known.keys() - self.weak
         if self.quiet:
-            needless = min(shared.values(), default=0) >= X.least
+            needless = min(shared.values(), default=0) >= config.least_relays
         else:
-            needless = min(shared.values(), default=0) >= X.spare and not self._is_station
+            needless = min(shared.values(), default=0) >= config.spare_relays and not self._is_station
             needless = needless and self._random.random() < _RESIGNING_CHANCE
         self.quiet = needless and _are_connected(relays)
         if not self._is_station:
             self.hops = min([UNREACHABLE_HOPS] + [other[1] + 1 for other in relays.values()])
         crowd = max([FEW, len(tags)] + [len(other[2]) for other in relays.values()])
-        self.bytes_s = self._airtime_bytes_s / crowd / (X.qshare if self.quiet else 1) * X.air
+        self.bytes_s = self._airtime_bytes_s / crowd
         return (bytes([self.hops]) + tags)[:most_bytes]
 
 

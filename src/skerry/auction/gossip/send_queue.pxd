@@ -7,10 +7,9 @@ cdef class SendQueue:
     cdef public dict unsent, repeating
     cdef public double repeat_s
     cdef public RecordStore _store
-    cdef public long long _repeats
+    cdef public object _config
     cdef public set _unconfirmed
 
-    cpdef count_copies(self, bytes records, int enough)
     cpdef confirm(self, neighbour)
     cpdef list peek(self, most)
     cpdef on_sent(self, records, doubtful, double repeat_s)

@@ -4,7 +4,8 @@ It holds keys, not records, so a bid that is beaten while it waits is never sent
 
 A neighbour that loses a frame finds out from the digest in the next one. But the last frame before a silence
 has no next one for a quarter of a second. So, like TCP's tail loss probe, a few of the records last sent are
-repeated, until every neighbour at the end of a weak link has shown this node's digest.
+repeated, until every neighbour at the end of a weak link has shown this node's digest. Elsewhere a record
+only *rides* on the next frame, whenever that leaves, which costs no frame and spares most losses a repair.
 """
 
 from collections.abc import Collection, Iterable
@@ -12,18 +13,18 @@ from itertools import islice
 from math import inf
 
 from skerry.auction.consensus.records import KEY_BYTES, RecordStore
-from skerry.auction.x import X
+from skerry.auction.gossip.config import GossipConfig
 from skerry.model.node_names import NodeId
 
 _MOST_REPEATED = 40
 
 
 class SendQueue:
-    def __init__(self, store: RecordStore, repeats: int) -> None:
+    def __init__(self, store: RecordStore, config: GossipConfig) -> None:
         self.unsent: dict[bytes, None] = {}
         self.repeat_s = inf
         self._store = store
-        self._repeats = repeats
+        self._config = config
         self.repeating: dict[bytes, int] = {}
         """How many more times to send each."""
         self._unconfirmed: set[NodeId] = set()
@@ -31,28 +32,11 @@ class SendQueue:
     def add(self, keys: Iterable[bytes]) -> None:
         self.unsent.update(dict.fromkeys(keys))
 
-    def relay(self, keys: Iterable[bytes]) -> None:
-        for key in keys:
-            if self.unsent.get(key, 0) is not None:
-                self.unsent[key] = 0
-
-    def count_copies(self, records: Iterable[bytes], enough: int) -> None:
-        unsent, store = self.unsent, self._store
-        for at in range(0, len(records), 25):
-            if (copies := unsent.get(key := records[at : at + KEY_BYTES])) is not None and records.startswith(store.held(key), at):
-                if copies + 1 < enough:
-                    unsent[key] = copies + 1
-                else:
-                    del unsent[key]
-                    self.repeating.pop(key, None)
-
     def confirm(self, neighbour: NodeId) -> None:
         """That neighbour has all that this node has."""
         if neighbour in self._unconfirmed:
             self._unconfirmed.remove(neighbour)
             if not self._unconfirmed:
-                if not X.ride:
-                    self.repeating.clear()
                 self.repeat_s = inf
 
     def peek(self, most: int) -> list[bytes]:
@@ -76,16 +60,15 @@ class SendQueue:
 
     def on_sent(self, records: Iterable[bytes], doubtful: Collection[NodeId], repeat_s: float) -> None:
         """`doubtful` are the neighbours that may have missed them."""
-        unsent, repeating = self.unsent, self.repeating
+        unsent, repeating, config = self.unsent, self.repeating, self._config
         for record in records:
             key = record[:KEY_BYTES]
             if key in unsent:
                 del unsent[key]
-                if doubtful and X.repeats and len(repeating) < X.most:
-                    repeating[key] = X.repeats
-                    self._unconfirmed.update(doubtful)
-                elif X.ride and len(repeating) < X.most:
-                    repeating[key] = X.ride
+                times = config.repeats if doubtful and config.repeats else config.rides
+                if times and len(repeating) < _MOST_REPEATED:
+                    repeating[key] = times
+                    self._unconfirmed.update(doubtful if config.repeats else ())
             elif repeating[key] > 1:
                 repeating[key] -= 1
             else:

@@ -1,0 +1,60 @@
+"""How long a node *naps*: it lets frames gather instead of waking for each.
+
+A step costs far more than a record does. So a lone change is passed on at once, but in a *rush*, when many
+records are arriving, a node naps after each step that brought news. The naps grow if frames are late, since
+that means that processors or the air are short, and more steps would only slow the flood down. A node beside
+a weak link otherwise takes none, because a whole part of the fleet may be waiting for it.
+"""
+
+from math import exp2
+from random import Random
+
+from skerry.auction.gossip.config import GossipConfig
+from skerry.model.ports import RADIO_GAP_S
+
+_NEWS_HALF_LIFE_S = 0.1
+_DELAY_GAIN = 0.1
+_USUAL_DELAY_S = 0.006
+_LONGEST_NAP_S = 0.15
+_LEAST_ROUND_TRIP_S = 0.04
+_MOST_ROUND_TRIP_S = 0.12
+
+
+class Naps:
+    def __init__(self, config: GossipConfig, random: Random) -> None:
+        self.round_trip_s = _LEAST_ROUND_TRIP_S
+        """About how long a frame and its answer take."""
+        self.until_s = 0.0
+        """The end of the latest nap."""
+        self._config = config
+        self._random = random
+        self._delay_s = 0.0
+        self._news_s = 0.0
+        self._recent_news = 0.0
+        """A fading count of the records that this node has learnt, as it stood at `_news_s`."""
+
+    def on_news(self, records: int, sent_s: float, logical_now_s: float) -> None:
+        """A frame has brought new records. Its delay does not count the nap that the node chose to take."""
+        self._recent_news, self._news_s = self._recent_news_at(logical_now_s) + records, logical_now_s
+        delay_s = logical_now_s - max(sent_s, min(self.until_s, logical_now_s))
+        self._delay_s += (delay_s - self._delay_s) * _DELAY_GAIN
+        self.round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, 3 * self._delay_s))
+
+    def in_rush(self, logical_now_s: float) -> bool:
+        return self._recent_news_at(logical_now_s) >= self._config.rush_records
+
+    def take(self, logical_now_s: float, *, quiet: bool, weak: bool) -> float:
+        """How long to nap after this step; 0 for not at all."""
+        if self._news_s != logical_now_s or not self.in_rush(logical_now_s):
+            return 0.0
+        config = self._config
+        nap_s = max(
+            RADIO_GAP_S if weak else config.nap_s, config.late_naps * (self._delay_s - _USUAL_DELAY_S)
+        )
+        nap_s = min(_LONGEST_NAP_S, nap_s * config.quiet_naps if quiet else nap_s)
+        nap_s *= 0.5 + self._random.random()
+        self.until_s = logical_now_s + nap_s + 0.001  # a driver may round a nap up to a whole millisecond
+        return nap_s
+
+    def _recent_news_at(self, logical_now_s: float) -> float:
+        return self._recent_news * exp2(min(0.0, self._news_s - logical_now_s) / _NEWS_HALF_LIFE_S)
