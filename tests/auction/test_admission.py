@@ -1,11 +1,8 @@
 """What a station lists when more parcels wait than the fleet can answer."""
 
-from itertools import pairwise
-
 import pytest
 
 from skerry.auction.bidding.config import BiddingConfig
-from skerry.auction.consensus.leases import INTERVAL_S
 from skerry.model.ports import LEASE_S
 from tests.auction.rig import INDUCT, Rig
 from tests.auction.test_stories import hall
@@ -35,16 +32,25 @@ def test_a_burst_is_listed_as_fast_as_it_is_claimed() -> None:
     assert listed(rig) == FLOOD[:24]
 
 
-def test_a_flood_is_listed_in_waves_at_the_starts_of_heartbeat_intervals() -> None:
+@pytest.mark.parametrize("after_s", [0.0, 1.0, 2.0])
+def test_a_deep_belt_lists_a_new_parcel_at_once_if_the_others_are_claimed(after_s: float) -> None:
     rig = hall(*range(10, 70), halted=False)
-    station, samples = rig.members[INDUCT], []
-    rig.offer(*FLOOD)
-    for _ in range(1500):
+    rig.offer(*FLOOD[:40])
+    rig.run(9 + after_s)
+    rig.offer(FLOOD[40])
+    rig.run(0.1)
+    assert listed(rig) == FLOOD[:41]
+
+
+def test_in_a_storm_a_robot_bids_for_its_second_parcel_only_later() -> None:
+    rig = hall(*range(10, 40), halted=False)
+    rig.offer(*FLOOD[:60])
+    while len(rig.view(INDUCT)) < 30:
         rig.run(0.01)
-        samples.append((station.participant._gossip.clock.at(station.now), len(rig.tasks)))
-    listed_s = [time_s for (_, before), (time_s, count) in pairwise(samples) if count > before]
-    assert len({time_s // INTERVAL_S for time_s in listed_s}) >= 3
-    assert max(time_s % INTERVAL_S for time_s in listed_s) <= 0.31
+    rig.run(0.1)
+    assert len(rig.view(INDUCT)) < 40
+    rig.run(8)
+    assert len(rig.agreed()) == 60
 
 
 def test_a_parcel_that_is_not_listed_yet_can_be_picked_up() -> None:
@@ -65,4 +71,4 @@ def test_a_still_fleet_comes_to_rest_though_its_robots_have_room_for_more(seed: 
     changes, claims = rig.view_changes, rig.agreed()
     rig.run(10)
     assert (rig.agreed(), rig.view_changes) == (claims, changes)
-    assert CONFIG.backlog <= len(claims) < len(FLOOD)
+    assert 8 <= len(claims) < len(FLOOD)

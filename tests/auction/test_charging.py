@@ -210,11 +210,11 @@ def test_an_idle_robot_charges_for_a_far_dock_that_is_waiting_for_it(heard: bool
         rig.split([OTHER_INDUCT])
     rig.run(30 if heard else 330)
     assert rig.counts["auction_recharging"] == 1
-    for charge, charger in ((0.65, 3), (0.8, None)):
+    for charge, recharging in ((0.65, True), (0.8, False), (1.0, False)):  # at 0.8 it may stay to top up
         report(rig, 0, 3, charge, Docking.ON_CHARGER)
         rig.run(5)
-        assert idle.charger == charger
-    assert idle.goal == OTHER_INDUCT
+        assert idle._planner._charging.recharging == recharging and (idle.charger == 3 or not recharging)
+    assert (idle.charger, idle.goal) == (None, OTHER_INDUCT)
 
 
 def test_a_robot_whose_errand_is_beyond_its_battery_does_not_turn_back_on_the_way() -> None:

@@ -1,7 +1,5 @@
 """A frame says what was put into it, and fits the room that was reckoned for it."""
 
-import zlib
-
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -10,7 +8,7 @@ from msgspec.structs import replace
 from skerry.auction.consensus.claim import Claim
 from skerry.auction.consensus.records import RECORD_BYTES
 from skerry.auction.gossip import codec
-from skerry.auction.gossip.codec import Message, decode, encode
+from skerry.auction.gossip.codec import Message, decode, encode, shorten
 from tests.auction.rig import EJECT, INDUCT
 from tests.auction.test_stories import hall
 
@@ -20,11 +18,12 @@ ALIKE = [
 
 items = st.lists(st.binary(min_size=4, max_size=40), max_size=20)
 any_records = st.lists(st.binary(min_size=RECORD_BYTES, max_size=RECORD_BYTES), max_size=30)
+some_records = any_records | st.integers(0, len(ALIKE)).map(lambda count: ALIKE[:count])
 messages = st.builds(
     Message,
     digest=st.integers(0, 2**32 - 1),
     flags=st.integers(0, 7),
-    records=any_records | st.integers(0, len(ALIKE)).map(lambda count: ALIKE[:count]),
+    records=some_records.map(shorten),
     adverts=items,
     hello=st.binary(max_size=40),
     reports=items,
@@ -33,19 +32,19 @@ messages = st.builds(
 )
 
 
-def contents(message: Message) -> Message:
-    """Compression sorts the records."""
-    lists = {"adverts": list(message.adverts), "reports": list(message.reports)}
-    return replace(message, records=sorted(message.records), compressed=b"", **lists)
-
-
-@given(messages)
-def test_a_message_is_the_same_after_the_air(message: Message) -> None:
-    assert contents(decode(encode(message))) == contents(message)
+@given(messages, some_records)
+def test_a_message_is_the_same_after_the_air_but_that_its_records_are_sorted(
+    message: Message, records: list[bytes]
+) -> None:
+    message.records = shorten(records)
+    assert len(message.records) <= codec.MOST_RECORD_BYTES * len(records)
+    heard = decode(encode(message))
+    heard = replace(heard, adverts=list(heard.adverts), reports=list(heard.reports))
+    assert heard == replace(message, records=b"".join(sorted(records)))
 
 
 def test_neighbouring_records_take_less_than_half_the_room() -> None:
-    assert len(encode(Message(0, records=ALIKE))) < codec.COMPRESSED_RECORD_BYTES * len(ALIKE)
+    assert len(shorten(ALIKE)) < codec.USUAL_RECORD_BYTES * len(ALIKE) < RECORD_BYTES * len(ALIKE) / 2
 
 
 @given(messages, st.data())
@@ -53,23 +52,21 @@ def test_a_damaged_message_is_refused_or_has_whole_records(message: Message, dat
     payload = bytearray(encode(message))
     payload[data.draw(st.integers(0, len(payload) - 1))] ^= data.draw(st.integers(1, 255))
     decoded = decode(bytes(payload))
-    assert decoded is None or all(len(record) == RECORD_BYTES for record in decoded.records)
+    assert decoded is None or len(decoded.records) % RECORD_BYTES == 0
 
 
-def test_a_message_that_inflates_or_nests_without_end_is_refused() -> None:
-    deflater = zlib.compressobj(wbits=-10)
-    bomb = deflater.compress(bytes(20_000 * RECORD_BYTES)) + deflater.flush()
-    assert decode(encode(Message(0, compressed=bomb))) is None
-    assert decode(b"\x9a" + encode(Message(0, peer=1))[1:] + b"\x91" * 1100 + b"\x00") is None
+def test_a_message_that_ends_within_a_record_or_nests_without_end_is_refused() -> None:
+    assert decode(encode(Message(records=shorten(ALIKE)[:-1]))) is None
+    assert (
+        decode(bytes(4) + b"\x99" + encode(Message(peer=1))[5:] + b"\x00" + b"\x91" * 1100 + b"\x00") is None
+    )
 
 
-def test_the_framing_of_the_fullest_message_without_records_is_allowed_for() -> None:
-    many = [bytes(4)] * 16
-    for hello, summary in ((bytes(256), b""), (b"", bytes(257))):
-        reports = many if hello else []
-        message = Message(2**32 - 1, 7, (), many, hello, reports, peer=INDUCT, summary=summary)
-        contents_bytes = len(hello + summary) + (4 + codec.ITEM_FRAMING_BYTES) * len(many + reports)
-        assert len(encode(message)) <= contents_bytes + codec.FRAMING_BYTES
+def test_the_framing_of_the_fullest_message_is_allowed_for() -> None:
+    many, long = [bytes(4)] * 16, bytes(256)
+    message = Message(7, long, many, long, many, INDUCT, long, 2**32 - 1)
+    contents_bytes = 3 * len(long) + (4 + codec.ITEM_FRAMING_BYTES) * 2 * len(many)
+    assert len(encode(message)) <= contents_bytes + codec.FRAMING_BYTES
 
 
 @pytest.mark.plain_python

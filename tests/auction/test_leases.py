@@ -67,7 +67,7 @@ def test_time_passes_alike_for_those_who_heard_early_and_late(a: list[bytes], la
 
 def test_keeping_many_claims_costs_no_more_than_keeping_few() -> None:
     def bytes_in_30_s(bundle: int) -> int:
-        rig = hall(*range(10, 190, 15), bundle=bundle, backlog=256, most_unclaimed=256)
+        rig = hall(*range(10, 190, 15), bundle=bundle, most_unclaimed=256)
         rig.offer(*(f"p{number}" for number in range(12 * bundle)))
         rig.run(LEASE_S)
         claims, before = rig.agreed(), rig.sent_bytes

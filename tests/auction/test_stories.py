@@ -8,7 +8,7 @@ from skerry.auction.consensus.claim import Claim
 from skerry.model.floor import parse_floor
 from skerry.model.ports import LEASE_S
 from skerry.model.strategy import Availability
-from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, TICK_S, Member, Rig
+from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Member, Rig
 
 
 def hall(*cells: int, halted: bool = True, **options: object) -> Rig:
@@ -138,14 +138,12 @@ def test_news_crosses_a_chain_of_bad_links_within_two_seconds(seed: int) -> None
     assert len(rig.agreed()) == 3
 
 
-@pytest.mark.parametrize(("parcels", "short"), [(1, False), (8, True)])
-def test_a_relay_takes_a_short_nap_after_the_first_frame_of_a_burst(parcels: int, short: bool) -> None:
+@pytest.mark.parametrize(("parcels", "naps"), [(1, False), (8, True)])
+def test_a_node_naps_in_a_rush_but_not_after_a_lone_change(parcels: int, naps: bool) -> None:
     rig = hall(40, bundle=0)
-    robot = rig.members[0]
     rig.offer(*map(str, range(parcels)))
-    while robot.asleep_until <= rig.now:
-        rig.run(TICK_S)
-    assert (robot.asleep_until - rig.now < 0.02) == short
+    rig.run(1)
+    assert (rig.members[0].asleep_until > 0) == naps
 
 
 def test_a_merge_is_cheap_however_much_happened_during_the_split() -> None:

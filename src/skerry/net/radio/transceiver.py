@@ -6,9 +6,9 @@ it sends *greetings* with a random nonce, and believes nothing until a neighbour
 that is far ahead could be a recording from before the whole fleet restarted, and is challenged likewise.
 
 A greeting has to be answered whatever its time, so a recorded one can't be told from a new one. A frame of
-its own is therefore spent on a greeting only while a token bucket allows, and a replay costs each hearer two
-small frames a second at most. But the bucket must not delay a merge. So nonces also ride on the end of every
-frame that leaves within FRESH_S, which mends their loss too.
+its own is therefore spent on a greeting only while a token bucket allows. But the bucket must not delay a
+merge. So nonces also ride on the end of every frame that leaves within FRESH_S, which mends their loss too.
+Replays cost each hearer at most two more frames a second, and 265 more bytes in each frame.
 """
 
 from collections.abc import Sequence

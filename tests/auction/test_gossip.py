@@ -1,0 +1,52 @@
+"""Naps, and what keeps a node at the edge of a crowd up to date."""
+
+from random import Random
+
+import pytest
+
+from skerry.auction.gossip import codec
+from skerry.auction.gossip.config import GossipConfig
+from skerry.auction.gossip.naps import Naps
+from skerry.auction.gossip.neighbours import Neighbours
+from tests.auction.test_radio_abuse import MAC, tape
+from tests.auction.test_stories import hall
+
+CONFIG = GossipConfig()
+
+
+def nap_s(delay_s: float, *, quiet: bool = False, weak: bool = False) -> float:
+    naps = Naps(CONFIG, Random(1))
+    for tick in range(100):
+        naps.on_news(10, tick - delay_s, tick)
+    return naps.take(99, quiet=quiet, weak=weak)
+
+
+def test_a_relay_naps_less_than_a_quiet_node_and_least_beside_a_weak_link() -> None:
+    assert 0 < nap_s(0.003, weak=True) < nap_s(0.003) < nap_s(0.003, quiet=True)
+
+
+def test_naps_grow_when_frames_are_late_but_not_without_end() -> None:
+    assert 3 * nap_s(0.003) < nap_s(0.02) == nap_s(0.02, weak=True) < nap_s(0.1) == nap_s(0.9) < 0.25
+
+
+def test_a_node_that_goes_quiet_keeps_its_share_of_the_air() -> None:
+    """At a quarter of it, a quiet node that met another island took over 2 s to pass its table on."""
+    neighbours, shares = Neighbours(0, CONFIG, 6000, Random(1)), {}
+    for _ in range(30):
+        for other in range(1, 9):
+            neighbours.on_hello(other, bytes([1, *range(1, 9)]), False, 0.0)
+        neighbours.hello(100, 0.0)
+        shares[neighbours.quiet] = neighbours.bytes_s
+    assert shares[True] == pytest.approx(6000 * 125 * CONFIG.airtime_share / 8)
+
+
+def test_a_node_with_few_neighbours_says_hello_in_every_frame_even_when_it_asks() -> None:
+    """It never said hello while it was asking, so a crowd did not know that it was there."""
+    rig = hall(10, 50)
+    rig.split([1])
+    rig.offer(*"abc")
+    rig.run(1)
+    rig.hears = lambda sender, hearer: True
+    opened = [opened for opened in map(MAC.open, tape(rig, 1)) if opened.sender == 1 and not opened.greeting]
+    messages = [codec.decode(frame.payload) for frame in opened]
+    assert any(message.summary for message in messages) and all(message.hello for message in messages)
