@@ -18,7 +18,7 @@ from skerry.model.node_names import NodeId, name_of
 from skerry_testbed.checker.evidence.outages import STOPS, Outages
 from skerry_testbed.checker.intervals import Span, gaps, union
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
-from skerry_testbed.checker.metrics.figures import Spread
+from skerry_testbed.checker.metrics.run_statistics import Spread
 from skerry_testbed.history import History, read_history
 from skerry_testbed.history.events import Ack, Apart, Refuse, Submit
 from skerry_testbed.report.run_record import load_record

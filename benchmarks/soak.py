@@ -19,7 +19,7 @@ from statistics import fmean, median
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry_testbed.checker.evidence.parcels import Parcel, parcels_of
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
-from skerry_testbed.checker.metrics.figures import Spread
+from skerry_testbed.checker.metrics.run_statistics import Spread
 from skerry_testbed.history import History, read_history
 from skerry_testbed.history.events import Down, MemorySample, Setup, Start, Up
 from skerry_testbed.report.run_record import load_record

@@ -17,7 +17,7 @@ from statistics import fmean
 from skerry.auction import AuctionConfig, tuned
 from skerry.model.strategy import Strategy
 from skerry_testbed.baselines.central import any_strategy
-from skerry_testbed.checker.metrics.figures import ServiceFigures
+from skerry_testbed.checker.metrics.run_statistics import ServiceFigures
 from skerry_testbed.report import Record, record_of
 from skerry_testbed.sim import simulate
 from skerry_testbed.world.scenario import read_scenario

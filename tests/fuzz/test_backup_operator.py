@@ -8,7 +8,7 @@ import pytest
 
 from skerry.ledger import quorum
 from skerry.ledger.environment import ReplicaEnvironment
-from skerry.ledger.proposer import Proposer
+from skerry.ledger.generation_proposer import Proposer
 from skerry_testbed.fuzz.backup_operator import restores_backups
 from skerry_testbed.fuzz.random_scenario import draw_case
 from tests.fuzz.test_site_operator import trial_of

@@ -13,7 +13,7 @@ from skerry.induct.handover import HandoverControl
 from skerry.induct.intake import Intake
 from skerry.induct.request_handler import RequestHandler
 from skerry.induct.request_stamps import Stamps
-from skerry.ledger.proposer import Proposer
+from skerry.ledger.generation_proposer import Proposer
 from skerry.ledger.replica import Replica
 from skerry.ledger.replication import Commits
 from skerry.ledger.state_transfer import Snapshot

@@ -10,7 +10,7 @@ from skerry.auction import STRATEGY
 from skerry.site_plan import PlanExchange
 from skerry.site_plan.rollout import Agreement
 from skerry_testbed.fuzz import run_trial
-from skerry_testbed.fuzz.command_operator import uses_commands
+from skerry_testbed.fuzz.plan_command_operator import uses_commands
 from skerry_testbed.fuzz.random_scenario import draw_case
 from skerry_testbed.fuzz.site_operator import changes_the_site
 
@@ -110,8 +110,8 @@ def no_vote(self, own, *_):
     ("target", "bug", "clause"),
     [
         ("skerry.site_plan.rollout.Rollout.agree", no_vote, "rival plans"),
-        ("skerry.admin.preflight._is_stale", lambda *_: False, "change undone"),
-        ("skerry.admin.preflight._majority", lambda _: 0, "minority"),
+        ("skerry.admin.plan_review._is_stale", lambda *_: False, "change undone"),
+        ("skerry.admin.plan_review._majority", lambda _: 0, "minority"),
         ("skerry.site_plan.succession._credentials", lambda _: {}, "revived"),
     ],
 )

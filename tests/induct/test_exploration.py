@@ -15,7 +15,7 @@ import pytest
 
 from skerry.induct.handover import HandoverControl, _Parcel
 from skerry.induct.overdue import OverdueTracker
-from skerry.ledger.proposer import Proposer
+from skerry.ledger.generation_proposer import Proposer
 from skerry.ledger.replica import Replica
 from skerry.ledger.replication import Commits
 from skerry.ledger.state_transfer import Snapshot

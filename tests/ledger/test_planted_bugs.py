@@ -4,7 +4,7 @@ import pytest
 
 from skerry.ledger import quorum
 from skerry.ledger.environment import ReplicaEnvironment
-from skerry.ledger.proposer import Proposer
+from skerry.ledger.generation_proposer import Proposer
 from skerry.ledger.storage import LedgerStorage
 from skerry.net.wire.replication import Generation
 from tests.ledger import test_changed_sites as changes

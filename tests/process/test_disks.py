@@ -1,7 +1,7 @@
 from collections.abc import Mapping
 from pathlib import Path
 
-from skerry_testbed.process.rollback_disk import RollbackDisk
+from skerry_testbed.process.old_or_empty_disk import RollbackDisk
 from skerry_testbed.world.scenario import DiskFate
 
 

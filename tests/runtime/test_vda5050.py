@@ -7,7 +7,7 @@ import pytest
 from skerry.model.floor import parse_floor, read_floor
 from skerry.model.ports import Docking
 from skerry.runtime.config_files import Vda5050
-from skerry.runtime.drivers.chassis import Lift, Pose
+from skerry.runtime.drivers.chassis_interface import Lift, Pose
 from skerry.runtime.drivers.vda5050 import Pilot
 from tests.runtime.bench import MAP
 

@@ -15,7 +15,7 @@ from typing import Any
 import click
 
 from skerry.cli.barcode_lookup import find_tasks, show, tasks_in_words, the_one_meant
-from skerry.cli.hub_status import hub_in_words, read_hub
+from skerry.cli.site_status import hub_in_words, read_hub
 from skerry.client import Client, Found, Refused, Reply
 from skerry.client.transport import task_path
 

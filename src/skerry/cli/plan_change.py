@@ -1,9 +1,9 @@
 """The one path by which a command changes a site's plan.
 
     survey    ask the stations which plan they hold                            `site_plan/rollout.py`
-    review    refuse what is stale or unsafe                                   `admin/preflight.py`
+    review    refuse what is stale or unsafe                                   `admin/plan_review.py`
     confirm   ask the operator; then survey and review again
-    retire    have the stations retire each induct station that is to leave    `induct/retirement.py`
+    retire    have the stations retire each induct station that is to leave    `induct/station_retirement.py`
     agree     have a majority of the induct stations choose the plan           `site_plan/plan_vote.py`
     publish   write it into the folder, and give it to every station
 
@@ -21,7 +21,7 @@ from urllib.parse import urlencode
 import click
 
 from skerry.admin.new_site import has_never_started
-from skerry.admin.preflight import Objection, Review, objections_to_completing, review
+from skerry.admin.plan_review import Objection, Review, objections_to_completing, review
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.client.transport import Transport

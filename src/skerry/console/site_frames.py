@@ -7,7 +7,7 @@ from math import inf
 import numpy as np
 
 from skerry.client import FloorPlan, HubStatus, Place, Station
-from skerry.client.diagnosis import Trouble
+from skerry.client.site_problems import Trouble
 from skerry.console.page_model import UNKNOWN, Alert, FloorView, Frame, StationState, Step
 from skerry.console.task_table import TaskEntry
 from skerry.console.trends import trends

@@ -20,7 +20,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.client import Client, HubStatus, Place, Task
-from skerry.client.diagnosis import duration_in_words
+from skerry.client.site_problems import duration_in_words
 from skerry.client.status_poller import StatusPoller
 from skerry.console.page_model import FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
 from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of

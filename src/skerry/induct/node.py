@@ -10,16 +10,16 @@ from functools import partial
 from math import inf
 
 from skerry.induct.config import InductConfig
-from skerry.induct.halt_detector import HaltDetector
+from skerry.induct.estop_detector import HaltDetector
+from skerry.induct.fleet_sightings import Telemetry
 from skerry.induct.handover import HandoverControl
 from skerry.induct.ledger_roles import HeldLedger, Primary
 from skerry.induct.pause_fence import PauseFence
 from skerry.induct.pending_requests import PendingRequests
 from skerry.induct.readiness import Readiness
 from skerry.induct.request_handler import RequestHandler
-from skerry.induct.retirement import LedgerCensus
 from skerry.induct.service_registry import ServiceRegistry
-from skerry.induct.telemetry import Telemetry
+from skerry.induct.station_retirement import LedgerCensus
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.placement import EVERYWHERE
 from skerry.model.ledger_rows import ServiceMode, ServiceState

@@ -19,8 +19,8 @@ from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.quorum_read import QuorumCheck, QuorumRead, unknown
 from skerry.induct.readiness import RETIRED, Readiness
 from skerry.induct.request_stamps import Stamps
-from skerry.induct.retirement import DECIDED_WITHIN_S, LedgerCensus, Retirement
 from skerry.induct.service_registry import ServiceRegistry
+from skerry.induct.station_retirement import DECIDED_WITHIN_S, LedgerCensus, Retirement
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.model.ledger_rows import ServiceMode
 from skerry.model.node_names import NodeId, name_of

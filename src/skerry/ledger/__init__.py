@@ -7,7 +7,7 @@ replicas, each in one *incarnation* (from a start to the next crash), and an ini
 
     replication   Within a generation there is no leader and no log. Rows only grow, any replica may write,
                   and a value is committed once a quorum has held exactly that value.
-    recovery      Everything else forms a new generation: a restart, a retirement, the replacement of a
+    generations   Everything else forms a new generation: a restart, a retirement, the replacement of a
                   silent mirror, a new placement. One round of Paxos agrees on its initial state.
 
 Every generation's initial state contains all that was ever committed in earlier ones. A write that it does

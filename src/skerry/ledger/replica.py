@@ -14,9 +14,9 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from math import inf
 
-from skerry.ledger.acceptor import Acceptor
 from skerry.ledger.environment import ReplicaEnvironment
-from skerry.ledger.proposer import NewGeneration, ProposalPhase, Proposer, marked_damaged
+from skerry.ledger.generation_acceptor import Acceptor
+from skerry.ledger.generation_proposer import NewGeneration, ProposalPhase, Proposer, marked_damaged
 from skerry.ledger.quorum import can_commit
 from skerry.ledger.replication import Commits, Replication
 from skerry.ledger.state_transfer import Snapshot

@@ -13,8 +13,8 @@ from skerry.model.ports import Belt, Disk, NodeContext
 from skerry.model.strategy import Strategy
 from skerry.runtime.api.app import build_app
 from skerry.runtime.api.backend import Backend
+from skerry.runtime.api.connection_limits import warm_up
 from skerry.runtime.api.metrics import Metrics
-from skerry.runtime.api.server import warm_up
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver
 from skerry.runtime.event_loop import Feed

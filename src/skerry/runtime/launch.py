@@ -32,12 +32,12 @@ from skerry.runtime.config_files import (
     read_plan,
 )
 from skerry.runtime.drivers.bench_chassis import BenchChassis, pushed_clear
-from skerry.runtime.drivers.chassis import Chassis
+from skerry.runtime.drivers.chassis_interface import Chassis
 from skerry.runtime.drivers.sqlite_disk import SqliteDisk
 from skerry.runtime.drivers.transfer_stand import StandBelt, TransferStand
 from skerry.runtime.drivers.udp_link import Address, UdpLink, bind_udp, cannot_listen
 from skerry.runtime.drivers.udp_radio import UdpRadio
-from skerry.runtime.drivers.vehicle import ChassisVehicle, VehicleDock, read_deck
+from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, VehicleDock, read_deck
 from skerry.runtime.drivers.wakeup import Wakeup
 from skerry.runtime.eject_process import run_eject
 from skerry.runtime.logs import log_as
@@ -142,7 +142,7 @@ def launch_robot(path: Path, on_plan_file: OnPlanFile | None = None) -> NoReturn
 def launch_induct(path: Path, on_plan_file: OnPlanFile | None = None) -> NoReturn:
     # Only an induct station pays for importing the web framework.
     from skerry.http_server import HttpServer
-    from skerry.runtime.api.server import BoundedConnection
+    from skerry.runtime.api.connection_limits import BoundedConnection
     from skerry.runtime.induct_process import InductProcess
 
     gc.freeze()  # a full collection that walks the framework's objects holds the station up for 0.3 s

@@ -18,7 +18,7 @@ from skerry_testbed.dashboard import parcel_trace
 from skerry_testbed.dashboard.history_tail import Tail
 from skerry_testbed.dashboard.playback import TREND_S, WINDOW_S, Playback
 from skerry_testbed.dashboard.promise_status import PromiseMonitor, PromiseReport
-from skerry_testbed.dashboard.stations import Stations
+from skerry_testbed.dashboard.station_client import Stations
 
 _READ_EVERY_S = 0.05
 _KEEP_S = 3600.0

@@ -3,9 +3,9 @@
 A seed gives a `random_scenario`: a floor, a radio, a load and faults. The `nemesis` adds power cuts between
 any two effects, failing disks and bad links, and the `task_operator` cancels, hurries and drains. In half of
 the seeds the site is also changed, by the `site_operator` or, with the commands' own code, the
-`command_operator`; only promises 1, 2 and 6 are judged there. Some other seeds have a `backup_operator` or a
-`wire_split`. `disk_loss_limit` keeps lost disks within what the promises cover. A `trial` runs one seed, and
-a `campaign` many.
+`plan_command_operator`; only promises 1, 2 and 6 are judged there. Some other seeds have a `backup_operator`
+or a split wire. `disk_loss_limit` keeps lost disks within what the promises cover. A `trial` runs one seed,
+and a `campaign` many.
 """
 
 from skerry_testbed.fuzz.campaign import CampaignTotals, campaign

@@ -15,10 +15,10 @@ from skerry.model.tasks import StatusCode
 from skerry_testbed.checker import Violation, judge
 from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
-from skerry_testbed.fuzz.command_operator import CommandOperator, uses_commands
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.late_copies import LateCopies
 from skerry_testbed.fuzz.nemesis import Nemesis
+from skerry_testbed.fuzz.plan_command_operator import CommandOperator, uses_commands
 from skerry_testbed.fuzz.random_scenario import draw_case
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.task_operator import TaskOperator

@@ -24,7 +24,7 @@ from skerry.http_server import new_app, problem, read_body
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NodeId, id_of, kind_of, name_of
 from skerry_testbed.machine.run_context import RunContext
-from skerry_testbed.process import ipc
+from skerry_testbed.process import coordinator_messages as ipc
 from skerry_testbed.world.load import Arrival, Load
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import Scenario, parse_scenario

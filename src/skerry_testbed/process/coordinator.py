@@ -28,12 +28,12 @@ from skerry_testbed.history import events
 from skerry_testbed.machine.addresses import Port
 from skerry_testbed.machine.child_process import IpcStream
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
-from skerry_testbed.process import ipc
+from skerry_testbed.process import coordinator_messages as ipc
 from skerry_testbed.process.control_api import control_app
+from skerry_testbed.process.helper_processes import Supervisor
 from skerry_testbed.process.load_http import HttpSender
 from skerry_testbed.process.progress import Progress
 from skerry_testbed.process.resource_usage import USAGE_S, ResourceUsage
-from skerry_testbed.process.supervisor import Supervisor
 from skerry_testbed.world.load import Arrival, Load
 from skerry_testbed.world.load_client import LoadClientConfig
 from skerry_testbed.world.physical_events import FaultChange

@@ -9,7 +9,7 @@ from skerry.model.errors import BadInput
 from skerry.model.strategy import Strategy
 from skerry_testbed.machine.addresses import Machines
 from skerry_testbed.machine.run_context import RunContext
-from skerry_testbed.process.supervisor import Supervisor
+from skerry_testbed.process.helper_processes import Supervisor
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.load import Load
 from skerry_testbed.world.scenario import Scenario
@@ -46,7 +46,7 @@ def launch(
     supervisor = Supervisor(run_context)
     try:
         supervisor.start(load)
-        # Not before the forks: see `supervisor`.
+        # Not before the forks: see `helper_processes`.
         from skerry_testbed.process.coordinator import coordinate
 
         return coordinate(run_context, load, supervisor, drain_s)

@@ -10,7 +10,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from skerry.http_server import HttpServer
 from skerry.model.node_names import NodeId
-from skerry.runtime.api.server import BoundedConnection
+from skerry.runtime.api.connection_limits import BoundedConnection
 from skerry.runtime.drivers.interfaces import LinkDriver
 
 

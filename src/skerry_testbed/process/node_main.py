@@ -30,7 +30,7 @@ from skerry_testbed.process.emulated_drivers import (
 )
 from skerry_testbed.process.fork_server import Spawn
 from skerry_testbed.process.memory_sampler import sample_memory_regularly
-from skerry_testbed.process.rollback_disk import RollbackDisk
+from skerry_testbed.process.old_or_empty_disk import RollbackDisk
 
 _UPTIME_S = 1000.0
 _BACKLOG = 1024

@@ -23,7 +23,8 @@ from skerry_testbed.history import events
 from skerry_testbed.link_emulator import connectivity
 from skerry_testbed.machine.child_process import IpcStream, await_data, exit_reason
 from skerry_testbed.machine.run_context import RunContext
-from skerry_testbed.process import ipc, world_rpc
+from skerry_testbed.process import coordinator_messages as ipc
+from skerry_testbed.process import world_rpc
 from skerry_testbed.process.fault_injector import FaultInjector
 from skerry_testbed.process.fork_server import ChildStopped, Signal, Spawn
 from skerry_testbed.process.world_rpc_server import RpcServer

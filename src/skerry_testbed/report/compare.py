@@ -12,7 +12,7 @@ from matplotlib.figure import Figure
 
 from skerry.model.errors import BadInput
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
-from skerry_testbed.checker.metrics.figures import ServiceFigures
+from skerry_testbed.checker.metrics.run_statistics import ServiceFigures
 from skerry_testbed.report import plots
 from skerry_testbed.report.html_page import document, grid_html, plot_html, table_html
 from skerry_testbed.report.run_record import Record, load_record, write_json

@@ -11,7 +11,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, NullLocator
 
 from skerry.model.node_names import number_of
-from skerry_testbed.checker.metrics.figures import Spread, by_station
+from skerry_testbed.checker.metrics.run_statistics import Spread, by_station
 from skerry_testbed.report.run_record import Record
 
 BLUE, ORANGE, GREEN, PURPLE, GREY, RED = "#2563b8", "#dd8418", "#1d9470", "#8456c0", "#7a8494", "#cf2e3c"

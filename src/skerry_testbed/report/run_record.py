@@ -18,8 +18,8 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, kind_of
 from skerry_testbed.checker import Evidence, Judgement, judge
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics, parcel_metrics
-from skerry_testbed.checker.metrics.figures import Figures, figures, measured
 from skerry_testbed.checker.metrics.resource_cost import Cost, cost
+from skerry_testbed.checker.metrics.run_statistics import Figures, figures, measured
 from skerry_testbed.history import History
 from skerry_testbed.history.events import Apart, Battery, Fault, FaultEnd, Setup, Start
 

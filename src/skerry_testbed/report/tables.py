@@ -5,8 +5,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from skerry_testbed.checker.findings import Finding
-from skerry_testbed.checker.metrics.figures import Spread
 from skerry_testbed.checker.metrics.resource_cost import LAG_BUDGET_MS
+from skerry_testbed.checker.metrics.run_statistics import Spread
 from skerry_testbed.checker.metrics.who_chose import Chooser
 from skerry_testbed.report.run_record import Record
 

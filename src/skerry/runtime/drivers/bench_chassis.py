@@ -7,7 +7,7 @@ import numpy as np
 
 from skerry.model.floor import Cell, Floor
 from skerry.model.ports import NodeContext
-from skerry.runtime.drivers.chassis import Aim, Lift, Pose, route
+from skerry.runtime.drivers.chassis_interface import Aim, Lift, Pose, route
 
 _LONGEST_TICK_S = 0.5  # a longer gap was a pause, and a paused robot stands still
 

@@ -18,7 +18,7 @@ from skerry.model.errors import BadInput
 from skerry.model.floor import Floor
 from skerry.model.ports import NodeContext
 from skerry.runtime.config_files import Vda5050, address_of, read_secret
-from skerry.runtime.drivers.chassis import Aim, Pose
+from skerry.runtime.drivers.chassis_interface import Aim, Pose
 from skerry.runtime.drivers.vda5050 import Body, Pilot, Topic, instant
 
 log = logging.getLogger(__name__)

@@ -26,7 +26,7 @@ from msgspec import DecodeError, Struct, json
 from skerry.model.floor import Cell, Floor
 from skerry.model.ports import Docking
 from skerry.runtime.config_files import Vda5050
-from skerry.runtime.drivers.chassis import Aim, Lift, Pose, route
+from skerry.runtime.drivers.chassis_interface import Aim, Lift, Pose, route
 
 log = logging.getLogger(__name__)
 

@@ -16,12 +16,12 @@ from skerry.model.node_names import id_of
 from skerry.model.ports import Label, NodeContext
 from skerry.runtime.drivers import transfer_stand
 from skerry.runtime.drivers.bench_chassis import BenchChassis
-from skerry.runtime.drivers.chassis import route
+from skerry.runtime.drivers.chassis_interface import route
 from skerry.runtime.drivers.interlock import HOLD_S, Ask, Begun, Go, seal, unseal
 from skerry.runtime.drivers.sqlite_disk import SqliteDisk
 from skerry.runtime.drivers.transfer_stand import StandBelt, TransferStand
 from skerry.runtime.drivers.udp_link import bind_udp
-from skerry.runtime.drivers.vehicle import ChassisVehicle, VehicleDock
+from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, VehicleDock
 from tests.runtime.bench import ENV, MAP
 
 FLOOR = read_floor(MAP)

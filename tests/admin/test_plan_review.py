@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from skerry.admin.preflight import review
+from skerry.admin.plan_review import review
 from skerry.model.node_names import id_of
 from skerry.site_plan import transfer
 from skerry.site_plan.rollout import Rollout

@@ -1,7 +1,5 @@
-"""An induct station's HTTP server. It runs in the same thread as the station's logic.
-
-It bounds what a client can hold: connections, requests sent ahead of their answers, the size of a request's
-head, and the time to send a request.
+"""What a client can make an induct station's HTTP server hold: connections, requests sent ahead of their
+answers, the size of a request's head, and the time to send a request. Each has a bound.
 """
 
 import asyncio

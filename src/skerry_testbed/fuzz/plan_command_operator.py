@@ -12,7 +12,7 @@ operator made, nothing that was revoked comes back, and no plan is made by a min
 from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 
-from skerry.admin.preflight import review
+from skerry.admin.plan_review import review
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of

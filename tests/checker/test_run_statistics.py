@@ -14,9 +14,9 @@ from skerry.model.node_names import NOBODY
 from skerry.strategies import strategy_named
 from skerry_testbed.checker import Evidence
 from skerry_testbed.checker.metrics.allocation import dock_bounds, parcel_metrics
-from skerry_testbed.checker.metrics.figures import Figures, Spread, figures
 from skerry_testbed.checker.metrics.merges import Merge
 from skerry_testbed.checker.metrics.resource_cost import cost
+from skerry_testbed.checker.metrics.run_statistics import Figures, Spread, figures
 from skerry_testbed.history import History
 from skerry_testbed.history.events import (
     Drop,

@@ -1,4 +1,4 @@
-"""The acceptor's side of forming a generation. `proposer.py` describes the rounds."""
+"""The acceptor's side of forming a generation. `generation_proposer.py` describes the rounds."""
 
 from collections.abc import Callable
 from math import inf

@@ -7,7 +7,7 @@ from contextlib import suppress
 from starlette.responses import PlainTextResponse
 
 from skerry.http_server import HttpServer
-from skerry.runtime.api import server
+from skerry.runtime.api import connection_limits
 from skerry_testbed.process.network_cable import UnpluggableServer
 
 REQUEST = b"GET / HTTP/1.1\r\nHost: x\r\n\r\n"
@@ -19,7 +19,7 @@ def talk(story, plugged=None):
         if plugged:
             http = UnpluggableServer(app, listener, plugged)
         else:
-            http = HttpServer(app, listener, http=server.BoundedConnection)
+            http = HttpServer(app, listener, http=connection_limits.BoundedConnection)
         serving = asyncio.create_task(http.serve_until_cancelled())
 
         async def say(data):
@@ -58,7 +58,7 @@ def test_a_station_that_is_unplugged_during_a_request_does_not_answer_it():
 
 
 def test_a_client_that_never_finishes_its_request_is_dropped(monkeypatch):
-    monkeypatch.setattr(server, "_REQUEST_S", 0.05)
+    monkeypatch.setattr(connection_limits, "_REQUEST_S", 0.05)
 
     async def story(say):
         assert await say(b"") == b""
@@ -68,7 +68,7 @@ def test_a_client_that_never_finishes_its_request_is_dropped(monkeypatch):
 
 
 def test_connections_are_bounded(monkeypatch):
-    monkeypatch.setattr(server, "_CONNECTIONS", 2)
+    monkeypatch.setattr(connection_limits, "_CONNECTIONS", 2)
 
     async def story(say):
         assert [(await say(data))[9:12] for data in (REQUEST, REQUEST, b"")] == [b"200", b"200", b"503"]

@@ -22,7 +22,7 @@ from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import Disk, Label, NodeContext, VehicleState
 from skerry.runtime.drivers import deferred_sigterm
-from skerry.runtime.drivers.chassis import Chassis, Lift, Pose
+from skerry.runtime.drivers.chassis_interface import Chassis, Lift, Pose
 from skerry.runtime.drivers.interfaces import Clock
 from skerry.runtime.drivers.interlock import HOLD_S, MARK, Ask, Begun, Go, Held, seal, unseal
 from skerry.runtime.drivers.udp_link import DATAGRAM_BYTES, DRAIN_LIMIT, Address, UdpInbox
