@@ -21,7 +21,7 @@ import msgspec
 
 def recorded_cpu_s(run: Path) -> float:
     total_s = 0.0
-    for path in (run / "history").rglob("annals.*.events"):
+    for path in (run / "history").rglob("event_log.*.events"):
         data, at = path.read_bytes(), 0
         while (end := at + 4 + int.from_bytes(data[at : at + 4], "little")) <= len(data):
             event = msgspec.msgpack.decode(data[at + 4 : end])

@@ -22,8 +22,7 @@ from msgspec.structs import replace
 
 from skerry.model.floor import Floor
 from skerry_testbed.baselines.central import any_strategy
-from skerry_testbed.checker.metrics.batteries import BatteryFigures
-from skerry_testbed.checker.metrics.run_statistics import Spread
+from skerry_testbed.checker.metrics.run_statistics import BatteryFigures, Spread
 from skerry_testbed.report import record_of
 from skerry_testbed.sim import simulate
 from skerry_testbed.world.scenario import RadioSpec, Scenario, read_scenario

@@ -30,7 +30,7 @@ from skerry_testbed.history.events import (
     Setup,
 )
 from skerry_testbed.report import record_of
-from skerry_testbed.report.terminal_summary import summary
+from skerry_testbed.report.tables import summary
 from skerry_testbed.sim import simulate
 from skerry_testbed.sim.http import START_UNIX_S
 from skerry_testbed.world.scenario import (

@@ -9,8 +9,7 @@ import click
 
 from skerry.admin.new_site import add_node
 from skerry.admin.plan_draft import read_draft
-from skerry.admin.plan_pull import write_draft
-from skerry.admin.site_edits import Aisle, remove_node, set_aisle_closed, set_chute_closed
+from skerry.admin.site_edits import Aisle, remove_node, set_aisle_closed, set_chute_closed, write_draft
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.cli.plan_change import REFUSED, SiteChange, change_options, site_option, yes_option

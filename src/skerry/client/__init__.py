@@ -2,15 +2,14 @@
 
 `transport` sends requests and repeats those whose result is unknown. `api` has the typed calls, which return
 the records of `skerry.api_schema`. `outcome_stream` joins the stations' streams of outcomes into one.
-`status_poller` joins what the stations have heard of robots and eject stations into `fleet_records`, and
+`status_poller` joins what the stations have heard of robots and eject stations, and
 `site_problems` says what is wrong in that picture.
 """
 
 from skerry.api_schema import FloorPlan, Place, Station, Task
 from skerry.client.api import Client, Found
-from skerry.client.fleet_records import Eject, Robot
 from skerry.client.outcome_stream import Outcome
-from skerry.client.site_problems import Problem
+from skerry.client.site_problems import Eject, Problem, Robot
 from skerry.client.status_poller import HubStatus
 from skerry.client.transport import Full, Refused, Reply, Unknown
 

@@ -14,8 +14,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from skerry.api_schema import EjectList, FloorPlan, Place, RobotList, Station
-from skerry.client.fleet_records import Eject, Robot
-from skerry.client.site_problems import Problem, problems_of
+from skerry.client.site_problems import Eject, Problem, Robot, problems_of
 from skerry.client.transport import Refused, Transport, Unknown
 from skerry.model.node_names import id_of
 from skerry.model.telemetry import SILENT_AFTER_S, RobotReport, Sighting, latest

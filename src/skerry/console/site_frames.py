@@ -9,7 +9,7 @@ import numpy as np
 from skerry.client import FloorPlan, HubStatus, Place, Station
 from skerry.client.site_problems import Trouble
 from skerry.console.page_model import UNKNOWN, Alert, FloorView, Frame, StationState, Step
-from skerry.console.task_table import TaskEntry
+from skerry.console.task_poller import TaskEntry
 from skerry.console.trends import trends
 from skerry.model.floor import Cell
 from skerry.model.tasks import State

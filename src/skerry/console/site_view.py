@@ -24,8 +24,7 @@ from skerry.client.site_problems import duration_in_words
 from skerry.client.status_poller import StatusPoller
 from skerry.console.page_model import FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
 from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of
-from skerry.console.task_poller import TaskPoller
-from skerry.console.task_table import TaskEntry
+from skerry.console.task_poller import TaskEntry, TaskPoller
 from skerry.console.trends import NEAR_CUTOFF_S
 from skerry.model.task_id import is_barcode
 from skerry.model.tasks import State

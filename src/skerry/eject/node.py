@@ -13,16 +13,16 @@ from math import inf
 from msgspec import Struct
 
 from skerry.eject.receipt_store import ReceiptStore
-from skerry.eject.telemetry import StatusSender
 from skerry.ledger.placement import EVERYWHERE, Hosts, Placement
 from skerry.model.equipment import PUSH_CLEAR_S
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import Chute, Disk, Label, Link, NodeContext
+from skerry.model.telemetry import EJECT_STATUS_EVERY_S, collectors_of, unpack_report
 from skerry.net import dock as said
 from skerry.net.backoff import Backoff
 from skerry.net.dock import PRESENT_S, open_dock
 from skerry.net.wire import messages as wired
-from skerry.net.wire.messages import open_wire
+from skerry.net.wire.messages import SIGHTINGS_A_MESSAGE, EjectStatus, Wire, open_wire
 
 _ROBOTS_REMEMBERED = 256
 _QUEUE_MAX = 4096
@@ -33,6 +33,8 @@ _LAST_RETRY_S = 1.0
 _CHUTE_RETRY_S = 0.02
 _ASKS_FOR_A_LOW_BATTERY = 6  # they take 3.5 s, which is within a robot's turn in the berth
 _GREETING_S = 2.0  # for a robot that has got the berth to be heard
+
+_PHASES = 97
 
 
 class EjectConfig(Struct, kw_only=True, forbid_unknown_fields=True):
@@ -291,3 +293,38 @@ class EjectNode:
         if self._has_ledger(label):
             for station in self._placement.whom_to_ask(label.induct, tries):
                 self._wire.send(station, message)
+
+
+class StatusSender:
+    """Tells each of this station's collectors in turn that it is alive, and which robots it has seen."""
+
+    def __init__(self, context: NodeContext, wire: Wire) -> None:
+        self._wire = wire
+        self._collectors = collectors_of(context.me, context.floor)
+        self._sent = 0
+        self._seen: dict[NodeId, tuple[bytes, float]] = {}
+        # Stations that start together do not all report at the same instant.
+        self._first_wait_s = EJECT_STATUS_EVERY_S * (1 + context.me % _PHASES) / _PHASES
+        self._send_at: float | None = None
+
+    def on_plan(self, context: NodeContext) -> None:
+        self._collectors = collectors_of(context.me, context.floor)
+
+    def on_report(self, robot: NodeId, packed: bytes, now: float) -> None:
+        report = unpack_report(packed)
+        has_room = robot in self._seen or len(self._seen) < SIGHTINGS_A_MESSAGE
+        if report is not None and report.robot == robot and has_room:
+            self._seen[robot] = packed, now
+
+    def step(self, queue: int, now: float) -> float:
+        if self._send_at is None:
+            self._send_at = now + self._first_wait_s
+        if now >= self._send_at:
+            self._send_at = now + EJECT_STATUS_EVERY_S
+            sightings = tuple((packed, now - at) for packed, at in self._seen.values())
+            self._wire.send(
+                self._collectors[self._sent % len(self._collectors)], EjectStatus(queue, sightings)
+            )
+            self._sent += 1
+            self._seen.clear()
+        return self._send_at

@@ -37,8 +37,7 @@ from skerry.runtime.drivers.sqlite_disk import SqliteDisk
 from skerry.runtime.drivers.transfer_stand import StandBelt, TransferStand
 from skerry.runtime.drivers.udp_link import Address, UdpLink, bind_udp, cannot_listen
 from skerry.runtime.drivers.udp_radio import UdpRadio
-from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, VehicleDock, read_deck
-from skerry.runtime.drivers.wakeup import Wakeup
+from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, VehicleDock, Wakeup, read_deck
 from skerry.runtime.eject_process import run_eject
 from skerry.runtime.logs import log_as
 from skerry.runtime.resolved_config import ResolvedConfig, resolve

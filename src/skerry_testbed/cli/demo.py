@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 
 from skerry.model.errors import BadInput
-from skerry_testbed.cli.shipped_scenarios import SCENARIOS, shipped_scenarios
+from skerry_testbed.world.scenario import SCENARIOS, shipped_scenarios
 
 
 @click.command(context_settings={"show_default": True})

@@ -10,10 +10,9 @@ import click
 from skerry.model.errors import BadInput
 from skerry.model.strategy import Strategy
 from skerry.strategies import DEFAULT, strategy_named
-from skerry_testbed.cli.shipped_scenarios import find_scenario
 from skerry_testbed.machine.addresses import Machines
 from skerry_testbed.process.launch import launch
-from skerry_testbed.world.scenario import read_scenario
+from skerry_testbed.world.scenario import find_scenario, read_scenario
 
 # The report, the central dispatcher and gathering are imported only when needed: they load SciPy and
 # matplotlib, which the nodes, forked from this process, have no use for.

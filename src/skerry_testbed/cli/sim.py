@@ -12,13 +12,12 @@ import click
 from skerry.model.errors import BadInput
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
-from skerry_testbed.cli.shipped_scenarios import find_scenario
 from skerry_testbed.history import FileWriter
 from skerry_testbed.history.files import FOLDER
 from skerry_testbed.report import conclude
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.fleet_setup import FleetSetup
-from skerry_testbed.world.scenario import read_scenario
+from skerry_testbed.world.scenario import find_scenario, read_scenario
 
 _PROGRESS_EVERY_S = 30
 

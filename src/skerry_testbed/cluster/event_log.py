@@ -17,15 +17,19 @@ import msgspec
 from msgspec import Struct
 
 from skerry.model.node_names import NodeId
+from skerry_testbed.history import FileWriter
 from skerry_testbed.history.events import Event
-from skerry_testbed.world.physical_events import Fact
+from skerry_testbed.world.physical_events import Fact, FaultChange, Trip
+from skerry_testbed.world.world_recorder import FactRecorder
 
-FOLDER = "annals"
+FOLDER = "event_log"
 HEARTBEAT_S = 0.1
 SILENT_S = 2 * HEARTBEAT_S
 """A machine is taken to have gone on for this long after its last heartbeat."""
 
 StreamId = int
+
+EXPORT_NAME = "event_log"  # of the history files that an `EventLogExporter` writes
 
 
 class Heartbeat(Struct, frozen=True, array_like=True, tag=True):
@@ -146,3 +150,27 @@ class EventLog:
                     file.write(data[saved:])
                     file.truncate()
                 self._saved[stream] = len(data)
+
+
+class EventLogExporter:
+    """Turns entries into a history's events: live on each machine, and again when gathering. It sets the
+    writer's clock, so that a fact is recorded with its own time, however late it comes."""
+
+    def __init__(self, writer: FileWriter) -> None:
+        self._writer = writer
+        self._world_recorder = FactRecorder(writer)
+        self._t = 0.0
+        self._changes: set[tuple[int, bool]] = set()
+        writer.clock = lambda: self._t
+
+    def write(self, entry: Entry) -> None:
+        if isinstance(entry, Event):
+            self._writer.write(entry)
+        elif not isinstance(entry, Mark | Trip):
+            if isinstance(entry, FaultChange):
+                # Both sides of a partition may have ended it.
+                if (entry.serial, entry.on) in self._changes:
+                    return
+                self._changes.add((entry.serial, entry.on))
+            self._t = entry.t
+            self._world_recorder.fact(entry)

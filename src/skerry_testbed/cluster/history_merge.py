@@ -24,7 +24,7 @@ from numpy.typing import NDArray
 
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NOBODY, Kind, NodeId
-from skerry_testbed.cluster import event_log, event_log_export
+from skerry_testbed.cluster import event_log
 from skerry_testbed.cluster.event_log import SILENT_S, Entry, Heartbeat, NodeAssignment, StreamId, Synced
 from skerry_testbed.history import FileWriter, events, files
 from skerry_testbed.link_emulator import connectivity
@@ -76,11 +76,11 @@ def gather(run: Path, folders: Sequence[Path]) -> None:
 
     writer = FileWriter(
         run,
-        event_log_export.NAME,
+        event_log.EXPORT_NAME,
         float,
         f"machine-{min(incarnation.machine for incarnation in incarnations if incarnation.floor)}",
     )
-    pen = event_log_export.EventLogExporter(writer)
+    pen = event_log.EventLogExporter(writer)
     for entry in (
         *_opening(folders),
         *_told_once(incarnations),
@@ -123,7 +123,7 @@ def _incarnations(run: Path, folders: Sequence[Path]) -> list[_Incarnation]:
 def _link_records(source: Path, target: Path) -> None:
     target.mkdir(parents=True)
     for path in source.iterdir():
-        if path.name.startswith((event_log_export.NAME, connectivity.NAME)):
+        if path.name.startswith((event_log.EXPORT_NAME, connectivity.NAME)):
             continue
         if path.suffix == ".views":
             # A loss of power can leave holes in a mapped file. What follows the first is unwitnessed anyway.
@@ -146,7 +146,7 @@ def _write(writer: FileWriter, told: Iterable[events.Event]) -> None:
 
 def _opening(folders: Sequence[Path]) -> list[events.Event]:
     for folder in folders:
-        for path in (folder / files.FOLDER).glob(f"{event_log_export.NAME}.*.events"):
+        for path in (folder / files.FOLDER).glob(f"{event_log.EXPORT_NAME}.*.events"):
             told = files.read_events(path)[0]
             if len(opening := [e for e in told if isinstance(e, events.Start | events.Setup)]) == 2:
                 return list(opening)

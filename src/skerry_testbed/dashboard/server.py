@@ -1,28 +1,37 @@
 """The page's source for an emulated run. Looking needs no token; the buttons pass the visitor's on."""
 
 import asyncio
+import json
 import math
 import socket
 import time
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote
 
 import httpx
 from fastapi import FastAPI, Request, Response
+from msgspec import convert
+from msgspec.structs import replace
 
+from skerry.client.transport import Transport, task_path
 from skerry.console.page_model import FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
 from skerry.console.server import page_application, run
 from skerry.http_server import problem, read_body
+from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, name_of
+from skerry.model.task_id import parse_task
 from skerry_testbed.dashboard import parcel_trace
 from skerry_testbed.dashboard.history_tail import Tail
 from skerry_testbed.dashboard.playback import TREND_S, WINDOW_S, Playback
 from skerry_testbed.dashboard.promise_status import PromiseMonitor, PromiseReport
-from skerry_testbed.dashboard.station_client import Stations
 
 _READ_EVERY_S = 0.05
 _KEEP_S = 3600.0
 _SETTLE_S = 2.0  # by then every process has recorded what happened
+
+_ASK_EVERY_S = 4.0
+_ANSWER_S = 2.0
 
 
 def serve(
@@ -133,3 +142,51 @@ class RunView:
             for task in playback.forget_before(playback.snapshots[-1].t - _KEEP_S):
                 self._tail.forget(task)
         return playback
+
+
+class Stations:
+    """Asks a live fleet's induct stations about parcels, as any client would. The calls block. It has nothing
+    to say until the fleet is ready and has written its endpoints.json."""
+
+    def __init__(self, endpoints: Path | None) -> None:
+        self._endpoints = endpoints
+        self._transport: Transport | None = None
+        self._troubles: dict[tuple[str, str], list[ParcelState]] = {}
+        self._asked_at = -_ASK_EVERY_S
+        self.silent: list[str] = []
+
+    def control_url(self) -> str | None:
+        try:
+            return json.loads(self._endpoints.read_bytes()).get("control") if self._endpoints else None
+        except OSError:
+            return None
+
+    def read(self, induct: str, task: str) -> ParcelState | None:
+        """`task` is what the history calls it: a bare barcode for the first task that had it."""
+        parts = parse_task(task)
+        path = task_path(parts.barcode, parts.attempt) if parts else task_path(task, 1)
+        if not (transport := self._connected()) or induct not in transport.inducts:
+            return None
+        reply = transport.ask(induct, "GET", f"{path}&induct={induct}", None, _ANSWER_S)
+        return replace(reply.as_type(ParcelState), id=task) if reply.ok else None
+
+    def troubles(self) -> list[ParcelState]:
+        """The overdue and the undeliverable. For a station that is silent, what it last said."""
+        if time.monotonic() > self._asked_at + _ASK_EVERY_S and (transport := self._connected()):
+            self._asked_at = time.monotonic()
+            answered = transport.each(lambda induct: self._list_troubles(transport, induct))
+            self.silent = sorted(induct for induct, ok in answered.items() if not ok)
+        return [task for _, tasks in sorted(self._troubles.items()) for task in tasks]
+
+    def _list_troubles(self, transport: Transport, induct: str) -> bool:
+        for query in ("overdue=true", "state=undeliverable"):
+            if not (reply := transport.ask(induct, "GET", f"/v1/tasks?{query}", None, _ANSWER_S)).ok:
+                return False
+            self._troubles[induct, query] = convert(reply.body["tasks"], list[ParcelState])
+        return True
+
+    def _connected(self) -> Transport | None:
+        if self._endpoints and not self._transport:
+            with suppress(BadInput):
+                self._transport = Transport(self._endpoints)
+        return self._transport

@@ -15,7 +15,7 @@ from typing import Literal
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.late_copies import LateCopies
-from skerry_testbed.fuzz.random_scenario import DISK_FATES, outage_s
+from skerry_testbed.fuzz.random_scenario import DISK_FATES, Case, outage_s
 from skerry_testbed.history import events
 from skerry_testbed.sim import Failpoints, Simulation
 from skerry_testbed.sim.failpoints import Port, PowerCut
@@ -40,6 +40,8 @@ _TRAPS: tuple[tuple[Kind, Port], ...] = (
     (Kind.EJECT, "chute"),
     (Kind.EJECT, "disk"),
 )
+
+_SHARE_WITH_WIRE_SPLIT = 0.25
 
 
 @dataclass(slots=True)
@@ -152,3 +154,22 @@ class Nemesis(Failpoints):
             write(events.FaultEnd(number))
 
         self._simulation.timeline.after(self._rng.randrange(15_000), repair)
+
+
+def plan_wire_split(simulation: Simulation, case: Case, counts: Counter[str]) -> None:
+    """Splits the stations' wire in two, often for longer than any timeout, and then heals it. Not where a
+    station is lost, since an operator who retires one across a split has a loss to accept."""
+    rng, fleet_setup = case.scenario.rng("wire split"), simulation.fleet_setup
+    if case.loses_a_station or rng.random() >= _SHARE_WITH_WIRE_SPLIT:
+        return
+    side = rng.sample(fleet_setup.inducts, max(len(fleet_setup.inducts) // 2, 1))
+    side += [eject for eject in fleet_setup.ejects if rng.random() < 0.5]
+    for_s = rng.uniform(*rng.choice(((0.5, 5), (5, 40), (40, 120), (40, 120))))
+
+    def split() -> None:
+        counts["fault: wire split"] += 1
+        if simulation.physics.carriers():
+            counts["fault: wire split, with parcels on their way"] += 1
+        simulation.split_wire(side, for_s)
+
+    simulation.timeline.after(rng.randrange(ms_of(case.scenario.duration_s)), split)

@@ -17,12 +17,11 @@ from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.late_copies import LateCopies
-from skerry_testbed.fuzz.nemesis import Nemesis
+from skerry_testbed.fuzz.nemesis import Nemesis, plan_wire_split
 from skerry_testbed.fuzz.plan_command_operator import CommandOperator, uses_commands
 from skerry_testbed.fuzz.random_scenario import draw_case
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.task_operator import TaskOperator
-from skerry_testbed.fuzz.wire_split import plan_wire_split
 from skerry_testbed.history import FileWriter, History, MemoryWriter, events, read_history
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.node_process import NodeFailed

@@ -25,7 +25,7 @@ from skerry_testbed.world.fleet_setup import FleetSetup
 
 LOOPBACK: Address = ("127.0.0.1", 0)
 
-_KEPT_WITHIN_A_RUN = ("history", "disks", "annals")
+_KEPT_WITHIN_A_RUN = ("history", "disks", "event_log")
 
 
 class RunContext:
@@ -83,7 +83,7 @@ class RunContext:
                 file.flush()
                 os.fsync(file.fileno())
             # The world server writes this anew from the event log.
-            for path in (self.folder / "history").glob("annals.*"):
+            for path in (self.folder / "history").glob("event_log.*"):
                 path.unlink()
         return kept
 

@@ -24,7 +24,7 @@ from skerry.http_server import new_app, problem, read_body
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NodeId, id_of, kind_of, name_of
 from skerry_testbed.machine.run_context import RunContext
-from skerry_testbed.process import coordinator_messages as ipc
+from skerry_testbed.process import world_rpc
 from skerry_testbed.world.load import Arrival, Load
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import Scenario, parse_scenario
@@ -35,7 +35,9 @@ _MOST_TASKS = 10_000
 class FleetControl(Protocol):
     def status(self) -> dict[str, object]: ...
 
-    async def ask_world_server(self, message: ipc.InjectFault | ipc.EndFault) -> FaultChange | None: ...
+    async def ask_world_server(
+        self, message: world_rpc.InjectFault | world_rpc.EndFault
+    ) -> FaultChange | None: ...
 
     def submit(self, arrivals: list[Arrival]) -> None: ...
 
@@ -68,11 +70,11 @@ def control_app(run_context: RunContext, fleet: FleetControl) -> FastAPI:
         if nodes and table.get("kind") != "split":
             table.setdefault("target", kind_of(nodes[0]).name.lower())
         fault = _parse("fault", table).fault[0]
-        return _answer(await fleet.ask_world_server(ipc.InjectFault(fault, nodes)), 201)
+        return _answer(await fleet.ask_world_server(world_rpc.InjectFault(fault, nodes)), 201)
 
     @app.delete("/v1/faults/{number}")
     async def end_fault(number: Annotated[int, Path(gt=-(10**18), lt=10**18)]) -> Response:
-        return _answer(await fleet.ask_world_server(ipc.EndFault(number)), 200)
+        return _answer(await fleet.ask_world_server(world_rpc.EndFault(number)), 200)
 
     @app.post("/v1/bursts")
     async def burst(request: Request) -> Response:

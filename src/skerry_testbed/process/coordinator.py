@@ -28,7 +28,7 @@ from skerry_testbed.history import events
 from skerry_testbed.machine.addresses import Port
 from skerry_testbed.machine.child_process import IpcStream
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
-from skerry_testbed.process import coordinator_messages as ipc
+from skerry_testbed.process import world_rpc
 from skerry_testbed.process.control_api import control_app
 from skerry_testbed.process.helper_processes import Supervisor
 from skerry_testbed.process.load_http import HttpSender
@@ -69,12 +69,14 @@ class Coordinator:
         self._cut_short = drain_s is not None and drain_s < scenario.drain_s
         drain_s = scenario.drain_s if drain_s is None else drain_s
         self._deadline_s = math.inf if run_context.endless else scenario.duration_s + drain_s
-        self._world_server = IpcStream[ipc.ToCoordinator](supervisor.world_server, ipc.ToCoordinator)
+        self._world_server = IpcStream[world_rpc.ToCoordinator](
+            supervisor.world_server, world_rpc.ToCoordinator
+        )
         self._load_shards = LoadShards(run_context, load, self._publish)
         self._http_sender = HttpSender(run_context, self._load_shards.client)
         self._upload = HistoryUpload(run_context)
         self._progress = Progress(run_context)
-        self._fleet_status: ipc.FleetStatus | None = None
+        self._fleet_status: world_rpc.FleetStatus | None = None
         self._asked: deque[asyncio.Future[FaultChange | None]] = deque()
         self._shutdown_steps: dict[str, dict[int, ShutdownStep]] = {"read": {}, "done": {}, "gather": {}}
         self._present = [self._machine_index]
@@ -122,7 +124,9 @@ class Coordinator:
             "machines": self._present,
         }
 
-    async def ask_world_server(self, message: ipc.InjectFault | ipc.EndFault) -> FaultChange | None:
+    async def ask_world_server(
+        self, message: world_rpc.InjectFault | world_rpc.EndFault
+    ) -> FaultChange | None:
         answer: asyncio.Future[FaultChange | None] = asyncio.get_running_loop().create_future()
         self._asked.append(answer)
         self._world_server.send(message)
@@ -207,7 +211,7 @@ class Coordinator:
             await asyncio.sleep(_TURN_S / 2)
 
     def _publish(self, entry: Entry) -> None:
-        self._world_server.send(ipc.Logged(pack(entry)))
+        self._world_server.send(world_rpc.Logged(pack(entry)))
 
     def _hear_world_server(self) -> None:
         try:
@@ -218,17 +222,17 @@ class Coordinator:
             return
         for message in heard:
             match message:
-                case ipc.Logged():
+                case world_rpc.Logged():
                     for entry, _ in unpack(message.entry):
                         if isinstance(entry, ShutdownStep):
                             self._shutdown_steps[entry.step][entry.machine] = entry
                         else:
                             self._load_shards.learn(entry)
-                case ipc.FaultApplied():
+                case world_rpc.FaultApplied():
                     self._asked.popleft().set_result(message.change)
-                case ipc.Waiting():
+                case world_rpc.Waiting():
                     self._progress.wait(message.what_for)
-                case ipc.FleetStatus():
+                case world_rpc.FleetStatus():
                     self._fleet_status = message
 
     # Tasks that run throughout.

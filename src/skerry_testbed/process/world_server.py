@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from skerry.model.errors import RunFailed
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
-from skerry_testbed.cluster import event_log_export
+from skerry_testbed.cluster import event_log
 from skerry_testbed.cluster.event_log import Entry, Mark, ShutdownStep, pack, unpack
 from skerry_testbed.cluster.fault_ownership import FaultOwnership, own_serial
 from skerry_testbed.cluster.membership import ClusterMembership
@@ -23,7 +23,6 @@ from skerry_testbed.history import events
 from skerry_testbed.link_emulator import connectivity
 from skerry_testbed.machine.child_process import IpcStream, await_data, exit_reason
 from skerry_testbed.machine.run_context import RunContext
-from skerry_testbed.process import coordinator_messages as ipc
 from skerry_testbed.process import world_rpc
 from skerry_testbed.process.fault_injector import FaultInjector
 from skerry_testbed.process.fork_server import ChildStopped, Signal, Spawn
@@ -66,7 +65,9 @@ class WorldServer:
         self._shared_memory = run_context.shared_memory
         self._mine = frozenset(run_context.mine)
         self._now = run_context.shared_memory.true_clock()
-        self._coordinator: IpcStream[ipc.ToWorldServer] = IpcStream(coordinator, ipc.ToWorldServer)
+        self._coordinator: IpcStream[world_rpc.ToWorldServer] = IpcStream(
+            coordinator, world_rpc.ToWorldServer
+        )
         self._fork_servers = {
             inducts: IpcStream[ChildStopped](sock, ChildStopped) for inducts, sock in fork_servers.items()
         }
@@ -86,8 +87,8 @@ class WorldServer:
         self._fault_injector = FaultInjector(
             run_context.mine, self._physics.active_faults, self._to_fork_server, self._publish
         )
-        writer = run_context.writer(event_log_export.NAME)
-        self._exporter = event_log_export.EventLogExporter(writer)
+        writer = run_context.writer(event_log.EXPORT_NAME)
+        self._exporter = event_log.EventLogExporter(writer)
         WorldRecorder(run_context.fleet_setup, writer).start(
             run_context.strategy.name, "up" if run_context.endless else "run", run_context.induct_config
         )
@@ -152,7 +153,7 @@ class WorldServer:
             self._rpc.serve_ready()
 
     def _wait_for(self, what: str) -> None:
-        self._coordinator.send(ipc.Waiting(what))
+        self._coordinator.send(world_rpc.Waiting(what))
         for fork_server in self._fork_servers.values():
             fork_server.flush()
             for stopped in fork_server.drain():
@@ -211,7 +212,7 @@ class WorldServer:
     def _record(self, entry: Entry) -> None:
         self._exporter.write(entry)
         if isinstance(entry, _FOR_COORDINATOR):
-            self._coordinator.queue(ipc.Logged(pack(entry)))
+            self._coordinator.queue(world_rpc.Logged(pack(entry)))
 
     def _apply(self, fact: Fact) -> None:
         self._links.apply(fact)
@@ -247,7 +248,7 @@ class WorldServer:
             groups = self._connectivity.groups or (
                 self._membership.replicator.groups() if self._membership else 0
             )
-            self._coordinator.send(ipc.FleetStatus(running, groups, quiet))
+            self._coordinator.send(world_rpc.FleetStatus(running, groups, quiet))
         if self._membership:
             self._membership.push_urgent()
 
@@ -344,14 +345,14 @@ class WorldServer:
     def _failure(self, stopped: ChildStopped) -> RunFailed:
         return RunFailed(exit_reason(name_of(stopped.node), self._run_context.logs, stopped.exit_code or 0))
 
-    def _on_request(self, request: ipc.ToWorldServer) -> None:
+    def _on_request(self, request: world_rpc.ToWorldServer) -> None:
         now = self._now()
-        if isinstance(request, ipc.Logged):
+        if isinstance(request, world_rpc.Logged):
             for entry, _ in unpack(request.entry):
                 self._publish(entry)
             return
         change: FaultChange | None
-        if isinstance(request, ipc.InjectFault):
+        if isinstance(request, world_rpc.InjectFault):
             change = self._fault_ownership.ask(request.fault, request.nodes, now)
         else:
             changes = (one for one in self._fault_ownership.in_force() if one.serial == request.serial)
@@ -359,4 +360,4 @@ class WorldServer:
         if change:
             self._publish(change)
             self._enforce(now)
-        self._coordinator.send(ipc.FaultApplied(change))
+        self._coordinator.send(world_rpc.FaultApplied(change))

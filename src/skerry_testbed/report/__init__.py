@@ -1,7 +1,7 @@
 """What a run leaves for people: a summary in the terminal, report.json and report.html.
 
 `run_record` holds all that is reported, in a file small enough to keep when the history is deleted. `tables`
-puts it into words, for both `terminal_summary` and `html_page`. `compare` lays several records side by side.
+puts it into words, for both the terminal and `html_page`. `compare` lays several records side by side.
 """
 
 import os
@@ -11,7 +11,7 @@ from skerry.model.errors import BadInput
 from skerry_testbed.history import read_history
 from skerry_testbed.report.html_page import page
 from skerry_testbed.report.run_record import Record, record_of
-from skerry_testbed.report.terminal_summary import summary
+from skerry_testbed.report.tables import summary
 
 __all__ = ["Record", "conclude", "record_of"]
 

@@ -16,8 +16,7 @@ from skerry_testbed.checker.metrics.run_statistics import ServiceFigures
 from skerry_testbed.report import plots
 from skerry_testbed.report.html_page import document, grid_html, plot_html, table_html
 from skerry_testbed.report.run_record import Record, load_record, write_json
-from skerry_testbed.report.tables import CHOOSERS, Row, Table, number, percent
-from skerry_testbed.report.terminal_summary import table_lines
+from skerry_testbed.report.tables import CHOOSERS, Row, Table, number, percent, table_lines
 
 RIVAL = "central"
 

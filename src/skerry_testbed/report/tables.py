@@ -19,6 +19,8 @@ CHOOSERS = {
     Chooser.OTHER: "To a robot that overtook the claimant",
 }
 
+_EXAMPLES = 3
+
 
 @dataclass(frozen=True)
 class Table:
@@ -220,3 +222,26 @@ def _kinds(record: Record) -> Table:
         for name, kind in record.cost.by_kind.items()
     ]
     return Table("By kind of process", rows, ("processes", "cores", "PSS each"))
+
+
+def summary(record: Record) -> str:
+    """The report for a terminal: warnings first, the verdict last, where the eye comes to rest."""
+    lines = [*warnings(record), title(record)]
+    for table in tables(record):
+        lines += ["", *table_lines(table)]
+    lines += ["", "Promises"]
+    for finding in record.judgement.findings:
+        lines.append(f"  {finding.promise} {finding.title:<13} {status(finding):<11} {extent(finding)}")
+        lines += [f"      {violation}" for violation in finding.violations[:_EXAMPLES]]
+    lines += ["", "No promise was broken." if record.judgement.kept else "A PROMISE WAS BROKEN."]
+    return "\n".join(lines)
+
+
+def table_lines(table: Table) -> list[str]:
+    rows = [(f"  {row[0]}", *row[1:]) for row in table.rows]
+    if table.heads:
+        rows.insert(0, (table.title, *table.heads))
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    align = str.rjust if table.heads else str.ljust
+    lines = ["  ".join([row[0].ljust(max(widths[0], 35)), *map(align, row[1:], widths[1:])]) for row in rows]
+    return [line.rstrip() for line in (lines if table.heads else [table.title, *lines])]

@@ -43,6 +43,10 @@ _TARGETS: dict[FaultKind, tuple[Target, ...]] = {
 CAPTURE_RATIO = 1.2
 """A frame survives an overlapping one only if that one's sender is at least this many times as far away."""
 
+SCENARIOS = (Path(__file__).parents[1] / "scenarios").resolve()
+"""Those that are installed with the package. In a checkout it is a link to the top folder
+`scenarios`; a wheel holds a copy."""
+
 
 class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     pass
@@ -272,3 +276,14 @@ def _misfits(fault: FaultSpec) -> Iterator[tuple[str, str]]:
 
 def target_of(fault: FaultSpec) -> Target:
     return "induct" if fault.kind == "wire_cut" and fault.target == "robot" else fault.target
+
+
+def shipped_scenarios() -> dict[str, Path]:
+    """By the name that the commands take: `small`, or `other/shed`."""
+    paths = [*sorted(SCENARIOS.glob("*.toml")), *sorted(SCENARIOS.glob("*/*.toml"))]
+    return {path.relative_to(SCENARIOS).with_suffix("").as_posix(): path for path in paths}
+
+
+def find_scenario(given: Path) -> Path:
+    """A file of that name comes first, and then the shipped scenario of that name."""
+    return given if given.is_file() else shipped_scenarios().get(given.as_posix(), given)

@@ -7,9 +7,12 @@ carries, and finishes a lift that was under way.
 """
 
 import logging
+import os
 import secrets
 import select
 import socket
+import threading
+import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -26,13 +29,40 @@ from skerry.runtime.drivers.chassis_interface import Chassis, Lift, Pose
 from skerry.runtime.drivers.interfaces import Clock
 from skerry.runtime.drivers.interlock import HOLD_S, MARK, Ask, Begun, Go, Held, seal, unseal
 from skerry.runtime.drivers.udp_link import DATAGRAM_BYTES, DRAIN_LIMIT, Address, UdpInbox
-from skerry.runtime.drivers.wakeup import Wakeup
 
 log = logging.getLogger(__name__)
 
 _REPORT_S = 1.0
 _KEY = "deck"
 _UNANSWERED_MAX = 3
+
+TICK_S = 0.05
+
+
+class Wakeup:
+    """A pipe that wakes the robot's event loop on a steady tick, and whenever any thread rings it."""
+
+    def __init__(self) -> None:
+        self._read_end, self._write_end = os.pipe()
+        os.set_blocking(self._read_end, False)
+        os.set_blocking(self._write_end, False)
+        threading.Thread(target=self._tick, name="wakeup", daemon=True).start()
+
+    def fileno(self) -> int:
+        return self._read_end
+
+    def ring(self) -> None:
+        with suppress(BlockingIOError):
+            os.write(self._write_end, b"!")
+
+    def silence(self) -> None:
+        with suppress(BlockingIOError):
+            os.read(self._read_end, 65536)
+
+    def _tick(self) -> None:
+        while True:
+            time.sleep(TICK_S)
+            self.ring()
 
 
 class Deck(Struct, frozen=True):
