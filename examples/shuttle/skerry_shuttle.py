@@ -49,7 +49,7 @@ class ShuttleAuctioneer(Auctioneer):
             return None
         task = min(self._rank_s, key=self._rank_s.__getitem__)
         del self._rank_s[task]
-        # The checker must see that the station named the robot. A lot is a 64-bit name for the task.
+        # The checker must see that the station named the robot. The key is its 64-bit name.
         task_key = self._context.random.getrandbits(63)
         self._context.recorder.task_key(task_key, task)
         self._context.recorder.view(task_key, ready[0])

@@ -132,8 +132,8 @@ def test_memory_and_disk_are_held_to_their_bounds_and_their_level(
     size_at: Callable[[float], object],
     finding: str,
 ) -> None:
-    for stock in sound[0].of(events.MemorySample):
-        monkeypatch.setattr(stock, figure, size_at(stock.t))
+    for sample in sound[0].of(events.MemorySample):
+        monkeypatch.setattr(sample, figure, size_at(sample.t))
     assert finding in found(*sound)
 
 

@@ -186,7 +186,7 @@ class TestAgreement:
         assert not disagreement(30, 0.05).add(*frozen, Groups.of([[0, 1, INDUCT]], t=20)).broken()
         assert not disagreement(30, 0.05).add(*frozen).delivered("b", t=20, wait_s=60).broken()
 
-    def test_a_lot_stands_for_its_latest_task(self) -> None:
+    def test_a_task_key_stands_for_its_latest_task(self) -> None:
         story = disagreement(20, 3).add(TaskKey(INDUCT, 2**63, "b", t=5))
         assert judge(story.history()).violations[0].task == "b"
 

@@ -226,7 +226,7 @@ class TestCarrierLost:
     def test_no_one_induct_station_can_hold_it_up(self, station: NodeId) -> None:
         assert carried(FOUR_STATIONS, given_up("carrier_lost"), *paused(station, 10, 800)) == HASTY
 
-    def test_nor_two_keepers_that_are_out_in_turn(self) -> None:
+    def test_nor_two_replicas_that_are_out_in_turn(self) -> None:
         in_turn = *paused(INDUCT, 10, 300), *paused(MIRRORS[0], 300, 800)
         assert carried(FOUR_STATIONS, given_up("carrier_lost"), *in_turn) == HASTY
 
@@ -243,7 +243,7 @@ class TestCannotSave:
         assert not refused(*crashed(INDUCT, 100, 129))
 
     @pytest.mark.parametrize("restarted", [INDUCT, MIRRORS[1]])
-    def test_a_keeper_that_restarts_needs_both_of_the_others(self, restarted: NodeId) -> None:
+    def test_a_replica_that_restarts_needs_both_of_the_others(self, restarted: NodeId) -> None:
         assert not refused(*crashed(MIRRORS[0], 50, 900), *crashed(restarted, 60, 61))
         assert refused(*crashed(MIRRORS[0], 50, 900), *crashed(restarted, 40, 41)) == NEEDLESS
         retired = Retire(MIRRORS[0], t=80)

@@ -69,7 +69,7 @@ def test_only_the_robot_that_was_handed_a_parcel_may_deliver_it() -> None:
     assert (site.delivered, site.counts["clearance_wrong_carrier"]) == ([], 1)
 
 
-def test_a_receipt_outlasts_a_restart_and_is_pruned_once_it_is_filed() -> None:
+def test_a_receipt_outlasts_a_restart_and_is_pruned_once_it_is_committed() -> None:
     site = queueing(1)
 
     def lose_receipts(point: Point) -> float:

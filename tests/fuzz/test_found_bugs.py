@@ -37,7 +37,7 @@ def test_the_last_station_left_gives_up_on_a_dead_eject_for_the_ledger_it_inheri
     assert len({submit.induct for submit in history.of(events.Submit)}) == 2
 
 
-def test_a_robot_that_gets_rid_of_its_parcel_does_not_stir_a_long_frozen_fleet():
+def test_a_robot_that_gets_rid_of_its_parcel_does_not_wake_a_long_frozen_fleet():
     toml = """
     duration_s = 10
     radio.fade_share = 0
@@ -187,7 +187,7 @@ def test_a_station_that_recovers_in_a_long_freeze_lists_its_parcels_anew_only_at
     assert 61 < history.of(events.Handover)[0].t < 63
 
 
-def test_a_new_incarnation_does_not_reuse_the_lots_of_an_epoch_that_the_last_one_began_by_itself():
+def test_a_new_incarnation_does_not_reuse_the_keys_of_an_epoch_that_the_last_one_began_by_itself():
     """Seed 22970. A claim on the parcel that had left passed for a claim on the one now in its place."""
     rig = Rig()
     station = rig.station()

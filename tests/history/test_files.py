@@ -91,7 +91,7 @@ def views_by_node(run: Path, task_keys: list[int] | None = None) -> dict[int, li
 
 
 def record_at_random(run: Path) -> None:
-    """Lots are large and small, and two views in three share their time with the one before."""
+    """Keys are large and small, and two views in three share their time with the one before."""
     random, task_keys = Random(1), [*range(30), 2**64 - 1]
     for node in range(5):
         times = accumulate(random.choice([0, 0, random.random()]) for _ in range(3000))

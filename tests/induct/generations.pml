@@ -179,7 +179,7 @@ inline form(b, g) {
 }
 
 /* One replica's part in one ballot. */
-proctype promiser(byte n; byte b) {
+proctype acceptor(byte n; byte b) {
 end:
     do
     :: d_step {
@@ -294,7 +294,7 @@ init {
         for (n : 0 .. NODES - 1) {
             node[n] = (n < REPLICAS -> RUNNING_IN_GENERATION_0 : 0);
             run replica(n);
-            for (b : 1 .. BALLOTS) { run promiser(n, b) }
+            for (b : 1 .. BALLOTS) { run acceptor(n, b) }
         }
         for (b : 1 .. BALLOTS) { run proposer(b) }
 #ifdef REMOVE

@@ -1,8 +1,8 @@
-/* One parcel, three keepers and an eject station: docs/ledger.md as a model for spin.
+/* One parcel, three replicas and an eject station: docs/ledger.md as a model for spin.
  *
  * Every timeout is a free choice, so the model gives up at every possible moment. Each step is at most one
  * write, and any node may crash between any two steps. Copies wait in a pool from which they are delivered
- * in any order, or lost. Requests and answers between keepers and the eject station are flags that stay
+ * in any order, or lost. Requests and answers between replicas and the eject station are flags that stay
  * set, so they arrive at any later time, any number of times, or never. A row is a set of facts.
  *
  * -DCRASHES, -DVISITS, -DIN_FLIGHT and -DRETIRE set the size. The other options each plant one bug.
@@ -30,7 +30,7 @@
 #define join(a, b) brief((a) | (b))
 #define is_open(r) ((r) > 0 && (r) < UNCONFIRMED)
 #define deliverable(r) ((r) > 0 && (r) < LOST && !((r) & VOID))
-#define foreign(r, n, l) (((r) & VISIT(n)) && life_of[n] != (l) && !withdrawn[n])
+#define foreign(r, n, l) (((r) & VISIT(n)) && incarnation_of[n] != (l) && !withdrawn[n])
 #define NOBODY 3
 
 mtype = { outside, belt, deck, chute, diverted };
@@ -40,12 +40,12 @@ byte row[3];              /* on the disk */
 byte settled[3];          /* what the steward remembers of the latest value that settled */
 bool whole[3] = true;
 byte awaits[3];           /* while it catches up: whom it has still to read */
-bool parted[3];           /* this keeper knows that the station, keeper 0, is retired */
+bool parted[3];           /* this replica knows that the station, replica 0, is retired */
 bool offered;             /* in the station's memory: a scan showed the parcel */
 byte lost = NOBODY, crashes;
 byte from[IN_FLIGHT], to[IN_FLIGHT], value[IN_FLIGHT]; /* a value of 0 is a free place */
 
-byte life = 1, visit, visits, life_of[3];
+byte incarnation = 1, visit, visits, incarnation_of[3];
 bool took, granted, withdrawn[3], void_sent, voided[3];
 
 bool acked;
@@ -59,7 +59,7 @@ byte told; /* every outcome that a client may have been told */
 #define ASKED VISIT(visit)
 #endif
 
-/* Whatever a keeper may say on the strength of a settled value, it says at once. */
+/* Whatever a replica may say on the strength of a settled value, it says at once. */
 inline settle(k) {
     acked = acked || k == 0;
     told = told | ending(row[k]);
@@ -99,7 +99,7 @@ inline post(k, p) {
 #define may_read(p) ((awaits[k] & (1 << p)) && (parted[p] || !parted[k])) /* a roll call names the retired */
 #define may_write_to(p) (whole[k] && row[k] && room && !(parted[k] && p == 0))
 
-proctype keeper(byte k) {
+proctype replica(byte k) {
     byte i;
 end:
     do
@@ -119,7 +119,7 @@ end:
 #define void_is_safe (settled[k] & VOID)
 #endif
     :: d_step { steward(k) && void_is_safe && !void_sent -> void_sent = true }
-#ifdef TRUST_ANY_LIFE
+#ifdef TRUST_ANY_INCARNATION
 #define verdict(l) LOST
 #else
 #define verdict(l) (foreign(row[k], 1, l) || foreign(row[k], 2, l) -> UNCONFIRMED : LOST)
@@ -186,11 +186,11 @@ end:
 proctype eject() {
 end:
     do
-    :: d_step { parcel == deck && !visit && visits < VISITS -> visits++; visit = visits; life_of[visit] = life }
+    :: d_step { parcel == deck && !visit && visits < VISITS -> visits++; visit = visits; incarnation_of[visit] = incarnation }
     :: d_step { visit && granted && parcel == deck -> parcel = chute; took = true; granted = false; visit = 0 }
     :: d_step { visit -> withdrawn[visit] = true; granted = false; visit = 0 }
-    :: d_step { void_sent && !took -> granted = false; visit = 0; voided[life] = true }
-    :: atomic { life == 1 -> life = 2; granted = false; visit = 0; if :: took = false :: skip fi }
+    :: d_step { void_sent && !took -> granted = false; visit = 0; voided[incarnation] = true }
+    :: atomic { incarnation == 1 -> incarnation = 2; granted = false; visit = 0; if :: took = false :: skip fi }
     od
 }
 
@@ -208,7 +208,7 @@ end:
 
 init {
     atomic {
-        run keeper(0); run keeper(1); run keeper(2);
+        run replica(0); run replica(1); run replica(2);
         run wire(0);
 #if IN_FLIGHT > 1
         run wire(1);

@@ -134,7 +134,7 @@ def test_the_model_keeps_the_promises_in_every_state(size: str, tmp_path: Path) 
         "CATCH_UP_FROM_ONE",
         "NO_FENCE",
         "VOID_BEFORE_IT_SETTLES",
-        "TRUST_ANY_LIFE",
+        "TRUST_ANY_INCARNATION",
         "TRUST_THE_LEDGER_NOT_THE_BELT",
         "GRANT_ON_AN_OLD_VALUE VISITS=2",
     ],

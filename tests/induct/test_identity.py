@@ -16,18 +16,18 @@ def test_any_barcode_can_be_read_back_from_an_id(barcode: str) -> None:
         assert parse_task(str(task)) == task
 
 
-@pytest.mark.parametrize("strike", ["eject station", "robot"])
-def test_one_barcode_at_two_stations_is_two_tasks(strike: str) -> None:
+@pytest.mark.parametrize("victim", ["eject station", "robot"])
+def test_one_barcode_at_two_stations_is_two_tasks(victim: str) -> None:
     """The same robot carries both, so whatever it remembers of the first must not pass for the second."""
     site = FakeSite()
     site.submit("twin")
     site.run(30)
 
     def fate(point: Point) -> float:
-        if (strike, point.what) == ("eject station", "after chute"):
+        if (victim, point.what) == ("eject station", "after chute"):
             site.fate = lambda point: 0.0
             raise PowerCut
-        if (strike, point.what) == ("robot", "before belt"):
+        if (victim, point.what) == ("robot", "before belt"):
             site.fate = lambda point: 0.0
             site.at(site.now + 0.0005, lambda: site.crash(0, for_s=1))
         return 0.0

@@ -55,7 +55,7 @@ class RandomFaults:
             site.run(rng.choice((0.002, 0.02, 0.3, 1.5)))
             if site.now > self.calm_since + 3 and self._all_protected():
                 self.lost.clear()
-        self._mend()
+        self._end_faults()
         return site.counts + Counter(saved=len(self.saved), outcomes=len(self.told))
 
     def _fate(self, point: Point) -> float:
@@ -144,7 +144,7 @@ class RandomFaults:
             and all(ledger.protection is not Protection.DEGRADED for ledger in ledgers)
         )
 
-    def _mend(self) -> None:
+    def _end_faults(self) -> None:
         site = self.site
         site.run(12)
         self.loss = self.delay_s = 0

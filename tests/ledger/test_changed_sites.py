@@ -36,7 +36,7 @@ def cut(site: FakeSite, far: list[NodeId]) -> None:
 
 
 def old_disks_wait_and_then_catch_up(site: FakeSite, old: list[NodeId], ahead: list[NodeId]) -> None:
-    """The stations `ahead` run with the old disks for a while, and pass on what notices they have."""
+    """The stations `ahead` run with the old disks for a while, and pass on their service states."""
     assert site.submit("p") is StatusCode.SAVED and site.ask(HOME, "cancel", "p").code is StatusCode.OK
     site.run(2)
     running = [station for station in site.inducts if site.running(station)]

@@ -60,7 +60,7 @@ def test_only_the_seed_and_the_load_decide_the_arrivals():
     assert load_of("seed = 2\n[[load]]\nper_hour = 500").arrivals != arrivals
 
 
-def test_the_cast_keeps_to_its_ranges_and_to_cells_that_can_be_reached():
+def test_the_fleet_keeps_to_its_ranges_and_to_cells_that_can_be_reached():
     toml = "fleet = {robots = 200, speed_m_s = [1, 2]}\nclocks = {skew_s = 30, drift_ppm = 500}"
     fleet_setup = fleet_setup_of(["E.S@."], toml)
     assert set(fleet_setup.start_cells) == {0, 1, 2}

@@ -64,7 +64,7 @@ class FaultOwnership:
                 yield replace(change, serial=change.serial * self._machines + self._machine_index)
             due_s = self._schedule.next_s
         for faults in self._by_hand:
-            yield from self._struck_by_hand(faults, now)
+            yield from self._injected_by_hand(faults, now)
         self._by_hand = [faults for faults in self._by_hand if not faults.over]
 
     def ask(self, fault: FaultSpec, nodes: Sequence[NodeId], now: float) -> FaultChange:
@@ -81,9 +81,9 @@ class FaultOwnership:
         self._by_hand.append(faults)
         if nodes:
             return replace(faults.inject(fault, list(nodes), now), serial=own_serial())
-        return next(self._struck_by_hand(faults, now))
+        return next(self._injected_by_hand(faults, now))
 
-    def _struck_by_hand(self, faults: FaultSchedule, now: float) -> Iterator[FaultChange]:
+    def _injected_by_hand(self, faults: FaultSchedule, now: float) -> Iterator[FaultChange]:
         for change in faults.due(now, self._physics, self._claiming):
             if change.on:
                 yield replace(change, serial=own_serial())

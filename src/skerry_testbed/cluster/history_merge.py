@@ -80,14 +80,14 @@ def gather(run: Path, folders: Sequence[Path]) -> None:
         float,
         f"machine-{min(incarnation.machine for incarnation in incarnations if incarnation.floor)}",
     )
-    pen = event_log.EventLogExporter(writer)
+    exporter = event_log.EventLogExporter(writer)
     for entry in (
         *_opening(folders),
         *_told_once(incarnations),
         *_losses(incarnations, end_s),
         *_floor(incarnations),
     ):
-        pen.write(entry)
+        exporter.write(entry)
     writer.close()
 
 
@@ -106,14 +106,14 @@ def _incarnations(run: Path, folders: Sequence[Path]) -> list[_Incarnation]:
     for stream, data in streams.items():
         entries = [entry for entry, _ in event_log.unpack(data)]
         heartbeats = [entry.t for entry in entries if isinstance(entry, Heartbeat)]
-        shares = [entry for entry in entries if isinstance(entry, NodeAssignment)]
+        assignments = [entry for entry in entries if isinstance(entry, NodeAssignment)]
         paths = [
             p for f in folders for p in (f / files.FOLDER).glob(f"{connectivity.NAME}-{stream:08x}.*.events")
         ]
         floor = files.read_events(paths[0])[0] if paths else None
-        if heartbeats and shares:
+        if heartbeats and assignments:
             incarnations.append(
-                _Incarnation(event_log.author(stream), shares[0].nodes, entries, heartbeats, floor)
+                _Incarnation(event_log.author(stream), assignments[0].nodes, entries, heartbeats, floor)
             )
     if not any(incarnation.floor for incarnation in incarnations):
         raise BadInput(f"{run}: the run never began")

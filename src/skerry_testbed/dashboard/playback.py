@@ -1,6 +1,6 @@
 """A run as the page shows it: a snapshot for each second, and every parcel's events, at any time.
 
-Watching live and replaying are the same thing: the live floor asks for the latest snapshot.
+Watching live and replaying are the same thing: the dashboard asks for the latest snapshot.
 """
 
 import math

@@ -148,14 +148,14 @@ class BackupOperator(SiteOperator):
         host, size = self._simulation.hosts[node], Placement(self.plans[-1].plan.hosts()).size()
         if host.paused or not isinstance(host.node, InductNode):
             return False
-        active_faults, signed = host.node.requests.health(host.clock()), self._deployment.plan_of(node)
+        health, signed = host.node.requests.health(host.clock()), self._deployment.plan_of(node)
         return (
             signed is not None
             and signed.digest == self.plans[-1].digest
-            and active_faults.phase == "serving"
+            and health.phase == "serving"
             and all(
                 len(ledger.replicas) == size and ledger.protection is not Protection.DEGRADED
-                for ledger in active_faults.ledgers
+                for ledger in health.ledgers
             )
         )
 

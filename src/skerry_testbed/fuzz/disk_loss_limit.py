@@ -69,10 +69,10 @@ class DiskLossLimit:
         if host.paused or not isinstance(host.node, InductNode):
             return False
         station, now = host.node, host.clock()
-        active_faults = station.requests.health(now)
+        health = station.requests.health(now)
         return (
-            active_faults.ready
-            and active_faults.protection is not Protection.DEGRADED
+            health.ready
+            and health.protection is not Protection.DEGRADED
             and all(
                 station.requests.page(Query(induct=owner, limit=1), now).code is StatusCode.OK
                 for owner in station.requests.mirrored()

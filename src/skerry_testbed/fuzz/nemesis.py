@@ -51,7 +51,7 @@ class _Trap:
 
 
 @dataclass(frozen=True, slots=True)
-class _Line:
+class _LinkFaults:
     loss: float = 0.0
     repeats: float = 0.0
     jitter_ms: int = 0
@@ -65,7 +65,7 @@ class Nemesis(Failpoints):
         self._rng = rng
         self._traps: dict[Port, list[_Trap]] = {}
         self._failing: dict[NodeId, float] = {}  # the share of commits that fail
-        self._lines = {"dock": self._line(), "wire": self._line()}
+        self._links = {"dock": self._link_faults(), "wire": self._link_faults()}
         self.report_lag_ms = rng.choice((0, 0, 3, 80))
 
     def attach(self, simulation: Simulation, bound: DiskLossLimit) -> None:
@@ -96,12 +96,12 @@ class Nemesis(Failpoints):
                     return
 
     def delays_ms(self, port: Port) -> Sequence[int]:
-        line, rng = self._lines[port], self._rng
-        if rng.random() < line.loss:
+        link, rng = self._links[port], self._rng
+        if rng.random() < link.loss:
             return ()
         return [
-            1 + int(rng.random() * (15_000 if rng.random() < line.strays else line.jitter_ms))
-            for _ in range(2 if rng.random() < line.repeats else 1)
+            1 + int(rng.random() * (15_000 if rng.random() < link.strays else link.jitter_ms))
+            for _ in range(2 if rng.random() < link.repeats else 1)
         ]
 
     def requests_held(self) -> int:
@@ -124,11 +124,11 @@ class Nemesis(Failpoints):
     def disk_after(self, node: NodeId, crash: FaultChange) -> DiskFate:
         return self._bound.allow(node, crash.disk)
 
-    def _line(self) -> _Line:
+    def _link_faults(self) -> _LinkFaults:
         choice = self._rng.choice
         if choice((True, False)):
-            return _Line()
-        return _Line(choice((0, 0.02, 0.2)), choice((0, 0.2)), choice((0, 5, 100)), choice((0, 0.03)))
+            return _LinkFaults()
+        return _LinkFaults(choice((0, 0.02, 0.2)), choice((0, 0.2)), choice((0, 5, 100)), choice((0, 0.03)))
 
     def _set_trap(self, nodes: Container[NodeId], port: Port) -> None:
         self._traps.setdefault(port, []).append(_Trap(nodes, self._rng.randint(1, 6)))

@@ -301,7 +301,9 @@ class Coordinator:
                                 break
                     await asyncio.sleep(_TURN_S)
         host = run_context.machines.addresses[self._machine_index][0]
-        control, dashboard = (f"http://{host}:{port}" for port in (control_port, self._supervisor.live_port))
+        control, dashboard = (
+            f"http://{host}:{port}" for port in (control_port, self._supervisor.dashboard_port)
+        )
         endpoints = {
             "inducts": {
                 name_of(induct): run_context.url(induct) for induct in run_context.fleet_setup.inducts

@@ -33,7 +33,7 @@ class Supervisor:
         self.kinds = {os.getpid(): "harness"}
         self._names: dict[int, str] = {}
         self.world_server, self._world_servers_end = socket.socketpair()
-        self.live_port = 0
+        self.dashboard_port = 0
 
     def start(self, load: Load) -> None:
         run_context = self._run_context
@@ -60,7 +60,7 @@ class Supervisor:
         )
         for sock in theirs:
             sock.close()
-        self._start_live_floor()
+        self._start_dashboard()
 
     def failed_child(self, within_s: float = 0.0) -> str | None:
         """Why a process has failed, if one has. A fork server that ends with the world server has not."""
@@ -114,7 +114,7 @@ class Supervisor:
         theirs.close()
         return ours
 
-    def _start_live_floor(self) -> None:
+    def _start_dashboard(self) -> None:
         run_context = self._run_context
 
         def watch() -> None:
@@ -131,7 +131,7 @@ class Supervisor:
 
         with bind_tcp((run_context.machines.listen, 0)) as listener:
             listener.listen()
-            self.live_port = listener.getsockname()[1]
+            self.dashboard_port = listener.getsockname()[1]
             self._start(_LIVE, _LIVE, watch, [listener.fileno()])
 
     def _start_emulator(self) -> None:

@@ -28,7 +28,7 @@ class Progress:
     def ready(self, endpoints: Path, dashboard: str) -> None:
         # The token unlocks the page's buttons. It is shown to a person, and kept out of logs.
         link = f"{dashboard}/#token={self._run_context.machines.token}" if self._terminal else dashboard
-        self.say(f"ready: addresses and token in {endpoints}; the live floor is at {link}")
+        self.say(f"ready: addresses and token in {endpoints}; the dashboard is at {link}")
 
     def show(self, status: Mapping[str, object]) -> None:
         run_context, scenario = self._run_context, self._run_context.fleet_setup.scenario

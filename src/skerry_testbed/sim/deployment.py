@@ -159,30 +159,30 @@ class Deployment:
             context.keyring = keyring = NodeKeyring(context.me, [self._secret_of(context.me)], plan)
             context.site_key = keyring.radio_key()
 
-    def _send(self, line: SimLink, sender: _Process, _: NodeId, to: NodeId, message: bytes) -> None:
+    def _send(self, link: SimLink, sender: _Process, _: NodeId, to: NodeId, message: bytes) -> None:
         plan = sender.signed.plan
         if plan.has(to):
-            self._carry(line, sender, to, plan.nodes[to].dock, message)
+            self._carry(link, sender, to, plan.nodes[to].dock, message)
 
-    def _carry(self, line: SimLink, sender: _Process, to: NodeId, address: str, message: bytes) -> None:
+    def _carry(self, link: SimLink, sender: _Process, to: NodeId, address: str, message: bytes) -> None:
         """To each copy of the node that listens at this address. A dock link needs no addresses."""
 
         def hears(process: _Process) -> bool:
-            return line.port == "dock" or process.address == address
+            return link.port == "dock" or process.address == address
 
         if (process := self._processes.get(to)) and hears(process):
-            line.carry(sender.node, to, self._datagram(line, sender, process, message))
+            link.carry(sender.node, to, self._datagram(link, sender, process, message))
         if to in self._old_copies and hears((old := self._old_copies[to])[0]):
             physics, ends = self._simulation.physics, (sender.node, to)
-            datagram = self._datagram(line, sender, old[0], message)
-            if line.port == "wire" and all(map(physics.active_faults.wired, ends)):
+            datagram = self._datagram(link, sender, old[0], message)
+            if link.port == "wire" and all(map(physics.active_faults.wired, ends)):
                 self._simulation.timeline.after(1, partial(old[1].call, partial(_on_wire, datagram)))
-            elif line.port == "dock" and physics.docked(min(ends), max(ends), self._simulation.timeline.now):
+            elif link.port == "dock" and physics.docked(min(ends), max(ends), self._simulation.timeline.now):
                 self._simulation.timeline.after(1, partial(old[1].call, partial(_on_dock, datagram)))
 
-    def _datagram(self, line: SimLink, sender: _Process, receiver: _Process, message: bytes) -> Datagram:
+    def _datagram(self, link: SimLink, sender: _Process, receiver: _Process, message: bytes) -> Datagram:
         datagram = Datagram(message)
-        datagram.reply = partial(self._carry, line, receiver, sender.node, sender.address)
+        datagram.reply = partial(self._carry, link, receiver, sender.node, sender.address)
         return datagram
 
     def _exited(self, node: NodeId, error: Exception) -> PowerCut | None:

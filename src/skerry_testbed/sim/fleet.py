@@ -83,7 +83,7 @@ class SimFleet:
         self._memo: Any = cache(lru_cache(maxsize=256))  # one memory for each function, whoever asks
         self._incarnations = dict.fromkeys(fleet_setup.nodes, 0)
         self.install: Callable[[Parts], Parts] | None = None  # set by a `Deployment`
-        self._machineries: dict[NodeId, SimHardware] = {}
+        self._hardware_of: dict[NodeId, SimHardware] = {}
         self._recorders: dict[NodeId, SimRecorder] = {}
         self._dispatcher = self._start_dispatcher() if strategy.name == CENTRAL.name else None
 
@@ -121,7 +121,7 @@ class SimFleet:
 
     def split_off(self, node: NodeId) -> Host:
         """Makes a running node a second copy, with its disk, but with no hardware and no recorded views."""
-        self._machineries[node].attached = False
+        self._hardware_of[node].attached = False
         self._recorders[node].mute()
         self.disks[node] = self.disks[node].copy(node)
         return self._network.hosts[node].split_off()
@@ -151,8 +151,8 @@ class SimFleet:
         return RobotNode(context, bidder, self._hardware(me, "vehicle"), dock, disk, self._robot_config)
 
     def _hardware(self, node: NodeId, port: Port) -> SimHardware:
-        self._machineries[node] = SimHardware(node, port, self._physics, self._timeline, self._failpoints)
-        return self._machineries[node]
+        self._hardware_of[node] = SimHardware(node, port, self._physics, self._timeline, self._failpoints)
+        return self._hardware_of[node]
 
     def _radio(self, node: NodeId) -> SimRadio:
         network, dispatcher, spec = self._network, self._dispatcher, self._fleet_setup.scenario.radio
@@ -184,14 +184,14 @@ class SimFleet:
                 network.beam(network.hosts[to], frame)
 
         host = Host("the dispatcher", 1.0, self._timeline, network.wakes, lambda cut: None)
-        line = SimpleNamespace(send=send)
+        link = SimpleNamespace(send=send)
         fleet_setup = self._fleet_setup
         host.boot(
             partial(
                 Dispatcher,
                 fleet_setup.floor,
                 fleet_setup.scenario.fleet.handling_s,
-                line,
+                link,
                 fleet_setup.equipment,
             ),
             0.0,

@@ -21,21 +21,21 @@ class SimHttp:
         request: Request,
         client: LoadClient,
         host: Host,
-        health: ActiveFaults,
+        active_faults: ActiveFaults,
         timeline: Timeline,
         failpoints: Failpoints,
     ) -> None:
         self._request = request
         self._client = client
         self._host = host
-        self._health = health
+        self._active_faults = active_faults
         self._timeline = timeline
         self._failpoints = failpoints
         self._replied = False
         self._over = False
 
     def start(self) -> None:
-        if self._host.node is None or not self._health.wired(self._request.to):
+        if self._host.node is None or not self._active_faults.wired(self._request.to):
             self._timeline.after(1, self._end)
         else:
             self._timeline.after(ms_of(ANSWER_S), self._end)
@@ -50,7 +50,7 @@ class SimHttp:
             raise ValueError(f"a second answer to {self._request}")
         self._replied = True
         self._failpoints.touch(self._request.to, "client")
-        if self._health.wired(self._request.to):
+        if self._active_faults.wired(self._request.to):
             self._timeline.after(1, partial(self._end, answer, station.requests.stamps.latest))
         self._failpoints.touch(self._request.to, "client")
 

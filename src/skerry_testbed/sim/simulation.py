@@ -110,7 +110,7 @@ class Simulation:
             now = timeline.now
             if fault_s <= now:
                 for change in faults.due(now, physics, self.fleet.claiming):
-                    self._suffer(change)
+                    self._apply_fault(change)
             if report_s <= now:
                 for robot, state in physics.reports(now):
                     self._report(robot, state)
@@ -130,7 +130,7 @@ class Simulation:
 
     def inject(self, fault: FaultSpec, nodes: list[NodeId]) -> None:
         """A fault that is not in the scenario, now, on nodes that are running."""
-        self._suffer(self._faults.inject(fault, nodes, self.timeline.now))
+        self._apply_fault(self._faults.inject(fault, nodes, self.timeline.now))
 
     def split_wire(self, side: list[NodeId], for_s: float) -> None:
         """Parts these stations from the others. Clients and docks are not affected. One split at a time."""
@@ -153,7 +153,7 @@ class Simulation:
     def _cut_power(self, node: NodeId, cut: PowerCut) -> None:
         self.inject(cut.fault, [node])
 
-    def _suffer(self, change: FaultChange) -> None:
+    def _apply_fault(self, change: FaultChange) -> None:
         self._tell(change)
         self.physics.apply(change)
         self.client.apply(change)

@@ -49,12 +49,12 @@ def airtime_us(size: int, kbit_s: float) -> int:
 
 class _Radio(Generic[T]):
     __slots__ = (
-        "busy_until_us", "capture_m", "count_from_us", "hearers", "place",
+        "busy_until_us", "capture_m", "count_from_us", "hearers", "index",
         "queue", "quiet_at_us", "receiving_until_us", "signals", "slots",
     )  # fmt: skip
 
-    def __init__(self, place: int) -> None:
-        self.place = place
+    def __init__(self, index: int) -> None:
+        self.index = index
         # As a sender. It is counting down exactly if its queue is not empty.
         self.queue: deque[tuple[int, int, T]] = deque()  # offered at, size, frame
         self.slots = 0
@@ -77,7 +77,7 @@ class SharedAir(Generic[T]):
         self._spec = spec
         self._delay_s, self._jitter_s = spec.delay_ms / 1000, spec.jitter_ms / 1000
         self._random = rng.random
-        self._radios = [_Radio[T](place) for place in range(radios)]
+        self._radios = [_Radio[T](index) for index in range(radios)]
         self._events: list[tuple[int, int, int, Any]] = []
         self._serials = count()
         self._now_us = 0
@@ -115,7 +115,7 @@ class SharedAir(Generic[T]):
             now_us, kind, _, subject = heappop(events)
             if kind == _FIRE:
                 if (fire_us := subject.count_from_us + SLOT_US * subject.slots) > now_us:
-                    heappush(events, (fire_us, _FIRE, subject.place, subject))
+                    heappush(events, (fire_us, _FIRE, subject.index, subject))
                 else:
                     self._fire(subject, now_us)
             elif kind == _OFFER:
@@ -147,11 +147,11 @@ class SharedAir(Generic[T]):
     def _back_off(self, sender: _Radio[T], now_us: int) -> None:
         sender.slots = slots = int(self._random() * BACKOFF_SLOTS)
         sender.count_from_us = from_us = max(now_us, sender.busy_until_us) + DIFS_US
-        heappush(self._events, (from_us + SLOT_US * slots, _FIRE, sender.place, sender))
+        heappush(self._events, (from_us + SLOT_US * slots, _FIRE, sender.index, sender))
 
     def _fire(self, sender: _Radio[T], now_us: int) -> None:
         self._expire(sender, now_us)
-        if not self._running[sender.place]:
+        if not self._running[sender.index]:
             sender.queue.clear()
         if sender.queue:
             _, size, frame = sender.queue.popleft()
@@ -161,7 +161,7 @@ class SharedAir(Generic[T]):
 
     def _transmit(self, sender: _Radio[T], frame: T, now_us: int, end_us: int) -> None:
         if sender.receiving_until_us > now_us:
-            sender.hearers.pop(sender.place, None)
+            sender.hearers.pop(sender.index, None)
         sender.hearers, sender.receiving_until_us = {}, end_us
         sender.busy_until_us = max(sender.busy_until_us, end_us)
 
@@ -173,7 +173,7 @@ class SharedAir(Generic[T]):
         )
         hearers: Hearers = {}
         undisturbed = 0  # how many would get it if it were alone on the air
-        for radio, metres, loss in self._reached[self._starts[sender.place] : self._starts[sender.place + 1]]:
+        for radio, metres, loss in self._reached[self._starts[sender.index] : self._starts[sender.index + 1]]:
             nearest_m = math.inf
             if radio.quiet_at_us <= now_us:
                 radio.quiet_at_us, radio.signals = end_us, [(end_us, metres)]
@@ -189,7 +189,7 @@ class SharedAir(Generic[T]):
                     radio.quiet_at_us = end_us
             receiving = radio.receiving_until_us > now_us
             if receiving and metres < radio.capture_m:
-                radio.hearers.pop(radio.place, None)
+                radio.hearers.pop(radio.index, None)
             if loss < 0:  # no link: it only interferes
                 continue
 
@@ -210,5 +210,5 @@ class SharedAir(Generic[T]):
                 radio.receiving_until_us, radio.hearers = end_us, hearers
                 radio.capture_m = capture_m = CAPTURE_RATIO * metres
                 if luck >= 0 and nearest_m >= capture_m:
-                    hearers[radio.place] = delay_s + jitter_s * luck / (1 - loss)
-        heappush(self._events, (end_us, _END, sender.place, (frame, hearers, undisturbed)))
+                    hearers[radio.index] = delay_s + jitter_s * luck / (1 - loss)
+        heappush(self._events, (end_us, _END, sender.index, (frame, hearers, undisturbed)))

@@ -92,7 +92,7 @@ class NativeSharedAir(SharedAir[T]):
         weakref.finalize(self, library.air_free, self._air)
         self._results = _Results.from_address(self._air)
         self._airtime_us = cache(partial(csma.airtime_us, kbit_s=spec.kbit_s))
-        self._places = range(radios)
+        self._indices = range(radios)
         self._offers = array("q")
         self._frames: dict[int, T] = {}
         self._point_at(np.zeros(radios + 1), np.zeros(0), np.zeros(0), np.zeros(0), np.ones(radios))
@@ -102,7 +102,7 @@ class NativeSharedAir(SharedAir[T]):
         return not self._frames
 
     def tune(self, mesh: "Mesh") -> None:
-        assert mesh.running.size == len(self._places)
+        assert mesh.running.size == len(self._indices)
         self._point_at(*mesh.reach_by_sender, mesh.running)
 
     def _point_at(self, *tables: np.ndarray) -> None:
@@ -114,7 +114,7 @@ class NativeSharedAir(SharedAir[T]):
         if size > self._spec.mtu:
             raise FrameTooLong(f"a frame of {size} bytes, with an MTU of {self._spec.mtu}")
         number = next(self._serials)
-        self._offers.extend((self._places[sender], self._airtime_us(size), at_us, number))
+        self._offers.extend((self._indices[sender], self._airtime_us(size), at_us, number))
         self._frames[number] = frame
 
     def advance(self, until_us: int) -> list[tuple[T, int, Hearers]]:

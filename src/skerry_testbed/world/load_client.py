@@ -75,7 +75,7 @@ class _Task:
     answered: bool = False
     told: tuple[str, str | None] | None = None  # the state and reason last recorded
     finished_s: float = math.inf
-    reported_by_robot: TaskStatus | None = None  # what a mirror said in this reading, short of an outcome
+    mirror_said: TaskStatus | None = None  # what a mirror said in this reading, short of an outcome
 
 
 class LoadClient:
@@ -96,7 +96,7 @@ class LoadClient:
         self._retired_without_loss: set[NodeId] = set()
         self._stamps: dict[NodeId, str] = {}
         self._last_readings: int | None = None  # how many are still out
-        self._task_request = itertools.count()
+        self._serials = itertools.count()
         self._agenda: list[tuple[float, int, Request]] = []
         for arrival in load.arrivals:
             self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
@@ -268,7 +268,7 @@ class LoadClient:
         status = answer.status if answer and answer.code is StatusCode.OK else None
         at_home = request.to == request.induct
         if at_home:
-            task.reported_by_robot = None
+            task.mirror_said = None
         if at_home and status and status.state not in OUTCOMES:
             task.open_s = max(task.open_s, now - ANSWER_S)  # the request is no older than that
         if at_home and answer and answer.code is StatusCode.NOT_FOUND:
@@ -278,13 +278,13 @@ class LoadClient:
             self._learn(arrival.task, status, now, request.last)
         else:
             # A mirror may lag, or the ledger may have moved away from it.
-            task.reported_by_robot = status or task.reported_by_robot
+            task.mirror_said = status or task.mirror_said
             sources = (request.induct, *self._mirrors[request.induct])
             if request.to != sources[-1]:
                 self._plan(now, replace(request, to=sources[sources.index(request.to) + 1]))
                 return
-            if task.reported_by_robot and request.last:
-                self._learn(arrival.task, task.reported_by_robot, now, request.last)
+            if task.mirror_said and request.last:
+                self._learn(arrival.task, task.mirror_said, now, request.last)
         if request.last and self._last_readings:
             self._last_readings -= 1
         elif self._retained(task, now):
@@ -324,7 +324,7 @@ class LoadClient:
 
     def _plan(self, at_s: float, request: Request) -> None:
         if at_s < math.inf and (request.last or self._last_readings is None):
-            heapq.heappush(self._agenda, (at_s, next(self._task_request), request))
+            heapq.heappush(self._agenda, (at_s, next(self._serials), request))
 
 
 def drained(now: float, client: LoadClient, faults: FaultSchedule, physics: Physics) -> bool:

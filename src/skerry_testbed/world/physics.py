@@ -241,7 +241,7 @@ class Physics:
                 self._metered[fact.robot] = fact.done
                 self._wake(fact.robot, 0.0)
         elif isinstance(fact, FaultChange):
-            self._suffer(fact)
+            self._apply_fault(fact)
         elif isinstance(fact, RanFlat):
             self.flat.add(fact.robot)
             self._stop(fact.robot, fact.t)
@@ -268,7 +268,7 @@ class Physics:
             if self._goal(robot, fact.t) is not None:
                 self._plan(robot, fact.t)
 
-    def _suffer(self, change: FaultChange) -> None:
+    def _apply_fault(self, change: FaultChange) -> None:
         was_down, was_frozen = self.active_faults.down, self.active_faults.frozen
         if not self.active_faults.apply(change):
             return

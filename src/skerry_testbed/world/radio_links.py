@@ -24,7 +24,7 @@ from skerry_testbed.world.scenario import CAPTURE_RATIO
 
 __all__ = ["TICK_S", "LinkInputs", "Links", "Mesh"]
 
-Places = NDArray[np.intp]
+RadioIndices = NDArray[np.intp]
 Flags = NDArray[np.bool_]
 Shares = NDArray[np.float64]
 
@@ -37,8 +37,8 @@ _SLACK_M = 1e-4  # so that rounding decides nothing at the very edge of the rang
 class Unlinked:
     """Pairs that have no link, because of a fade or the distance, but can spoil each other's reception."""
 
-    a: Places
-    b: Places
+    a: RadioIndices
+    b: RadioIndices
     metres: Shares
 
 
@@ -46,8 +46,8 @@ class Unlinked:
 class Mesh:
     """Each pair `a`, `b` has a link, once; a radio that doesn't `hear` has only the outward half of it."""
 
-    a: Places
-    b: Places
+    a: RadioIndices
+    b: RadioIndices
     loss: Shares
     hears: Flags
     running: Flags
@@ -55,13 +55,13 @@ class Mesh:
     unlinked: Unlinked | None = None  # likewise
 
     @cached_property
-    def by_sender(self) -> tuple[Places, Places, Shares]:
+    def by_sender(self) -> tuple[RadioIndices, RadioIndices, Shares]:
         """`starts, receivers, loss`: a sender's links run from `starts[sender]` to `starts[sender + 1]`."""
         starts, receivers, pairs = self._both_ways(self.a, self.b)
         return starts, receivers, self.loss[pairs]
 
     @cached_property
-    def reach_by_sender(self) -> tuple[Places, Places, Shares, Shares]:
+    def reach_by_sender(self) -> tuple[RadioIndices, RadioIndices, Shares, Shares]:
         """`starts, receivers, metres, loss`: as `by_sender`, and the unlinked pairs with a loss of -1."""
         assert self.metres is not None and self.unlinked is not None
         a, b = np.concatenate((self.a, self.unlinked.a)), np.concatenate((self.b, self.unlinked.b))
@@ -70,7 +70,7 @@ class Mesh:
         starts, receivers, pairs = self._both_ways(a, b)
         return starts, receivers, metres[pairs], loss[pairs]
 
-    def _both_ways(self, a: Places, b: Places) -> tuple[Places, Places, Places]:
+    def _both_ways(self, a: RadioIndices, b: RadioIndices) -> tuple[RadioIndices, RadioIndices, RadioIndices]:
         senders, receivers = np.concatenate((a, b)), np.concatenate((b, a))
         # Deaf receivers sort to the end. NumPy's stable sort of 16-bit keys is a radix sort.
         radios = self.running.size
@@ -94,7 +94,7 @@ class LinkInputs:
 
     xy_m: NDArray[np.float64]  # two rows
     cells: NDArray[np.int32]
-    sides: Places
+    sides: RadioIndices
     hears: Flags
     running: Flags
     fade_time_s: float
@@ -117,14 +117,14 @@ class Links:
         self._induct_xy = np.array(
             [fleet_setup.floor.xy(cell) for cell in fleet_setup.floor.inducts], float
         ).T
-        self._sample_memory()
+        self._follow_faults()
 
     def apply(self, fact: Fact) -> None:
         """Takes any fact; only trips and faults matter."""
         if isinstance(fact, Trip):
             self.motion.apply(fact)
         elif isinstance(fact, FaultChange) and self.active_faults.apply(fact):
-            self._sample_memory()
+            self._follow_faults()
 
     def at(self, now: float) -> Mesh:
         return self.mesh(self.layout(now))
@@ -155,7 +155,7 @@ class Links:
         unlinked = Unlinked(a[rest], b[rest], used_m[rest])
         return Mesh(a[kept], b[kept], loss, layout.hears, layout.running, used_m[kept], unlinked)
 
-    def _sample_memory(self) -> None:
+    def _follow_faults(self) -> None:
         """Links stay within a side. A radio that is down or mute is a side of its own."""
         active_faults = self.active_faults
         self._running = ~self._flags(active_faults.down)
@@ -172,7 +172,7 @@ class Links:
 
 def _pairs_within(
     points: NDArray[np.float64], distance: float, touching: Flags | None
-) -> tuple[Places, Places]:
+) -> tuple[RadioIndices, RadioIndices]:
     """Each pair once, with the lower index first."""
     tree = cKDTree(points, balanced_tree=False, compact_nodes=False)
     if touching is None:
@@ -185,7 +185,7 @@ def _pairs_within(
     return np.minimum(a, b)[once], np.maximum(a, b)[once]
 
 
-def _few_groups(a: Places, b: Places, radios: int) -> Places:
+def _few_groups(a: RadioIndices, b: RadioIndices, radios: int) -> RadioIndices:
     lower = list(range(radios))
     for one, other in zip(a.tolist(), b.tolist(), strict=True):
         while one != lower[one]:
@@ -198,8 +198,8 @@ def _few_groups(a: Places, b: Places, radios: int) -> Places:
     return np.array(lower)
 
 
-def _many_groups(a: Places, b: Places, radios: int) -> Places:
+def _many_groups(a: RadioIndices, b: RadioIndices, radios: int) -> RadioIndices:
     graph = csr_array((np.ones(a.size), (a, b)), shape=(radios, radios))
     labels = connected_components(graph, directed=False)[1]
-    lowest: Places = np.unique(labels, return_index=True)[1][labels]
+    lowest: RadioIndices = np.unique(labels, return_index=True)[1][labels]
     return lowest

@@ -117,13 +117,13 @@ def _unjustified(
         yield "no reason", "no reason is given"
     if read.reason != UNCONFIRMED and parcel.delivery:
         yield "untrue", _whereabouts(parcel)
-    excuses = UndeliverableCauses(evidence, parcel, submit, read)
-    if read.reason == UNCONFIRMED and not excuses.evidence_lost():
+    causes = UndeliverableCauses(evidence, parcel, submit, read)
+    if read.reason == UNCONFIRMED and not causes.evidence_lost():
         yield UNCONFIRMED, f"{eject} was neither gone nor had lost its disk"
-    if not (handover := excuses.handover):
-        if not excuses.stranded():
+    if not (handover := causes.handover):
+        if not causes.stranded():
             yield "fetchable", f"it was on the belt, a robot could fetch it and {eject} was in service"
-    elif read.reason != UNCONFIRMED and not excuses.held_up(handover):
+    elif read.reason != UNCONFIRMED and not causes.held_up(handover):
         yield "hasty", f"nothing had held up {name_of(handover.robot)}, or not for long"
 
 
