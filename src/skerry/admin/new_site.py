@@ -40,9 +40,7 @@ def write_site(
         raise BadInput(f"{out}: expected a new or empty folder, so that no site's keys are overwritten")
     channel = f"{_GROUP}:{next(ports)}"
     next(ports)  # the radio uses two
-    positions = {
-        station: floor.xy(floor.cell_of(station)) for station in (*floor.induct_ids, *floor.eject_ids)
-    }
+    positions = {node: floor.xy(floor.cell_of(node)) for node in (*floor.induct_ids, *floor.eject_ids)}
     free = np.flatnonzero(floor.reachable)
     positions |= {n: floor.xy(int(free[(2 * n + 1) * free.size // (2 * robots)])) for n in range(robots)}
     tables = {node: _node_table(node, at, host, ports) for node, at in positions.items()}
@@ -90,9 +88,7 @@ def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | No
         raise BadInput(f"the site has used all {CAPACITY[kind]} names for {kind.name.lower()}s")
     with blaming(site.floor.map, "--at"):
         cell, (x, y) = floor.cell_at(*at), at
-        vacant = cell not in floor.chargers and all(
-            table.get("at") != [x, y] for table in site.nodes.values()
-        )
+        vacant = cell not in floor.chargers and [x, y] not in (row.get("at") for row in site.nodes.values())
         if not floor.reachable[cell] or (kind in LETTERS and not vacant):
             raise BadInput(f"[{x}, {y}]: expected a vacant floor cell from which the stations can be reached")
     host = host or next((address[0] for address in addresses), "127.0.0.1")
@@ -133,9 +129,7 @@ def _node_table(node: NodeId, at: tuple[int, int], host: str, ports: Iterator[in
 
 def _append_nodes(folder: SiteFolder, tables: Mapping[NodeId, dict[str, object]]) -> None:
     """Gives each node a key. The tables go at the end of `site.toml`, so the operator's comments stay."""
-    nodes = {
-        name_of(node): table | {"public_key": folder.new_node_key(node)} for node, table in tables.items()
-    }
+    nodes = {name_of(node): keys | {"public_key": folder.new_node_key(node)} for node, keys in tables.items()}
     text = "\n" + tomlkit.dumps({"nodes": nodes})
     write_file(folder.draft_file, folder.draft_file.read_bytes() + text.encode())
 

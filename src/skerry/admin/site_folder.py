@@ -77,9 +77,7 @@ class SiteFolder:
                 f"{self.endpoints_file}: expected the file that `skerry init` wrote: {error}"
             ) from None
         inducts = signed.plan.existing(Kind.INDUCT)
-        endpoints["inducts"] = {
-            name_of(node): f"{scheme}://{member.http}" for node, member in inducts.items()
-        }
+        endpoints["inducts"] = {name_of(node): f"{scheme}://{own.http}" for node, own in inducts.items()}
         text = self.draft_file.read_text(encoding="utf-8")
         line = f'edited_from = "{edited_from or signed.plan.draft_id}"'
         text, found = re.subn(r"(?m)^[ \t]*edited_from[ \t]*=.*$", line, text, count=1)

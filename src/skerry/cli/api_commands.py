@@ -165,20 +165,14 @@ def the_one_meant(found: Found) -> Task | Reply:
 
 def tasks_in_words(body: Any) -> str:
     lines = [_task_in_words(task) for task in (body, *body.get("others", ()))]
-    return "\n".join(
-        lines + [f"{name}: no answer, so it may have one too" for name in body.get("unanswered", ())]
-    )
+    lines += [f"{name}: no answer, so it may have one too" for name in body.get("unanswered", ())]
+    return "\n".join(lines)
 
 
 def _task_in_words(task: Any) -> str:
     place = task["last_seen"]
-    details = [
-        task["state"],
-        task["reason"],
-        task["robot"],
-        task["overdue"] and "overdue",
-        place and f"last seen at x={place['x']}, y={place['y']}",
-    ]
+    seen = place and f"last seen at x={place['x']}, y={place['y']}"
+    details = [task["state"], task["reason"], task["robot"], task["overdue"] and "overdue", seen]
     attempt = f", attempt {task['attempt']}" if task["attempt"] > 1 else ""
     return f"{task['id']} ({task['induct']} to {task['eject']}{attempt}): {', '.join(filter(None, details))}"
 

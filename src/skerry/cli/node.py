@@ -37,9 +37,8 @@ def _warn_of_unapplied_edits(plan_file: Path, given: SignedPlan) -> None:
         changes = [str(error)]
     if changes:
         difference = f"{folder.draft_file} or its map differs from plan version {given.version}: {changes[0]}"
-        log.warning(
-            "edits_not_applied", extra={"difference": difference, "remedy": "run `skerry plan apply`"}
-        )
+        remedy = "run `skerry plan apply`"
+        log.warning("edits_not_applied", extra={"difference": difference, "remedy": remedy})
 
 
 def _run(launch: Callable[[Path, OnPlanFile], None], config: Path) -> None:

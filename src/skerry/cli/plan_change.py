@@ -121,11 +121,8 @@ class SiteChange:
         if own.plan.identity() not in (chosen.plan.identity(), *chosen.plan.replaces):
             over_the_wire(self._rollout, self._rollout.spread(chosen, self._patience_s))
             theirs = "; ".join(describe(self.running.plan, chosen.plan))
-            _fail(
-                REFUSED,
-                f"another command came first, with version {chosen.version} ({theirs}). "
-                "Your change was not made: repeat it",
-            )
+            why = f"another command came first, with version {chosen.version} ({theirs})"
+            _fail(REFUSED, f"{why}. Your change was not made: repeat it")
         return own
 
     def publish(self, signed: SignedPlan, edited_from: str = "") -> None:
@@ -193,9 +190,8 @@ class SiteChange:
     def _retire(self, station: str) -> None:
         reply = self._transport.insist_at_any(self._answering(), "POST", f"/v1/nodes/{station}/retire")
         if reply.unknown:
-            _fail(
-                UNFINISHED, f"{station} may have been retired, and the plan was not changed: {reply.detail}"
-            )
+            why = f"{station} may have been retired, and the plan was not changed: {reply.detail}"
+            _fail(UNFINISHED, why)
         if not reply.ok:
             _fail(REFUSED, f"the plan was not changed, since {station} was not retired: {reply.detail}")
         click.echo(f"{station} is retired.")

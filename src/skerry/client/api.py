@@ -86,9 +86,8 @@ class Client:
 
         replies = self.transport.each(read, inducts)
         if inducts is None:  # only now, since those reads have waited for stations that were starting
-            replies |= self.transport.each(
-                read, [name for name in self.transport.held_ledgers(among) if name not in replies]
-            )
+            removed = [name for name in self.transport.held_ledgers(among) if name not in replies]
+            replies |= self.transport.each(read, removed)
         found = Found([], [])
         for induct, reply in replies.items():
             if reply.unknown:
@@ -108,9 +107,8 @@ class Client:
 
     def cancel(self, barcode: str, induct: str, attempt: int = NEWEST) -> Task:
         """If it returns, no robot will ever get the parcel. `Refused` with 409: it has left the belt."""
-        return self.transport.insist(
-            induct, "POST", self._path_to(barcode, induct, attempt, "/cancel")
-        ).as_type(Task)
+        path = self._path_to(barcode, induct, attempt, "/cancel")
+        return self.transport.insist(induct, "POST", path).as_type(Task)
 
     def redirect(self, barcode: str, induct: str, eject: str, attempt: int = NEWEST) -> Task:
         """Sends a parcel that is still on the belt to another eject station."""
@@ -152,9 +150,8 @@ class Client:
         if own and own.ok and own.body["name"] == induct and own.body["phase"] != "retired":
             detail = f"{induct} is alive, for its API answers: drain it, or switch it off"
             return self.transport.unless_in_doubt(Reply.problem(409, detail), others, path)
-        return self.transport.insist_at_any(
-            others, "POST", path + ("?accept_loss=true" if accept_loss else "")
-        )
+        query = "?accept_loss=true" if accept_loss else ""
+        return self.transport.insist_at_any(others, "POST", path + query)
 
     def floor(self) -> FloorPlan:
         return self.transport.insist_at_any(self.inducts, "GET", "/v1/floor").as_type(FloorPlan)

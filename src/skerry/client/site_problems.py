@@ -66,11 +66,8 @@ def problems_of(
     found = [problem for station in stations for problem in _of_station(station)]
     found += _of_retired_ledgers(stations)
     found += [problem for robot in robots if not robot.drained for problem in _of_robot(robot)]
-    found += [
-        Problem(Trouble.EJECT_SILENT, eject.name, _silence(eject.age_s))
-        for eject in ejects
-        if eject.silent and not eject.closed
-    ]
+    silent = [eject for eject in ejects if eject.silent and not eject.closed]
+    found += [Problem(Trouble.EJECT_SILENT, eject.name, _silence(eject.age_s)) for eject in silent]
     rank = {kind: number for number, kind in enumerate(Trouble)}
     return sorted(found, key=lambda problem: rank[problem.kind])
 
@@ -109,9 +106,8 @@ def _of_retired_ledgers(stations: Sequence[Station]) -> Iterator[Problem]:
         if ledger.has_gap and ledger.induct in retired and station.name not in retired
     }
     for name, holder in holders.items():
-        text = (
-            f"is retired, and some of its tasks may be missing: check them, then accept the loss at {holder}"
-        )
+        remedy = f"check them, then accept the loss at {holder}"
+        text = f"is retired, and some of its tasks may be missing: {remedy}"
         yield Problem(Trouble.STATION_NOT_READY, name, text)
 
 

@@ -70,10 +70,7 @@ class StatusPoller:
         """One round. It takes a few seconds at most, whoever is silent."""
         self._round_began, self.refusal = self._clock(), None
         answers = self._transport.each(self._ask)
-        self._stations = {
-            name: answer.station if isinstance(answer, _Answers) else answer
-            for name, answer in answers.items()
-        }
+        self._stations = {name: a.station if isinstance(a, _Answers) else a for name, a in answers.items()}
         heard = {name: answer for name, answer in answers.items() if isinstance(answer, _Answers)}
         for answer in heard.values():
             for ledger in answer.station.ledgers:

@@ -135,10 +135,7 @@ def _is_local(request: Request) -> bool:
     try:
         host = urlsplit(f"//{request.headers.get('Host', '')}").hostname
         is_ours = host == "localhost" or ip_address(host or "").is_loopback
-        return (
-            is_ours
-            and not forwarded
-            and ip_address(request.client.host if request.client else "").is_loopback
-        )
+        visitor = request.client.host if request.client else ""
+        return is_ours and not forwarded and ip_address(visitor).is_loopback
     except ValueError:
         return False

@@ -107,17 +107,14 @@ class SiteView:
         self.layout()
         frames = self._frames
         _, packed = frames[max(0, bisect_right(frames, t, key=itemgetter(0)) - 1)]
-        return replace(
-            msgpack.decode(zlib.decompress(packed), type=Frame), first=frames[0][0], last=frames[-1][0]
-        )
+        frame = msgpack.decode(zlib.decompress(packed), type=Frame)
+        return replace(frame, first=frames[0][0], last=frames[-1][0])
 
     async def status(self, t: float) -> PageStatus:
         entries = self.tasks.table.entries()
         failed = [entry for entry in entries if entry.task.state is State.UNDELIVERABLE]
         unended = [entry for entry in entries if not entry.task.ended]
-        urgent = [
-            entry for entry in unended if _cutoff_in_s(entry) < NEAR_CUTOFF_S and not entry.task.overdue
-        ]
+        urgent = [one for one in unended if _cutoff_in_s(one) < NEAR_CUTOFF_S and not one.task.overdue]
         troubles = [
             *[entry for entry in unended if entry.task.overdue][:_LISTED],
             *heapq.nsmallest(_LISTED, urgent, key=_cutoff_in_s),

@@ -119,9 +119,8 @@ class TaskPoller:
             return
         deadline, after = time.monotonic() + _CATCH_UP_S, self._positions.get(induct, 0)
         try:
-            for event in ledger_outcomes(
-                self._client.transport, induct, after, follow=False, among=answering
-            ):
+            stream = ledger_outcomes(self._client.transport, induct, after, follow=False, among=answering)
+            for event in stream:
                 if event is not None:
                     self._positions[induct], task = event
                     self.add([task], induct)

@@ -322,9 +322,8 @@ class StatusSender:
         if now >= self._send_at:
             self._send_at = now + EJECT_STATUS_EVERY_S
             sightings = tuple((packed, now - at) for packed, at in self._seen.values())
-            self._wire.send(
-                self._collectors[self._sent % len(self._collectors)], EjectStatus(queue, sightings)
-            )
+            collector = self._collectors[self._sent % len(self._collectors)]
+            self._wire.send(collector, EjectStatus(queue, sightings))
             self._sent += 1
             self._seen.clear()
         return self._send_at

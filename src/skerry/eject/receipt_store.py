@@ -90,9 +90,8 @@ class ReceiptStore:
 
     def take(self, label: Label, robot: NodeId, now: float, *, reported_by_robot: bool = False) -> None:
         self.uncommitted[label] = _Uncommitted(robot)
-        self._put(
-            replace(self[label], taken_from=robot, reported_by_robot=reported_by_robot, committed=False), now
-        )
+        taken = replace(self[label], taken_from=robot, reported_by_robot=reported_by_robot, committed=False)
+        self._put(taken, now)
         self._write()
 
     def on_committed(self, label: Label, now: float) -> None:
@@ -122,9 +121,8 @@ class ReceiptStore:
 
     def tidy(self, now: float) -> float:
         """Prunes, and says when there is next something to send or to prune."""
-        if len(self._expiry) + len(self.uncommitted) < len(
-            self._entries
-        ):  # read from the disk, of unknown age
+        # Entries that were read from the disk are of unknown age.
+        if len(self._expiry) + len(self.uncommitted) < len(self._entries):
             loaded = (label for label in self._entries if label not in self.uncommitted)
             self._expiry = dict.fromkeys(loaded, now + self.retention_s)
         pruned, prune_at = False, inf

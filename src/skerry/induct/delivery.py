@@ -70,11 +70,8 @@ class Delivery:
             self._answer(incarnation, request, granted=False)
             return
         asked, committed = (incarnation, request.number), self._ledger.committed.get(row.task)
-        if (
-            committed
-            and len(committed.permits) >= INCARNATIONS_MAX
-            and incarnation > committed.permits[-1][0]
-        ):
+        permits = committed.permits if committed else ()
+        if len(permits) >= INCARNATIONS_MAX and incarnation > permits[-1][0]:
             self._ledger.probe(row.task, partial(self._grant_unlisted, incarnation, request))
         elif row.deliverable:
             self._ledger.write(replace(row, picked=True, carrier=request.robot, permits=(asked,)))

@@ -98,9 +98,7 @@ class HandoverControl:
         self._epoch = epoch
         self._auctioneer.open(epoch, now)
         rows = self._ledger.rows
-        labels = sorted(
-            self._belt.scan(), key=lambda label: rows[label.task].serial if label.task in rows else 0
-        )
+        labels = sorted(self._belt.scan(), key=lambda one: rows[one.task].serial if one.task in rows else 0)
         for index, label in enumerate(labels):  # when they came is forgotten, but not in what order
             arrived_at = now - (len(labels) - index) * self._context.handling_s
             self.parcels[label.task] = _Parcel(arrived_at, label.eject)

@@ -26,9 +26,8 @@ PRIORITIES = range(10)
 _UNTOLD_S = 35.0  # a client that hasn't come back for its answer by now isn't going to
 _RETURN_S = 5.0  # one that is still asking is back by now, so its task can count towards a full belt
 
-STALE = TaskResponse(
-    StatusCode.STALE, detail="this may be a late copy: repeat it with the stamp of this answer"
-)
+_MAY_BE_LATE = "this may be a late copy: repeat it with the stamp of this answer"
+STALE = TaskResponse(StatusCode.STALE, detail=_MAY_BE_LATE)
 
 Admit = Callable[[], bool]
 """Called just before a request changes anything. It returns False for a stale one (`request_stamps`)."""
@@ -176,10 +175,8 @@ class Intake:
         """By tasks that are saved, and whose clients know that or have had time to ask."""
         rows, committed, untold = self._ledger.rows, self._ledger.committed, self._untold
         told_by = now - _RETURN_S
-        return sum(
-            t in committed and rows[t].open and untold.get(t, told_by) <= told_by
-            for t in self._handover.parcels
-        )
+        saved = (task for task in self._handover.parcels if task in committed and rows[task].open)
+        return sum(untold.get(task, told_by) <= told_by for task in saved)
 
     def _repeat(self, task: str, task_request: TaskRequest) -> TaskResponse | None:
         if (row := self._ledger.committed.get(task)) is None:
@@ -200,6 +197,5 @@ class Intake:
             return None
         self._recorder.count("submit_overtaken")
         status = self._status(newest)
-        return TaskResponse(
-            StatusCode.CONFLICT, status, f"this id has been saved as attempt {status.task_request.attempt}"
-        )
+        detail = f"this id has been saved as attempt {status.task_request.attempt}"
+        return TaskResponse(StatusCode.CONFLICT, status, detail)

@@ -140,9 +140,8 @@ class HeldLedger:
         match self.role:
             case Mirror() if ledger.recovered:
                 incarnation = self._wire.incarnation
-                return TakingOver(
-                    Sequencer(self._context, ledger, incarnation, config.retention_s, config.rows_max)
-                )
+                sequencer = Sequencer(self._context, ledger, incarnation, config.retention_s, config.rows_max)
+                return TakingOver(sequencer)
             case TakingOver(sequencer) if not sequencer.deposed:
                 return self._take_over(sequencer, now)
             case Primary(intake=Intake()) if ledger.recovered:

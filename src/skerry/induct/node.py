@@ -57,9 +57,8 @@ class InductNode:
         self._wire = channel = open_wire(context, wire)
         self._pending = pending = PendingRequests()
         stored = disk.load()
-        self._ledgers = ledgers = LocalReplicas(
-            context, channel, disk, stored, config.hosts, config.replace_after_s
-        )
+        ledgers = LocalReplicas(context, channel, disk, stored, config.hosts, config.replace_after_s)
+        self._ledgers = ledgers
         self._handover = HandoverControl(context, auctioneer, belt, self._dock, ledgers.own, config)
         self._own = HeldLedger(context, channel, ledgers.own, pending, config, (self._handover, auctioneer))
         self._held = held = {context.me: self._own}
@@ -118,9 +117,8 @@ class InductNode:
             self._dispatch(*received, now)
 
     def drained_robots(self) -> list[NodeId]:
-        return sorted(
-            r for r in self._context.robots if self._registry.about(r).service is ServiceMode.DRAINED
-        )
+        states = map(self._registry.about, sorted(self._context.robots))
+        return [state.node for state in states if state.service is ServiceMode.DRAINED]
 
     def tables(self) -> Mapping[str, int]:
         """The number of entries in each table, for the metrics."""
@@ -316,6 +314,5 @@ class InductNode:
 
 def _is_robots_report(message: object) -> bool:
     """A retired station is ignored, but a robot may be standing there with the only evidence of a parcel."""
-    return isinstance(message, wired.RejectReport) or (
-        isinstance(message, wired.Receipt) and message.reported_by_robot
-    )
+    is_drop = isinstance(message, wired.Receipt) and message.reported_by_robot
+    return is_drop or isinstance(message, wired.RejectReport)

@@ -197,9 +197,8 @@ class OverdueTracker:
         if not (row and row.open and row.eject == eject and self._is_void(row.task)):
             return
         unused = dict(voided.unused)
-        unaccounted = any(
-            other != incarnation and unused.get(other, 0) < number for other, number in row.permits
-        )
+        others = [(other, number) for other, number in row.permits if other != incarnation]
+        unaccounted = any(unused.get(other, 0) < number for other, number in others)
         if (unaccounted or len(row.permits) >= INCARNATIONS_MAX) and not row.rejected:
             if timer := self._timers.get(row.task):
                 # A carrier that gave up just before this incarnation began is still on its way to a dock.

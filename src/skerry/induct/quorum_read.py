@@ -51,9 +51,8 @@ class QuorumRead:
         held, ledger = self._held, self._held.ledger
         tasks = list(ledger.index.attempts(self._wanted.barcode).values())
         earlier = [other for other in tasks[: tasks.index(task)] if other in ledger.committed][-EARLIER_MAX:]
-        return TaskResponse(
-            StatusCode.OK, held.status(task), earlier=tuple(map(held.status, reversed(earlier)))
-        )
+        statuses = tuple(map(held.status, reversed(earlier)))
+        return TaskResponse(StatusCode.OK, held.status(task), earlier=statuses)
 
 
 class QuorumCheck:

@@ -85,9 +85,8 @@ class Readiness:
             return f"catching up: waiting for {silent or 'the other replicas'}"
         if held is self._own and self._fence.up:
             return "woken from a pause: waiting for the mirrors"
-        return "too few replicas of the ledger have answered in time" + (
-            f": waiting for {silent}" if silent else ""
-        )
+        whom = f": waiting for {silent}" if silent else ""
+        return f"too few replicas of the ledger have answered in time{whom}"
 
     def health(self) -> Health:
         own, ledger = self._own, self._own.ledger

@@ -75,9 +75,8 @@ class RequestHandler:
         def poll(now: float) -> TaskResponse | None:
             answer = self._intake.submit(task_request, now, self._readiness.obstacle(), admit)
             if answer is STALE and stamp is None:
-                return TaskResponse(
-                    StatusCode.UNAVAILABLE, detail="another request for this id has overtaken it"
-                )
+                detail = "another request for this id has overtaken it"
+                return TaskResponse(StatusCode.UNAVAILABLE, detail=detail)
             # A station that was cut off may have been retired unawares. Its tasks have then all ended.
             return None if answer and answer.code is StatusCode.FULL and not quorum.passed(now) else answer
 
@@ -183,17 +182,14 @@ class RequestHandler:
             reply(STALE)
             return
         whose = {self._context.me, *self._registry.retired}
-        ledgers = [
-            held.ledger for owner, held in self._held.items() if owner in whose and held.ledger.header.has_gap
-        ]
+        covered = (held.ledger for owner, held in self._held.items() if owner in whose)
+        ledgers = [ledger for ledger in covered if ledger.header.has_gap]
 
         def poll(now: float) -> TaskResponse | None:
             for ledger in ledgers:
                 if ledger.recovered and ledger.header.has_gap:
                     ledger.write_header(replace(ledger.header, accepted_epoch=ledger.header.gap_epoch))
-            waiting = any(
-                ledger.header.has_gap or ledger.committed_header != ledger.header for ledger in ledgers
-            )
+            waiting = any(one.header.has_gap or one.committed_header != one.header for one in ledgers)
             return None if waiting else TaskResponse(StatusCode.OK)
 
         self._ask_intake(now, reply, self._polled(poll))
@@ -234,15 +230,13 @@ class RequestHandler:
         if held is None:
             return OutcomeListing(StatusCode.INVALID, detail=self._no_mirror_of(induct or 0))
         if (known := held.ledger.generation) and (sequencer := known.replicas[0]) != self._context.me:
-            return OutcomeListing(
-                StatusCode.UNAVAILABLE, detail=f"these outcomes are streamed by {name_of(sequencer)}"
-            )
+            detail = f"these outcomes are streamed by {name_of(sequencer)}"
+            return OutcomeListing(StatusCode.UNAVAILABLE, detail=detail)
         if self._readiness.retired or not isinstance(held.role, Primary):
             return OutcomeListing(StatusCode.UNAVAILABLE, detail=self._readiness.trouble(held))
         rows = held.role.sequencer.outcomes(after, min(limit, PAGE_MAX))
-        return OutcomeListing(
-            StatusCode.OK, tuple(NumberedOutcome(row.end.cursor, held.status(row.task)) for row in rows)
-        )
+        numbered = tuple(NumberedOutcome(row.end.cursor, held.status(row.task)) for row in rows)
+        return OutcomeListing(StatusCode.OK, numbered)
 
     def health(self, now: float) -> Health:
         return self._readiness.health()

@@ -53,9 +53,8 @@ class ServiceRegistry:
 
     def on_plan(self, placement: Placement, me: NodeId) -> None:
         """A new neighbour is told everything."""
-        self._owed = {
-            node: self._owed.get(node, set(self._service_states)) for node in _neighbours(placement, me)
-        }
+        neighbours = _neighbours(placement, me)
+        self._owed = {node: self._owed.get(node, set(self._service_states)) for node in neighbours}
         self._due = -inf
 
     def about(self, node: NodeId) -> ServiceState:
@@ -91,9 +90,8 @@ class ServiceRegistry:
             if sender in self._owed and state == self.about(state.node):
                 self._owed[sender].discard(state.node)
         if not message.is_reply:
-            self._wire.send(
-                sender, ServiceStates(True, tuple(self.about(state.node) for state in message.service_states))
-            )
+            known = tuple(self.about(state.node) for state in message.service_states)
+            self._wire.send(sender, ServiceStates(True, known))
 
     def dismiss(self, retired: NodeId) -> None:
         """Answers a retired station that has come back. Nobody writes to one otherwise."""

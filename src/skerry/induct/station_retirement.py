@@ -128,9 +128,8 @@ class Retirement:
         if self._granted or induct in registry.written_off:
             return TaskResponse(StatusCode.OK) if registry.written else None
         repeat = induct in registry.retired
-        if not repeat and (
-            induct == self._context.me or self._census.heard_at.get(induct, -inf) > self._asked_at
-        ):
+        is_alive = induct == self._context.me or self._census.heard_at.get(induct, -inf) > self._asked_at
+        if is_alive and not repeat:
             return TaskResponse(StatusCode.CONFLICT, detail=f"{name_of(induct)} is alive: drain it instead")
         if repeat or max(self._census.heard_at.values(), default=-inf) > self._asked_at:
             self._needs_witness = False

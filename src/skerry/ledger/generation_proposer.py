@@ -254,11 +254,8 @@ class Proposer:
             left = (tuple(node for node in group if node not in retired) for group in generation.groups)
             return Generation(self.ballot, *filter(None, left))
         if generation.previous:
-            return Generation(
-                self.ballot,
-                generation.replicas,
-                () if self._established == generation.ballot else generation.previous,
-            )
+            previous = () if self._established == generation.ballot else generation.previous
+            return Generation(self.ballot, generation.replicas, previous)
         if self._may_move():
             wanted = self._env.wanted_replicas(self._owner, generation.replicas, willing)
             joint = Generation(self.ballot, wanted, generation.replicas)
@@ -290,9 +287,8 @@ class Proposer:
         return len(replicas) >= commit_size(env.placement.size(env.retired))
 
     def _prepare(self, node: NodeId) -> Prepare:
-        return Prepare(
-            self._owner, self.ballot, self._incarnations[node], self.phase is not ProposalPhase.PREPARE
-        )
+        confirming = self.phase is not ProposalPhase.PREPARE
+        return Prepare(self._owner, self.ballot, self._incarnations[node], confirming)
 
     def _repeat(self, now: float, request: Callable[[NodeId], ReplicaMessage], nodes: set[NodeId]) -> None:
         self._retry_at, self._retry_s = now + self._retry_s, min(2 * self._retry_s, _LAST_RETRY_S)

@@ -201,10 +201,8 @@ class LocalReplicas:
         """
         context, hosts = self._env.context, self.placement.hosts
         as_old = context.plan_port.inducts_as_old_as(context.me)
-        return (
-            Placement({station: hosts[station] for station in hosts if station in as_old}).size()
-            >= ENOUGH_REPLICAS
-        )
+        placement = Placement({station: hosts[station] for station in hosts if station in as_old})
+        return placement.size() >= ENOUGH_REPLICAS
 
     def _open(self, owner: NodeId, stored: Mapping[str, bytes]) -> Replica:
         storage = LedgerStorage(self._env.context.recorder, self._disk, stored, owner)

@@ -35,11 +35,8 @@ class Placement:
         sharing: dict[str, list[NodeId]] = {}
         for station in sorted(hosts):
             sharing.setdefault(hosts[station], []).append(station)
-        order = {
-            node: (rank / len(group), group[0])
-            for group in sharing.values()
-            for rank, node in enumerate(group)
-        }
+        groups = sharing.values()
+        order = {node: (rank / len(group), group[0]) for group in groups for rank, node in enumerate(group)}
         self._ring = sorted(hosts, key=order.__getitem__)
         self._full_size = self.size()
         self._planned: dict[NodeId, tuple[NodeId, ...]] = {}
@@ -89,24 +86,18 @@ class Placement:
         on_one_host = max(Counter(self.hosts.get(node, node) for node in replicas).values(), default=0)
         lacks = [_FEWER_REPLICAS.get(len(replicas), "")]
         if on_one_host > 1:
+            loses_tasks = on_one_host >= commit_size(len(replicas))
+            worse = " and whose disks' loss may lose its tasks" if loses_tasks else ""
             lacks.append(
-                f"{on_one_host} replicas of a ledger share a host, whose failure stops that ledger"
-                + (
-                    " and whose disks' loss may lose its tasks"
-                    if on_one_host >= commit_size(len(replicas))
-                    else ""
-                )
+                f"{on_one_host} replicas of a ledger share a host, whose failure stops that ledger{worse}"
             )
         text = "; ".join(filter(None, lacks))
-        return (
-            text and f"{text} (full protection takes {ENOUGH_REPLICAS} induct stations on hosts of their own)"
-        )
+        remedy = f"full protection takes {ENOUGH_REPLICAS} induct stations on hosts of their own"
+        return text and f"{text} ({remedy})"
 
     def ring_from(self, owner: NodeId) -> list[NodeId]:
         """A station that has left the plan has left its place to the next in number."""
-        first = (
-            owner if owner in self.hosts else min(self._ring, key=lambda station: (station < owner, station))
-        )
+        first = owner if owner in self.hosts else min(self._ring, key=lambda node: (node < owner, node))
         start = self._ring.index(first)
         return self._ring[start:] + self._ring[:start]
 

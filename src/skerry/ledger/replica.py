@@ -312,23 +312,16 @@ class Replica:
         else:
             assert generation is not None
             wanted = set(env.wanted_replicas(self.owner, generation.replicas))
-            needed = env.leads(generation) and (
-                bool(generation.previous) or wanted != set(generation.replicas)
-            )
+            must_move = bool(generation.previous) or wanted != set(generation.replicas)
+            needed = env.leads(generation) and must_move
             self._placed_at = None if needed else revision
         if not needed:
             return inf
         if now < (start_at := max(self._propose_at, self._acceptor.busy_until)):
             return start_at
+        snapshot, to_move = self._acceptor.snapshot, self._replication is not None
         self._proposer = Proposer(
-            env,
-            self.owner,
-            generation,
-            self._established,
-            self._acceptor.snapshot,
-            self._send,
-            now,
-            only_to_move=self._replication is not None,
+            env, self.owner, generation, self._established, snapshot, self._send, now, only_to_move=to_move
         )
         return now
 

@@ -338,6 +338,5 @@ class Replication:
         self, purpose: Purpose, rows: tuple[Row, ...], probe: int = 0, asks: tuple[str, ...] = ()
     ) -> Replicate:
         metadata = self._storage.metadata
-        return Replicate(
-            self._owner, self.generation.ballot, purpose, metadata.version, metadata.header, rows, probe, asks
-        )
+        ballot = self.generation.ballot
+        return Replicate(self._owner, ballot, purpose, metadata.version, metadata.header, rows, probe, asks)

@@ -44,9 +44,8 @@ class Sequencer:
         self.epoch = max(ledger.header.epoch, ledger.header.doubt_epoch) + 1
         self._term = self.epoch, incarnation
         self._numbered = self.epoch << EPOCH_SHIFT | context.random.getrandbits(EPOCH_SHIFT - 1)
-        self._queue = deque(
-            sorted((row.end.cursor, task) for task, row in ledger.rows.items() if row.end.cursor)
-        )
+        numbered = ((row.end.cursor, task) for task, row in ledger.rows.items() if row.end.cursor)
+        self._queue = deque(sorted(numbered))
         self._published: list[tuple[int, str]] = []
         self._finished_at: dict[str, float] = {}
         self._prune_at = -inf
@@ -109,9 +108,8 @@ class Sequencer:
         """A cursor that this ledger doesn't have says nothing of what the client has seen, so it gets all."""
         rows: list[Row] = []
         start = bisect_right(self._published, after, key=lambda entry: entry[0])
-        if not (start and self._published[start - 1][0] == after) and all(
-            cursor != after for cursor, _ in self._queue
-        ):
+        is_published = start and self._published[start - 1][0] == after
+        if not is_published and all(cursor != after for cursor, _ in self._queue):
             start = 0
         for index in range(start, len(self._published)):
             if len(rows) >= limit:

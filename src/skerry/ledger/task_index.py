@@ -39,9 +39,8 @@ class TaskIndex:
         parts = parse_task(after)
         start = (parts.barcode, parts.attempt) if parts else (after, ATTEMPT_MAX)
         for barcode in sorted(barcode for barcode in self._uses if barcode >= start[0]):
-            yield from (
-                task for attempt, task in self.attempts(barcode).items() if (barcode, attempt) > start
-            )
+            attempts = self.attempts(barcode)
+            yield from (task for attempt, task in attempts.items() if (barcode, attempt) > start)
 
     def attempts(self, barcode: str) -> dict[int, str]:
         """The task of each attempt, lowest first. Of two rows for one attempt, the later one counts."""

@@ -168,9 +168,8 @@ def count_steps(free: NDArray[np.bool_], goals: Sequence[tuple[int, int]]) -> Fi
     stride = rimmed.shape[1]
     unseen = np.tile(rimmed.ravel(), len(goals))
     steps = np.full(unseen.size, UNREACHABLE, np.uint16)
-    frontier = np.array(
-        [n * rimmed.size + (y + 1) * stride + x + 1 for n, (x, y) in enumerate(goals)], np.intp
-    )
+    starts = [n * rimmed.size + (y + 1) * stride + x + 1 for n, (x, y) in enumerate(goals)]
+    frontier = np.array(starts, np.intp)
     unseen[frontier] = False
     distance = 0
     while frontier.size:
@@ -247,13 +246,8 @@ def parse_floor(
             grid.flat[cells[np.arange(keep) * cells.size // keep]] = letter
     grid = np.tile(grid, (tile[1], tile[0]))
     _check_station_counts(grid, source)
-    floor = Floor(
-        (grid != b"@") & (grid != b"T"),
-        np.flatnonzero(grid == b"E").tolist(),
-        np.flatnonzero(grid == b"S").tolist(),
-        cell_m,
-        chargers=np.flatnonzero(grid == b"C").tolist(),
-    )
+    induct_cells, eject_cells, chargers = (np.flatnonzero(grid == key).tolist() for key in (b"E", b"S", b"C"))
+    floor = Floor((grid != b"@") & (grid != b"T"), induct_cells, eject_cells, cell_m, chargers=chargers)
     for kind, stations in (("induct", floor.inducts), ("eject", floor.ejects), ("charger", floor.chargers)):
         for number, cell in enumerate(stations):
             if not floor.reachable[cell]:

@@ -168,9 +168,8 @@ class Channel(Generic[M]):
     def _accept_incarnation(self, sender: NodeId, peer: _Peer, incarnation: int) -> None:
         if incarnation in peer.superseded:  # it has answered a challenge that is newer than its successor
             self._recorder.count("second_copy_heard")
-            self._complain(
-                "second_copy", f"two copies of {name_of(sender)} are running", "switch the old one off"
-            )
+            difference = f"two copies of {name_of(sender)} are running"
+            self._complain("second_copy", difference, "switch the old one off")
         if peer.incarnation not in (0, incarnation):
             earlier = (other for other in peer.superseded if other != incarnation)
             peer.superseded = (*earlier, peer.incarnation)[-_SUPERSEDED_KEPT:]

@@ -85,9 +85,8 @@ class _Process:
             keyring = self._keyring(signed)
             try:
                 with ExitStack() as opened:
-                    incarnation(
-                        ResolvedConfig(signed, self._node.plan, self._me, keyring, self._prepare), opened
-                    )
+                    config = ResolvedConfig(signed, self._node.plan, self._me, keyring, self._prepare)
+                    incarnation(config, opened)
             except PlanChanged as change:
                 log.info("restarting_for_plan", extra={"plan_version": change.plan.version})
                 self._given = change.plan
@@ -124,10 +123,8 @@ def launch_robot(path: Path, on_plan_file: OnPlanFile | None = None) -> NoReturn
                     log.warning("battery_unmanaged", extra={"why": why})
         vehicle = ChassisVehicle(context, chassis, memory, wakeup, monotonic)
         sock = opened.enter_context(bind_udp(config.docks[context.me]))
-        dock, radio = (
-            VehicleDock(sock, context, config.docks, vehicle, config.exchange.stamp),
-            _radio(config, node, opened),
-        )
+        dock = VehicleDock(sock, context, config.docks, vehicle, config.exchange.stamp)
+        radio = _radio(config, node, opened)
         opened.callback(dock.finish_transfer)
         config.drivers_on_plan += [vehicle.on_plan, lambda: dock.on_plan(config.docks, config.exchange.stamp)]
         log.info("started", extra={"plan_version": config.signed.version})
@@ -212,9 +209,8 @@ def _bench_cell(floor: Floor, vehicle: Bench, last: Cell | None) -> Cell:
     if last is None:
         start = floor.cell_at(*vehicle.start)
         if not floor.reachable[start]:
-            raise BadInput(
-                f"start = {list(vehicle.start)}: expected a floor cell from which the stations can be reached"
-            )
+            expected = "a floor cell from which the stations can be reached"
+            raise BadInput(f"start = {list(vehicle.start)}: expected {expected}")
         return start
     return pushed_clear(floor, last)
 

@@ -199,9 +199,8 @@ class PlanExchange:
         peer = name_of(theirs.node) if 0 <= theirs.node < NOBODY else None
         if peer and theirs.site != mine.site:
             difference = f"{peer} belongs to site {theirs.site[:32]}, and this is site {mine.site}"
-            self._report(
-                "peer_of_other_site", difference, "stop it, or give the two sites separate addresses"
-            )
+            remedy = "stop it, or give the two sites separate addresses"
+            self._report("peer_of_other_site", difference, remedy)
         elif peer and theirs.version == mine.version and theirs.digest != mine.digest:
             difference = f"{peer} holds another plan that is also version {mine.version}"
             self._report("peer_on_rival_plan", difference, "run `skerry plan apply`, to replace both")

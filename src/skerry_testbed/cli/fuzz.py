@@ -43,12 +43,9 @@ def fuzz(
     if seed is None:
         if out:
             raise BadInput("--out: expected only with --seed")
+        jobs = jobs or os.cpu_count() or 1
         for trial in campaign(
-            range(first, first + seeds),
-            strategy,
-            jobs or os.cpu_count() or 1,
-            not fixed_site,
-            not no_late_copies,
+            range(first, first + seeds), strategy, jobs, not fixed_site, not no_late_copies
         ):
             tally.add(trial)
             if trial.failures:

@@ -55,9 +55,8 @@ def run(
     On several machines, give each the same command but for --place. To bring one back, run its command again.
     """
     machines = _machines(**where)
-    if launch(
-        read_scenario(find_scenario(scenario), seed), _strategy(strategy), machines, out, drain_s=drain
-    ):
+    spec = read_scenario(find_scenario(scenario), seed)
+    if launch(spec, _strategy(strategy), machines, out, drain_s=drain):
         _conclude(out)
 
 

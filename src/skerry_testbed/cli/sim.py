@@ -43,9 +43,8 @@ def sim(scenario: Path, out: Path, seed: int | None, strategy: str, drain: float
     def show_progress(second: int) -> None:
         if second % _PROGRESS_EVERY_S == 0:
             phase = f"of {spec.duration_s:g} s" if second <= spec.duration_s else "draining"
-            click.echo(
-                f"{spec.name}: {second} s, {phase}; took {time.monotonic() - started_s:.0f} s", err=True
-            )
+            took_s = time.monotonic() - started_s
+            click.echo(f"{spec.name}: {second} s, {phase}; took {took_s:.0f} s", err=True)
 
     # Nodes make millions of short-lived objects and hardly any cycles.
     gc.set_threshold(100_000, 50, 100)

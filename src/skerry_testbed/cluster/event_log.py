@@ -107,9 +107,8 @@ class EventLog:
     def __init__(self, folder: Path) -> None:
         self._folder = folder / FOLDER
         self._folder.mkdir(parents=True, exist_ok=True)
-        self.streams = {
-            int(path.stem, 16): bytearray(read_stream(path)) for path in self._folder.glob("*.stream")
-        }
+        paths = self._folder.glob("*.stream")
+        self.streams = {int(path.stem, 16): bytearray(read_stream(path)) for path in paths}
         self.last_heartbeat: dict[StreamId, float] = {}
         self._read: dict[StreamId, int] = {}
         self._saved: dict[StreamId, int] = {}

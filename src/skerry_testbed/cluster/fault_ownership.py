@@ -6,7 +6,6 @@ machine, and so suffers its own faults. A fault that is asked for by hand is a s
 machine.
 """
 
-import copy
 import secrets
 from collections.abc import Iterator, Sequence
 from typing import get_args
@@ -14,6 +13,7 @@ from typing import get_args
 from msgspec.structs import replace
 
 from skerry.model.node_names import NodeId
+from skerry_testbed.machine.addresses import Machines
 from skerry_testbed.world.fault_schedule import Claiming, FaultSchedule
 from skerry_testbed.world.load import Load
 from skerry_testbed.world.physical_events import FaultChange
@@ -30,13 +30,10 @@ def own_serial() -> int:
 
 
 class FaultOwnership:
-    def __init__(
-        self, physics: Physics, load: Load, claiming: Claiming, machine_index: int, machines: int
-    ) -> None:
+    def __init__(self, physics: Physics, load: Load, claiming: Claiming, machines: Machines) -> None:
         self._physics = physics
         self._load = load
         self._claiming = claiming
-        self._machine_index = machine_index
         self._machines = machines
         self._schedule = FaultSchedule(physics.fleet_setup, load)
         self._by_hand: list[FaultSchedule] = []
@@ -60,8 +57,8 @@ class FaultOwnership:
                     yield replace(change, t=now, on=False)
         due_s = self._schedule.next_s
         for change in self._schedule.due(now, self._physics, self._claiming):
-            if change.on and first and (self._machines == 1 or now - due_s < _STALE_S):
-                yield replace(change, serial=change.serial * self._machines + self._machine_index)
+            if change.on and first and (self._machines.count == 1 or now - due_s < _STALE_S):
+                yield replace(change, serial=change.serial * self._machines.count + self._machines.place)
             due_s = self._schedule.next_s
         for faults in self._by_hand:
             yield from self._injected_by_hand(faults, now)
@@ -69,14 +66,9 @@ class FaultOwnership:
 
     def ask(self, fault: FaultSpec, nodes: Sequence[NodeId], now: float) -> FaultChange:
         """Injects a fault now, on these nodes or, if there are none, on those that it describes."""
-        fleet_setup = copy.copy(self._physics.fleet_setup)
         fault = replace(fault, at_s=now, until_s=None if fault.until_s is None else now + fault.until_s)
-        fleet_setup.scenario = replace(
-            fleet_setup.scenario,
-            seed=secrets.randbits(32),
-            duration_s=_FOREVER_S,
-            fault=() if nodes else (fault,),
-        )
+        changes = {"seed": secrets.randbits(32), "duration_s": _FOREVER_S, "fault": () if nodes else (fault,)}
+        fleet_setup = self._physics.fleet_setup.varied(**changes)
         faults = FaultSchedule(fleet_setup, self._load)
         self._by_hand.append(faults)
         if nodes:

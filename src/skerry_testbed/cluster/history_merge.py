@@ -48,20 +48,14 @@ class _Incarnation:
             return self.heartbeats[0] - SILENT_S
         if self.lost_at == math.inf:
             return math.inf
-        return max(
-            (e.t for e in self.entries if isinstance(e, Synced)), default=self.heartbeats[0] - SILENT_S
-        )
+        syncs_s = (entry.t for entry in self.entries if isinstance(entry, Synced))
+        return max(syncs_s, default=self.heartbeats[0] - SILENT_S)
 
 
 def gather(run: Path, folders: Sequence[Path]) -> None:
     """Writes `run/history`."""
     incarnations = _incarnations(run, folders)
-    ends = [
-        entry.t
-        for incarnation in incarnations
-        for entry in incarnation.entries
-        if isinstance(entry, events.End)
-    ]
+    ends = [entry.t for each in incarnations for entry in each.entries if isinstance(entry, events.End)]
     end_s = min(ends, default=max(incarnation.heartbeats[-1] for incarnation in incarnations))
     for incarnation in incarnations:
         if incarnation.heartbeats[-1] < end_s - PAUSE_S:
@@ -74,19 +68,11 @@ def gather(run: Path, folders: Sequence[Path]) -> None:
         if clocks := [event for event in incarnation.floor or () if isinstance(event, events.Clock)]:
             _write(FileWriter(run, "clock", float, f"machine-{incarnation.machine}"), clocks)
 
-    writer = FileWriter(
-        run,
-        event_log.EXPORT_NAME,
-        float,
-        f"machine-{min(incarnation.machine for incarnation in incarnations if incarnation.floor)}",
-    )
+    first = min(incarnation.machine for incarnation in incarnations if incarnation.floor)
+    writer = FileWriter(run, event_log.EXPORT_NAME, float, f"machine-{first}")
     exporter = event_log.EventLogExporter(writer)
-    for entry in (
-        *_opening(folders),
-        *_told_once(incarnations),
-        *_losses(incarnations, end_s),
-        *_floor(incarnations),
-    ):
+    parts = _opening(folders), _told_once(incarnations), _losses(incarnations, end_s), _floor(incarnations)
+    for entry in itertools.chain(*parts):
         exporter.write(entry)
     writer.close()
 
@@ -107,14 +93,12 @@ def _incarnations(run: Path, folders: Sequence[Path]) -> list[_Incarnation]:
         entries = [entry for entry, _ in event_log.unpack(data)]
         heartbeats = [entry.t for entry in entries if isinstance(entry, Heartbeat)]
         assignments = [entry for entry in entries if isinstance(entry, NodeAssignment)]
-        paths = [
-            p for f in folders for p in (f / files.FOLDER).glob(f"{connectivity.NAME}-{stream:08x}.*.events")
-        ]
+        pattern = f"{files.FOLDER}/{connectivity.NAME}-{stream:08x}.*.events"
+        paths = [path for folder in folders for path in folder.glob(pattern)]
         floor = files.read_events(paths[0])[0] if paths else None
         if heartbeats and assignments:
-            incarnations.append(
-                _Incarnation(event_log.author(stream), assignments[0].nodes, entries, heartbeats, floor)
-            )
+            machine, nodes = event_log.author(stream), assignments[0].nodes
+            incarnations.append(_Incarnation(machine, nodes, entries, heartbeats, floor))
     if not any(incarnation.floor for incarnation in incarnations):
         raise BadInput(f"{run}: the run never began")
     return sorted(incarnations, key=lambda incarnation: (incarnation.machine, incarnation.heartbeats[0]))
@@ -154,9 +138,7 @@ def _opening(folders: Sequence[Path]) -> list[events.Event]:
 
 
 def _told_once(incarnations: Sequence[_Incarnation]) -> Iterator[Entry]:
-    entries = sorted(
-        itertools.chain(*(incarnation.entries for incarnation in incarnations)), key=attrgetter("t")
-    )
+    entries = sorted((entry for each in incarnations for entry in each.entries), key=attrgetter("t"))
     acked = {entry.task for entry in entries if isinstance(entry, events.Ack)}
     refusals: dict[str, events.Refuse] = {}
     told: set[tuple[type, str]] = set()
@@ -180,14 +162,12 @@ def _losses(incarnations: Sequence[_Incarnation], end_s: float) -> Iterator[even
     for incarnation in incarnations:
         # A machine that came back has said for itself when it went down.
         if incarnation is last_incarnations[incarnation.machine] and incarnation.lost_at < math.inf:
-            yield from (
-                events.Down(node, "crash", "empty", t=incarnation.lost_at) for node in incarnation.nodes
-            )
+            for node in incarnation.nodes:
+                yield events.Down(node, "crash", "empty", t=incarnation.lost_at)
         if (since := incarnation.witnessed_until) < math.inf:
             until = min(incarnation.lost_at, end_s) + SILENT_S
-            yield events.Unwitnessed(
-                [node for node in incarnation.nodes if node < Kind.EJECT], until - since, t=since
-            )
+            radios = [node for node in incarnation.nodes if node < Kind.EJECT]
+            yield events.Unwitnessed(radios, until - since, t=since)
             yield from (e for e in incarnation.entries if isinstance(e, events.TaskKey) and e.t >= since)
 
 
@@ -221,12 +201,9 @@ def _groups(incarnations: Sequence[_Incarnation]) -> Iterator[events.Groups]:
         silences = [a for a, b in itertools.pairwise(incarnation.heartbeats) if b - a > PAUSE_S]
         changes += [(t + SILENT_S, incarnation.machine, None) for t in silences]
         if own and incarnation.lost_at < math.inf:
-            changes.append(
-                (max(own[-1].t + SILENT_S / 2, incarnation.witnessed_until), incarnation.machine, None)
-            )
-    latest: dict[int, events.Groups | None] = dict.fromkeys(
-        sorted({incarnation.machine for incarnation in incarnations})
-    )
+            last_s = max(own[-1].t + SILENT_S / 2, incarnation.witnessed_until)
+            changes.append((last_s, incarnation.machine, None))
+    latest: dict[int, events.Groups | None] = dict.fromkeys(sorted({each.machine for each in incarnations}))
     told = (b"", b"")
     for t, machine, groups in sorted(changes, key=itemgetter(0)):
         latest[machine] = groups

@@ -45,10 +45,8 @@ class HistoryUpload:
             await asyncio.sleep(0.1)
         if missing := sorted(set(range(machines.count)) - self._received):
             print(f"no history came from machine {missing}: its nodes' views are not judged", file=sys.stderr)
-        gather(
-            self._run_context.out,
-            [folder_of(self._run_context.out, machine) for machine in sorted(self._received)],
-        )
+        out = self._run_context.out
+        gather(out, [folder_of(out, machine) for machine in sorted(self._received)])
         return True
 
     async def receive(self, machine: int, chunks: AsyncIterator[bytes]) -> None:
@@ -63,11 +61,8 @@ class HistoryUpload:
         machines, folder = self._run_context.machines, self._run_context.folder
         # Every machine has a copy of every stream. A stream's author has the longest, and hands it in itself.
         others = set(present) - {machines.place}
-        streams = [
-            path
-            for path in (folder / event_log.FOLDER).glob("*.stream")
-            if event_log.author(int(path.stem, 16)) not in others
-        ]
+        copies = (folder / event_log.FOLDER).glob("*.stream")
+        streams = [path for path in copies if event_log.author(int(path.stem, 16)) not in others]
         url = "http://{}:{}/v1/histories/{}".format(*machines.address(gatherer, Port.CONTROL), machines.place)
         with tempfile.TemporaryFile(dir=folder) as archive:
             with tarfile.open(fileobj=archive, mode="w:gz", compresslevel=1) as tar:
@@ -77,9 +72,8 @@ class HistoryUpload:
             timeout = aiohttp.ClientTimeout(sock_connect=_SILENCE_S, sock_read=10 * _SILENCE_S)
             try:
                 async with aiohttp.ClientSession(timeout=timeout, raise_for_status=True) as session:
-                    await session.put(
-                        url, data=archive, headers={"Authorization": f"Bearer {machines.token}"}
-                    )
+                    headers = {"Authorization": f"Bearer {machines.token}"}
+                    await session.put(url, data=archive, headers=headers)
             except (aiohttp.ClientError, TimeoutError) as error:
                 raise RunFailed(
                     f"can't hand the history to machine {gatherer} ({error}): "
@@ -95,11 +89,8 @@ def _unpack(archive: IO[bytes], folder: Path) -> None:
         # By hand, so that nothing but plain files comes out, and only inside the folder.
         for member in tar:
             path = (folder / member.name).resolve()
-            if (
-                member.isfile()
-                and path.is_relative_to(folder.resolve())
-                and (data := tar.extractfile(member))
-            ):
+            is_inside = path.is_relative_to(folder.resolve())
+            if member.isfile() and is_inside and (data := tar.extractfile(member)):
                 path.parent.mkdir(parents=True, exist_ok=True)
                 with path.open("wb") as file:
                     shutil.copyfileobj(data, file, 1 << 20)

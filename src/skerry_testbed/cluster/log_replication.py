@@ -138,9 +138,8 @@ class LogReplicator:
         assert self._event_log
         announcements = [said for said in self._fresh().values() if said.run_id == self._run_id]
         lengths = (pair for said in announcements for pair in said.lengths.items())
-        return bool(announcements) and all(
-            self._event_log.length(stream) >= length for stream, length in lengths
-        )
+        has_all = all(self._event_log.length(stream) >= length for stream, length in lengths)
+        return bool(announcements) and has_all
 
     def follow_clock(self) -> float:
         """Nudges the true clock, and says by how much it may differ from that of the machine it follows."""
@@ -176,16 +175,12 @@ class LogReplicator:
         shared_memory, peers = self._shared_memory, self._machines.peers
         self.push(peers)
         lengths = self._event_log.lengths() if self._event_log else {}
-        claiming = [robot for robot in self._robots if self._shared_memory.claiming[robot]][
-            :_CLAIMANTS_AN_ANNOUNCEMENT
-        ]
+        claiming = [robot for robot in self._robots if shared_memory.claiming[robot]]
+        del claiming[_CLAIMANTS_AN_ANNOUNCEMENT:]
         origin, start_unix = shared_memory.origin[0], shared_memory.start_unix[0]
         said = _Announce(self._run_id, self.ready, origin, start_unix, lengths, claiming, groups)
-        turns = (
-            min(math.ceil(len(peers) / _ANNOUNCEMENTS_A_HEARTBEAT), _MOST_HEARTBEATS_AN_ANNOUNCEMENT)
-            if shared_memory.serving[0]
-            else 1
-        )
+        turns = min(math.ceil(len(peers) / _ANNOUNCEMENTS_A_HEARTBEAT), _MOST_HEARTBEATS_AN_ANNOUNCEMENT)
+        turns = turns if shared_memory.serving[0] else 1
         self._announcement_count += 1
         for peer in peers[self._announcement_count % turns :: turns]:
             self._send(peer, said)
@@ -236,10 +231,8 @@ class LogReplicator:
             case _Announce(lengths=lengths):
                 stalled_at = time.monotonic() - _STALLED_S
                 for stream, length in lengths.items():
-                    if (
-                        event_log.length(stream) < length
-                        and self._grown_at.get(stream, -math.inf) < stalled_at
-                    ):
+                    has_stalled = self._grown_at.get(stream, -math.inf) < stalled_at
+                    if event_log.length(stream) < length and has_stalled:
                         self._ask(peer, stream, event_log)
             case _Chunk(stream=stream) if stream != self.stream:
                 whole = event_log.extend(stream, message.offset, message.data)

@@ -145,9 +145,8 @@ class ClusterMembership:
         server may merely have been busy or waiting for the disk."""
         shared_memory, last, now = self._shared_memory, self._turned_at, time.monotonic()
         self._turned_at = now
-        if now - last > PAUSE_S and (
-            now - shared_memory.turned_at[0] > PAUSE_S / 2 or shared_memory.woke_at[0] > last
-        ):
+        emulator_paused = now - shared_memory.turned_at[0] > PAUSE_S / 2 or shared_memory.woke_at[0] > last
+        if now - last > PAUSE_S and emulator_paused:
             return float(last - shared_memory.origin[0] + SILENT_S)
         return None
 
@@ -158,11 +157,8 @@ class ClusterMembership:
     def absences(self, now: float) -> Iterator[FaultChange]:
         """Fault changes for this machine's own copy of the world, as others lose and regain contact."""
         # Machines don't all start at the same microsecond.
-        present = (
-            range(self._machines.count)
-            if now < self._grace_s
-            else self._shared_memory.in_contact(self._machines.place)
-        )
+        in_contact = self._shared_memory.in_contact(self._machines.place)
+        present = range(self._machines.count) if now < self._grace_s else in_contact
         self.rank = present.index(self._machines.place)
         self._backups = [*present[self.rank + 1 :], *present[: self.rank]][:_BACKUPS]
         for machine in self._machines.peers:

@@ -64,9 +64,8 @@ class Tail:
     def claims(self, task: str) -> list[tuple[float, NodeId]]:
         """Whom the task's station named, and when. Its views lie beside its record of the task key."""
         claims: list[tuple[float, NodeId]] = []
-        for path, task_key in {
-            (path, task_key.task_key): (path, task_key) for path, task_key in self._task_keys.get(task, ())
-        }.values():
+        latest = {(path, event.task_key): event for path, event in self._task_keys.get(task, ())}
+        for (path, _), task_key in latest.items():
             if (views := path.with_suffix(".views")).exists():
                 files = [read_views(views)]
             else:
@@ -89,7 +88,6 @@ class Tail:
             events, self._offsets[path] = read_events(path, self._offsets[path])
         except FileNotFoundError:
             return []
-        self._clocks[path.parent] += [
-            Clock(e.offset_s, e.error_s, t=e.t) for e in events if isinstance(e, Clock)
-        ]
+        clocks = [Clock(e.offset_s, e.error_s, t=e.t) for e in events if isinstance(e, Clock)]
+        self._clocks[path.parent] += clocks
         return events

@@ -38,10 +38,8 @@ def _steps(playback: Playback, parcel: Parcel, claims: Sequence[tuple[float, Nod
     if parcel.divert:
         yield Step(parcel.divert.t, "taken off the belt")
     for handover in parcel.handovers:
-        yield Step(
-            handover.t,
-            f"picked up by {name_of(handover.robot)} after {handover.t - arrived_at(parcel):.1f} s",
-        )
+        waited_s = handover.t - arrived_at(parcel)
+        yield Step(handover.t, f"picked up by {name_of(handover.robot)} after {waited_s:.1f} s")
     for note in playback.notes.get(parcel.task, ()):
         yield Step(note.t, f"{name_of(note.node)}: {note.what.replace('_', ' ')}")
     for drop in parcel.drops:
@@ -105,8 +103,7 @@ def search(playback: Playback, text: str, t: float, limit: int) -> list[ParcelSt
     for task in reversed(playback.parcels):
         if len(found) == limit:
             break
-        if task != text and (
-            text.lower() in task.lower() if text else arrived_at(playback.parcels[task]) <= t
-        ):
+        matches = text.lower() in task.lower() if text else arrived_at(playback.parcels[task]) <= t
+        if matches and task != text:
             found.append(playback.parcels[task])
     return [state_at(playback, parcel, t) for parcel in found]

@@ -124,7 +124,7 @@ class Playback:
         charges, charging = _batteries(snapshot)
         down = {name_of(robot): "flat" for robot, charge in enumerate(charges) if charge == 0}
         down |= {name_of(node): kind for node, kind in sorted(snapshot.down.items())}
-        stations_first = sorted(down.items(), key=lambda item: item[0].startswith("robot"))
+        stations_first = sorted(down.items(), key=lambda item: item[0].startswith("robot"))[:_ALERTS]
         return Frame(
             t=t,
             first=self.snapshots[0].t,
@@ -137,9 +137,7 @@ class Playback:
             induct_islands=islands[Kind.INDUCT :][: len(self.inducts)].tolist(),
             island_sizes=sizes,
             down=down,
-            alerts=[
-                Alert(node, _DOWN_IN_WORDS[kind], kind != "pause") for node, kind in stations_first[:_ALERTS]
-            ],
+            alerts=[Alert(node, _DOWN_IN_WORDS[kind], kind != "pause") for node, kind in stations_first],
             queues=queues,
             stations=[self._state_of(snapshot, Kind.INDUCT + n, queue) for n, queue in enumerate(queues)],
             longest_wait_s=float((t - came[waiting]).max(initial=0.0)),

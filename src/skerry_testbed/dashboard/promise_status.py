@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from skerry.model.errors import BadInput
 from skerry_testbed.checker import judge
@@ -53,9 +54,7 @@ class PromiseMonitor:
         began = time.monotonic()
         try:
             if until is not None and self._views_bytes() > _MOST_LIVE_BYTES:
-                self._report = PromiseReport(
-                    self._report.until, self._report.promises, "the rest when the run ends"
-                )
+                self._report = replace(self._report, note="the rest when the run ends")
                 return
             findings = judge(read_history(self._run, until)).findings
         except (BadInput, OSError) as error:

@@ -83,11 +83,8 @@ class BackupOperator(SiteOperator):
             disks = {node: fleet.disks[node].copy(node) for node in self._inducts()}
             self._backups.append(Backup(disks, self.plans[-1]))
             # The load's client asks only the mirrors that a station has on the whole site.
-            dispensable = [
-                node
-                for node in disks
-                if node not in kept and not disks.keys().isdisjoint(fleet.mirrors[node])
-            ]
+            removable = [node for node in disks if node not in kept]
+            dispensable = [node for node in removable if not disks.keys().isdisjoint(fleet.mirrors[node])]
             if dispensable and replaces and (not self._not_yet_added or rng.random() < 0.6):
                 yield from self._take_out(dispensable[0])
             for node in self._not_yet_added[: rng.choice((1, 1, 2, 5))]:
@@ -149,15 +146,10 @@ class BackupOperator(SiteOperator):
         if host.paused or not isinstance(host.node, InductNode):
             return False
         health, signed = host.node.requests.health(host.clock()), self._deployment.plan_of(node)
-        return (
-            signed is not None
-            and signed.digest == self.plans[-1].digest
-            and health.phase == "serving"
-            and all(
-                len(ledger.replicas) == size and ledger.protection is not Protection.DEGRADED
-                for ledger in health.ledgers
-            )
-        )
+        if signed is None or signed.digest != self.plans[-1].digest or health.phase != "serving":
+            return False
+        ledgers = health.ledgers
+        return all(len(one.replicas) == size and one.protection is not Protection.DEGRADED for one in ledgers)
 
     def _is_replica(self, node: NodeId, at: NodeId) -> bool:
         """As far as another station knows. One that is down is taken to say yes."""

@@ -66,9 +66,8 @@ class BarcodeReuse:
 
     def _redirect(self, arrival: Arrival) -> None:
         simulation = self._simulation
-        simulation.client.redirect(
-            arrival, self._rng.choice(simulation.fleet_setup.ejects), simulation.timeline.now
-        )
+        eject = self._rng.choice(simulation.fleet_setup.ejects)
+        simulation.client.redirect(arrival, eject, simulation.timeline.now)
 
     def _submit(self, arrival: Arrival, wait_s: float) -> Arrival | None:
         simulation = self._simulation

@@ -70,11 +70,7 @@ class DiskLossLimit:
             return False
         station, now = host.node, host.clock()
         health = station.requests.health(now)
-        return (
-            health.ready
-            and health.protection is not Protection.DEGRADED
-            and all(
-                station.requests.page(Query(induct=owner, limit=1), now).code is StatusCode.OK
-                for owner in station.requests.mirrored()
-            )
-        )
+        if not health.ready or health.protection is Protection.DEGRADED:
+            return False
+        queries = (Query(induct=owner, limit=1) for owner in station.requests.mirrored())
+        return all(station.requests.page(query, now).code is StatusCode.OK for query in queries)

@@ -53,9 +53,8 @@ class LateCopies:
         if arrival is None or verb == "read" or (arrival.task, verb) in self._drawn:
             return False
         self._drawn.add((arrival.task, verb))
-        is_in_time = simulation.timeline.now <= min(
-            arrival.at_s + 15, simulation.fleet_setup.scenario.duration_s
-        )
+        last_s = min(arrival.at_s + 15, simulation.fleet_setup.scenario.duration_s)
+        is_in_time = simulation.timeline.now <= last_s
         if not is_in_time or self._rng.random() >= self._share * (1 if verb == "submit" else 2):
             return False
         if verb == "redirect":
@@ -76,9 +75,8 @@ class LateCopies:
 
     def _redirect(self, arrival: Arrival) -> None:
         simulation = self._simulation
-        simulation.client.redirect(
-            arrival, self._rng.choice(simulation.fleet_setup.ejects), simulation.timeline.now
-        )
+        eject = self._rng.choice(simulation.fleet_setup.ejects)
+        simulation.client.redirect(arrival, eject, simulation.timeline.now)
 
     def _prioritise(self, arrival: Arrival) -> None:
         """A request for priority 1 is held back, and one for priority 2 overtakes it."""

@@ -74,11 +74,7 @@ class Nemesis(Failpoints):
         self._bound = bound
         rng, fleet_setup, after = self._rng, simulation.fleet_setup, simulation.timeline.after
         duration_ms = ms_of(fleet_setup.scenario.duration_s)
-        nodes = {
-            Kind.ROBOT: fleet_setup.robots,
-            Kind.INDUCT: fleet_setup.inducts,
-            Kind.EJECT: fleet_setup.ejects,
-        }
+        nodes = fleet_setup.of_kind
         for _ in range(rng.choice((0, 0, 1, 2, 4, 8))):
             kind, port = rng.choice(_TRAPS)
             after(rng.randrange(duration_ms), partial(self._set_trap, nodes[kind], port))

@@ -113,9 +113,8 @@ def draw_case(seed: int) -> Case:
     rash = len(floor.inducts) > 1 and not _ends_an_induct(scenario) and rng.random() < 0.1
     scenario, floor = _equipped(scenario, floor, Random(f"equipment/{seed}"))
     # A station that runs on while no client can reach it could forget an outcome before anybody has read it.
-    unreachable = rash or any(
-        f.target == "induct" and f.kind in ("pause", "wire_cut") for f in scenario.fault
-    )
+    induct_faults = {fault.kind for fault in scenario.fault if fault.target == "induct"}
+    unreachable = rash or not induct_faults.isdisjoint(("pause", "wire_cut"))
     if not unreachable and Random(f"retention/{seed}").random() < 0.3:
         scenario = replace(scenario, stations=replace(scenario.stations, retention_s=SHORT_RETENTION_S))
     return Case(scenario, floor, HASTY, rash)
@@ -135,9 +134,7 @@ def _equipped(scenario: Scenario, floor: Floor, rng: Random) -> tuple[Scenario, 
         fleet=replace(scenario.fleet, accel_m_s2=rng.choice((0, 0.5, 2)), turn_s=rng.choice((0, 0.5, 1))),
         stations=replace(scenario.stations, berths=rng.randint(1, 3), swap_s=rng.choice((0, 0.1, 1.4, 3))),
     )
-    cells = [
-        cell for cell, reachable in enumerate(floor.reachable) if reachable and not floor.station_at(cell)
-    ]
+    cells = [cell for cell, is_open in enumerate(floor.reachable) if is_open and not floor.station_at(cell)]
     if rng.random() < 0.5 or not cells:
         return scenario, floor
     # Some robots start too low to reach a charger, and some can't outlast a wait at a dead eject station.
@@ -154,9 +151,8 @@ def _equipped(scenario: Scenario, floor: Floor, rng: Random) -> tuple[Scenario, 
         for f in scenario.fault
     )
     chargers = sorted(rng.sample(cells, min(rng.randint(1, 3), len(cells))))
-    return replace(scenario, battery=battery, fault=faults), Floor(
-        floor.free, floor.inducts, floor.ejects, chargers=chargers
-    )
+    floor = Floor(floor.free, floor.inducts, floor.ejects, chargers=chargers)
+    return replace(scenario, battery=battery, fault=faults), floor
 
 
 def _ends_an_induct(scenario: Scenario) -> bool:

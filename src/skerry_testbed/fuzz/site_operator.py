@@ -66,9 +66,8 @@ class SiteOperator:
         self._addresses = self._faults = 0
         self._own_disks: dict[NodeId, MemoryDisk] = {}  # of nodes that have been given another's
         self._not_yet_added = self._choose_latecomers()
-        self._nodes = {
-            node: self._member(node) for node in fleet_setup.nodes if node not in self._not_yet_added
-        }
+        founders = [node for node in fleet_setup.nodes if node not in self._not_yet_added]
+        self._nodes = {node: self._member(node) for node in founders}
         self.plans = [self._sign([])]
         """Every version that it has signed for the site."""
         machines = {node: Machine(self.plans[0], "") for node in fleet_setup.nodes}
@@ -96,16 +95,12 @@ class SiteOperator:
 
     def _choose_latecomers(self) -> list[NodeId]:
         fleet_setup, case, rng = self._simulation.fleet_setup, self._case, self._rng
-        return [
-            node
-            # A station that is lost for good while it has no mirror takes its tasks with it.
-            for nodes, least in (
-                (fleet_setup.robots, 1),
-                (fleet_setup.inducts, 1 + case.loses_a_station),
-                (fleet_setup.ejects, 1),
-            )
-            for node in nodes[max(least, len(nodes) - rng.choice((0, 0, 0, 1, 2))) :]
-        ]
+        # A station that is lost for good while it has no mirror takes its tasks with it.
+        least = {Kind.ROBOT: 1, Kind.INDUCT: 1 + case.loses_a_station, Kind.EJECT: 1}
+        latecomers: list[NodeId] = []
+        for kind, nodes in fleet_setup.of_kind.items():
+            latecomers += nodes[max(least[kind], len(nodes) - rng.choice((0, 0, 0, 1, 2))) :]
+        return latecomers
 
     def _schedule(self) -> None:
         rng, duration_s = self._rng, self._case.scenario.duration_s
@@ -371,7 +366,7 @@ class SiteOperator:
         return Member(dock=address, wire=address, cell=self._simulation.fleet_setup.floor.cell_of(node))
 
     def _stations(self) -> list[NodeId]:
-        return [node for node in self._simulation.fleet_setup.nodes if kind_of(node) is not Kind.ROBOT]
+        return list(self._simulation.fleet_setup.stations)
 
     def _can_spare(self, node: NodeId) -> bool:
         """Another of its kind must be left, and one robot must be left that can work."""
@@ -400,7 +395,6 @@ class SiteOperator:
         self._simulation.timeline.after(ms_of(delay_s), call)
 
     def _count(self, what: str, node: NodeId | None = None) -> None:
-        self.counts[
-            f"site operator: {what}" + ("" if node is None else f": {kind_of(node).name.lower()}")
-        ] += 1
+        whose = "" if node is None else f": {kind_of(node).name.lower()}"
+        self.counts[f"site operator: {what}{whose}"] += 1
         self._simulation.writer.write(events.Note(self._stations()[0] if node is None else node, what, {}))

@@ -47,11 +47,9 @@ class TaskOperator:
         priority = self._rng.randint(0, 9)
         self.hurried.add(arrival.task)
         if self._reachable(arrival.induct):
-            self._simulation.hosts[arrival.induct].call(
-                lambda station, now: station.requests.prioritise(
-                    arrival.barcode, priority, now, _ignore, arrival.attempt
-                )
-            )
+            barcode, attempt = arrival.barcode, arrival.attempt
+            call = self._simulation.hosts[arrival.induct].call
+            call(lambda station, now: station.requests.prioritise(barcode, priority, now, _ignore, attempt))
 
     def _retire_rashly(self) -> None:
         """The station comes back to find its tasks decided. One that was cut off never even stopped."""

@@ -120,9 +120,8 @@ def run_trial(
             for finding in judgement.findings
             for what, count in finding.judged.items()
         }
-    return Trial(
-        seed, failures, dict(reached), judged, simulation.timeline.now, time.process_time() - started_s
-    )
+    cpu_s = time.process_time() - started_s
+    return Trial(seed, failures, dict(reached), judged, simulation.timeline.now, cpu_s)
 
 
 def _through_changes(

@@ -284,11 +284,8 @@ class Positions(Event):
         return cls(_packed(robots, "<u2"), _packed(cells, "<u4"), _packed(loaded, "?"))
 
     def arrays(self) -> tuple[NDArray[np.uint16], NDArray[np.uint32], NDArray[np.bool_]]:
-        return (
-            np.frombuffer(self.robots, "<u2"),
-            np.frombuffer(self.cells, "<u4"),
-            np.frombuffer(self.loaded, "?"),
-        )
+        robots, cells = np.frombuffer(self.robots, "<u2"), np.frombuffer(self.cells, "<u4")
+        return robots, cells, np.frombuffer(self.loaded, "?")
 
 
 class Battery(Event):

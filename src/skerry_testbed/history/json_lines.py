@@ -71,9 +71,7 @@ def _views(history: History, only: str | None) -> Iterator[tuple[float, bytes]]:
     key_index = TaskKeyIndex(history)
     wanted = np.array([only is None or _is_about(task, only) for task in key_index.tasks] + [False])
     pieces = []
-    task_keys = np.array(
-        [event.task_key for event in history.of(TaskKey) if only in (None, event.task)], np.uint64
-    )
+    task_keys = np.array([e.task_key for e in history.of(TaskKey) if only in (None, e.task)], np.uint64)
     for piece in history.views(task_keys):
         keep = wanted[key_index.numbers(piece.task_key, piece.t)]
         pieces.append(ViewPiece(piece.t[keep], piece.task_key[keep], piece.node[keep], piece.claimant[keep]))
@@ -84,12 +82,8 @@ def _views(history: History, only: str | None) -> Iterator[tuple[float, bytes]]:
     order = np.argsort(views.t, kind="stable")
     for first in range(0, len(order), _ROWS_AT_ONCE):
         rows = order[first : first + _ROWS_AT_ONCE]
-        columns = (
-            views.t[rows],
-            key_index.numbers(views.task_key[rows], views.t[rows]),
-            views.node[rows],
-            views.claimant[rows],
-        )
+        tasks = key_index.numbers(views.task_key[rows], views.t[rows])
+        columns = views.t[rows], tasks, views.node[rows], views.claimant[rows]
         for t, task, node, claimant in zip(*(column.tolist() for column in columns), strict=True):
             named = None if claimant == NOBODY else _name(claimant)
             line = {"t": round(t, 6), "ev": "view", "node": _name(node), "task": key_index.tasks[task]}

@@ -48,9 +48,7 @@ class ViewPiece:
 
     @staticmethod
     def joined(pieces: Sequence["ViewPiece"]) -> "ViewPiece":
-        columns = zip(
-            *((piece.t, piece.task_key, piece.node, piece.claimant) for piece in pieces), strict=True
-        )
+        columns = zip(*((one.t, one.task_key, one.node, one.claimant) for one in pieces), strict=True)
         return ViewPiece(*map(np.concatenate, columns))
 
 

@@ -81,9 +81,8 @@ class Machines:
         return self.listen, self.address(self.place, offset)[1]
 
     def key(self, purpose: str) -> bytes:
-        return hashlib.blake2b(
-            purpose.encode(), key=hashlib.sha256(self.secret).digest(), digest_size=32
-        ).digest()
+        secret = hashlib.sha256(self.secret).digest()
+        return hashlib.blake2b(purpose.encode(), key=secret, digest_size=32).digest()
 
     @property
     def token(self) -> str:

@@ -105,7 +105,7 @@ class RunContext:
     def _give_addresses(self) -> None:
         """This machine's ports are held for the whole run, so a station finds its own free on restart."""
         machines, offsets = self.machines, [int(Port.STATIONS)] * self.machines.count
-        for station in (*self.fleet_setup.inducts, *self.fleet_setup.ejects):
+        for station in self.fleet_setup.stations:
             home = self.home[station]
             host, wire_port = _, http_port = machines.address(home, offsets[home])
             if home == machines.place:

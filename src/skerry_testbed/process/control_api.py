@@ -8,7 +8,6 @@ the token. Bodies are the scenario's own `[[fault]]` and `[[burst]]` tables, as 
     PUT    /v1/histories/{machine}   how a machine hands in its history at the end of a run
 """
 
-import copy
 import hmac
 import secrets
 from collections.abc import AsyncIterator
@@ -81,17 +80,13 @@ def control_app(run_context: RunContext, fleet: FleetControl) -> FastAPI:
         spec = replace(_parse("burst", await _table(request)).burst[0], at_s=0)
         if spec.tasks > _MOST_TASKS:
             raise BadInput(f"request: tasks: expected at most {_MOST_TASKS:,}")
-        fleet_setup = copy.copy(run_context.fleet_setup)
-        fleet_setup.scenario = replace(
-            fleet_setup.scenario, seed=secrets.randbits(32), load=(), replay=(), burst=(spec,)
+        fleet_setup = run_context.fleet_setup.varied(
+            seed=secrets.randbits(32), load=(), replay=(), burst=(spec,)
         )
         drawn, prefix, at_s = Load(fleet_setup).arrivals, f"B{secrets.token_hex(3)}-", now()
         arrivals = [replace(one, at_s=at_s, barcode=f"{prefix}{number}") for number, one in enumerate(drawn)]
         fleet.submit(arrivals)
-        tasks = [
-            {"id": one.barcode, "induct": name_of(one.induct), "eject": name_of(one.eject)}
-            for one in arrivals
-        ]
+        tasks = [{"id": a.barcode, "induct": name_of(a.induct), "eject": name_of(a.eject)} for a in arrivals]
         return JSONResponse({"t": at_s, "tasks": tasks}, status_code=201)
 
     @app.put("/v1/histories/{machine}")
@@ -133,10 +128,6 @@ def _nodes(run_context: RunContext, names: object) -> list[NodeId]:
 def _answer(change: FaultChange | None, status: int) -> Response:
     if change is None:
         return problem(404, "no fault of that number is in force")
-    body = {
-        "number": change.serial,
-        "t": change.t,
-        "kind": change.kind,
-        "nodes": [name_of(n) for n in change.nodes],
-    }
+    nodes = [name_of(node) for node in change.nodes]
+    body = {"number": change.serial, "t": change.t, "kind": change.kind, "nodes": nodes}
     return JSONResponse(body, status_code=status)

@@ -34,6 +34,7 @@ from skerry_testbed.process.helper_processes import Supervisor
 from skerry_testbed.process.load_http import HttpSender
 from skerry_testbed.process.progress import Progress
 from skerry_testbed.process.resource_usage import USAGE_S, ResourceUsage
+from skerry_testbed.process.world_rpc import ToCoordinator
 from skerry_testbed.world.load import Arrival, Load
 from skerry_testbed.world.load_client import LoadClientConfig
 from skerry_testbed.world.physical_events import FaultChange
@@ -69,9 +70,7 @@ class Coordinator:
         self._cut_short = drain_s is not None and drain_s < scenario.drain_s
         drain_s = scenario.drain_s if drain_s is None else drain_s
         self._deadline_s = math.inf if run_context.endless else scenario.duration_s + drain_s
-        self._world_server = IpcStream[world_rpc.ToCoordinator](
-            supervisor.world_server, world_rpc.ToCoordinator
-        )
+        self._world_server: IpcStream[ToCoordinator] = IpcStream(supervisor.world_server, ToCoordinator)
         self._load_shards = LoadShards(run_context, load, self._publish)
         self._http_sender = HttpSender(run_context, self._load_shards.client)
         self._upload = HistoryUpload(run_context)
@@ -169,11 +168,8 @@ class Coordinator:
         return over and self._load_shards.settled and self._fleet_status.quiet
 
     def _time_to_shut_down(self) -> bool:
-        return (
-            bool(self._shutdown_steps["read"])
-            or self._now() >= self._deadline_s
-            or (self._leads and self._drained())
-        )
+        begun_elsewhere = bool(self._shutdown_steps["read"])
+        return begun_elsewhere or self._now() >= self._deadline_s or (self._leads and self._drained())
 
     async def _shut_down(self) -> int:
         read, done, gather = self._shutdown_steps.values()
@@ -199,9 +195,7 @@ class Coordinator:
     async def _until(self, condition: Callable[[], bool]) -> None:
         """Waits for the condition or an interrupt, and raises if a process fails meanwhile."""
         while not (self._interrupted or condition()):
-            if failed_child := self._supervisor.failed_child(
-                within_s=5.0 if self._world_server_gone else 0.0
-            ):
+            if failed_child := self._supervisor.failed_child(5.0 if self._world_server_gone else 0.0):
                 raise RunFailed(failed_child)
             if self._world_server_gone:
                 raise RunFailed("the world server has gone")
@@ -302,16 +296,12 @@ class Coordinator:
                     await asyncio.sleep(_TURN_S)
         host = run_context.machines.addresses[self._machine_index][0]
         control, dashboard = (
-            f"http://{host}:{port}" for port in (control_port, self._supervisor.dashboard_port)
+            f"http://{host}:{control_port}",
+            f"http://{host}:{self._supervisor.dashboard_port}",
         )
-        endpoints = {
-            "inducts": {
-                name_of(induct): run_context.url(induct) for induct in run_context.fleet_setup.inducts
-            },
-            "token": run_context.machines.token,
-            "dashboard": dashboard,
-            "control": control,
-        }
+        inducts = {name_of(induct): run_context.url(induct) for induct in run_context.fleet_setup.inducts}
+        token = run_context.machines.token
+        endpoints = {"inducts": inducts, "token": token, "dashboard": dashboard, "control": control}
         draft = run_context.folder / "endpoints.draft"
         draft.touch(0o600)
         draft.write_text(json.dumps(endpoints, indent=2) + "\n")

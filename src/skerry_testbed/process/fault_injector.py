@@ -53,9 +53,7 @@ class FaultInjector:
         return [node for node in self._states if self.runs(node)]
 
     def align(self, nodes: Iterable[NodeId], now: float) -> None:
-        crashes = {
-            node: change.disk for change in self._active_faults.in_force("crash") for node in change.nodes
-        }
+        crashes = {node: one.disk for one in self._active_faults.in_force("crash") for node in one.nodes}
         for node in nodes:
             state = self._states.get(node)
             if node in crashes:

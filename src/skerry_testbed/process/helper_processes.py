@@ -21,6 +21,7 @@ from skerry_testbed.process.node_main import run_node
 from skerry_testbed.world.load import Load
 
 _SHUTDOWN_S = 20.0
+_WAITED_FOR = ("world", "harness")  # the kinds of process that end by themselves
 _LIVE = "live"
 _WORLD_SERVER = "world-server"
 
@@ -41,12 +42,8 @@ class Supervisor:
         if run_context.central:
             from skerry_testbed.link_emulator.central_link import dispatch
 
-            self._start(
-                "dispatcher",
-                "dispatcher",
-                partial(dispatch, run_context),
-                [run_context.emulator_socket.fileno()],
-            )
+            keep = [run_context.emulator_socket.fileno()]
+            self._start("dispatcher", "dispatcher", partial(dispatch, run_context), keep)
         else:
             self._start_emulator()
         from skerry_testbed.process.world_server import WorldServer
@@ -77,10 +74,7 @@ class Supervisor:
         """The world server ends when its socket closes, and then the fork servers reap the nodes and end."""
         self.world_server.close()
         deadline = time.monotonic() + (_SHUTDOWN_S if self._run_context.shared_memory.serving[0] else 0)
-        while (
-            any(self.kinds[pid] in ("world", "harness") for pid in self._names)
-            and time.monotonic() < deadline
-        ):
+        while time.monotonic() < deadline and any(self.kinds[pid] in _WAITED_FOR for pid in self._names):
             time.sleep(0.01)
             self._reap()
         for pid in self._names:
@@ -105,12 +99,8 @@ class Supervisor:
                 importlib.import_module("skerry.runtime.induct_process")
             ForkServer(run_context, theirs, partial(run_node, run_context)).serve()
 
-        self._start(
-            "inducts" if inducts else "nodes",
-            "harness",
-            serve_forks,
-            [theirs.fileno(), *run_context.wire_fds.values()],
-        )
+        keep = [theirs.fileno(), *run_context.wire_fds.values()]
+        self._start("inducts" if inducts else "nodes", "harness", serve_forks, keep)
         theirs.close()
         return ours
 
@@ -122,12 +112,8 @@ class Supervisor:
             select.select([listener], [], [])  # it loads nothing until somebody looks
             from skerry_testbed.dashboard.server import serve
 
-            serve(
-                run_context.folder,
-                listener,
-                run_context.out / "endpoints.json",
-                whole=run_context.machines.count == 1,
-            )
+            endpoints = run_context.out / "endpoints.json"
+            serve(run_context.folder, listener, endpoints, whole=run_context.machines.count == 1)
 
         with bind_tcp((run_context.machines.listen, 0)) as listener:
             listener.listen()

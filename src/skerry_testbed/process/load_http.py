@@ -79,9 +79,8 @@ class HttpSender:
         if arrival is None:
             return "POST", f"/v1/nodes/{induct}/retire?accept_loss={str(request.accept_loss).lower()}", None
         if request.verb == "submit":
-            cutoff = datetime.fromtimestamp(
-                self._run_context.shared_memory.start_unix[0] + arrival.at_s + arrival.cutoff_s, UTC
-            )
+            start_unix = self._run_context.shared_memory.start_unix[0]
+            cutoff = datetime.fromtimestamp(start_unix + arrival.at_s + arrival.cutoff_s, UTC)
             body = {"id": arrival.barcode, "eject": name_of(arrival.eject), "cutoff": cutoff.isoformat()}
             return "POST", "/v1/tasks", {**body, "attempt": arrival.attempt}
         path, which = f"/v1/tasks/{quote(arrival.barcode, safe='')}", f"?attempt={arrival.attempt}"
@@ -96,9 +95,8 @@ def _answer(request: Request, status: int, data: bytes) -> TaskResponse:
     try:
         code = StatusCode(status)
     except ValueError:
-        raise RunFailed(
-            f"{name_of(request.to)} answered {status} to a {request.verb}: {data[:200]!r}"
-        ) from None
+        why = f"{name_of(request.to)} answered {status} to a {request.verb}: {data[:200]!r}"
+        raise RunFailed(why) from None
     if request.arrival is None or code not in (StatusCode.OK, StatusCode.SAVED):
         return TaskResponse(code)
     task = msgspec.json.decode(data, type=Task)

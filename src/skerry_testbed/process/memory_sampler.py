@@ -70,9 +70,8 @@ def _attributes(kind: type) -> tuple[tuple[str, str], ...]:
             and type(init := vars(base).get("__init__")) is FunctionType
         ):
             owner = f"{base.__module__.split('.')[1]}.{base.__name__}"
-            found |= {
-                name: f"{owner}.{name.lstrip('_')}"
-                for name in init.__code__.co_names
-                if not isinstance(getattr(kind, name, None), property)
-            }
+            names = [
+                name for name in init.__code__.co_names if not isinstance(getattr(kind, name, None), property)
+            ]
+            found |= {name: f"{owner}.{name.lstrip('_')}" for name in names}
     return tuple(found.items())

@@ -57,9 +57,8 @@ class _Incarnation:
         self._writer = run_context.writer(name)
         if self._node < Kind.EJECT:
             self._writer.create_files()
-        self._disk = RollbackDisk(
-            run_context.folder / "disks" / name, self._writer.clock, spawn.disk, spawn.crashed_at
-        )
+        folder = run_context.folder / "disks" / name
+        self._disk = RollbackDisk(folder, self._writer.clock, spawn.disk, spawn.crashed_at)
         run_context.shared_memory.claiming[self._node_index] = False
         self._world_client = WorldClient(run_context, spawn.node, listens=True, ready=False)
 
@@ -69,18 +68,12 @@ class _Incarnation:
 
     def as_robot(self) -> NoReturn:
         radio = EmulatedRadio(self._run_context, self._node)
-        world_client = self._world_client
         self._await_start()
+        recorder = RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming)
+        context, strategy = self._context(recorder, Random()), self._run_context.strategy
+        dock, vehicle = EmulatedDock(self._world_client, alone=False), EmulatedVehicle(self._world_client)
         run_robot(
-            self._context(
-                RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming), Random()
-            ),
-            self._run_context.strategy,
-            radio=radio,
-            dock=EmulatedDock(world_client, alone=False),
-            vehicle=EmulatedVehicle(world_client),
-            disk=self._disk,
-            clock=self._clock,
+            context, strategy, radio=radio, dock=dock, vehicle=vehicle, disk=self._disk, clock=self._clock
         )
 
     def as_induct(self) -> NoReturn:
@@ -111,14 +104,10 @@ class _Incarnation:
         dock = EmulatedDock(self._world_client, alone=True)
         self._await_start()
         recorder = NodeRecorder(self._writer, self._node)
+        context = self._context(recorder, SystemRandom())
+        config = self._run_context.fleet_setup.eject_config(self._run_context.induct_config.hosts)
         run_eject(
-            self._context(recorder, SystemRandom()),
-            self._run_context.fleet_setup.eject_config(self._run_context.induct_config.hosts),
-            chute=chute,
-            dock=dock,
-            wire=self._wire,
-            disk=self._disk,
-            clock=self._clock,
+            context, config, chute=chute, dock=dock, wire=self._wire, disk=self._disk, clock=self._clock
         )
 
     def _await_start(self) -> None:

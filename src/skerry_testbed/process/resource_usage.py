@@ -35,9 +35,8 @@ class ResourceUsage:
         self._shared_memory = run_context.shared_memory
         self._helpers = helpers
         self._now = run_context.shared_memory.true_clock()
-        self._kinds = {
-            run_context.fleet_setup.place[node]: kind_of(node).name.lower() for node in run_context.mine
-        }
+        index_of = run_context.fleet_setup.place
+        self._kinds = {index_of[node]: kind_of(node).name.lower() for node in run_context.mine}
         self._at = self._pss_s = self._now()
         self._cpu_s = self._read_cpu()[1]
 

@@ -38,15 +38,8 @@ _FLEET_STATUS_S = 0.5
 _REPORT_GRID_S = 0.01  # vehicles' reports are sent together, up to this late and never early
 _RESTART_S = 5.0
 _WAKE_MARGIN_S = 0.1
-_FOR_COORDINATOR = (
-    events.Submit,
-    events.Ack,
-    events.Refuse,
-    events.OutcomeRead,
-    Admitted,
-    FaultChange,
-    ShutdownStep,
-)
+_CLIENT_EVENTS = (events.Submit, events.Ack, events.Refuse, events.OutcomeRead)
+_FOR_COORDINATOR = (*_CLIENT_EVENTS, Admitted, FaultChange, ShutdownStep)
 
 
 class WorldServer:
@@ -65,17 +58,13 @@ class WorldServer:
         self._shared_memory = run_context.shared_memory
         self._mine = frozenset(run_context.mine)
         self._now = run_context.shared_memory.true_clock()
-        self._coordinator: IpcStream[world_rpc.ToWorldServer] = IpcStream(
-            coordinator, world_rpc.ToWorldServer
-        )
+        self._coordinator = IpcStream[world_rpc.ToWorldServer](coordinator, world_rpc.ToWorldServer)
         self._fork_servers = {
             inducts: IpcStream[ChildStopped](sock, ChildStopped) for inducts, sock in fork_servers.items()
         }
         self._physics = Physics(run_context.fleet_setup, self._decided, self._mine)
         self._links = Links(run_context.fleet_setup)
-        self._fault_ownership = FaultOwnership(
-            self._physics, load, self._claims, machines.place, machines.count
-        )
+        self._fault_ownership = FaultOwnership(self._physics, load, self._claims, machines)
         self._rpc = RpcServer(run_context.world_server_address, self._serve, self._on_hello)
         self._replaying = False
         self._affected: set[NodeId] = set()
@@ -92,11 +81,8 @@ class WorldServer:
         WorldRecorder(run_context.fleet_setup, writer).start(
             run_context.strategy.name, "up" if run_context.endless else "run", run_context.induct_config
         )
-        self._writer = run_context.writer(
-            f"{connectivity.NAME}-{self._membership.replicator.stream:08x}"
-            if self._membership
-            else connectivity.NAME
-        )
+        stream = f"-{self._membership.replicator.stream:08x}" if self._membership else ""
+        self._writer = run_context.writer(connectivity.NAME + stream)
         self._connectivity = connectivity.ConnectivityMonitor(
             run_context, self._links, self._physics, self._writer
         )
@@ -113,9 +99,8 @@ class WorldServer:
         while True:
             ready = {fd for fd, _ in poll.poll(max(0.0, 1000 * (self._due_s - self._now())))}
             if self._membership:
-                self._meet_other_machines(
-                    self._membership, has_news=self._membership.replicator.fileno() in ready
-                )
+                has_news = self._membership.replicator.fileno() in ready
+                self._meet_other_machines(self._membership, has_news=has_news)
             if self._rpc.fileno() in ready:
                 self._rpc.serve_ready()
             for fork_server in self._fork_servers.values():
@@ -170,9 +155,8 @@ class WorldServer:
         else:
             self._shared_memory.origin[0], self._shared_memory.start_unix[0] = time.monotonic(), time.time()
         if membership and membership.lost_at is not None:
-            self._outage(
-                FaultChange(membership.lost_at, own_serial(), "crash", tuple(mine), disk=membership.disk)
-            )
+            crash = FaultChange(membership.lost_at, own_serial(), "crash", tuple(mine), disk=membership.disk)
+            self._outage(crash)
             for node in mine:
                 self._publish(events.Down(node, "crash", membership.disk, t=membership.lost_at))
                 if self._physics.active_faults.running(node):
@@ -183,9 +167,8 @@ class WorldServer:
             self._on_hello(node)
 
     def _on_hello(self, node: NodeId) -> None:
-        released = (
-            self._shared_memory.serving[0] and self._fault_injector.runs(node) and self._rpc.release(node)
-        )
+        may_start = self._shared_memory.serving[0] and self._fault_injector.runs(node)
+        released = may_start and self._rpc.release(node)
         if released and kind_of(node) is Kind.ROBOT:
             self._rpc.tell(node, self._physics.state(node, self._now()))
 

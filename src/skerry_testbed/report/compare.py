@@ -134,9 +134,8 @@ def _pooled(scenario: str, pools: Sequence[Pool]) -> Table:
     }
     rows: list[Row] = [(name, *map(cell, pools)) for name, cell in cells.items()]
     for kind, name in CHOOSERS.items():
-        rows.append(
-            (f"Parcels {name.lower()}", *(percent(pool.service.who_chose.get(kind)) for pool in pools))
-        )
+        shares = (percent(pool.service.who_chose.get(kind)) for pool in pools)
+        rows.append((f"Parcels {name.lower()}", *shares))
     rows = [row for row in rows if set(row[1:]) != {"-"}]
     return Table(f"{scenario}, pooled", rows, tuple(pool.name for pool in pools))
 
@@ -148,16 +147,9 @@ def _each(scenario: str, pools: Sequence[Pool]) -> Table:
             service, flow = record.figures.service, record.figures.flow
             waits = service.belt_wait_s
             times = waits.p50, waits.p99, waits.max, service.dock_bound_s.p99, service.allocation_s.p99
-            rows.append(
-                (
-                    f"{pool.name}, seed {record.setup.seed}",
-                    *(number(time, "s") for time in times),
-                    percent(service.claims_kept),
-                    number(flow.refusals),
-                    number(flow.deliveries_an_hour),
-                    _broken([record]),
-                )
-            )
+            name = f"{pool.name}, seed {record.setup.seed}"
+            counts = percent(service.claims_kept), number(flow.refusals), number(flow.deliveries_an_hour)
+            rows.append((name, *(number(time, "s") for time in times), *counts, _broken([record])))
     heads = ("wait p50", "p99", "max", "bound p99", "alloc. p99", "kept", "refused", "an hour", "broken")
     return Table(f"{scenario}, each run", rows, heads)
 
@@ -172,7 +164,7 @@ def _plots(scenario: str, pools: Sequence[Pool]) -> dict[str, Figure]:
     each = {p.name: [r.figures.service.belt_wait_s.p99 or 0.0 for r in p.records] for p in pools}
     each[seeds.name] = [r.figures.service.dock_bound_s.p99 or 0.0 for r in seeds.records]
     allocations = {
-        p.name: [parcel.allocation_s for parcel in p.parcel_metrics if not parcel.small_group] for p in pools
+        p.name: [one.allocation_s for one in p.parcel_metrics if not one.small_group] for p in pools
     }
     return {
         "belt-wait": plots.tails(f"Belt wait, {scenario}", waits),

@@ -20,9 +20,7 @@ def page(record: Record) -> str:
         "dock bound": [parcel.dock_bound_s for parcel in parcel_metrics],
     }
     allocations = {
-        "groups of 10 robots or more": [
-            parcel.allocation_s for parcel in parcel_metrics if not parcel.small_group
-        ],
+        "groups of 10 robots or more": [one.allocation_s for one in parcel_metrics if not one.small_group],
         "smaller groups": [parcel.allocation_s for parcel in parcel_metrics if parcel.small_group],
     }
     halves = [plots.tails("Belt wait and the dock bound", waits), plots.stations(record)]
@@ -42,17 +40,16 @@ def page(record: Record) -> str:
 
 def document(heading: str, notes: Iterable[str], parts: Iterable[str]) -> str:
     style = files(__package__).joinpath("page.css").read_text(encoding="utf-8")
-    return "\n".join(
-        [
-            '<!doctype html><html lang="en"><meta charset="utf-8">',
-            '<meta name="viewport" content="width=device-width, initial-scale=1">',
-            f"<title>Skerry: {escape(heading)}</title><style>{style}</style><main>",
-            *(f'<p class="warning">{escape(note)}</p>' for note in notes),
-            f"<h1><span>Skerry</span> {escape(heading)}</h1>",
-            *parts,
-            "</main></html>",
-        ]
-    )
+    lines = [
+        '<!doctype html><html lang="en"><meta charset="utf-8">',
+        '<meta name="viewport" content="width=device-width, initial-scale=1">',
+        f"<title>Skerry: {escape(heading)}</title><style>{style}</style><main>",
+        *(f'<p class="warning">{escape(note)}</p>' for note in notes),
+        f"<h1><span>Skerry</span> {escape(heading)}</h1>",
+        *parts,
+        "</main></html>",
+    ]
+    return "\n".join(lines)
 
 
 def grid_html(parts: Iterable[str]) -> str:

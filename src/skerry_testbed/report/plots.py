@@ -58,21 +58,12 @@ def belt_wait_over_time(record: Record) -> Figure:
     finite = np.isfinite(waits)
     top = 1.1 * waits[finite].max(initial=1.0)
     many = len(t) > _MANY_POINTS
-    axes.scatter(
-        t[finite], waits[finite], 5 if many else 14, BLUE, alpha=0.45, lw=0, label="a parcel", rasterized=many
-    )
+    size = 5 if many else 14
+    axes.scatter(t[finite], waits[finite], size, BLUE, alpha=0.45, lw=0, label="a parcel", rasterized=many)
     if not finite.all():
         label = f"refused or never picked up ({np.count_nonzero(~finite):,})"
-        axes.scatter(
-            t[~finite],
-            np.full(len(t), top)[~finite],
-            16,
-            RED,
-            marker="x",
-            lw=0.8,
-            label=label,
-            rasterized=many,
-        )
+        at_the_top = np.full(len(t), top)[~finite]
+        axes.scatter(t[~finite], at_the_top, 16, RED, marker="x", lw=0.8, label=label, rasterized=many)
     last = max(min(record.start.duration_s, record.end_s), 1.0)
     if many:
         edges = np.linspace(0, last, min(40, len(t) // 150) + 1)
@@ -150,12 +141,10 @@ def islands(record: Record) -> Figure:
     axes = figure.subplots()
     t = [sample.t for sample in record.islands]
     outside = [sample.outside_largest for sample in record.islands]
-    axes.fill_between(
-        t, outside, step="post", color=ORANGE, alpha=0.5, lw=0, label="nodes outside the largest"
-    )
-    axes.step(
-        t, [sample.groups for sample in record.islands], where="post", color=BLUE, lw=0.7, label="groups"
-    )
+    label = "nodes outside the largest"
+    axes.fill_between(t, outside, step="post", color=ORANGE, alpha=0.5, lw=0, label=label)
+    groups = [sample.groups for sample in record.islands]
+    axes.step(t, groups, where="post", color=BLUE, lw=0.7, label="groups")
     axes.set(title="Islands", xlabel="seconds", xlim=(0, max(record.end_s, 1.0)), ylim=(0, None))
     axes.yaxis.set_major_locator(MaxNLocator(integer=True))
     axes.legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=2, borderaxespad=0, columnspacing=0.8)
@@ -172,9 +161,8 @@ def batteries(record: Record) -> Figure:
     axes.plot(t, [sample.mean for sample in samples], color=BLUE, label="mean charge")
     axes.plot(t, [sample.least for sample in samples], color=ORANGE, lw=0.8, label="least charge")
     if samples[-1].flat:
-        axes.step(
-            t, [sample.flat / robots for sample in samples], where="post", color=RED, label="flat robots"
-        )
+        flat = [sample.flat / robots for sample in samples]
+        axes.step(t, flat, where="post", color=RED, label="flat robots")
     if record.start.warmup_s:
         axes.axvspan(0, record.start.warmup_s, color=GREY, alpha=0.1, lw=0)
     last = max(min(record.start.duration_s, record.end_s), 1.0)
@@ -211,9 +199,8 @@ def _bars(
 ) -> float:
     """Gives the height at which the infinite are drawn."""
     top = 1.15 * max([0.1, *filter(math.isfinite, [*values, *also])])
-    axes.bar(
-        indices, [v if math.isfinite(v) else 0 for v in values], width, color=colour, alpha=0.7, label=label
-    )
+    heights = [value if math.isfinite(value) else 0 for value in values]
+    axes.bar(indices, heights, width, color=colour, alpha=0.7, label=label)
     if never := [index for index, value in zip(indices, values, strict=True) if math.isinf(value)]:
         axes.bar(never, top, width, color="none", edgecolor=RED, hatch="////", lw=0.5, label="infinite")
     axes.set_ylim(0, 1.02 * top)

@@ -161,7 +161,6 @@ def _island_samples(evidence: Evidence) -> list[IslandSample]:
     samples = []
     for t in np.linspace(0, evidence.end, _SAMPLES, endpoint=False).tolist():
         leaders = islands.leader[interval := islands.at(t)][islands.present[interval]]
-        samples.append(
-            IslandSample(t, counts[interval], len(leaders) - int(np.bincount(leaders).max(initial=0)))
-        )
+        largest = int(np.bincount(leaders).max(initial=0))
+        samples.append(IslandSample(t, counts[interval], len(leaders) - largest))
     return samples

@@ -92,15 +92,8 @@ def _times(record: Record) -> Table:
     service = record.figures.service
     rows = [row("Belt wait", service.belt_wait_s)]
     if service.worst_station:
-        rows.append(
-            (
-                f"  at the worst station, {service.worst_station}",
-                "",
-                number(service.worst_station_p99_s, "s"),
-                "",
-                "",
-            )
-        )
+        worst_p99 = number(service.worst_station_p99_s, "s")
+        rows.append((f"  at the worst station, {service.worst_station}", "", worst_p99, "", ""))
     rows += [row("Dock bound", service.dock_bound_s), row("Allocation", service.allocation_s)]
     if 0 < service.allocation_by_radio_s.count < service.allocation_s.count:
         rows.append(row("  of those that a robot heard of", service.allocation_by_radio_s))
@@ -135,17 +128,12 @@ def _batteries(record: Record) -> Table:
     if (found := record.figures.batteries) is None:
         return Table("Batteries", [])
     before, after = found.mean_charge_at_warmup, found.mean_charge_at_duration
+    points = 100 * (after - before)
     rows: list[Row] = [
-        (
-            "Robots that ran flat",
-            f"{found.flat_robots:,} (least charge {percent(found.least_charge)})",
-        ),
+        ("Robots that ran flat", f"{found.flat_robots:,} (least charge {percent(found.least_charge)})"),
         ("On chargers, on average", f"{percent(found.share_on_chargers)} of the fleet"),
         (f"Mean charge at {record.start.warmup_s:g} s", f"{before:.1%}"),
-        (
-            f"Mean charge at {record.start.duration_s:g} s",
-            f"{after:.1%} ({100 * (after - before):+.1f} points)",
-        ),
+        (f"Mean charge at {record.start.duration_s:g} s", f"{after:.1%} ({points:+.1f} points)"),
     ]
     return Table("Batteries", rows)
 

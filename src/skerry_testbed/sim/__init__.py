@@ -7,6 +7,7 @@ milliseconds, and their nodes act through `ports`. Nothing here reads a real clo
 """
 
 from skerry_testbed.sim.failpoints import Failpoints
-from skerry_testbed.sim.simulation import ConfigOverrides, Simulation, simulate
+from skerry_testbed.sim.fleet import ConfigOverrides
+from skerry_testbed.sim.simulation import Simulation, simulate
 
 __all__ = ["ConfigOverrides", "Failpoints", "Simulation", "simulate"]

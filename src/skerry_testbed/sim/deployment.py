@@ -87,9 +87,8 @@ class Deployment:
 
     def push(self, station: NodeId, signed: SignedPlan) -> None:
         """What `skerry plan apply` sends to a station over the wire."""
-        pieces = (
-            transfer.piece_of(signed, transfer.FetchPiece(signed.digest, n)) for n in range(len(signed.data))
-        )
+        fetches = (transfer.FetchPiece(signed.digest, n) for n in range(len(signed.data)))
+        pieces = (transfer.piece_of(signed, fetch) for fetch in fetches)
         for message in (transfer.stamp_of(signed, NOBODY, is_reply=True), *takewhile(bool, pieces)):
             assert message is not None
             datagram = Datagram(transfer.encode(message))

@@ -144,9 +144,8 @@ class SimFleet:
             return EjectNode(context, self._hardware(me, "chute"), dock, wire, disk, parts.eject_config)
         if kind_of(me) is Kind.INDUCT:
             auctioneer = self._strategy.auctioneer(context, parts.radio)
-            return InductNode(
-                context, auctioneer, self._hardware(me, "belt"), dock, wire, disk, parts.induct_config
-            )
+            belt = self._hardware(me, "belt")
+            return InductNode(context, auctioneer, belt, dock, wire, disk, parts.induct_config)
         bidder = self._strategy.bidder(context, parts.radio)
         return RobotNode(context, bidder, self._hardware(me, "vehicle"), dock, disk, self._robot_config)
 
@@ -169,11 +168,8 @@ class SimFleet:
         )
 
     def _wall(self, node: NodeId) -> Callable[[], float]:
-        clock, active_faults, timeline = (
-            self._fleet_setup.clocks[node],
-            self._physics.active_faults,
-            self._timeline,
-        )
+        clock, timeline = self._fleet_setup.clocks[node], self._timeline
+        active_faults = self._physics.active_faults
         return lambda: START_UNIX_S + clock.skew_s + clock.rate * timeline.now + active_faults.jump_s(node)
 
     def _start_dispatcher(self) -> Host:
@@ -186,14 +182,6 @@ class SimFleet:
         host = Host("the dispatcher", 1.0, self._timeline, network.wakes, lambda cut: None)
         link = SimpleNamespace(send=send)
         fleet_setup = self._fleet_setup
-        host.boot(
-            partial(
-                Dispatcher,
-                fleet_setup.floor,
-                fleet_setup.scenario.fleet.handling_s,
-                link,
-                fleet_setup.equipment,
-            ),
-            0.0,
-        )
+        handling_s = fleet_setup.scenario.fleet.handling_s
+        host.boot(partial(Dispatcher, fleet_setup.floor, handling_s, link, fleet_setup.equipment), 0.0)
         return host

@@ -66,9 +66,8 @@ def deliver(request: Request, reply: Reply, station: InductNode, now: float) -> 
         station.requests.retire(request.induct, now, reply, request.accept_loss, stamp)
     elif request.verb == "submit":
         cutoff = START_UNIX_S + arrival.at_s + arrival.cutoff_s
-        station.requests.submit(
-            TaskRequest(arrival.barcode, arrival.eject, cutoff, attempt=arrival.attempt), now, reply, stamp
-        )
+        task_request = TaskRequest(arrival.barcode, arrival.eject, cutoff, attempt=arrival.attempt)
+        station.requests.submit(task_request, now, reply, stamp)
     elif request.verb == "read":
         station.requests.read(request.induct, arrival.barcode, now, reply, arrival.attempt)
     elif request.verb == "redirect":

@@ -27,8 +27,6 @@ from skerry_testbed.world.radio_links import TICK_S, Links
 from skerry_testbed.world.scenario import FaultSpec, Scenario
 from skerry_testbed.world.world_recorder import WorldRecorder
 
-__all__ = ["ConfigOverrides", "Simulation", "simulate"]
-
 _AMOUNTS_EVERY_S = 5
 
 
@@ -82,9 +80,8 @@ class Simulation:
             if each_second:
                 each_second(second)
             idle = drained(timeline.now, self.client, self._faults, self.physics)
-            idle_s = (
-                idle_s + 1 if idle and not (self._failpoints.requests_held() or self._network.far_side) else 0
-            )
+            idle = idle and not (self._failpoints.requests_held() or self._network.far_side)
+            idle_s = idle_s + 1 if idle else 0
             done = idle_s > linger_s
         self.client.read_all(timeline.now)
         while not self.client.finished:
@@ -118,14 +115,8 @@ class Simulation:
                 call()
             if request_s <= now:
                 for request in client.due(now):
-                    SimHttp(
-                        request,
-                        client,
-                        self.hosts[request.to],
-                        physics.active_faults,
-                        timeline,
-                        self._failpoints,
-                    ).start()
+                    host = self.hosts[request.to]
+                    SimHttp(request, client, host, physics.active_faults, timeline, self._failpoints).start()
             run_network(ms)
 
     def inject(self, fault: FaultSpec, nodes: list[NodeId]) -> None:
@@ -134,7 +125,7 @@ class Simulation:
 
     def split_wire(self, side: list[NodeId], for_s: float) -> None:
         """Parts these stations from the others. Clients and docks are not affected. One split at a time."""
-        others = [node for node in (*self.fleet_setup.inducts, *self.fleet_setup.ejects) if node not in side]
+        others = [node for node in self.fleet_setup.stations if node not in side]
 
         def set_split(on: bool) -> None:
             self._network.far_side = frozenset(side if on else ())
@@ -184,17 +175,11 @@ class Simulation:
 
 
 def simulate(
-    scenario: Scenario,
-    strategy: Strategy,
-    drain_s: float | None = None,
-    *,
-    floor: Floor | None = None,
-    config: ConfigOverrides | None = None,
+    scenario: Scenario, strategy: Strategy, drain_s: float | None = None, *, floor: Floor | None = None
 ) -> History:
     """Runs a scenario and gives its history, with no files. `floor` stands in for the scenario's map."""
-    simulation = Simulation(
-        FleetSetup(scenario, floor or scenario.read_floor()), strategy, MemoryWriter, config
-    )
+    fleet_setup = FleetSetup(scenario, floor or scenario.read_floor())
+    simulation = Simulation(fleet_setup, strategy, MemoryWriter)
     simulation.run(drain_s)
     assert isinstance(simulation.writer, MemoryWriter)
     return simulation.writer.history()

@@ -165,12 +165,8 @@ class SharedAir(Generic[T]):
         sender.hearers, sender.receiving_until_us = {}, end_us
         sender.busy_until_us = max(sender.busy_until_us, end_us)
 
-        random, delay_s, jitter_s, sensed_us = (
-            self._random,
-            self._delay_s,
-            self._jitter_s,
-            now_us + SENSING_US,
-        )
+        random, delay_s, jitter_s = self._random, self._delay_s, self._jitter_s
+        sensed_us = now_us + SENSING_US
         hearers: Hearers = {}
         undisturbed = 0  # how many would get it if it were alone on the air
         for radio, metres, loss in self._reached[self._starts[sender.index] : self._starts[sender.index + 1]]:

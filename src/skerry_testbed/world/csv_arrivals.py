@@ -44,10 +44,8 @@ def read_arrivals(spec: ReplaySpec, floor: Floor, duration_s: float) -> list[Rep
         for time, induct, eject, cutoff_s in rows
     ]
     if (first_s := min(arrivals).at_s) > duration_s:
-        raise BadInput(
-            f"{spec.csv}: the first arrival is at {first_s:g} s: expected one within duration_s "
-            f"({duration_s:g})"
-        )
+        expected = f"one within duration_s ({duration_s:g})"
+        raise BadInput(f"{spec.csv}: the first arrival is at {first_s:g} s: expected {expected}")
     return [arrival for arrival in arrivals if arrival.at_s <= duration_s]
 
 
@@ -79,9 +77,8 @@ def _header(cells: list[str]) -> list[str]:
     header = [cell.strip().lower() for cell in cells]
     for column in _REQUIRED:
         if header.count(column) != 1:
-            raise csv.Error(
-                f"expected a header that names the column {column!r} once, such as time,induct,eject,cutoff"
-            )
+            example = "time,induct,eject,cutoff"
+            raise csv.Error(f"expected a header that names the column {column!r} once, such as {example}")
     return header
 
 

@@ -63,9 +63,8 @@ class FaultSchedule:
                 nodes, short = self._island(fault.count, physics, now)
             else:
                 line = self._line_up(fault, f"{number}/{repeats}", at_s)
-                nodes = [node for node in line if _matches(fault, node, physics, claiming, now)][
-                    : fault.count
-                ]
+                matching = [node for node in line if _matches(fault, node, physics, claiming, now)]
+                nodes = matching[: fault.count]
                 short = 0 if fault.kind == "freeze" else fault.count - len(nodes)
             yield self.inject(fault, nodes, now, short, since_s=at_s)
 
@@ -89,29 +88,19 @@ class FaultSchedule:
         fleet_setup, kind = self._fleet_setup, Kind[target_of(fault).upper()]
         if fault.when == "busiest":
             return self._load.busiest(kind, at_s)
-        nodes = {
-            Kind.ROBOT: fleet_setup.robots,
-            Kind.INDUCT: fleet_setup.inducts,
-            Kind.EJECT: fleet_setup.ejects,
-        }[kind]
+        nodes = fleet_setup.of_kind[kind]
         return self._scenario.rng(f"victims/{occasion}").sample(nodes, len(nodes))
 
     def _island(self, count: int, physics: Physics, now: float) -> tuple[list[NodeId], int]:
         """Robots that are down don't count, but like stations they belong to the side on which they stand."""
         fleet_setup, active_faults = self._fleet_setup, physics.active_faults
         xs = physics.motion.positions(now)[0][0]
-        robots = [robot for robot in np.argsort(xs, kind="stable").tolist() if active_faults.running(robot)][
-            :count
-        ]
+        eastward = np.argsort(xs, kind="stable").tolist()
+        robots = [robot for robot in eastward if active_faults.running(robot)][:count]
         edge = xs[robots[-1]] if robots else -math.inf
-        down = [
-            robot for robot in fleet_setup.robots if not active_faults.running(robot) and xs[robot] < edge
-        ]
-        stations = [
-            induct
-            for induct in fleet_setup.inducts
-            if fleet_setup.floor.xy(fleet_setup.floor.cell_of(induct))[0] < edge
-        ]
+        down = [robot for robot in fleet_setup.robots if robot in active_faults.down and xs[robot] < edge]
+        floor = fleet_setup.floor
+        stations = [induct for induct in fleet_setup.inducts if floor.xy(floor.cell_of(induct))[0] < edge]
         return sorted(robots + down + stations), count - len(robots)
 
 

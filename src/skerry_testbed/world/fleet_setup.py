@@ -1,6 +1,8 @@
 """Who is in a run: the nodes, where each robot starts, its speed and charge, and how wrong each clock is."""
 
+import copy
 from random import Random
+from typing import Any, Self
 
 import numpy as np
 from msgspec import Struct
@@ -35,6 +37,8 @@ class FleetSetup:
         self.robots = range(scenario.fleet.robots)
         self.inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
         self.ejects = range(Kind.EJECT, Kind.EJECT + len(floor.ejects))
+        self.of_kind = {Kind.ROBOT: self.robots, Kind.INDUCT: self.inducts, Kind.EJECT: self.ejects}
+        self.stations: tuple[NodeId, ...] = (*self.inducts, *self.ejects)
         self.radios: tuple[NodeId, ...] = (*self.robots, *self.inducts)
         self.nodes: tuple[NodeId, ...] = (*self.radios, *self.ejects)
         self.place = {node: place for place, node in enumerate(self.nodes)}
@@ -56,6 +60,12 @@ class FleetSetup:
             for node in self.nodes
         }
 
+    def varied(self, **changes: Any) -> Self:
+        """The same fleet, in a scenario with another load or other faults."""
+        other = copy.copy(self)
+        other.scenario = replace(self.scenario, **changes)
+        return other
+
     def node_context(
         self, node: NodeId, site_key: bytes, random: Random, wall: WallClock, recorder: Recorder
     ) -> NodeContext:
@@ -70,9 +80,8 @@ class FleetSetup:
 
     def eject_config(self, hosts: Hosts) -> EjectConfig:
         config = EjectConfig(hosts=hosts)
-        return replace(
-            config, retention_s=min(config.retention_s, self.scenario.stations.retention_s * 2 / 3)
-        )
+        most_s = self.scenario.stations.retention_s * 2 / 3
+        return replace(config, retention_s=min(config.retention_s, most_s))
 
     def _draw_cells(self) -> list[Cell]:
         # A free cell that shelving walls in is no place to start from.

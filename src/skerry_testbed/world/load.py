@@ -69,9 +69,8 @@ class Load:
         scenario = self.scenario
         for number, load in enumerate(scenario.load):
             rng, at_s = scenario.rng(f"load/{number}"), load.from_s
-            while load.per_hour and (at_s := at_s + rng.expovariate(load.per_hour / 3600)) < scenario.end_of(
-                load
-            ):
+            end_s = scenario.end_of(load)
+            while load.per_hour and (at_s := at_s + rng.expovariate(load.per_hour / 3600)) < end_s:
                 yield at_s, *self._task(load, _shuffle(load, at_s), rng)
         for number, burst in enumerate(scenario.burst):
             rng = scenario.rng(f"burst/{number}")
@@ -90,9 +89,8 @@ class Load:
         if (mix, shuffle) not in self._flows:
             floor = self._fleet_setup.floor
             steps = floor.to_inducts[list(floor.ejects)].T
-            ejects = (steps * floor.cell_m <= (mix.reach_m or np.inf)) * self._shares(
-                Kind.EJECT, mix.eject_zipf, shuffle
-            )
+            in_reach = steps * floor.cell_m <= (mix.reach_m or np.inf)
+            ejects = in_reach * self._shares(Kind.EJECT, mix.eject_zipf, shuffle)
             for number in np.flatnonzero(~ejects.any(axis=1)):
                 raise BadInput(
                     f"scenario {self.scenario.name}: reach_m: expected at least "
@@ -107,7 +105,7 @@ class Load:
         return self._flows[mix, shuffle]
 
     def _shares(self, kind: Kind, zipf: float, shuffle: int) -> Shares:
-        stations = len(self._fleet_setup.inducts if kind is Kind.INDUCT else self._fleet_setup.ejects)
+        stations = len(self._fleet_setup.of_kind[kind])
         ranks = self.scenario.rng(f"ranks/{kind.name}/{shuffle}").sample(range(1, stations + 1), stations)
         weights: Shares = np.array(ranks, float) ** -zipf
         return weights / float(weights.sum())

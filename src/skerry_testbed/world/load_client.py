@@ -39,9 +39,7 @@ _LAST_READINGS_S = 1000  # a second, so that the end of a big run is no flood
 
 class LoadClientConfig(Struct, frozen=True, kw_only=True):
     read_every_s: float = 5.0
-    read_together: bool = (
-        False  # all of a station's open tasks at one instant, so that it wakes once for them
-    )
+    read_together: bool = False  # all of a station's open tasks at once, so that it wakes once for them
     retire_after_s: float = 300.0
     reread_every_s: float = math.inf  # how often a task that has its outcome is read again
     retention_s: float = 1800.0  # stations may forget a finished task after this, so it isn't asked for
@@ -50,9 +48,8 @@ class LoadClientConfig(Struct, frozen=True, kw_only=True):
         """Where stations forget sooner, the last reading finds fewer tasks, so each is read again in time."""
         if retention_s >= self.retention_s:
             return self
-        return replace(
-            self, retention_s=retention_s, reread_every_s=min(self.reread_every_s, 0.45 * retention_s)
-        )
+        reread_every_s = min(self.reread_every_s, 0.45 * retention_s)
+        return replace(self, retention_s=retention_s, reread_every_s=reread_every_s)
 
 
 class Request(Struct, frozen=True):
@@ -185,11 +182,8 @@ class LoadClient:
     def read_all(self, now: float) -> None:
         """Drops whatever else it meant to do, and starts the last reading."""
         self._agenda.clear()
-        arrivals = [
-            arrival
-            for arrival in self._arrivals
-            if (task := self._tasks.get(arrival.task)) and task.saved and self._retained(task, now)
-        ]
+        saved = filter(self.saved, self._arrivals)
+        arrivals = [arrival for arrival in saved if self._retained(self._tasks[arrival.task], now)]
         for number, arrival in enumerate(arrivals):
             request = Request("read", arrival.induct, arrival.induct, arrival, last=True)
             self._plan(now + number / _LAST_READINGS_S, request)
@@ -216,9 +210,7 @@ class LoadClient:
             self._write(events.Retired(request.induct))
             if not request.accept_loss:
                 self._retired_without_loss.add(request.induct)
-        elif (
-            answer is not None and answer.code is StatusCode.UNAVAILABLE and "--accept-loss" in answer.detail
-        ):
+        elif answer and answer.code is StatusCode.UNAVAILABLE and "--accept-loss" in answer.detail:
             # The station that granted a retirement may not have known of this ledger, so it is asked again.
             for node in sorted(self._retired_without_loss & self._gone_for_good):
                 self.retire(node, now)
@@ -329,9 +321,5 @@ class LoadClient:
 
 def drained(now: float, client: LoadClient, faults: FaultSchedule, physics: Physics) -> bool:
     """The rule by which a run ends before `drain_s` is up."""
-    return (
-        now >= physics.fleet_setup.scenario.duration_s
-        and client.settled
-        and faults.over
-        and not physics.carriers()
-    )
+    load_is_over = now >= physics.fleet_setup.scenario.duration_s
+    return load_is_over and client.settled and faults.over and not physics.carriers()

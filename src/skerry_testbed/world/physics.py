@@ -62,25 +62,18 @@ class Physics:
         self._handling_s = fleet_setup.scenario.fleet.handling_s
         self._tell = tell
         self._mine = {robot for robot in fleet_setup.robots if mine is None or robot in mine}
-        self._cells = {
-            station: self._floor.cell_of(station) for station in (*fleet_setup.inducts, *fleet_setup.ejects)
-        }
-        self._handled_s = dict.fromkeys(
-            fleet_setup.robots, -math.inf
-        )  # until when a robot is loaded or unloaded
+        self._cells = {station: self._floor.cell_of(station) for station in fleet_setup.stations}
+        self._handled_s = dict.fromkeys(fleet_setup.robots, -math.inf)  # when its loading or unloading ends
         self._served: dict[NodeId, dict[NodeId, float]] = {station: {} for station in self._cells}  # likewise
         equipment = fleet_setup.equipment
-        self._berths = {
-            **dict.fromkeys(fleet_setup.inducts, equipment.berths),
-            **dict.fromkeys(fleet_setup.ejects, 1),
-        }
+        self._berths = dict.fromkeys(fleet_setup.inducts, equipment.berths)
+        self._berths |= dict.fromkeys(fleet_setup.ejects, 1)
         self._swaps = equipment.swap_s > 0
         self._places: dict[Cell, Berths] = {}
         if self._swaps:
             self._places = {self._cells[at]: Berths(n, equipment.swap_s) for at, n in self._berths.items()}
-        self._batteries = (
-            Batteries(equipment.battery, fleet_setup.first_charges) if equipment.battery else None
-        )
+        battery = equipment.battery
+        self._batteries = Batteries(battery, fleet_setup.first_charges) if battery else None
         self._chargers = frozenset(self._floor.chargers if self._batteries else ())
         self._places.update({cell: Berths(1, 0.0) for cell in self._chargers})
         self._placed: dict[NodeId, Cell] = {}  # by robot: where it holds a place or waits for one
@@ -107,18 +100,10 @@ class Physics:
     def reject(self, robot: NodeId, task: str, now: float) -> None:
         station = self._floor.station_at(self.motion.cell(robot, now))
         label = self.parcels.deck(robot)
-        if (
-            station
-            and station >= Kind.EJECT
-            and label
-            and label.task == task
-            and self._at(station, robot, now)
-        ):
-            self._decide(
-                UnloadingBegan(
-                    now, label, robot, station, rejected=True, charge=self.state(robot, now).charge
-                )
-            )
+        at_eject = station and station >= Kind.EJECT and self._at(station, robot, now)
+        if station and at_eject and label and label.task == task:
+            charge = self.state(robot, now).charge
+            self._decide(UnloadingBegan(now, label, robot, station, rejected=True, charge=charge))
 
     def state(self, robot: NodeId, now: float) -> VehicleState:
         trip, done = self.motion.trips[robot], self.motion.done(robot, now)
@@ -215,20 +200,15 @@ class Physics:
 
     def charges(self, now: float) -> list[float]:
         """Every robot's; none if they have no batteries."""
-        return (
-            [self._batteries.charge(robot, now) for robot in self.fleet_setup.robots]
-            if self._batteries
-            else []
-        )
+        robots = self.fleet_setup.robots
+        return [self._batteries.charge(robot, now) for robot in robots] if self._batteries else []
 
     def handling(self, robot: NodeId, now: float) -> bool:
         return now < self._handled_s[robot]
 
     def carriers(self) -> list[NodeId]:
         """The robots that can drive and have a parcel on their deck."""
-        return [
-            robot for robot in self.fleet_setup.robots if self.parcels.deck(robot) and self._can_drive(robot)
-        ]
+        return list(filter(self._can_drive, filter(self.parcels.deck, self.fleet_setup.robots)))
 
     def snapshot(self) -> list[Fact]:
         """Facts that bring a new `Physics`, on a machine that has lost its own, up to date."""
@@ -354,9 +334,8 @@ class Physics:
         """For floors that have no swap time."""
         busy, cell = self._busy(station, now), self._cells[station]
         line = [robot for robot in self.motion.standing_on(cell, now) if robot not in busy]
-        return [*busy, *sorted(line, key=self.motion.ends_s.__getitem__)][
-            : max(self._berths[station], len(busy))
-        ]
+        line.sort(key=self.motion.ends_s.__getitem__)
+        return [*busy, *line][: max(self._berths[station], len(busy))]
 
     def _busy(self, station: NodeId, now: float) -> set[NodeId]:
         """The robots that make one of its berths useless to others."""
@@ -372,12 +351,10 @@ class Physics:
         return robot not in self.active_faults.down and robot not in self.flat
 
     def _at(self, station: NodeId, robot: NodeId, now: float) -> bool:
-        return (
-            robot in self.fleet_setup.robots
-            and self._can_drive(robot)
-            and not self.handling(robot, now)
-            and self.motion.stands_on(robot, now) == self._cells[station]
+        is_free = (
+            robot in self.fleet_setup.robots and self._can_drive(robot) and not self.handling(robot, now)
         )
+        return is_free and self.motion.stands_on(robot, now) == self._cells[station]
 
     def _goal(self, robot: NodeId, now: float) -> Cell | None:
         arrived = self.motion.done(robot, now) == len(self.motion.trips[robot].moves)

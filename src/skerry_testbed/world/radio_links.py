@@ -114,9 +114,7 @@ class Links:
         self._reach_m = CAPTURE_RATIO * max(range_m, _LEAST_M) if self._shared else range_m
         self._shelving = Shelving(fleet_setup.floor, self._reach_m)
         self._induct_cells = np.array(fleet_setup.floor.inducts, np.int32)
-        self._induct_xy = np.array(
-            [fleet_setup.floor.xy(cell) for cell in fleet_setup.floor.inducts], float
-        ).T
+        self._induct_xy = np.array(list(map(fleet_setup.floor.xy, fleet_setup.floor.inducts)), float).T
         self._follow_faults()
 
     def apply(self, fact: Fact) -> None:
@@ -133,9 +131,8 @@ class Links:
         robot_xy, robot_cells = self.motion.positions(now)
         xy_m = np.concatenate((robot_xy, self._induct_xy), axis=1) * self._fleet_setup.floor.cell_m
         cells = np.concatenate((robot_cells, self._induct_cells))
-        return LinkInputs(
-            xy_m, cells, self._sides, self._hears, self._running, self.active_faults.fade_time_s(now)
-        )
+        fade_time_s = self.active_faults.fade_time_s(now)
+        return LinkInputs(xy_m, cells, self._sides, self._hears, self._running, fade_time_s)
 
     def mesh(self, layout: LinkInputs, touching: Flags | None = None) -> Mesh:
         """All links, or only those with an end among the `touching` radios, at a cost in proportion."""

@@ -77,11 +77,8 @@ def route(floor: Floor, origin: Cell, goal: Cell) -> bytes:
 def route_with_fewest_turns(floor: Floor, origin: Cell, goal: Cell, heading: int) -> bytes:
     """The moves of a shortest way with the fewest legs that, among those, needs the least turn to set off."""
     box, number = _box(floor, origin, goal), _induct_number(floor, goal)
-    legs = (
-        count_legs(box.steps)
-        if number is None
-        else floor.legs_to_inducts[:, number].reshape(floor.free.shape)
-    )
+    shape = floor.free.shape
+    legs = count_legs(box.steps) if number is None else floor.legs_to_inducts[:, number].reshape(shape)
     x, y = floor.xy(origin)
     left = box.steps.item(y - box.top, x - box.left)
     moves = b""

@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from skerry.model.equipment import BatteryModel, Equipment
 from skerry.model.errors import BadInput
@@ -189,13 +190,10 @@ def read_scenario(path: Path, seed: int | None = None) -> Scenario:
     except (OSError, UnicodeDecodeError) as error:
         raise BadInput(f"{path}: can't read the scenario: {error}") from None
     scenario = parse_scenario(text, str(path))
-    floor = msgspec.structs.replace(scenario.floor, map=str((path.parent / scenario.floor.map).absolute()))
-    replay = tuple(
-        msgspec.structs.replace(spec, csv=str((path.parent / spec.csv).absolute()))
-        for spec in scenario.replay
-    )
+    floor = replace(scenario.floor, map=str((path.parent / scenario.floor.map).absolute()))
+    replay = tuple(replace(spec, csv=str((path.parent / spec.csv).absolute())) for spec in scenario.replay)
     seed = scenario.seed if seed is None else seed
-    return msgspec.structs.replace(scenario, floor=floor, replay=replay, seed=seed)
+    return replace(scenario, floor=floor, replay=replay, seed=seed)
 
 
 def parse_scenario(text: str, source: str = "scenario") -> Scenario:

@@ -52,11 +52,8 @@ class FactRecorder:
         """`Down` and `Up` are the driver's to record: it alone knows when a node stopped and started."""
         counted = [node for node in change.nodes if change.kind != "split" or kind_of(node) is Kind.ROBOT]
         wanted = len(counted) + change.short
-        self._write(
-            events.Fault(change.serial, change.kind, change.nodes, wanted)
-            if change.on
-            else events.FaultEnd(change.serial)
-        )
+        began = events.Fault(change.serial, change.kind, change.nodes, wanted)
+        self._write(began if change.on else events.FaultEnd(change.serial))
         if change.kind == "freeze":
             self._freezes += 1 if change.on else -1
             if self._freezes == int(change.on):
@@ -78,22 +75,21 @@ class WorldRecorder(FactRecorder):
     def start(self, strategy: str, driver: str, config: InductConfig) -> None:
         scenario, floor = self._fleet_setup.scenario, self._fleet_setup.floor
         fleet = scenario.fleet
-        self._write(
-            events.Start(
-                scenario.warmup_s,
-                scenario.duration_s,
-                LEASE_S,
-                fleet.handling_s,
-                config.queue,
-                config.retention_s,
-                config.give_up_s,
-                config.grace_s,
-                berths=scenario.stations.berths,
-                swap_s=scenario.stations.swap_s,
-                accel_m_s2=fleet.accel_m_s2,
-                turn_s=fleet.turn_s,
-            )
+        start = events.Start(
+            scenario.warmup_s,
+            scenario.duration_s,
+            LEASE_S,
+            fleet.handling_s,
+            config.queue,
+            config.retention_s,
+            config.give_up_s,
+            config.grace_s,
+            berths=scenario.stations.berths,
+            swap_s=scenario.stations.swap_s,
+            accel_m_s2=fleet.accel_m_s2,
+            turn_s=fleet.turn_s,
         )
+        self._write(start)
         self._write(
             events.Setup(
                 scenario.name,

@@ -88,12 +88,6 @@ async def warm_up(app: ASGIApp) -> None:
         pass
 
     for method, path in (("POST", "/v1/tasks"), ("GET", "/v1/station")):
-        scope = {
-            "type": "http",
-            "method": method,
-            "path": path,
-            "query_string": b"",
-            "headers": [],
-            WARM_UP: 1,
-        }
+        request = {"method": method, "path": path, "query_string": b"", "headers": []}
+        scope = {"type": "http", WARM_UP: 1, **request}
         await app(scope, receive, send)

@@ -44,9 +44,7 @@ class Metrics:
         self._uncollected: Tally[str] = Tally()
         self._registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
-        self._gauges = {
-            name: Gauge(f"skerry_{name}", meaning, registry=registry) for name, meaning in _GAUGES.items()
-        }
+        self._gauges = {key: Gauge(f"skerry_{key}", text, registry=registry) for key, text in _GAUGES.items()}
         self._gauges["queue_limit"].set_function(lambda: config.queue)
         self._tables = Gauge("skerry_table_entries", "Entries in a table.", ["table"], registry=registry)
         self._events = Counter("skerry_events", "What the logic counted.", ["event"], registry=registry)

@@ -29,11 +29,8 @@ class OperationsMetrics:
         self._cursor = 0
         self._registry = registry = CollectorRegistry()
         self._outcomes = Counter("skerry_outcomes", "Tasks that ended.", ["state"], registry=registry)
-        self._missed = Counter(
-            "skerry_missed_cutoffs",
-            "Tasks delivered late, or undeliverable, with a cutoff.",
-            registry=registry,
-        )
+        missed = "Tasks delivered late, or undeliverable, with a cutoff."
+        self._missed = Counter("skerry_missed_cutoffs", missed, registry=registry)
         self._belt_wait_s = Histogram(
             "skerry_belt_wait_seconds",
             "From saving a task to its pickup. It is counted when the task ends.",
@@ -46,9 +43,8 @@ class OperationsMetrics:
 
     def page(self) -> bytes:
         for _ in range(_BATCHES_A_PAGE):
-            for outcome in self._backend.station.requests.outcomes(
-                self._cursor, PAGE_MAX, self._backend.now()
-            ).outcomes:
+            batch = self._backend.station.requests.outcomes(self._cursor, PAGE_MAX, self._backend.now())
+            for outcome in batch.outcomes:
                 self._cursor = outcome.cursor
                 self._count(outcome.status)
         return generate_latest(self._registry)
@@ -70,17 +66,13 @@ class OperationsMetrics:
             self._missed.inc(task.state is State.UNDELIVERABLE or (task.ended_at or 0.0) > cutoff)
 
     def _open_tasks(self) -> Iterator[GaugeMetricFamily]:
-        tasks = self._backend.station.requests.page(
-            Query(open=True, limit=PAGE_MAX), self._backend.now()
-        ).tasks
+        requests, now = self._backend.station.requests, self._backend.now()
+        tasks = requests.page(Query(open=True, limit=PAGE_MAX), now).tasks
         wall = self._context.wall()
-        waits = [
-            wall - task.saved_at for task in tasks if task.saved_at and task.state is not State.PICKED_UP
-        ]
+        waits = [wall - one.saved_at for one in tasks if one.saved_at and one.state is not State.PICKED_UP]
         late = sum(task.task_request.cutoff is not None and task.task_request.cutoff < wall for task in tasks)
-        yield GaugeMetricFamily(
-            "skerry_longest_wait_seconds", "Of the parcels on the belt.", max([0, *waits])
-        )
+        longest_s = max([0, *waits])
+        yield GaugeMetricFamily("skerry_longest_wait_seconds", "Of the parcels on the belt.", longest_s)
         yield GaugeMetricFamily("skerry_tasks_past_cutoff", "Open tasks whose cutoff has passed.", late)
 
     def _robots(self) -> Iterator[GaugeMetricFamily]:

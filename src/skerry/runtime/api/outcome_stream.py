@@ -39,9 +39,8 @@ class _EventStream(StreamingResponse):
 async def _events(backend: Backend, cursor: int, induct: NodeId | None, follow: bool) -> AsyncIterator[str]:
     yield "retry: 1000\n\n"
     spoke_at = backend.now()
-    while (
-        batch := backend.station.requests.outcomes(cursor, _BATCH, backend.now(), induct)
-    ).code is StatusCode.OK:
+    outcomes = backend.station.requests.outcomes
+    while (batch := outcomes(cursor, _BATCH, backend.now(), induct)).code is StatusCode.OK:
         for outcome in batch.outcomes:
             cursor = outcome.cursor
             task = msgspec.json.encode(backend.task_of(outcome.status)).decode()

@@ -32,9 +32,8 @@ async def _set_drained(backend: Backend, name: str, on: bool, stamp: str | None)
     if kind_of(node) is Kind.ROBOT:
         return await backend.runner.ask(partial(backend.station.requests.drain_robot, node, on, stamp=stamp))
     if node != backend.context.me:
-        return TaskResponse(
-            StatusCode.INVALID, detail=f"this is {name_of(backend.context.me)}: ask {name} itself"
-        )
+        detail = f"this is {name_of(backend.context.me)}: ask {name} itself"
+        return TaskResponse(StatusCode.INVALID, detail=detail)
     return await backend.runner.ask(partial(backend.station.requests.drain, on, stamp=stamp))
 
 

@@ -66,9 +66,8 @@ def _accepting(*parameters: str) -> list[Any]:
 )
 async def submit_task(backend: GivenBackend, task: NewTask, response: Response, stamp: Stamp = None) -> Task:
     """Saves a task. It is safe to repeat the request, and after a 503 or no answer you must."""
-    answer = await backend.runner.ask(
-        partial(backend.station.requests.submit, task.task_request(), stamp=stamp)
-    )
+    call = partial(backend.station.requests.submit, task.task_request(), stamp=stamp)
+    answer = await backend.runner.ask(call)
     response.status_code = int(answer.code)
     which = f"?attempt={task.attempt}" if task.attempt > 1 else ""
     response.headers["Location"] = f"/v1/tasks/{quote(task.id, safe='')}{which}"

@@ -44,9 +44,8 @@ class MqttChassis:
         client.on_connect = lambda _client, _data, _flags, reason, _more: self._on_connect(str(reason))
         client.on_disconnect = lambda *_: self._hear(None)
         client.on_message = lambda _client, _data, message: self._hear(message)
-        client.will_set(
-            self._prefix + "instantActions", self._encode("instantActions", instant("cancelOrder"))
-        )
+        last_will = self._encode("instantActions", instant("cancelOrder"))
+        client.will_set(self._prefix + "instantActions", last_will)
         if config.username:
             password = read_secret(config.password_file) if config.password_file else None
             client.username_pw_set(config.username, password)

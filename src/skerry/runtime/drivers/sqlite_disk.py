@@ -116,9 +116,8 @@ def _inspect(db: sqlite3.Connection) -> str:
     if (verdict := db.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
         return str(verdict)
     for key, value, crc in db.execute("SELECT key, value, crc FROM entries"):
-        if not (
-            isinstance(key, str) and isinstance(value, bytes) and crc == zlib.crc32(key.encode() + value)
-        ):
+        well_typed = isinstance(key, str) and isinstance(value, bytes)
+        if not well_typed or crc != zlib.crc32(key.encode() + value):
             return "an entry fails its checksum"
     # A damaged header can make the file read-only. This write never reaches the disk, which may be full.
     db.executescript("BEGIN; REPLACE INTO entries VALUES ('', x'', 0); ROLLBACK;")

@@ -99,9 +99,7 @@ class _State(Struct, rename="camel"):
 
     @property
     def busy(self) -> bool:
-        lifting = any(
-            action.open and not action.action_id.startswith(_INSTANT) for action in self.action_states
-        )
+        lifting = any(one.open and not one.action_id.startswith(_INSTANT) for one in self.action_states)
         return bool(self.node_states or self.edge_states or self.driving or lifting)
 
     @property
@@ -111,12 +109,9 @@ class _State(Struct, rename="camel"):
     @property
     def held(self) -> bool:
         """By a person or by its safety system."""
-        return (
-            self.paused
-            or self.safety_state.e_stop != "NONE"
-            or self.safety_state.field_violation
-            or self.operating_mode not in ("AUTOMATIC", "SEMIAUTOMATIC")
-        )
+        automatic = self.operating_mode in ("AUTOMATIC", "SEMIAUTOMATIC")
+        stopped = self.safety_state.e_stop != "NONE" or self.safety_state.field_violation
+        return self.paused or stopped or not automatic
 
 
 class _Connection(Struct, rename="camel"):
@@ -153,9 +148,8 @@ class Pilot:
             if topic == "state":
                 self._state, self._heard_at = json.decode(payload, type=_State), now
                 for error in set(self._state.errors) - self._errors:
-                    log.warning(
-                        "vehicle_error", extra={"type": error.error_type, "why": error.error_description}
-                    )
+                    fields = {"type": error.error_type, "why": error.error_description}
+                    log.warning("vehicle_error", extra=fields)
                 self._errors = set(self._state.errors)
             elif json.decode(payload, type=_Connection).connection_state != "ONLINE":
                 self.on_lost()
@@ -210,9 +204,8 @@ class Pilot:
         if aim is None or _reached(aim, cell, state):
             return not in_flight
         same_aim = self._order_id.startswith(name)
-        if not (state.halted or state.charging or state.plugging) and not (
-            same_aim and now < self._ordered_at + _REPEAT_S
-        ):
+        just_ordered = same_aim and now < self._ordered_at + _REPEAT_S
+        if not (state.halted or state.charging or state.plugging or just_ordered):
             if not same_aim or self._order_id == state.order_id:
                 self._order_id = name + secrets.token_hex(4)
             self._ordered_at = now
@@ -289,7 +282,5 @@ def _reached(aim: Lift | Cell, cell: Cell, state: _State) -> bool:
         return cell == aim
     if state.loads is not None:
         return bool(state.loads) == (aim.action == "pick")
-    return any(
-        action.action_id.startswith(_name(aim)) and action.action_status == "FINISHED"
-        for action in state.action_states
-    )
+    own = (action for action in state.action_states if action.action_id.startswith(_name(aim)))
+    return any(action.action_status == "FINISHED" for action in own)

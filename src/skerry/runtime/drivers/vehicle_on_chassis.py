@@ -238,11 +238,8 @@ class VehicleDock(UdpInbox):
 
     def on_plan(self, docks: Mapping[NodeId, Address], stamp: bytes) -> None:
         self._stamp = stamp
-        self._stations = {
-            self._context.floor.cell_of(node): (node, address)
-            for node, address in docks.items()
-            if kind_of(node) is not Kind.ROBOT
-        }
+        stations = [node for node in docks if kind_of(node) is not Kind.ROBOT]
+        self._stations = {self._context.floor.cell_of(node): (node, docks[node]) for node in stations}
 
     def send(self, to: NodeId, message: bytes) -> None:
         if (station := self._station()) and station[0] == to:

@@ -93,9 +93,8 @@ class Beliefs:
         winners = {claim.robot for claim in claims} - {NOBODY}
         if self._me in winners:
             self._sign(now)
-        message = BeliefMessage(
-            self.induct, self.epoch, self.version, self.listed_tasks, claims, self._stamps(winners, now)
-        )
+        stamps = self._stamps(winners, now)
+        message = BeliefMessage(self.induct, self.epoch, self.version, self.listed_tasks, claims, stamps)
         encoded = encode(message)
         if others := [robot for robot in self._counts if robot not in winners]:
             room = max(0, (room_bytes - len(encoded) - 2) // STAMP_BYTES)
@@ -133,9 +132,8 @@ class Beliefs:
                 self.put(serial, theirs if action is Action.UPDATE else UNCLAIMED, now)
 
     def _disputes(self, message: BeliefMessage) -> Iterator[tuple[int, WinningBid, WinningBid]]:
-        their_claims = {
-            listed.serial: claim for listed, claim in zip(message.listed_tasks, message.claims, strict=True)
-        }
+        serials = (listed.serial for listed in message.listed_tasks)
+        their_claims = dict(zip(serials, message.claims, strict=True))
         for serial, mine in self.claims.items():
             theirs = their_claims.get(serial, UNCLAIMED)
             if theirs != mine:

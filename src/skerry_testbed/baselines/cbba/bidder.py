@@ -65,16 +65,14 @@ class CbbaBidder:
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
         if dock_sync:
-            self.peer.read(
-                Kind.INDUCT, dock_sync, now
-            )  # no station is ever a winner, so any one will do as sender
+            # No station is ever a winner, so any one will do as sender.
+            self.peer.read(Kind.INDUCT, dock_sync, now)
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         self.peer.hear(frames, now)
         self.bundle.release_lost(now)
-        if self._availability is not None and self.peer.may_speak(
-            now
-        ):  # a bid is no use until it can be said
+        # A bid is no use until it can be said.
+        if self._availability is not None and self.peer.may_speak(now):
             self._bid(self._availability, now)
         return self.peer.speak(now)
 
@@ -89,20 +87,13 @@ class CbbaBidder:
             self._priced_for = None
             if not availability.halted:  # a fleet that stands still must not churn
                 self._shunned_until = {n: end for n, end in self._shunned_until.items() if end > now}
-        if (
-            self._priced_for is None
-            or self._priced_for.free_cell != availability.free_cell != availability.cell
-        ):
+        priced_for = self._priced_for
+        if priced_for is None or priced_for.free_cell != availability.free_cell != availability.cell:
             self._priced_for = availability
             self.bundle.reprice(availability, now)
-        beliefs_by_station = [
-            beliefs
-            for beliefs in self.peer.beliefs_by_station.values()
-            if beliefs.induct not in self._shunned_until
-        ]
-        beliefs_by_station = [
-            beliefs for beliefs in beliefs_by_station if self._floor.has(Kind.INDUCT + beliefs.induct)
-        ]
+        heard_of = self.peer.beliefs_by_station.values()
+        unshunned = [beliefs for beliefs in heard_of if beliefs.induct not in self._shunned_until]
+        beliefs_by_station = [one for one in unshunned if self._floor.has(Kind.INDUCT + one.induct)]
         if self._filled_at_changes != sum(beliefs.changes for beliefs in beliefs_by_station):
             self.bundle.fill(beliefs_by_station, availability, now)
             self._filled_at_changes = sum(beliefs.changes for beliefs in beliefs_by_station)
@@ -124,10 +115,7 @@ class CbbaBidder:
             self._idle_at = min(choices, key=steps.__getitem__, default=None)
             return
         beliefs_by_station = self.peer.beliefs_by_station
-        if unheard := [
-            n
-            for n in choices
-            if n not in beliefs_by_station or now - beliefs_by_station[n].listed_at > _UNHEARD_S
-        ]:
+        heard = {n for n, beliefs in beliefs_by_station.items() if now - beliefs.listed_at <= _UNHEARD_S}
+        if unheard := [n for n in choices if n not in heard]:
             self._context.recorder.count("cbba_roamed")
             self._idle_at = self._context.random.choices(unheard, [1 / (1 + steps[n]) for n in unheard])[0]

@@ -77,11 +77,8 @@ class CbbaBundle:
     def fill(self, beliefs_by_station: Iterable[Beliefs], availability: Availability, now: float) -> None:
         beliefs_by_station = [beliefs for beliefs in beliefs_by_station if beliefs.listed_tasks]
         while len(self.added) < self._length:
-            best = max(
-                self._winnable(beliefs_by_station, availability, now),
-                key=lambda option: option[0],
-                default=None,
-            )
+            options = self._winnable(beliefs_by_station, availability, now)
+            best = max(options, key=lambda option: option[0], default=None)
             if best is None:
                 return
             _, stop, place, claim = best
@@ -115,21 +112,16 @@ class CbbaBundle:
                     if arrivals_s[before] >= cost_s:
                         break
                     steps_to = self._context.floor.to_inducts[ejects[listed.eject]].item
-                    detour_s = (
-                        handling_s + (steps_to(beliefs.induct) + steps_to(next_stop.beliefs.induct)) * step_s
-                    )
+                    steps = steps_to(beliefs.induct) + steps_to(next_stop.beliefs.induct)
+                    detour_s = handling_s + steps * step_s
                     delay_s = arrivals_s[before] + detour_s - pickups_s[before]
                     inserted_s = arrivals_s[before] + delay_s * (len(self.path) - before)
                     cost_s, place = min((cost_s, place), (inserted_s, before))
                 claim = WinningBid(_warped(cost_s, ceiling), me)
                 if claim.beats(held):
                     liking = listed.waited_s + now - beliefs.listed_at - cost_s
-                    yield (
-                        liking,
-                        Stop(beliefs, beliefs.epoch, listed.serial, ejects[listed.eject]),
-                        place,
-                        claim,
-                    )
+                    stop = Stop(beliefs, beliefs.epoch, listed.serial, ejects[listed.eject])
+                    yield liking, stop, place, claim
 
     def _pickups_s(self, path: Sequence[Stop], availability: Availability) -> list[float]:
         step_s = self._context.floor.cell_m / availability.speed_m_s

@@ -39,9 +39,8 @@ class Peer:
         self._context = context
         self._transceiver = Transceiver(context, radio)
         self.message_bytes = self._transceiver.payload_bytes - _LIST_BYTES
-        self.beliefs_by_station: dict[
-            int, Beliefs
-        ] = {}  # by the station's number; only those that have been heard of
+        self.beliefs_by_station: dict[int, Beliefs] = {}
+        """By the station's number; only those that have been heard of."""
         self._air_bytes_s = AIR_SHARE * radio.kbit_s * 1000 / 8
         self._heard: set[NodeId] = set()  # since the last census
         self._neighbours = 0
@@ -119,11 +118,8 @@ class Peer:
         if not message.listed_tasks:
             return True
         beliefs = self.beliefs_by_station.get(message.induct)
-        if (
-            beliefs
-            and message.listed_tasks == beliefs.listed_tasks
-            and message.claims == list(beliefs.claims.values())
-        ):
+        same_tasks = beliefs is not None and message.listed_tasks == beliefs.listed_tasks
+        if beliefs and same_tasks and message.claims == list(beliefs.claims.values()):
             return True
         stamped = {stamp.robot for stamp in message.stamps if stamp.count > 0}
         return all(0 <= listed.eject < len(floor.ejects) for listed in message.listed_tasks) and all(

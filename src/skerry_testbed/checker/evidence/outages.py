@@ -36,9 +36,8 @@ class _Partition:
     end: float = math.inf
 
     def hides(self, node: NodeId, viewer: NodeId) -> bool:
-        return node in self.nodes and (
-            viewer in self.missed_by if self.missed_by else viewer not in self.nodes
-        )
+        is_missed = viewer in self.missed_by if self.missed_by else viewer not in self.nodes
+        return node in self.nodes and is_missed
 
 
 class Outages:

@@ -49,26 +49,18 @@ class Quorums:
         self._plans = evidence.plans or [(0.0, {station: name_of(station) for station in self._stations})]
         self._planned = (induct, *mirrors_of.get(induct, ()))
         self._retired_s = {node: event.t + _RETIRING_S for node, event in evidence.retired.items()}
-        self._written_off_s = {
-            event.node: event.t + _RETIRING_S
-            for event in evidence.history.of(events.Retire)
-            if event.accept_loss
-        }
-        self._generations: list[Generation] = [
-            (-math.inf, [self._planned]),
-            *evidence.replicas.get(induct, ()),
-        ]
+        write_offs = (event for event in evidence.history.of(events.Retire) if event.accept_loss)
+        self._written_off_s = {event.node: event.t + _RETIRING_S for event in write_offs}
+        moves = evidence.replicas.get(induct, ())
+        self._generations: list[Generation] = [(-math.inf, [self._planned]), *moves]
         if not evidence.replanned:
             self._generations = list(self._grown(self._generations))
         self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
         self._signed_plans, self._ejects = evidence.plans, evidence.floor.eject_ids if evidence.floor else ()
         self._checking_plan = cache(self._find_plan_checks)
         self._catching_up = cache(self._find_catching_up)
-        self.nodes = tuple(
-            dict.fromkeys(
-                node for _, generation in self._generations for group in generation for node in group
-            )
-        )
+        groups = [group for _, generation in self._generations for group in generation]
+        self.nodes = tuple(dict.fromkeys(node for group in groups for node in group))
 
     def unable_to_save(self) -> list[Span]:
         """The station takes a task if it is in service itself, and enough of its mirrors are."""
@@ -106,11 +98,8 @@ class Quorums:
         def away(node: NodeId) -> list[Span]:
             return [*self._outages.away(node, [replica]), *self._checking_plan(node)]
 
-        hindered = [
-            *self._outages.away(replica),
-            *self._checking_plan(replica),
-            *self._too_few(TO_RECOVER, away),
-        ]
+        no_quorum = self._too_few(TO_RECOVER, away)
+        hindered = [*self._outages.away(replica), *self._checking_plan(replica), *no_quorum]
         restarts = [outage.end for outage in self._outages.of(replica) if outage.kind == "crash"]
         return [self._founding, *((start, _first_chance(hindered, start)) for start in restarts)]
 
@@ -141,11 +130,8 @@ class Quorums:
             as_old = [host for station, host in hosts.items() if station in first]
             replicas = len(as_old) if len(set(as_old)) < _HOSTS_KEPT_APART else len(set(as_old))
             silent = (away & hosts.keys()) - self._granted(t - _RETIRING_S)
-            return (
-                own in away
-                or (bool(first) and own not in hosts)
-                or len(silent) > (replicas >= _ENOUGH_REPLICAS)
-            )
+            not_yet_planned = bool(first) and own not in hosts
+            return own in away or not_yet_planned or len(silent) > (replicas >= _ENOUGH_REPLICAS)
 
         changes = [*(since for since, _ in self._plans), *(t + _RETIRING_S for t in self._granted_s.values())]
         return 0.0, _first_chance(_when(hindered, absences, changes), 0.0)
@@ -160,11 +146,8 @@ class Quorums:
             stranded = any(len(set(group) - missed) < TO_COMMIT[len(group)] for group in groups)
             return stranded or bool(gone - retired)
 
-        changes = [
-            *(t for t, _ in self._generations),
-            *self._retired_s.values(),
-            *self._written_off_s.values(),
-        ]
+        moves_s = [t for t, _ in self._generations]
+        changes = [*moves_s, *self._retired_s.values(), *self._written_off_s.values()]
         return _when(short, {node: out(node) for node in {*self.nodes, *self._stations}}, changes)
 
     def _outgrown(self, replicas: tuple[NodeId, ...], gone: set[NodeId]) -> bool:
@@ -207,9 +190,8 @@ class Quorums:
     def _disk_lost(self, replica: NodeId) -> list[Span]:
         """From each loss until the replica has had the chance to catch up, and from its retirement on."""
         losses = [outage.span for outage in self._outages.of(replica) if outage.disk != "kept"]
-        catching_up = [
-            span for span in self._catching_up(replica) if any(span[0] == end for _, end in losses)
-        ]
+        ends = {end for _, end in losses}
+        catching_up = [span for span in self._catching_up(replica) if span[0] in ends]
         return [*losses, *catching_up, (self._retired_s.get(replica, math.inf) - _RETIRING_S, math.inf)]
 
     def _groups_at(self, t: float) -> list[tuple[NodeId, ...]]:

@@ -51,12 +51,8 @@ class Track:
         before = np.full_like(claimant, NOBODY)
         before[later] = claimant[earlier]
         real = before != claimant
-        self.t, self.node_index, self.claimant, self.before = (
-            t[real],
-            node_index[real],
-            claimant[real],
-            before[real],
-        )
+        self.t, self.node_index = t[real], node_index[real]
+        self.claimant, self.before = claimant[real], before[real]
 
     def span(self, end: float) -> tuple[float, float]:
         """Outside these times nobody names anybody."""
@@ -107,9 +103,8 @@ class Track:
             return np.where(claimants == blank, NOBODY, claimants).astype(np.int64)
 
         # One step for the start, one for each change, and one for each node that leaves.
-        old, new, first_views, last_views = map(
-            numbers, (self.before[rows], self.claimant[rows], opening, views[gone])
-        )
+        old, new = numbers(self.before[rows]), numbers(self.claimant[rows])
+        first_views, last_views = numbers(opening), numbers(views[gone])
         t = np.concatenate(([start], self.t[rows], leaving[gone]))
         steps = np.zeros((3, len(t)), np.int64)
         steps[:, 0] = len(first_views), first_views.sum(), first_views @ first_views
@@ -126,10 +121,8 @@ class Track:
         views = self.views_at([t])[0][node_indices]
         parts = []
         for claimant, count in Counter(views.tolist()).most_common(4):
-            names = [
-                name_of(node)
-                for node in self._node_indices.nodes[node_indices[views == claimant][:3]].tolist()
-            ]
+            first_few = node_indices[views == claimant][:3]
+            names = [name_of(node) for node in self._node_indices.nodes[first_few].tolist()]
             more = f" and {count - len(names)} more" if count > len(names) else ""
             parts.append(f"{', '.join(names)}{more} named {claimant_name(claimant)}")
         return "; ".join(parts)

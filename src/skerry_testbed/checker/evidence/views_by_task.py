@@ -50,10 +50,8 @@ class ViewsByTask:
         crashes = _wipes([down for down in self._history.of(Down) if down.kind == "crash"], node_indices)
 
         def tracks_of(numbers: Sequence[int]) -> dict[str, Track]:
-            task_keys = np.array(
-                [task_key for number in numbers for task_key in self._task_keys[self.tasks[number]]],
-                np.uint64,
-            )
+            keys = [task_key for number in numbers for task_key in self._task_keys[self.tasks[number]]]
+            task_keys = np.array(keys, np.uint64)
             batches = [*self._unpacked, *map(self._sorted, _batched(self._history.packed_views(task_keys)))]
             tracks = {}
             for number in numbers:
@@ -66,15 +64,12 @@ class ViewsByTask:
                     first = min(part[0].min() for part in parts)
                     since = [[column[wipes[0] >= first] for column in wipes] for wipes in (starts, crashes)]
                     t, node, claimant = map(np.concatenate, zip(since[0], *parts, since[1], strict=True))
-                    tracks[self.tasks[number]] = Track(
-                        node_indices, t, node_indices.node_index[node], claimant
-                    )
+                    track = Track(node_indices, t, node_indices.node_index[node], claimant)
+                    tracks[self.tasks[number]] = track
             return tracks
 
         # Tasks whose task keys are close together lie in the same blocks of a packed file.
-        by_task_key = sorted(
-            range(len(self.tasks)), key=lambda number: min(self._task_keys[self.tasks[number]])
-        )
+        by_task_key = sorted(range(len(self.tasks)), key=lambda n: min(self._task_keys[self.tasks[n]]))
         shares = np.array_split(by_task_key, 1 + sum(map(len, self._history.packed)) // _BATCH_ROWS)
         found: dict[str, Track] = {}
         for tracks in parallel_map(tracks_of, [share.tolist() for share in shares], workers):

@@ -84,9 +84,8 @@ def _metrics(evidence: Evidence, parcel: Parcel, submit: Submit, dock_bound_s: f
         metrics.kept = [robot for t, robot in views if t <= picked - KEPT_S][-1:] == [handover.robot]
 
     track = evidence.tracks.get(parcel.task)
-    metrics.unheard = bool(handover) and (
-        track is None or not (track.node_index < evidence.node_indices.robots).any()
-    )
+    heard = track is not None and (track.node_index < evidence.node_indices.robots).any()
+    metrics.unheard = bool(handover) and not heard
     if handover and track:
         carrier = track.of_node_index(int(evidence.node_indices.node_index[handover.robot]))
         metrics.chosen_by = chooser(views, carrier, handover)
@@ -96,10 +95,8 @@ def _metrics(evidence: Evidence, parcel: Parcel, submit: Submit, dock_bound_s: f
         metrics.allocation_s = at - ack
         metrics.settled_changes = sum(at < t <= ack + SETTLING_S for t in changed)
         leaders = evidence.islands.leader[evidence.islands.at(ack)]
-        fellows = (
-            leaders[: evidence.node_indices.robots]
-            == leaders[evidence.node_indices.node_index[submit.induct]]
-        )
+        station = evidence.node_indices.node_index[submit.induct]
+        fellows = leaders[: evidence.node_indices.robots] == leaders[station]
         metrics.small_group = int(fellows.sum()) < SMALL_GROUP_ROBOTS
     return metrics
 

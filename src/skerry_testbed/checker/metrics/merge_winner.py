@@ -91,10 +91,8 @@ class Bids:
         self._evidence = evidence
         self._of: defaultdict[str, list[Bid]] = defaultdict(list)
         bids, key_index = evidence.history.of(Bid), TaskKeyIndex(evidence.history)
-        task_keys, times = (
-            np.array([bid.task_key for bid in bids], np.uint64),
-            np.array([bid.t for bid in bids]),
-        )
+        task_keys = np.array([bid.task_key for bid in bids], np.uint64)
+        times = np.array([bid.t for bid in bids])
         for bid, number in zip(bids, key_index.numbers(task_keys, times).tolist(), strict=True):
             if number < len(key_index.tasks):
                 self._of[key_index.tasks[number]].append(bid)
@@ -141,9 +139,8 @@ class Bids:
                 elif bid.node in heirs:
                     return Result.WITHDRAWN
         leaving = evidence.islands.leaving(group.anchor, group.interval, evidence.islands.at(then))
-        return (
-            Result.GONE if np.isfinite(leaving[evidence.node_indices.node_index[list(heirs)]]).any() else None
-        )
+        heirs_left = leaving[evidence.node_indices.node_index[list(heirs)]]
+        return Result.GONE if np.isfinite(heirs_left).any() else None
 
     def _is_false(self, task: str, bid: Bid, t: float) -> bool:
         """Robots' speeds and loads are not on record, so this catches only a bid that none could keep."""

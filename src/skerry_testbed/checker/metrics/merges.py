@@ -35,9 +35,7 @@ class Churn(Struct, frozen=True):
 
 def merges(evidence: Evidence) -> list[Merge]:
     splits = {fault.number: fault for fault in evidence.history.of(Fault) if fault.kind == "split"}
-    ends = [
-        ended for ended in evidence.history.of(FaultEnd) if ended.number in splits and ended.t < evidence.end
-    ]
+    ends = [end for end in evidence.history.of(FaultEnd) if end.number in splits and end.t < evidence.end]
     if not ends or not evidence.radio:
         return []
     bids = Bids(evidence)
@@ -50,16 +48,12 @@ def _merge(evidence: Evidence, bids: Bids, split: Fault, t: float) -> Merge:
     joined = [
         interval
         for interval in range(islands.at(t), islands.at(t + _TICK_S) + 1)
-        if any(
-            west[node_indices].any() and not west[node_indices].all()
-            for node_indices in islands.groups(interval)
-        )
+        if any(west[members].any() and not west[members].all() for members in islands.groups(interval))
     ]
     interval = joined[0] if joined else islands.at(t)
     met = max(t, float(islands.t[interval]))
     groups = [
-        Group(node_indices, _anchor(evidence, node_indices, met), interval)
-        for node_indices in islands.groups(interval)
+        Group(members, _anchor(evidence, members, met), interval) for members in islands.groups(interval)
     ]
     settled, disputed, conflicting, claims = t, 0, 0, 0
     contests: list[Contest] = []
@@ -68,9 +62,7 @@ def _merge(evidence: Evidence, bids: Bids, split: Fault, t: float) -> Merge:
         if not first <= met <= last:
             continue
         views = track.views_at([met])[0]
-        at_odds = [
-            (named, group) for group in groups if len(named := np.unique(views[group.node_indices])) > 1
-        ]
+        at_odds = [(named, one) for one in groups if len(named := np.unique(views[one.node_indices])) > 1]
         rivals = [count for named, _ in at_odds if (count := int(np.count_nonzero(named != NOBODY))) > 1]
         disputed += bool(at_odds)
         conflicting += bool(rivals)
@@ -104,9 +96,8 @@ def churn(evidence: Evidence, start: float, end: float) -> Churn:
     formed = merged = 0
     group_s = 0.0
     for interval in range(islands.at(start), islands.at(end) + 1):
-        group_s += counts[interval] * (
-            min(end, islands.until(interval)) - max(start, float(islands.t[interval]))
-        )
+        length_s = min(end, islands.until(interval)) - max(start, float(islands.t[interval]))
+        group_s += counts[interval] * length_s
         if islands.t[interval] > start:
             both = islands.present[interval - 1] & islands.present[interval]
             old, new = islands.leader[interval - 1 : interval + 1, both].astype(np.int64)

@@ -86,24 +86,19 @@ class ServiceFigures(Struct, frozen=True):
     def of(cls, parcel_metrics: Sequence[ParcelMetrics]) -> Self:
         stations = by_station(parcel_metrics)
         worst = max(stations, key=lambda induct: stations[induct].p99 or 0.0, default=None)
+        in_large_groups = [parcel for parcel in parcel_metrics if not parcel.small_group]
         return cls(
             belt_wait_s=Spread.of(parcel.belt_wait_s for parcel in parcel_metrics),
             worst_station=None if worst is None else name_of(worst),
             worst_station_p99_s=None if worst is None else stations[worst].p99,
             dock_bound_s=Spread.of(parcel.dock_bound_s for parcel in parcel_metrics),
-            allocation_s=Spread.of(
-                parcel.allocation_s for parcel in parcel_metrics if not parcel.small_group
-            ),
-            allocation_in_small_groups_s=Spread.of(
-                parcel.allocation_s for parcel in parcel_metrics if parcel.small_group
-            ),
+            allocation_s=Spread.of(parcel.allocation_s for parcel in in_large_groups),
+            allocation_in_small_groups_s=Spread.of(p.allocation_s for p in parcel_metrics if p.small_group),
             claimant_changes_a_task=_mean(parcel.changes for parcel in parcel_metrics),
             settled_changes_in_5_s=_mean(parcel.settled_changes for parcel in parcel_metrics),
             claims_kept=_mean(parcel.kept for parcel in parcel_metrics),
             submission_to_delivery_s=Spread.of(parcel.delivery_s for parcel in parcel_metrics),
-            allocation_by_radio_s=Spread.of(
-                parcel.allocation_s for parcel in parcel_metrics if not (parcel.small_group or parcel.unheard)
-            ),
+            allocation_by_radio_s=Spread.of(p.allocation_s for p in in_large_groups if not p.unheard),
             who_chose=shares(parcel.chosen_by for parcel in parcel_metrics),
         )
 
@@ -145,9 +140,8 @@ def figures(evidence: Evidence, parcel_metrics: Sequence[ParcelMetrics]) -> Figu
     ended = merges(evidence)
     longest = max((merge.merge_s for merge in ended), default=None)
     span = measured(evidence)
-    return Figures(
-        service, _flow(evidence), churn(evidence, *span), ended, longest, battery_figures(evidence, *span)
-    )
+    batteries = battery_figures(evidence, *span)
+    return Figures(service, _flow(evidence), churn(evidence, *span), ended, longest, batteries)
 
 
 def by_station(parcel_metrics: Iterable[ParcelMetrics]) -> dict[NodeId, Spread]:

@@ -52,9 +52,7 @@ def _check_claim(
             if outage.kind in STOPS
         ]
         for since, _ in gaps(excuses, start, end)[:1]:
-            story = (
-                f"{name_of(crash.node)} crashed at {crash.start:.3f} s,"
-                f" and {name_of(node)} named it until {end:.3f} s"
-            )
+            crashed = f"{name_of(crash.node)} crashed at {crash.start:.3f} s"
+            story = f"{crashed}, and {name_of(node)} named it until {end:.3f} s"
             finding.add("stale", since, task, story)
             return

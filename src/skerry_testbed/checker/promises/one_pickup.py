@@ -19,9 +19,8 @@ def check(evidence: Evidence) -> Finding:
         t, task, robot = handover.t, handover.task, name_of(handover.robot)
         parcel = evidence.parcels[task]
         if (first := parcel.handovers[0]) is not handover:
-            finding.add(
-                "twice", t, task, f"handed to {name_of(first.robot)} at {first.t:.3f} s, and to {robot}"
-            )
+            story = f"handed to {name_of(first.robot)} at {first.t:.3f} s, and to {robot}"
+            finding.add("twice", t, task, story)
         elif not handover.token:
             finding.add("token", t, task, f"handed to {robot} without a token")
         elif (other := spent.setdefault(handover.token, handover)) is not handover:
@@ -32,9 +31,8 @@ def check(evidence: Evidence) -> Finding:
         finding.judged["held against the station's view"] += 1
         named = _named(evidence, parcel, t)
         if handover.robot not in named:
-            finding.add(
-                "unnamed", t, task, f"handed to {robot}; the station named {claimant_name(named[-1])}"
-            )
+            story = f"handed to {robot}; the station named {claimant_name(named[-1])}"
+            finding.add("unnamed", t, task, story)
     for parcel in evidence.parcels.values():
         carriers = [handover.robot for handover in parcel.handovers]
         for drop in parcel.drops:

@@ -66,10 +66,8 @@ def _check_refusal(
         if not refuse.retry_after:
             add("no Retry-After", f"{station} answered 429 without Retry-After")
         if handover := parcel.handover:
-            add(
-                "picked up",
-                f"refused with 429, yet handed to {name_of(handover.robot)} at {handover.t:.3f} s",
-            )
+            robot = name_of(handover.robot)
+            add("picked up", f"refused with 429, yet handed to {robot} at {handover.t:.3f} s")
     elif refuse.status == 0:
         outages = evidence.outages.during(submit.induct, submit.t, refuse.t)
         if all(outage.kind in ("drain", "failing_disk") for outage in outages):

@@ -68,18 +68,14 @@ def _breaches(evidence: Evidence, parcel: Parcel, submit: Submit) -> Iterator[Br
     retained_s = min(RETAINED_S, evidence.start.retention_s)
     for read in parcel.reads:
         if read.state == "missing":
-            if (known and read.t < submit.t + retained_s) or (
-                not known and parcel.ack and parcel.ack.t <= read.t
-            ):
+            must_know = read.t < submit.t + retained_s if known else parcel.ack and parcel.ack.t <= read.t
+            if must_know:
                 yield "lost", read.t, "saved, but its station does not know it"
                 return
         elif not known or (read.state, read.reason) != (known.state, known.reason):
             if known and not (known.reason == UNCONFIRMED and read.state in OUTCOMES and parcel.drops):
-                yield (
-                    "not final",
-                    read.t,
-                    f"read as {known.words} at {known.t:.3f} s, and then as {read.words}",
-                )
+                story = f"read as {known.words} at {known.t:.3f} s, and then as {read.words}"
+                yield "not final", read.t, story
                 return
             if read.state in OUTCOMES:
                 known = read

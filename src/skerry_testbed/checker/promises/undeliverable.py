@@ -65,11 +65,8 @@ class UndeliverableCauses:
         if self._lacks_a_station(by):
             return True
         eject = self._submit.eject
-        delays = [
-            *self._evidence.freezes,
-            *self._outages.away(handover.robot, [eject]),
-            *self._outages.away(eject),
-        ]
+        away = self._outages.away
+        delays = [*self._evidence.freezes, *away(handover.robot, [eject]), *away(eject)]
         if not any(drop.t <= by for drop in self._parcel.drops):
             # To a working ledger, an eject station behind a split is as good as down. But its robots wait.
             working = gaps(self._quorums.split_spans())
