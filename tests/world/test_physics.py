@@ -183,7 +183,7 @@ def test_machines_agree_when_facts_come_late_twice_and_out_of_order_between_auth
         machines["onlooker"] = machines.get("onlooker") or Physics(fleet_setup, pytest.fail, ())
         pass_on(author, "onlooker")
     rejoined = Physics(fleet_setup, pytest.fail, ())
-    for fact in machines["onlooker"].snapshot():
+    for fact in (*told[INDUCT], *told[0], *told[EJECT]):  # as it reads them from the event log
         rejoined.apply(fact)
     for physics in (machines["onlooker"], rejoined):
         assert physics.state(0, 10.0) == machines[EJECT].state(0, 10.0)

@@ -18,7 +18,6 @@ from skerry.model.node_names import NOBODY, Kind, NodeId, kind_of
 from skerry.model.ports import Datagram, Node
 from skerry.site_plan import (
     LabelledDisk,
-    NodeKeyring,
     PlanAcceptor,
     PlanChanged,
     PlanExchange,
@@ -35,6 +34,8 @@ from skerry_testbed.sim.simulation import Simulation
 from skerry_testbed.world.scenario import FaultSpec
 
 _REBUILD_S = 0.05
+
+OnRefusal = Callable[[NodeId, MustStop], float | None]
 
 
 @dataclass(slots=True)
@@ -55,21 +56,16 @@ class _Process:
 class Deployment:
     """`on_refusal` is told when a node stops itself, and says how long it stays off; None for ever.
 
-    With `secret_of`, nodes use the keys that their plans give them. Without, all share one, which is faster.
+    All nodes share one key, which is faster than the keys that a plan would give them.
     """
 
     def __init__(
-        self,
-        simulation: Simulation,
-        machines: dict[NodeId, Machine],
-        on_refusal: Callable[[NodeId, MustStop], float | None],
-        secret_of: Callable[[NodeId], bytes] | None = None,
+        self, simulation: Simulation, machines: dict[NodeId, Machine], on_refusal: OnRefusal
     ) -> None:
         self.machines = machines
         self.counts: Counter[str] = Counter()
         self._simulation = simulation
         self._on_refusal = on_refusal
-        self._secret_of = secret_of
         self._processes: dict[NodeId, _Process] = {}
         self._handed_on: dict[NodeId, SignedPlan] = {}  # from one incarnation to the next of a process
         self._old_copies: dict[NodeId, tuple[_Process, Host]] = {}
@@ -91,9 +87,7 @@ class Deployment:
         pieces = (transfer.piece_of(signed, fetch) for fetch in fetches)
         for message in (transfer.stamp_of(signed, NOBODY, is_reply=True), *takewhile(bool, pieces)):
             assert message is not None
-            datagram = Datagram(transfer.encode(message))
-            datagram.reply = lambda _: None
-            self._simulation.hosts[station].call(partial(_on_wire, datagram))
+            self.ask(station, transfer.encode(message), lambda _: None)
 
     def ask(self, station: NodeId, message: bytes, reply: Callable[[bytes], None]) -> None:
         """One datagram of an operator's command, over the wire."""
@@ -154,9 +148,6 @@ class Deployment:
             self._floors[key] = plan.floor()
         context.floor, context.robots = self._floors[key], plan.existing(Kind.ROBOT).keys()
         parts.induct_config.hosts = parts.eject_config.hosts = plan.hosts()
-        if self._secret_of:
-            context.keyring = keyring = NodeKeyring(context.me, [self._secret_of(context.me)], plan)
-            context.site_key = keyring.radio_key()
 
     def _send(self, link: SimLink, sender: _Process, _: NodeId, to: NodeId, message: bytes) -> None:
         plan = sender.signed.plan

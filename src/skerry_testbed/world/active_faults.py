@@ -16,7 +16,7 @@ class ActiveFaults:
         self.unwired: set[NodeId] = set()
         self.frozen = False
         self._in_force: dict[int, FaultChange] = {}
-        self._seen: dict[tuple[int, bool], FaultChange] = {}
+        self._seen: set[tuple[int, bool]] = set()
         self._jumps_s: dict[NodeId, float] = {}
         self._frozen_at = 0.0
         self._frozen_s = 0.0
@@ -25,7 +25,7 @@ class ActiveFaults:
         """Returns False if it had been applied already."""
         if (change.serial, change.on) in self._seen or (change.serial, False) in self._seen:
             return False
-        self._seen[change.serial, change.on] = change
+        self._seen.add((change.serial, change.on))
         if change.on:
             self._in_force[change.serial] = change
         else:
@@ -62,6 +62,3 @@ class ActiveFaults:
     def fade_time_s(self, now: float) -> float:
         """The clock that fades run on: it stands still in a freeze."""
         return (self._frozen_at if self.frozen else now) - self._frozen_s
-
-    def snapshot(self) -> list[FaultChange]:
-        return list(self._seen.values())

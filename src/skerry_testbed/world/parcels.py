@@ -15,7 +15,7 @@ class Parcels:
         self.labels: dict[tuple[NodeId, str], Label] = {}
         """Of every parcel that has been on a belt, by its station and task."""
         self.handed: set[tuple[NodeId, str]] = set()
-        self._seen: dict[ParcelFact, None] = {}
+        self._seen: set[ParcelFact] = set()
         # Handovers less drops. They have different authors, so a third machine may hear of the drop first.
         self._decks: defaultdict[NodeId, dict[Label, int]] = defaultdict(dict)
 
@@ -23,7 +23,7 @@ class Parcels:
         """Returns False if it had been applied already."""
         if fact in self._seen:
             return False
-        self._seen[fact] = None
+        self._seen.add(fact)
         label = fact.label
         match fact:
             case Admitted():
@@ -46,9 +46,6 @@ class Parcels:
             if count > 0:
                 return label
         return None
-
-    def snapshot(self) -> list[ParcelFact]:
-        return list(self._seen)
 
     def _load(self, robot: NodeId, label: Label, change: int) -> None:
         deck = self._decks[robot]

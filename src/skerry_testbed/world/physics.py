@@ -210,10 +210,6 @@ class Physics:
         """The robots that can drive and have a parcel on their deck."""
         return list(filter(self._can_drive, filter(self.parcels.deck, self.fleet_setup.robots)))
 
-    def snapshot(self) -> list[Fact]:
-        """Facts that bring a new `Physics`, on a machine that has lost its own, up to date."""
-        return [*self.active_faults.snapshot(), *self.parcels.snapshot(), *self.motion.trips]
-
     def apply(self, fact: Fact) -> None:
         if isinstance(fact, Trip):
             self.motion.apply(fact)
