@@ -19,7 +19,7 @@ from skerry.admin.plan_draft import LETTERS, LINKS
 from skerry.admin.site_folder import SiteFolder, write_file, write_toml
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor, read_floor
+from skerry.model.floor import map_text, read_floor
 from skerry.model.node_names import CAPACITY, Kind, NodeId, id_of, kind_of, name_of
 from skerry.runtime.config_files import EjectFile, InductFile, SiteFile, address_of, blaming, read_file
 from skerry.runtime.drivers.udp_link import bind_udp
@@ -56,7 +56,7 @@ def write_site(
         (folder.endpoints_file, json.dumps({"inducts": {}, "token": token})),
     ):
         write_file(path, f"{secret}\n".encode(), secret=True)
-    write_file(out / "floor.map", drawn(floor).encode())
+    write_file(out / "floor.map", map_text(floor.rows()).encode())
     head = {
         "handling_s": 3.0,
         "floor": {"map": "floor.map", "cell_m": 1.0, "closed": []},
@@ -132,12 +132,3 @@ def _append_nodes(folder: SiteFolder, tables: Mapping[NodeId, dict[str, object]]
     nodes = {name_of(node): keys | {"public_key": folder.new_node_key(node)} for node, keys in tables.items()}
     text = "\n" + tomlkit.dumps({"nodes": nodes})
     write_file(folder.draft_file, folder.draft_file.read_bytes() + text.encode())
-
-
-def drawn(floor: Floor) -> str:
-    """The map with only the stations that were kept."""
-    grid = np.where(floor.free, ".", "@")
-    for letter, cells in (("E", floor.inducts), ("S", floor.ejects), ("C", floor.chargers)):
-        grid.flat[list(cells)] = letter
-    header = f"type octile\nheight {floor.height}\nwidth {floor.width}\nmap\n"
-    return header + "".join("".join(row) + "\n" for row in grid)

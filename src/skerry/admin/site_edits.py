@@ -12,12 +12,12 @@ import tomlkit
 from msgspec import to_builtins
 from numpy.typing import NDArray
 
-from skerry.admin.new_site import draw_on_map, drawn
+from skerry.admin.new_site import draw_on_map
 from skerry.admin.plan_draft import LINKS, read_draft
 from skerry.admin.site_folder import SiteFolder, write_file, write_toml
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor, read_floor
+from skerry.model.floor import Floor, map_text, read_floor
 from skerry.model.node_names import Kind, id_of, kind_of, name_of
 from skerry.runtime.config_files import SiteFile, read_file
 from skerry.site_plan import MemberStatus, SignedPlan
@@ -128,7 +128,7 @@ def write_draft(folder: SiteFolder, signed: SignedPlan) -> list[Path]:
         kept.append(path.with_name(f"{path.name}.before-{plan.version}"))
         if not kept[-1].exists():
             write_file(kept[-1], path.read_bytes())
-    write_file(table.map, drawn(floor).encode())
+    write_file(table.map, map_text(floor.rows()).encode())
     write_toml(folder.draft_file, document)
     folder.save(signed)
     return kept

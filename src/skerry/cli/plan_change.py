@@ -12,6 +12,7 @@ The folder is not written to before the last step.
 
 import sys
 from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass
 from functools import cached_property, wraps
 from pathlib import Path
 from random import SystemRandom
@@ -65,20 +66,14 @@ def change_options(command: Callable[..., None]) -> Callable[..., None]:
     return run
 
 
+@dataclass
 class SiteChange:
     """One command's way through those steps. A step that is refused ends the process."""
 
-    def __init__(
-        self,
-        folder: SiteFolder,
-        ca: Path | None = None,
-        patience_s: float = 0.0,
-        accepted: Sequence[str] = (),
-    ) -> None:
-        self.folder = folder
-        self._ca = ca
-        self._patience_s = patience_s
-        self._accepted = accepted
+    folder: SiteFolder
+    ca: Path | None = None
+    patience_s: float = 0.0
+    accepted: Sequence[str] = ()
 
     @cached_property
     def running(self) -> SignedPlan:
@@ -111,7 +106,7 @@ class SiteChange:
         for station in found.to_retire:
             self._retire(name_of(station))
         step = self._rollout.agree(
-            own, found.electorates, key, SystemRandom(), self._patience_s, self._check_abandoned
+            own, found.electorates, key, SystemRandom(), self.patience_s, self._check_abandoned
         )
         chosen, proposed = over_the_wire(self._rollout, step)
         if chosen is None and proposed:
@@ -119,7 +114,7 @@ class SiteChange:
         if chosen is None:
             _fail(REFUSED, "too few stations answered in time, and the plan was not changed: repeat it")
         if own.plan.identity() not in (chosen.plan.identity(), *chosen.plan.replaces):
-            over_the_wire(self._rollout, self._rollout.spread(chosen, self._patience_s))
+            over_the_wire(self._rollout, self._rollout.spread(chosen, self.patience_s))
             theirs = "; ".join(describe(self.running.plan, chosen.plan))
             why = f"another command came first, with version {chosen.version} ({theirs})"
             _fail(REFUSED, f"{why}. Your change was not made: repeat it")
@@ -128,8 +123,8 @@ class SiteChange:
     def publish(self, signed: SignedPlan, edited_from: str = "") -> None:
         """`edited_from` is as for `SiteFolder.save`."""
         self.folder.save(signed, edited_from)
-        spread = self._rollout.spread(signed, self._patience_s)
-        behind = over_the_wire(self._rollout, spread, min(_HEAD_START_S, self._patience_s / 2))
+        spread = self._rollout.spread(signed, self.patience_s)
+        behind = over_the_wire(self._rollout, spread, min(_HEAD_START_S, self.patience_s / 2))
         stations = signed.plan.existing(Kind.INDUCT, Kind.EJECT)
         lacking = [name_of(node) for node in stations if not self._rollout.runs(node, signed)]
         click.echo(
@@ -160,15 +155,15 @@ class SiteChange:
 
     @cached_property
     def _transport(self) -> Transport:
-        return Transport(self.folder.endpoints_file, self._ca, self._patience_s)
+        return Transport(self.folder.endpoints_file, self.ca, self.patience_s)
 
     def _review(self, draft: Draft) -> Review:
         new_site = not self._rollout.answering() and has_never_started(self.folder)
         with blaming(self.folder.draft_file):
-            return review(draft, self._rollout, self._find_task, self._accepted, new_site=new_site)
+            return review(draft, self._rollout, self._find_task, self.accepted, new_site=new_site)
 
     def _check_abandoned(self, theirs: SitePlan, own_was_proposed: bool) -> None:
-        if objections := objections_to_completing(theirs, self._rollout, self._find_task, self._accepted):
+        if objections := objections_to_completing(theirs, self._rollout, self._find_task, self.accepted):
             changes = describe(self.running.plan, theirs)
             click.echo(
                 "\n  ".join(["Another command's unfinished plan must come first. It would:", *changes])

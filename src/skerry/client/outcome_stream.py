@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from http import HTTPStatus
 from queue import Empty, Full, Queue
 from typing import NamedTuple
@@ -101,22 +102,15 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
         stopped.set()
 
 
+@dataclass
 class _Follower:
     """Puts one ledger's outcomes into the inbox, and last of all None, or the error that ended it."""
 
-    def __init__(
-        self,
-        transport: Transport,
-        induct: str,
-        position: int,
-        inbox: "Queue[_Event | Exception | None]",
-        stopped: threading.Event,
-    ) -> None:
-        self._transport = transport
-        self._induct = induct
-        self._position = position
-        self._inbox = inbox
-        self._stopped = stopped
+    transport: Transport
+    induct: str
+    position: int
+    inbox: "Queue[_Event | Exception | None]"
+    stopped: threading.Event
 
     def run(self, follow: bool) -> None:
         try:
@@ -127,33 +121,33 @@ class _Follower:
             self._put(None)
 
     def _read(self, follow: bool) -> None:
-        deadline, retry_s = time.monotonic() + self._transport.patience_s, _FIRST_RETRY_S
-        while not self._stopped.is_set():
+        deadline, retry_s = time.monotonic() + self.transport.patience_s, _FIRST_RETRY_S
+        while not self.stopped.is_set():
             try:
-                for event in ledger_outcomes(self._transport, self._induct, self._position, follow=follow):
+                for event in ledger_outcomes(self.transport, self.induct, self.position, follow=follow):
                     retry_s = _FIRST_RETRY_S
                     if event is not None:
-                        self._position = event[0]
-                        self._put(_Event(self._induct, *event))
-                    if self._stopped.is_set():
+                        self.position = event[0]
+                        self._put(_Event(self.induct, *event))
+                    if self.stopped.is_set():
                         return
                 if not follow:
                     return
             except Refused as refusal:
-                was_removed = self._induct not in self._transport.inducts
+                was_removed = self.induct not in self.transport.inducts
                 if was_removed and refusal.status == HTTPStatus.UNPROCESSABLE_ENTITY:
                     return  # no station keeps its ledger any more
                 raise
             except Unknown as error:
                 if not follow and time.monotonic() >= deadline:
-                    raise Unknown(f"the outcomes of {self._induct} can't be read now: {error}") from None
-            self._stopped.wait(retry_s)
+                    raise Unknown(f"the outcomes of {self.induct} can't be read now: {error}") from None
+            self.stopped.wait(retry_s)
             retry_s = min(2 * retry_s, _LAST_RETRY_S)
 
     def _put(self, event: _Event | Exception | None) -> None:
-        while not self._stopped.is_set():
+        while not self.stopped.is_set():
             with suppress(Full):
-                self._inbox.put(event, timeout=1.0)
+                self.inbox.put(event, timeout=1.0)
                 return
 
 

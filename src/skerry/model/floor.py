@@ -130,6 +130,13 @@ class Floor:
         """The driving distance between a cell and an induct station."""
         return self.cell_m * int(self.to_inducts[cell, induct - Kind.INDUCT])
 
+    def rows(self) -> list[str]:
+        """As the rows of a map: tiled, and with only the stations that were kept."""
+        grid = np.where(self.free, ".", "@")
+        for letter, cells in (("E", self.inducts), ("S", self.ejects), ("C", self.chargers)):
+            grid.flat[list(cells)] = letter
+        return ["".join(row) for row in grid.tolist()]
+
     def beside(self, cell: Cell) -> Cell:
         """A free cell next to this one, if possible one that has no station or charger."""
         x, y = self.xy(cell)
@@ -210,6 +217,10 @@ def _table_of(columns: dict[Cell, Field], goals: Sequence[Cell]) -> Field:
     table = np.stack([columns[goal] for goal in goals], axis=1)
     columns.update(zip(goals, table.T, strict=True))
     return table
+
+
+def map_text(rows: Sequence[str]) -> str:
+    return "\n".join(["type octile", f"height {len(rows)}", f"width {len(rows[0])}", "map", *rows, ""])
 
 
 def read_floor(

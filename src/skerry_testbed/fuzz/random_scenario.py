@@ -11,7 +11,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor, parse_floor
+from skerry.model.floor import Floor, map_text, parse_floor
 from skerry_testbed.sim import ConfigOverrides
 from skerry_testbed.world.load_client import LoadClientConfig
 from skerry_testbed.world.scenario import (
@@ -173,8 +173,7 @@ def _floor(rng: Random) -> Floor:
         for cell, letter in zip(cells, "E" * inducts + "S" * ejects, strict=True):
             rows[cell // width][cell % width] = letter
         try:
-            header = f"type octile\nheight {height}\nwidth {width}\nmap\n"
-            return parse_floor(header + "\n".join(map("".join, rows)))
+            return parse_floor(map_text(["".join(row) for row in rows]))
         except BadInput:
             continue  # shelving cut a station off
 

@@ -55,7 +55,7 @@ class Setup(Event):
     strategy: str
     driver: str  # "run", "sim" or "up"
     robots: int
-    rows: list[str]  # from `rows_of`
+    rows: list[str]  # from `Floor.rows`
     cell_m: float = 1.0
     radio: bool = True  # False under a central dispatcher, where only stations have views
     scenario: dict[str, Any] = {}
@@ -67,15 +67,6 @@ class Setup(Event):
     def floor(self) -> Floor:
         free = np.array([list(row) for row in self.rows]) != "@"
         return Floor(free, self.cells("E"), self.cells("S"), self.cell_m, chargers=self.cells("C"))
-
-
-def rows_of(floor: Floor) -> list[str]:
-    """The map as it was run: tiled, and with only the stations that were kept."""
-    grid = np.where(floor.free, ".", "@")
-    grid.flat[list(floor.inducts)] = "E"
-    grid.flat[list(floor.ejects)] = "S"
-    grid.flat[list(floor.chargers)] = "C"
-    return ["".join(row) for row in grid.tolist()]
 
 
 class End(Event):

@@ -1,5 +1,6 @@
 """The simulation's stand-in for HTTP: it carries a client's request to a station, and the answer back."""
 
+from dataclasses import dataclass
 from functools import partial
 
 from skerry.induct import InductNode
@@ -15,49 +16,41 @@ START_UNIX_S = 1_800_000_000.0
 """The true wall clock at the start of every simulation."""
 
 
+@dataclass
 class SimHttp:
-    def __init__(
-        self,
-        request: Request,
-        client: LoadClient,
-        host: Host,
-        active_faults: ActiveFaults,
-        timeline: Timeline,
-        failpoints: Failpoints,
-    ) -> None:
-        self._request = request
-        self._client = client
-        self._host = host
-        self._active_faults = active_faults
-        self._timeline = timeline
-        self._failpoints = failpoints
-        self._replied = False
-        self._over = False
+    request: Request
+    client: LoadClient
+    host: Host
+    active_faults: ActiveFaults
+    timeline: Timeline
+    failpoints: Failpoints
+    _replied: bool = False
+    _over: bool = False
 
     def start(self) -> None:
-        if self._host.node is None or not self._active_faults.wired(self._request.to):
-            self._timeline.after(1, self._end)
+        if self.host.node is None or not self.active_faults.wired(self.request.to):
+            self.timeline.after(1, self._end)
         else:
-            self._timeline.after(ms_of(ANSWER_S), self._end)
-            if not self._failpoints.holds_back(self._request):
-                self._host.call(self._ask)
+            self.timeline.after(ms_of(ANSWER_S), self._end)
+            if not self.failpoints.holds_back(self.request):
+                self.host.call(self._ask)
 
     def _ask(self, station: InductNode, now: float) -> None:
-        deliver(self._request, partial(self._reply, station), station, now)
+        deliver(self.request, partial(self._reply, station), station, now)
 
     def _reply(self, station: InductNode, answer: TaskResponse) -> None:
         if self._replied:
-            raise ValueError(f"a second answer to {self._request}")
+            raise ValueError(f"a second answer to {self.request}")
         self._replied = True
-        self._failpoints.touch(self._request.to, "client")
-        if self._active_faults.wired(self._request.to):
-            self._timeline.after(1, partial(self._end, answer, station.requests.stamps.latest))
-        self._failpoints.touch(self._request.to, "client")
+        self.failpoints.touch(self.request.to, "client")
+        if self.active_faults.wired(self.request.to):
+            self.timeline.after(1, partial(self._end, answer, station.requests.stamps.latest))
+        self.failpoints.touch(self.request.to, "client")
 
     def _end(self, answer: TaskResponse | None = None, stamp: str | None = None) -> None:
         if not self._over:
             self._over = True
-            self._client.on_answer(self._request, answer, self._timeline.now, stamp=stamp)
+            self.client.on_answer(self.request, answer, self.timeline.now, stamp=stamp)
 
 
 def deliver(request: Request, reply: Reply, station: InductNode, now: float) -> None:

@@ -7,7 +7,8 @@ from functools import partial
 from skerry.model.floor import Cell
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Label
-from skerry_testbed.history import MemoryWriter, Writer
+from skerry_testbed.history import MemoryWriter, NodeRecorder, Writer
+from skerry_testbed.history.events import Incarnation
 from skerry_testbed.sim.failpoints import Failpoints, Port
 from skerry_testbed.sim.timeline import Timeline
 from skerry_testbed.world.physics import Physics
@@ -82,36 +83,25 @@ class SimHardware:
         return bool(done)
 
 
-class SimRecorder:
+class SimRecorder(NodeRecorder):
     """The recorder for one incarnation of a node. It keeps the view, so that faults can find claimants."""
 
     def __init__(self, me: NodeId, writer: Writer) -> None:
+        super().__init__(writer, me)
+        writer.write(Incarnation(me))
         self.claimants: dict[int, NodeId] = {}
-        self._me = me
-        self._recorder = writer.recorder(me)
-        self._view = writer.view
         self._count = writer.count
 
     def mute(self) -> None:
         """From now on only its counters are recorded, since a history has one view for each node."""
-        self._recorder = (unread := MemoryWriter(float)).recorder(self._me)
-        self._view = unread.view
+        self._writer = MemoryWriter(float)
 
     def view(self, task_key: int, claimant: NodeId) -> None:
-        self._view(self._me, task_key, claimant)
+        self._writer.view(self._node, task_key, claimant)
         if claimant == NOBODY:
             self.claimants.pop(task_key, None)
         else:
             self.claimants[task_key] = claimant
-
-    def task_key(self, task_key: int, task: str) -> None:
-        self._recorder.task_key(task_key, task)
-
-    def bid(self, task_key: int, cost_s: float | None, *, halted: bool) -> None:
-        self._recorder.bid(task_key, cost_s, halted=halted)
-
-    def event(self, ev: str, **fields: object) -> None:
-        self._recorder.event(ev, **fields)
 
     def count(self, counter: str, by: int = 1) -> None:
         self._count(counter, by)

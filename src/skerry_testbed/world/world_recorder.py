@@ -97,7 +97,7 @@ class WorldRecorder(FactRecorder):
                 strategy,
                 driver,
                 fleet.robots,
-                events.rows_of(floor),
+                floor.rows(),
                 floor.cell_m,
                 radio=strategy != "central",
                 scenario=_portable(msgspec.to_builtins(scenario)),

@@ -17,7 +17,6 @@ from prometheus_client import (
 )
 
 from skerry.induct import InductConfig
-from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.model.requests import Health
 
@@ -40,7 +39,9 @@ class Metrics:
     """A `Recorder` that also counts, and writes the page for Prometheus."""
 
     def __init__(self, context: NodeContext, config: InductConfig) -> None:
-        self._recorder = context.recorder
+        self._recorder = recorder = context.recorder
+        self.view, self.task_key = recorder.view, recorder.task_key
+        self.bid, self.event = recorder.bid, recorder.event
         self._uncollected: Tally[str] = Tally()
         self._registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
@@ -58,18 +59,6 @@ class Metrics:
         # A series that first appears at 1 shows no increase, so the ones that alerts watch start at 0.
         for code in (401, 429, 503):
             self._answers.labels("POST", code)
-
-    def view(self, task_key: int, claimant: NodeId) -> None:
-        self._recorder.view(task_key, claimant)
-
-    def task_key(self, task_key: int, task: str) -> None:
-        self._recorder.task_key(task_key, task)
-
-    def bid(self, task_key: int, cost_s: float | None, *, halted: bool) -> None:
-        self._recorder.bid(task_key, cost_s, halted=halted)
-
-    def event(self, ev: str, **fields: object) -> None:
-        self._recorder.event(ev, **fields)
 
     def count(self, counter: str, by: int = 1) -> None:
         self._uncollected[counter] += by

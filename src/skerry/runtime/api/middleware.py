@@ -8,6 +8,7 @@ checked again for each part of a streamed answer, or a stream would outlast its 
 import logging
 import time
 from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
@@ -43,22 +44,15 @@ class _Revoked(Exception):
     """Ends a streamed answer."""
 
 
+@dataclass(eq=False)
 class AccessMiddleware:
     """Refuses a request that may not pass, and reads the body of one that may."""
 
-    def __init__(
-        self,
-        app: ASGIApp,
-        tokens: Mapping[str, ApiToken],
-        metrics: Metrics,
-        name: str,
-        stamp: Callable[[], str],
-    ) -> None:
-        self._app = app
-        self._tokens = tokens  # a new plan changes them in place
-        self._metrics = metrics
-        self._name = name
-        self._stamp = stamp
+    app: ASGIApp
+    tokens: Mapping[str, ApiToken]  # a new plan changes them in place
+    metrics: Metrics
+    name: str
+    stamp: Callable[[], str]
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         began = time.monotonic()
@@ -70,8 +64,8 @@ class AccessMiddleware:
             if message["type"] == "http.response.start":
                 answered = True
                 method = scope["method"] if scope["method"] in _METHODS else "other"
-                self._metrics.answered(method, message["status"], time.monotonic() - began)
-                message["headers"] = [*message.get("headers", ()), (_STAMP, self._stamp().encode())]
+                self.metrics.answered(method, message["status"], time.monotonic() - began)
+                message["headers"] = [*message.get("headers", ()), (_STAMP, self.stamp().encode())]
             elif message.get("more_body") and self._refusal(scope, authorization):
                 await send({"type": "http.response.body"})
                 raise _Revoked
@@ -94,7 +88,7 @@ class AccessMiddleware:
             return problem(401, "expected the header 'Authorization: Bearer TOKEN'")
         # The time that this lookup takes can tell only of the hash, which is no secret.
         shown = token_hash(token.strip())
-        known = next(((name, one.role) for name, one in self._tokens.items() if one.sha256 == shown), None)
+        known = next(((name, one.role) for name, one in self.tokens.items() if one.sha256 == shown), None)
         if known is None:
             return problem(401, "header Authorization: this token is not among the site's [tokens]")
         (name, role), needed = known, role_for(scope["method"], scope["path"])
@@ -106,8 +100,8 @@ class AccessMiddleware:
         headers = dict(scope["headers"])
         refusal = self._refusal(scope, headers.get(b"authorization", b""))
         meant = headers.get(_STATION, b"").decode(errors="replace")
-        if not refusal and meant not in ("", self._name):
-            refusal = problem(421, f"this address belongs to {self._name}, not to {meant}")
+        if not refusal and meant not in ("", self.name):
+            refusal = problem(421, f"this address belongs to {self.name}, not to {meant}")
         if refusal:
             await refusal(scope, receive, send)
             return
@@ -130,4 +124,4 @@ class AccessMiddleware:
         async def replay() -> Message:
             return unread.pop() if unread else await receive()
 
-        await self._app(scope, replay, send)
+        await self.app(scope, replay, send)

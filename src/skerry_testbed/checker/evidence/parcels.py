@@ -113,9 +113,6 @@ class Parcel:
 def parcels_of(history: History) -> dict[str, Parcel]:
     parcels: dict[str, Parcel] = {}
     for event in history.events:
-        task = getattr(event, "task", None)
-        if task is not None:
-            if task not in parcels:
-                parcels[task] = Parcel(task)
-            parcels[task].note(event)
+        if (task := getattr(event, "task", None)) is not None:
+            parcels.setdefault(task, Parcel(task)).note(event)
     return parcels
