@@ -18,7 +18,7 @@ from msgspec import to_builtins
 from skerry.admin.plan_draft import LETTERS, LINKS
 from skerry.admin.site_folder import SiteFolder, write_file, write_toml
 from skerry.model.api_tokens import ApiToken, Role
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import map_text, read_floor
 from skerry.model.node_names import CAPACITY, Kind, NodeId, id_of, kind_of, name_of
 from skerry.runtime.config_files import EjectFile, InductFile, SiteFile, address_of, blaming, read_file
@@ -44,10 +44,8 @@ def write_site(
     free = np.flatnonzero(floor.reachable)
     positions |= {n: floor.xy(int(free[(2 * n + 1) * free.size // (2 * robots)])) for n in range(robots)}
     tables = {node: _node_table(node, at, host, ports) for node, at in positions.items()}
-    try:
+    with as_bad_input(f"{out}: can't write the site", OSError):
         out.mkdir(parents=True, exist_ok=True)
-    except OSError as error:
-        raise BadInput(f"{out}: can't write the site: {error}") from None
 
     folder, token = SiteFolder(out), secrets.token_urlsafe(32)
     for path, secret in (

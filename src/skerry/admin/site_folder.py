@@ -19,9 +19,9 @@ import tomlkit
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.admin.plan_draft import read_draft
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
-from skerry.runtime.config_files import SiteFile, read_file, read_keys, read_plan
+from skerry.runtime.config_files import SiteFile, blaming, read_file, read_keys, read_plan
 from skerry.site_plan import SignedPlan, SitePlan, successor
 from skerry.site_plan.link_keys import KEY_BYTES, public_key_of, with_radio_key
 from skerry.site_plan.signed_plan import site_of
@@ -43,10 +43,8 @@ class SiteFolder:
     def next_plan(self, earlier: Sequence[SignedPlan]) -> SitePlan:
         """What `site.toml` and the map ask for, as the successor of these plans."""
         draft = read_draft(self.draft_file)
-        try:
+        with blaming(self.draft_file):
             return successor(draft, [signed.plan for signed in earlier])
-        except BadInput as error:
-            raise BadInput(f"{self.draft_file}: {error}") from None
 
     def edited_from(self) -> str:
         """The `draft_id` of the plan that `site.toml` last agreed with."""
@@ -113,9 +111,7 @@ def write_toml(path: Path, document: Mapping[str, object]) -> None:
 def write_file(path: Path, data: bytes, *, secret: bool = False) -> None:
     """All or nothing, so that a node which starts meanwhile never reads half a file."""
     partial = path.with_name(f".{path.name}.partial")
-    try:
+    with as_bad_input(f"{path}: can't write it", OSError, briefly=True):
         partial.touch(mode=0o600 if secret else 0o666)
         partial.write_bytes(data)
         partial.replace(path)
-    except OSError as error:
-        raise BadInput(f"{path}: can't write it: {error.strerror}") from None

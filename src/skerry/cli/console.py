@@ -8,7 +8,7 @@ import click
 
 from skerry.console.server import run
 from skerry.console.site_server import site_application
-from skerry.model.errors import BadInput
+from skerry.model.errors import as_bad_input
 
 
 @click.command(context_settings={"show_default": True})
@@ -24,9 +24,7 @@ def console(site: Path, listen: str, port: int, ca: Path | None) -> None:
 
 def listen_and_announce(page: str, listen: str, port: int) -> socket.socket:
     """Opens the socket that `--listen` and `--port` ask for, and prints the page's address."""
-    try:
+    with as_bad_input(f"--listen {listen} --port {port}", OSError, briefly=True):
         listener = socket.create_server((listen, port))
-    except OSError as error:
-        raise BadInput(f"--listen {listen} --port {port}: {error.strerror}") from None
     click.echo(f"{page}: http://{listen}:{listener.getsockname()[1]}/")
     return listener

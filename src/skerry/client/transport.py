@@ -22,7 +22,7 @@ import httpx
 import msgspec
 
 from skerry.api_schema import Station
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.task_id import NEWEST
 from skerry.model.tasks import NO_STAMP, STAMP_HEADER, STATION_HEADER
 
@@ -119,10 +119,8 @@ class Transport:
         self._given_token = None if token is None else _checked_token(token, "token")
         self._endpoints = self._read_endpoints()
         self._addresses = self._endpoints.inducts  # and of removed stations, which a call may have listed
-        try:
+        with as_bad_input(f"{ca_file}: can't read the certificate", OSError):
             self._tls = ssl.create_default_context(cafile=ca_file)
-        except OSError as error:
-            raise BadInput(f"{ca_file}: can't read the certificate: {error}") from None
         self._pools: dict[str, httpx.Client] = {}
         self._replica_that_answered: dict[str, str] = {}
         self._stamps: dict[str, str] = {}

@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import CAPACITY, Kind, NodeId, kind_of, number_of
 
 Cell = int
@@ -226,10 +226,8 @@ def map_text(rows: Sequence[str]) -> str:
 def read_floor(
     path: Path, cell_m: float = 1.0, tile: tuple[int, int] = (1, 1), inducts: int = 0, ejects: int = 0
 ) -> Floor:
-    try:
+    with as_bad_input(f"{path}: can't read the map", OSError, UnicodeDecodeError):
         text = path.read_text(encoding="ascii")
-    except (OSError, UnicodeDecodeError) as error:
-        raise BadInput(f"{path}: can't read the map: {error}") from None
     return parse_floor(text, str(path), cell_m, tile, inducts, ejects)
 
 

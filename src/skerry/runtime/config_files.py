@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Meta, Struct, field
 
 from skerry.model.equipment import Equipment
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.site_plan import RadioSettings, SignedPlan
 
 _T = TypeVar("_T")
@@ -119,10 +119,8 @@ def blaming(path: Path, key: str = "") -> Iterator[None]:
 
 
 def read_plan(path: Path, site: str | None = None) -> SignedPlan:
-    try:
+    with as_bad_input(f"{path}: can't read it", OSError, briefly=True):
         data = path.read_bytes()
-    except OSError as error:
-        raise BadInput(f"{path}: can't read it: {error.strerror}") from None
     with blaming(path):
         return SignedPlan.read(data, site)
 
@@ -160,10 +158,8 @@ def address_of(text: HostPort) -> tuple[str, int]:
 
 
 def read_secret(path: Path) -> str:
-    try:
+    with as_bad_input(f"{path}: can't read the secret", OSError, UnicodeDecodeError):
         return path.read_text(encoding="ascii").strip()
-    except (OSError, UnicodeDecodeError) as error:
-        raise BadInput(f"{path}: can't read the secret: {error}") from None
 
 
 def read_keys(path: Path) -> list[bytes]:

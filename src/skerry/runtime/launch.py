@@ -16,7 +16,7 @@ from time import monotonic
 from typing import NoReturn
 
 from skerry.ledger.placement import shortfall
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.runtime.config_files import (
@@ -224,8 +224,6 @@ def _listen(address: Address) -> socket.socket:
 
 def _checked(tls: Tls) -> dict[str, Path]:
     """The server's options for TLS."""
-    try:
+    with as_bad_input(f"can't use {tls.certificate} with {tls.private_key}", OSError):
         ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(tls.certificate, tls.private_key, password="")
-    except OSError as error:
-        raise BadInput(f"can't use {tls.certificate} with {tls.private_key}: {error}") from None
     return {"ssl_certfile": tls.certificate, "ssl_keyfile": tls.private_key}

@@ -18,7 +18,7 @@ from msgspec import Struct
 from skerry.eject import EjectConfig
 from skerry.induct import InductConfig
 from skerry.model.api_tokens import ApiToken
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import NodeContext
 from skerry.robot import RobotConfig
@@ -124,10 +124,8 @@ def config_of(
 
 def resolve(text: str) -> Address:
     host, port = address_of(text)
-    try:
+    with as_bad_input(f"can't resolve {host}", OSError, UnicodeError):
         return socket.gethostbyname(host), port
-    except (OSError, UnicodeError) as error:
-        raise BadInput(f"can't resolve {host}: {error}") from None
 
 
 def _refill(table: dict[K, V], entries: Mapping[K, V]) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import as_bad_input
 from skerry_testbed.world.scenario import SCENARIOS, shipped_scenarios
 
 
@@ -31,8 +31,6 @@ def scenarios(to: Path | None) -> None:
             about = text.partition("\n")[0].removeprefix("# ") if text.startswith("#") else ""
             click.echo(f"{name:<20}{robots:>6} robots  {about}")
         return
-    try:
+    with as_bad_input(f"--copy {to}: expected a new folder that can be written", OSError):
         shutil.copytree(SCENARIOS, to)
-    except OSError as error:
-        raise BadInput(f"--copy {to}: expected a new folder that can be written: {error}") from None
     click.echo(f"Copied the scenarios and their maps to {to}. FORMAT.md there describes every key.")

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import click
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.baselines.central import any_strategy
@@ -57,10 +57,8 @@ def fuzz(
     else:
         out = out or Path(f"runs/fuzz-{seed}")
         shutil.rmtree(out / FOLDER, ignore_errors=True)
-        try:
+        with as_bad_input(f"--out {out}: expected a folder that can be written", OSError):
             trial = run_trial(seed, chosen, out, not fixed_site, not no_late_copies)
-        except OSError as error:
-            raise BadInput(f"--out {out}: expected a folder that can be written: {error}") from None
         tally.add(trial)
         _show_replay(trial, tally, out)
     sys.exit(1 if tally.failed else 0)

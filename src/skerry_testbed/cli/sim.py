@@ -9,7 +9,7 @@ from pathlib import Path
 
 import click
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import as_bad_input
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.history import FileWriter
@@ -33,11 +33,9 @@ def sim(scenario: Path, out: Path, seed: int | None, strategy: str, drain: float
     chosen = any_strategy(strategy)
     spec = read_scenario(find_scenario(scenario), seed)
     fleet_setup = FleetSetup(spec, spec.read_floor())
-    try:
+    with as_bad_input(f"--out {out}: expected a folder that can be written", OSError):
         shutil.rmtree(out / FOLDER, ignore_errors=True)
         simulation = Simulation(fleet_setup, chosen, partial(FileWriter, out, "sim"))
-    except OSError as error:
-        raise BadInput(f"--out {out}: expected a folder that can be written: {error}") from None
     started_s = time.monotonic()
 
     def show_progress(second: int) -> None:

@@ -25,7 +25,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import as_bad_input
 from skerry_testbed.history.files import VIEW, ViewRows, read_counts, read_views
 
 TICK_S = 2.0**-23  # 0.12 µs
@@ -51,13 +51,11 @@ class _Index(Struct):
 class PackedViews:
     def __init__(self, path: Path) -> None:
         self._path = path
-        try:
+        with as_bad_input(f"{path}: damaged", OSError, ValueError, msgspec.DecodeError):
             with path.open("rb") as file:
                 file.seek(-_OFFSET.size, os.SEEK_END)
                 file.seek(*_OFFSET.unpack(file.read()))
                 index = msgspec.msgpack.decode(file.read()[: -_OFFSET.size], type=_Index)
-        except (OSError, ValueError, msgspec.DecodeError) as error:
-            raise BadInput(f"{path}: damaged: {error}") from None
         self.replaces = index.replaces
         self.counters = Counter(index.counters)
         self.nodes = index.nodes
@@ -87,10 +85,8 @@ class PackedViews:
         with self._path.open("rb") as file:
             for number in numbers:
                 start, end = self._block_starts[number : number + 2]
-                try:
+                with as_bad_input(f"{self._path}: damaged at byte {start}", zlib.error):
                     data = zlib.decompress(os.pread(file.fileno(), end - start, start))
-                except zlib.error as error:
-                    raise BadInput(f"{self._path}: damaged at byte {start}: {error}") from None
                 block = np.frombuffer(data, np.uint8).reshape(_ROW.itemsize, -1).T.ravel().view(_ROW).copy()
                 block["step"] = block["step"].cumsum()
                 yield block

@@ -18,7 +18,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.runtime.drivers.udp_link import Address
 from skerry_testbed.world.fleet_setup import FleetSetup
 
@@ -57,10 +57,8 @@ class Machines:
             raise BadInput(f"--machines: expected 2 to {MOST_MACHINES} different HOST[:PORT], with commas")
         if not 0 <= place < len(addresses):
             raise BadInput(f"--place: expected 0 to {len(addresses) - 1}, this machine's place in --machines")
-        try:
+        with as_bad_input(f"{key_file}: can't read the key", OSError, briefly=True):
             secret = key_file.read_bytes().strip()
-        except OSError as error:
-            raise BadInput(f"{key_file}: can't read the key: {error.strerror}") from None
         if len(secret) < _SHORTEST_KEY:
             raise BadInput(f"{key_file}: expected a key of at least {_SHORTEST_KEY} bytes")
         return cls(place, addresses, listen or addresses[place][0], secret)

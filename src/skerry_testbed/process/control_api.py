@@ -20,7 +20,7 @@ from fastapi.responses import JSONResponse, PlainTextResponse
 from msgspec.structs import replace
 
 from skerry.http_server import new_app, problem, read_body
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import NodeId, id_of, kind_of, name_of
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.process import world_rpc
@@ -100,18 +100,14 @@ def control_app(run_context: RunContext, fleet: FleetControl) -> FastAPI:
 
 
 async def _table(request: Request) -> dict[str, Any]:
-    try:
+    with as_bad_input("request: expected a JSON object", msgspec.DecodeError):
         return msgspec.json.decode(await read_body(request), type=dict[str, Any])
-    except msgspec.DecodeError as error:
-        raise BadInput(f"request: expected a JSON object: {error}") from None
 
 
 def _parse(name: str, table: dict[str, Any]) -> Scenario:
     """By way of TOML, so that a request is held to exactly the rules of a scenario file."""
-    try:
+    with as_bad_input("request", TypeError):
         text = tomlkit.dumps({name: [{key: value for key, value in table.items() if value is not None}]})
-    except TypeError as error:
-        raise BadInput(f"request: {error}") from None
     return parse_scenario(text, "request")
 
 

@@ -10,7 +10,7 @@ from statistics import fmean
 
 from matplotlib.figure import Figure
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import as_bad_input
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
 from skerry_testbed.checker.metrics.run_statistics import ServiceFigures
 from skerry_testbed.report import plots
@@ -45,10 +45,8 @@ class Pool:
 def compare(runs: Sequence[Path], out: Path) -> int:
     """Writes compare.html, compare.json and the plots, prints the tables, and gives the exit status."""
     records = [load_record(run) for run in runs]
-    try:
+    with as_bad_input(f"--out {out}: expected a folder that can be written", OSError, briefly=True):
         out.mkdir(parents=True, exist_ok=True)
-    except OSError as error:
-        raise BadInput(f"--out {out}: expected a folder that can be written: {error.strerror}") from None
     notes = [
         f"The emulator fell behind in {run}: lag p99 {number(record.cost.emulator_lag_p99_ms, 'ms')}."
         for run, record in zip(runs, records, strict=True)

@@ -7,7 +7,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import Floor
 from skerry.model.node_names import NodeId, name_of
 from skerry_testbed.world.scenario import MOST_TASKS, ReplaySpec
@@ -50,14 +50,12 @@ def read_arrivals(spec: ReplaySpec, floor: Floor, duration_s: float) -> list[Rep
 
 
 def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, NodeId, float]]:
-    try:
+    with as_bad_input(f"{spec.csv}: can't read the arrivals", OSError, ValueError):
         text = Path(spec.csv).read_text(encoding="utf-8-sig")  # spreadsheets begin with a byte-order mark
-    except (OSError, ValueError) as error:
-        raise BadInput(f"{spec.csv}: can't read the arrivals: {error}") from None
     inducts, ejects = ({name_of(node): node for node in ids} for ids in (floor.induct_ids, floor.eject_ids))
     reader = csv.reader(io.StringIO(text), strict=True)
     rows: list[tuple[_Time, NodeId, NodeId, float]] = []
-    try:
+    with as_bad_input(f"{spec.csv}:{max(reader.line_num, 1)}", csv.Error, _BadCell):
         header = _header(next(reader, []))
         for cells in filter(None, reader):
             if len(cells) != len(header):
@@ -68,8 +66,6 @@ def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, Node
             time = _time(row, "time", like=rows[0][0] if rows else None)
             stations = _station(row, "induct", inducts), _station(row, "eject", ejects)
             rows.append((time, *stations, _cutoff_s(row, time, spec.cutoff_s)))
-    except (csv.Error, _BadCell) as error:
-        raise BadInput(f"{spec.csv}:{max(reader.line_num, 1)}: {error}") from None
     return rows
 
 

@@ -12,7 +12,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from skerry.model.equipment import BatteryModel, Equipment
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import Floor, read_floor
 from skerry.model.node_names import CAPACITY, Kind
 
@@ -185,10 +185,8 @@ class Scenario(_Table, frozen=True):
 
 def read_scenario(path: Path, seed: int | None = None) -> Scenario:
     """The files' paths come back absolute, so the record can travel to other processes."""
-    try:
+    with as_bad_input(f"{path}: can't read the scenario", OSError, UnicodeDecodeError):
         text = path.read_text(encoding="utf-8")
-    except (OSError, UnicodeDecodeError) as error:
-        raise BadInput(f"{path}: can't read the scenario: {error}") from None
     scenario = parse_scenario(text, str(path))
     floor = replace(scenario.floor, map=str((path.parent / scenario.floor.map).absolute()))
     replay = tuple(replace(spec, csv=str((path.parent / spec.csv).absolute())) for spec in scenario.replay)

@@ -14,7 +14,7 @@ from msgspec import json
 from paho.mqtt.client import Client, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import as_bad_input
 from skerry.model.floor import Floor
 from skerry.model.ports import NodeContext
 from skerry.runtime.config_files import Vda5050, address_of, read_secret
@@ -50,10 +50,8 @@ class MqttChassis:
             password = read_secret(config.password_file) if config.password_file else None
             client.username_pw_set(config.username, password)
         if config.ca_file:
-            try:
+            with as_bad_input(f"{config.ca_file}: can't read the certificate", OSError):
                 client.tls_set(str(config.ca_file))
-            except OSError as error:
-                raise BadInput(f"{config.ca_file}: can't read the certificate: {error}") from None
         client.reconnect_delay_set(1, 2)
         client.connect_async(*address_of(config.broker), keepalive=_KEEP_ALIVE_S)
         client.loop_start()
