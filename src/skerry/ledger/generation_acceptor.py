@@ -7,18 +7,8 @@ from skerry.ledger.environment import ReplicaEnvironment
 from skerry.ledger.state_transfer import Snapshot, Transfer
 from skerry.ledger.storage import LedgerStorage
 from skerry.model.node_names import NOBODY, NodeId
-from skerry.net.wire.replication import (
-    NO_BALLOT,
-    Ballot,
-    FetchRows,
-    Generation,
-    Polled,
-    Prepare,
-    Promise,
-    ReplicaMessage,
-    ReplicaStatus,
-    RowPage,
-)
+from skerry.net.wire import replication as wired
+from skerry.net.wire.replication import NO_BALLOT, Ballot, Generation, ReplicaMessage, ReplicaStatus
 
 _PATIENCE_S = (1.0, 1.0, 2.0, 4.0, 8.0)  # by the number of promises that have come to nothing
 
@@ -56,13 +46,13 @@ class Acceptor:
     def tell(self, node: NodeId, *, refused: Ballot = NO_BALLOT) -> None:
         """Sends the latest generation to a replica that is behind."""
         metadata = self._storage.metadata
-        self._send(node, Polled(self._owner, metadata.generation, metadata.promised, False, 0, refused))
+        self._send(node, wired.Polled(self._owner, metadata.generation, metadata.promised, False, 0, refused))
 
     def on_poll(self, sender: NodeId, nonce: int, now: float) -> None:
         metadata, busy = self._storage.metadata, now < self.busy_until and sender != self._proposer
-        self._send(sender, Polled(self._owner, metadata.generation, metadata.promised, busy, nonce))
+        self._send(sender, wired.Polled(self._owner, metadata.generation, metadata.promised, busy, nonce))
 
-    def accept(self, sender: NodeId, prepare: Prepare, now: float) -> bool:
+    def accept(self, sender: NodeId, prepare: wired.Prepare, now: float) -> bool:
         """If it returns True, the caller is to leave its generation, sync the disk, and call `promise`."""
         ballot, promised = prepare.ballot, self._storage.metadata.promised
         if prepare.incarnation == self._env.wire.incarnation and ballot > promised and not prepare.confirming:
@@ -76,19 +66,19 @@ class Acceptor:
         self.busy_until = now + self.patience_s
         return True
 
-    def promise(self, sender: NodeId, prepare: Prepare, *, recovered: bool) -> None:
+    def promise(self, sender: NodeId, prepare: wired.Prepare, *, recovered: bool) -> None:
         disk = self._storage.metadata
         status = ReplicaStatus(
             disk.generation, disk.installed, disk.first_promise, recovered, disk.version, self._storage.seen
         )
-        self._send(sender, Promise(self._owner, prepare.ballot, prepare.confirming, status))
+        self._send(sender, wired.Promise(self._owner, prepare.ballot, prepare.confirming, status))
 
     def snapshot(self) -> Snapshot:
         """The rows as they were when they were first asked for, after the promise."""
         self._lent = self._lent or self._storage.snapshot()
         return self._lent
 
-    def on_fetch(self, sender: NodeId, fetch: FetchRows, now: float) -> None:
+    def on_fetch(self, sender: NodeId, fetch: wired.FetchRows, now: float) -> None:
         if self._holds(fetch.ballot):
             self.busy_until = now + self.patience_s
             for page in self.snapshot().answer(fetch):
@@ -100,7 +90,7 @@ class Acceptor:
             transfer = Transfer(self._owner, generation.ballot, sender, self.snapshot(), initial=True)
             self._installing = generation, transfer
 
-    def on_page(self, page: RowPage, now: float) -> None:
+    def on_page(self, page: wired.RowPage, now: float) -> None:
         if self._installing and self._holds(page.ballot):
             self.busy_until = now + self.patience_s
             self._installing[1].on_page(page)

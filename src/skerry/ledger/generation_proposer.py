@@ -29,18 +29,8 @@ from skerry.ledger.quorum import can_commit, can_recover, commit_size, is_damage
 from skerry.ledger.state_transfer import Snapshot, Transfer
 from skerry.model.ledger_rows import LedgerHeader
 from skerry.model.node_names import NodeId, name_of
-from skerry.net.wire.replication import (
-    NO_BALLOT,
-    Ballot,
-    Generation,
-    Poll,
-    Polled,
-    Prepare,
-    Promise,
-    ReplicaMessage,
-    ReplicaStatus,
-    RowPage,
-)
+from skerry.net.wire import replication as wired
+from skerry.net.wire.replication import NO_BALLOT, Ballot, Generation, ReplicaMessage, ReplicaStatus
 
 _STRAGGLER_S = 0.25  # a round that has its quorum waits this long for the others
 _FIRST_RETRY_S = 0.05
@@ -104,7 +94,7 @@ class Proposer:
         self.result: NewGeneration | None = None
         self._enter(ProposalPhase.POLL, now)
 
-    def on_polled(self, sender: NodeId, incarnation: int, polled: Polled) -> None:
+    def on_polled(self, sender: NodeId, incarnation: int, polled: wired.Polled) -> None:
         # A replica that waits for a proposal which has been outbid is not left out. Where recovery needs
         # every replica, each proposer would otherwise strand one for the next to do without.
         busy = polled.busy and polled.promised >= self._highest
@@ -119,9 +109,9 @@ class Proposer:
     def on_greeting(self, station: NodeId) -> None:
         """A station that has just started need not wait for the next repeat of the poll."""
         if self.phase is ProposalPhase.POLL and station in self._asked:
-            self._send(station, Poll(self._owner, self._nonce))
+            self._send(station, wired.Poll(self._owner, self._nonce))
 
-    def on_promise(self, sender: NodeId, promise: Promise) -> None:
+    def on_promise(self, sender: NodeId, promise: wired.Promise) -> None:
         expected = ProposalPhase.CONFIRM if promise.confirming else ProposalPhase.PREPARE
         if promise.ballot == self.ballot and self.phase is expected and sender in self._asked:
             self._statuses[sender] = promise.status
@@ -130,7 +120,7 @@ class Proposer:
             ):
                 self._generation = generation
 
-    def on_page(self, sender: NodeId, page: RowPage, now: float) -> None:
+    def on_page(self, sender: NodeId, page: wired.RowPage, now: float) -> None:
         if self._transfer and sender == self._transfer.source:
             self._transfer.on_page(page)
             self._since = now
@@ -162,7 +152,7 @@ class Proposer:
             members = generation.members if generation else ()
             planned = env.planned_replicas(self._owner)  # they can show that it is not outgrown
             self._asked = {*members, *candidates, *planned, *witnesses} - env.retired
-            self._repeat(now, lambda node: Poll(self._owner, self._nonce), self._asked - answered)
+            self._repeat(now, lambda node: wired.Poll(self._owner, self._nonce), self._asked - answered)
         if generation is None:
             enough = self._can_found(set(answered))
         elif self._needs_everybody:
@@ -208,7 +198,7 @@ class Proposer:
                 return self._poll_everybody(now)
         if now >= self._retry_at and complete and not enough and generation:
             missing = set(generation.members) - self._asked - retired
-            self._repeat(now, lambda node: Poll(self._owner, self._nonce + 1), missing)
+            self._repeat(now, lambda node: wired.Poll(self._owner, self._nonce + 1), missing)
         elif now >= self._retry_at:
             self._repeat(now, self._prepare, self._asked - statuses.keys())
         if not self._may_proceed(now, enough=enough and env.me in statuses, complete=complete):
@@ -286,9 +276,9 @@ class Proposer:
         replicas = env.wanted_replicas(self._owner, (), willing)
         return len(replicas) >= commit_size(env.placement.size(env.retired))
 
-    def _prepare(self, node: NodeId) -> Prepare:
+    def _prepare(self, node: NodeId) -> wired.Prepare:
         confirming = self.phase is not ProposalPhase.PREPARE
-        return Prepare(self._owner, self.ballot, self._incarnations[node], confirming)
+        return wired.Prepare(self._owner, self.ballot, self._incarnations[node], confirming)
 
     def _repeat(self, now: float, request: Callable[[NodeId], ReplicaMessage], nodes: set[NodeId]) -> None:
         self._retry_at, self._retry_s = now + self._retry_s, min(2 * self._retry_s, _LAST_RETRY_S)

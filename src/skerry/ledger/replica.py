@@ -24,19 +24,8 @@ from skerry.ledger.storage import LedgerStorage
 from skerry.ledger.task_index import TaskIndex
 from skerry.model.ledger_rows import LedgerHeader, Row
 from skerry.model.node_names import NodeId, name_of
-from skerry.net.wire.replication import (
-    NO_BALLOT,
-    FetchRows,
-    Generation,
-    Install,
-    Poll,
-    Polled,
-    Prepare,
-    Promise,
-    ReplicaMessage,
-    Replicate,
-    RowPage,
-)
+from skerry.net.wire import replication as wired
+from skerry.net.wire.replication import NO_BALLOT, Generation, ReplicaMessage
 
 _DISK_RETRY_S = 0.25
 _OFFER_AGAIN_S = 0.1
@@ -199,12 +188,12 @@ class Replica:
         ledger may have moved on meanwhile. So each learns of the other's generation."""
         if self.generation and (station == self.owner or station in self.generation.members):
             self._acceptor.tell(station)
-            self._send(station, Poll(self.owner))
+            self._send(station, wired.Poll(self.owner))
         if self._proposer:
             self._proposer.on_greeting(station)
             self._due = -inf
 
-    def answer_probe(self, sender: NodeId, message: Replicate) -> bool:
+    def answer_probe(self, sender: NodeId, message: wired.Replicate) -> bool:
         replication = self._replication
         if not (replication and self._storage.clean and replication.is_mere_question(sender, message)):
             return False
@@ -214,32 +203,32 @@ class Replica:
     def on_message(self, sender: NodeId, incarnation: int, message: ReplicaMessage, now: float) -> None:
         self._due = -inf
         match message:
-            case Replicate():
+            case wired.Replicate():
                 self._on_replicate(sender, message, now)
-            case Poll(_, nonce) if self._flush(now):
+            case wired.Poll(_, nonce) if self._flush(now):
                 self._acceptor.on_poll(sender, nonce, now)
-            case Polled(_, generation):
+            case wired.Polled(_, generation):
                 if generation:
                     self._learn(generation)
                 if self._proposer:
                     self._proposer.on_polled(sender, incarnation, message)
-            case Prepare() if self._acceptor.accept(sender, message, now):
+            case wired.Prepare() if self._acceptor.accept(sender, message, now):
                 self._leave_generations_before_promise()
                 if self._flush(now):
                     self._acceptor.promise(sender, message, recovered=self.sequencer is not None)
-            case Promise() if self._proposer:
+            case wired.Promise() if self._proposer:
                 self._proposer.on_promise(sender, message)
-            case Install(_, generation):
+            case wired.Install(_, generation):
                 self._acceptor.on_install(sender, generation, now)
-            case FetchRows(initial=False):
+            case wired.FetchRows(initial=False):
                 self._acceptor.on_fetch(sender, message, now)
-            case FetchRows() if self._offer and self._offer.formed.generation.ballot == message.ballot:
+            case wired.FetchRows() if self._offer and self._offer.formed.generation.ballot == message.ballot:
                 self._offer.until = now + self._acceptor.patience_s
                 for page in self._offer.formed.initial.answer(message):
                     self._send(sender, page)
-            case RowPage(initial=True):
+            case wired.RowPage(initial=True):
                 self._acceptor.on_page(message, now)
-            case RowPage() if self._proposer:
+            case wired.RowPage() if self._proposer:
                 self._proposer.on_page(sender, message, now)
 
     def step(self, now: float) -> float:
@@ -268,7 +257,7 @@ class Replica:
         wake = min(wake, self._step_offer(now))
         return min(wake, self._step_proposer(now) if self._proposer else self._consider_change(now, revision))
 
-    def _on_replicate(self, sender: NodeId, message: Replicate, now: float) -> None:
+    def _on_replicate(self, sender: NodeId, message: wired.Replicate, now: float) -> None:
         replication, known = self._replication, self.generation.ballot if self.generation else NO_BALLOT
         if replication and message.ballot == replication.generation.ballot:
             if sender in replication.generation.members and not self._storage.swamped:
@@ -280,7 +269,7 @@ class Replica:
         elif message.ballot < known:
             self._acceptor.tell(sender)
         elif message.ballot > known:
-            self._send(sender, Poll(self.owner))
+            self._send(sender, wired.Poll(self.owner))
 
     def _learn(self, generation: Generation) -> None:
         if self.generation and generation.ballot <= self.generation.ballot:
@@ -359,7 +348,7 @@ class Replica:
         if now >= offer.send_at:
             offer.send_at = now + _OFFER_AGAIN_S
             for node in sorted(awaited):
-                self._send(node, Install(self.owner, offer.formed.generation))
+                self._send(node, wired.Install(self.owner, offer.formed.generation))
         return offer.send_at
 
     def _install(self, generation: Generation, initial: Snapshot) -> None:

@@ -15,22 +15,13 @@ from pathlib import Path
 from time import monotonic
 from typing import NoReturn
 
+from skerry import site_plan
 from skerry.ledger.placement import shortfall
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import Kind, id_of, kind_of
-from skerry.runtime.config_files import (
-    Bench,
-    EjectFile,
-    InductFile,
-    RobotFile,
-    Tls,
-    address_of,
-    blaming,
-    read_file,
-    read_keys,
-    read_plan,
-)
+from skerry.runtime import config_files
+from skerry.runtime.config_files import Bench, EjectFile, InductFile, RobotFile, Tls, blaming
 from skerry.runtime.drivers.bench_chassis import BenchChassis, pushed_clear
 from skerry.runtime.drivers.chassis_interface import Chassis
 from skerry.runtime.drivers.sqlite_disk import SqliteDisk
@@ -42,15 +33,7 @@ from skerry.runtime.eject_process import run_eject
 from skerry.runtime.logs import log_as
 from skerry.runtime.resolved_config import ResolvedConfig, resolve
 from skerry.runtime.robot_process import run_robot
-from skerry.site_plan import (
-    LabelledDisk,
-    NodeKeyring,
-    PlanAcceptor,
-    PlanChanged,
-    SignedPlan,
-    choose_plan,
-    keep_successor,
-)
+from skerry.site_plan import LabelledDisk, NodeKeyring, SignedPlan
 
 log = logging.getLogger(__name__)
 
@@ -68,7 +51,7 @@ class _Process:
             self._me = id_of(node.name)
             if kind_of(self._me) is not kind:
                 raise BadInput(f"expected one of the {kind.name.lower()}s, not {node.name}")
-        self._given = read_plan(node.plan, node.site_id)
+        self._given = config_files.read_plan(node.plan, node.site_id)
         self.disk = self.open_disk(node.disk, "state")
         if on_plan_file:
             on_plan_file(node.plan, self._given)
@@ -81,29 +64,29 @@ class _Process:
     def run(self, incarnation: Callable[[ResolvedConfig, ExitStack], None]) -> NoReturn:
         while True:
             with blaming(self._node.plan):
-                signed = choose_plan(self._me, self.disk, self._given)
+                signed = site_plan.choose_plan(self._me, self.disk, self._given)
             keyring = self._keyring(signed)
             try:
                 with ExitStack() as opened:
                     config = ResolvedConfig(signed, self._node.plan, self._me, keyring, self._prepare)
                     incarnation(config, opened)
-            except PlanChanged as change:
+            except site_plan.PlanChanged as change:
                 log.info("restarting_for_plan", extra={"plan_version": change.plan.version})
                 self._given = change.plan
 
     def _prepare(self, running: SignedPlan, fetched: SignedPlan) -> NodeKeyring:
         with blaming(self._node.plan):
-            keep_successor(self._me, self.disk, running, fetched)
+            site_plan.keep_successor(self._me, self.disk, running, fetched)
         return self._keyring(fetched)
 
     def _keyring(self, signed: SignedPlan) -> NodeKeyring:
-        secrets = read_keys(self._node.key_file)
+        secrets = config_files.read_keys(self._node.key_file)
         with blaming(self._node.key_file):
             return NodeKeyring(self._me, secrets, signed.plan)
 
 
 def launch_robot(path: Path, on_plan_file: OnPlanFile | None = None) -> NoReturn:
-    node = read_file(path, RobotFile)
+    node = config_files.read_file(path, RobotFile)
     process = _Process(path, node, Kind.ROBOT, on_plan_file)
     disk, memory, wakeup = process.disk, process.open_disk(node.deck_memory, "deck"), Wakeup()
 
@@ -142,7 +125,7 @@ def launch_induct(path: Path, on_plan_file: OnPlanFile | None = None) -> NoRetur
     from skerry.runtime.induct_process import InductProcess
 
     gc.freeze()  # a full collection that walks the framework's objects holds the station up for 0.3 s
-    node = read_file(path, InductFile)
+    node = config_files.read_file(path, InductFile)
     process = _Process(path, node, Kind.INDUCT, on_plan_file)
     with blaming(path, "tls"):
         tls = {} if node.tls is None else _checked(node.tls)
@@ -153,7 +136,7 @@ def launch_induct(path: Path, on_plan_file: OnPlanFile | None = None) -> NoRetur
         http = resolve(config.signed.plan.nodes[context.me].http)
         listener = opened.enter_context(_listen(http))
         dock, wire = _links(config, opened)
-        config.exchange.use_acceptor(PlanAcceptor(context.me, process.disk, wire, context.random))
+        config.exchange.use_acceptor(site_plan.PlanAcceptor(context.me, process.disk, wire, context.random))
         belt = StandBelt(opened.enter_context(closing(TransferStand(context, config.docks))), memory)
         radio = _radio(config, node, opened)
         url = "{}://{}:{}".format("https" if tls else "http", *http)
@@ -168,7 +151,7 @@ def launch_induct(path: Path, on_plan_file: OnPlanFile | None = None) -> NoRetur
 
 
 def launch_eject(path: Path, on_plan_file: OnPlanFile | None = None) -> NoReturn:
-    process = _Process(path, read_file(path, EjectFile), Kind.EJECT, on_plan_file)
+    process = _Process(path, config_files.read_file(path, EjectFile), Kind.EJECT, on_plan_file)
 
     def incarnation(config: ResolvedConfig, opened: ExitStack) -> None:
         dock, wire = _links(config, opened)
@@ -195,7 +178,9 @@ def _links(config: ResolvedConfig, opened: ExitStack) -> tuple[UdpLink, UdpLink]
 
 def _radio(config: ResolvedConfig, node: InductFile | RobotFile, opened: ExitStack) -> UdpRadio:
     settings = config.signed.plan.settings.radio
-    radio = UdpRadio(address_of(settings.channel), node.radio_interface, settings.mtu, settings.kbit_s)
+    radio = UdpRadio(
+        config_files.address_of(settings.channel), node.radio_interface, settings.mtu, settings.kbit_s
+    )
 
     def on_plan() -> None:
         radio.kbit_s = config.signed.plan.settings.radio.kbit_s

@@ -24,20 +24,11 @@ from msgspec import DecodeError, Struct, msgpack
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import DiskError, Link
+from skerry.site_plan import transfer
 from skerry.site_plan.labelled_disk import LabelledDisk
 from skerry.site_plan.signed_plan import SignedPlan, digest_of, read_body, site_of
 from skerry.site_plan.succession import check_acceptable
-from skerry.site_plan.transfer import (
-    Downloads,
-    FetchPiece,
-    Message,
-    Piece,
-    RequestBallots,
-    RequestVote,
-    Vote,
-    cut,
-    encode,
-)
+from skerry.site_plan.transfer import Downloads, Vote
 
 _PURPOSE = b"skerry ballot\n"  # signed with each ballot, so that its signature is never that of a plan
 _KEY_BYTES = 32
@@ -110,15 +101,17 @@ class PlanAcceptor:
         self._ask_at = now + _ASK_EVERY_S
         if self._still_catching_up(running):
             for station in sorted(running.plan.existing(Kind.INDUCT).keys() - self._heard - {self._me}):
-                self._wire.send(station, encode(RequestBallots(running.site, self._incarnation)))
+                self._wire.send(
+                    station, transfer.encode(transfer.RequestBallots(running.site, self._incarnation))
+                )
 
-    def answer(self, message: Message, running: SignedPlan) -> Message | None:
+    def answer(self, message: transfer.Message, running: SignedPlan) -> transfer.Message | None:
         match message:
-            case RequestVote() if message.digest != self._vote().promised:
+            case transfer.RequestVote() if message.digest != self._vote().promised:
                 return self._downloads.resume(message.digest)
-            case RequestVote():
+            case transfer.RequestVote():
                 return self._vote(message.number)
-            case RequestBallots() if message.site == running.site:
+            case transfer.RequestBallots() if message.site == running.site:
                 return self._vote(message.number)
             case Vote() if self.catching_up and message.number == self._incarnation:
                 known = {b"", *self._considered, *map(digest_of, self._disk.ballots)}
@@ -127,10 +120,10 @@ class PlanAcceptor:
                         return self._downloads.resume(digest)
                 self._heard.add(message.node)
                 self._still_catching_up(running)
-            case FetchPiece() if message.digest != running.digest:
+            case transfer.FetchPiece() if message.digest != running.digest:
                 held = (data for data in self._disk.ballots if digest_of(data) == message.digest)
-                return cut(next(held, b""), message)
-            case Piece():
+                return transfer.cut(next(held, b""), message)
+            case transfer.Piece():
                 if not isinstance(outcome := self._downloads.add(message), bytes):
                     return outcome
                 if signed := SignedBallot.read(outcome, running.site):

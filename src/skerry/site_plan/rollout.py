@@ -16,23 +16,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NOBODY, Kind, NodeId
+from skerry.site_plan import transfer
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
 from skerry.site_plan.signed_plan import SignedPlan, SitePlan, read_body
 from skerry.site_plan.succession import descends_from
-from skerry.site_plan.transfer import (
-    Downloads,
-    FetchPiece,
-    Message,
-    Piece,
-    PlanStamp,
-    RequestVote,
-    Vote,
-    cut,
-    decode,
-    encode,
-    piece_of,
-    stamp_of,
-)
+from skerry.site_plan.transfer import Downloads, PlanStamp, Vote
 
 REPEAT_S = 0.2
 SURVEY_S = 2.0
@@ -92,7 +80,7 @@ class Rollout:
     def survey(self) -> Exchanges[None]:
         """Ends when every station has answered and its plan has been fetched. It changes nothing."""
         # The stamp names no plan, so that nobody asks for ours.
-        question = encode(PlanStamp(self._site, NOBODY, 0, b"", "", is_reply=False))
+        question = transfer.encode(PlanStamp(self._site, NOBODY, 0, b"", "", is_reply=False))
         for _ in _repeats(SURVEY_S):
             yield [question]
             stamps = map(self.stamps.get, self.heads()[0].plan.existing(Kind.INDUCT, Kind.EJECT))
@@ -115,7 +103,7 @@ class Rollout:
         """
         repeats, proposer, proposed = iter(_repeats(patience_s)), random.randbytes(16), False
         # With this stamp a station that is behind catches up, and one that is ahead says so.
-        stamp = encode(stamp_of(self.heads()[0], NOBODY, is_reply=False))
+        stamp = transfer.encode(transfer.stamp_of(self.heads()[0], NOBODY, is_reply=False))
 
         if not electorates:  # the site is stopped
             return Agreement(own, True)
@@ -131,7 +119,7 @@ class Rollout:
                 if next(repeats, None) is None:
                     break
                 self._requests += 1
-                yield [stamp, encode(RequestVote(signed.digest, self._requests))]
+                yield [stamp, transfer.encode(transfer.RequestVote(signed.digest, self._requests))]
                 for votes in self._simultaneous_votes(signed.digest):
                     if all(electorate.is_satisfied_by(votes) for electorate in electorates):
                         return [self._ballots[vote.accepted] for vote in votes if vote.accepted]
@@ -155,7 +143,7 @@ class Rollout:
         behind = sorted(filter(signed.plan.has, self.answering()))
         self.plans[signed.digest] = signed
         for _ in _repeats(patience_s):
-            yield [encode(stamp_of(signed, NOBODY, is_reply=False))]
+            yield [transfer.encode(transfer.stamp_of(signed, NOBODY, is_reply=False))]
             if not (behind := [node for node in behind if not self.runs(node, signed)]):
                 break
         return behind
@@ -166,10 +154,10 @@ class Rollout:
         return held is not None and (held.digest == signed.digest or descends_from(held.plan, signed.plan))
 
     def answer(self, datagram: bytes, reply: Callable[[bytes], object]) -> None:
-        if message := self._answer(decode(datagram)):
-            reply(encode(message))
+        if message := self._answer(transfer.decode(datagram)):
+            reply(transfer.encode(message))
 
-    def _answer(self, message: Message | None) -> Message | None:
+    def _answer(self, message: transfer.Message | None) -> transfer.Message | None:
         match message:
             case PlanStamp() if Kind.INDUCT <= message.node < NOBODY:
                 self.stamps[message.node] = message
@@ -180,11 +168,11 @@ class Rollout:
                 for digest in (message.promised, message.accepted):
                     if digest and digest not in self._ballots:
                         return self._downloads.resume(digest)
-            case FetchPiece() if message.digest in self.plans:
-                return piece_of(self.plans[message.digest], message)
-            case FetchPiece() if message.digest in self._ballots:
-                return cut(self._ballots[message.digest].data, message)
-            case Piece():
+            case transfer.FetchPiece() if message.digest in self.plans:
+                return transfer.piece_of(self.plans[message.digest], message)
+            case transfer.FetchPiece() if message.digest in self._ballots:
+                return transfer.cut(self._ballots[message.digest].data, message)
+            case transfer.Piece():
                 if not isinstance(outcome := self._downloads.add(message), bytes):
                     return outcome
                 if ballot := SignedBallot.read(outcome, self._site):

@@ -18,29 +18,16 @@ from msgspec.structs import replace
 
 from skerry.model.errors import RunFailed
 from skerry.model.node_names import NodeId
-from skerry_testbed.cluster.event_log import (
-    HEARTBEAT_S,
-    SILENT_S,
-    Entry,
-    EventLog,
-    Heartbeat,
-    NodeAssignment,
-    Synced,
-)
+from skerry_testbed.cluster import event_log
+from skerry_testbed.cluster.event_log import HEARTBEAT_S, SILENT_S, Entry, EventLog
 from skerry_testbed.cluster.fault_ownership import own_serial
 from skerry_testbed.cluster.log_replication import LogReplicator
 from skerry_testbed.history.events import Event, Submit
 from skerry_testbed.machine.child_process import await_data
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.machine.shared_memory import PAUSE_S
-from skerry_testbed.world.physical_events import (
-    Admitted,
-    Diverted,
-    FaultChange,
-    LoadingBegan,
-    Trip,
-    UnloadingBegan,
-)
+from skerry_testbed.world import physical_events as facts
+from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import DiskFate
 
 JOIN_S = 600.0
@@ -98,8 +85,8 @@ class ClusterMembership:
         self.lost_at = None if last_s is None else last_s + SILENT_S
         now -= shared_memory.origin[0]
         self._grace_s = now + _SETTLE_S if self.lost_at is None else -math.inf
-        self.replicator.write(Heartbeat(now))
-        self.replicator.write(NodeAssignment(now, self._run_context.mine))
+        self.replicator.write(event_log.Heartbeat(now))
+        self.replicator.write(event_log.NodeAssignment(now, self._run_context.mine))
         return entries
 
     def publish(self, entry: Entry) -> None:
@@ -107,15 +94,15 @@ class ClusterMembership:
         self.replicator.write(entry)
         home = self._run_context.home
         match entry:
-            case Trip():
+            case facts.Trip():
                 # A station must know at once that a robot has left it, or it would load the robot.
                 if (station := self._run_context.fleet_setup.floor.station_at(entry.origin)) is not None:
                     self._urgent.add(home[station])
-            case LoadingBegan() | UnloadingBegan():
+            case facts.LoadingBegan() | facts.UnloadingBegan():
                 self._urgent.update((home[entry.robot], *self._backups))
             case Submit():  # before its parcel is seen on a belt and taken for an outside client's
                 self._urgent.update(self._machines.peers)
-            case Admitted() | Diverted() | Event() | Synced():
+            case facts.Admitted() | facts.Diverted() | Event() | event_log.Synced():
                 self._urgent.update(self._backups)
             case _:
                 self._urgent.update(self._machines.peers)
@@ -172,7 +159,7 @@ class ClusterMembership:
     def heartbeat(self, now: float, groups: int) -> float | None:
         """Call it at `heartbeat_due_s`. Every few seconds it returns the clock's greatest error since."""
         self.heartbeat_due_s = now - (now + _HEARTBEAT_LEAD_S) % HEARTBEAT_S + HEARTBEAT_S
-        self.replicator.write(Heartbeat(now))
+        self.replicator.write(event_log.Heartbeat(now))
         self.replicator.announce(groups)
         self._error_s = max(self._error_s, self.replicator.follow_clock())
         if now < self._clock_s:

@@ -13,23 +13,9 @@ from msgspec.structs import replace
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, map_text, parse_floor
 from skerry_testbed.sim import ConfigOverrides
+from skerry_testbed.world import scenario as specs
 from skerry_testbed.world.load_client import LoadClientConfig
-from skerry_testbed.world.scenario import (
-    BatterySpec,
-    BurstSpec,
-    ClocksSpec,
-    DiskFate,
-    FaultKind,
-    FaultSpec,
-    FleetSpec,
-    FloorSpec,
-    LoadSpec,
-    RadioSpec,
-    Scenario,
-    StationsSpec,
-    Target,
-    When,
-)
+from skerry_testbed.world.scenario import DiskFate, FaultKind, FaultSpec, Scenario, Target, When
 
 SHORT_RETENTION_S = 30.0
 DISK_FATES: tuple[DiskFate, ...] = ("kept", "old", "empty")
@@ -85,7 +71,7 @@ def draw_case(seed: int) -> Case:
     robots = rng.choice((1, 2, 3, 3, 4, 4, 5, 6, 8, 12))
     slowest = rng.uniform(1.5, 3)
     cutoff_s = rng.choice(((600, 1800), (0, 60)))
-    load = LoadSpec(
+    load = specs.LoadSpec(
         per_hour=rng.uniform(1, 3) * (robots + 2) * 3600 / duration_s,
         induct_zipf=rng.choice((0, 0.5, 2)),
         eject_zipf=rng.choice((0, 1)),
@@ -93,7 +79,7 @@ def draw_case(seed: int) -> Case:
         cutoff_s=cutoff_s,
     )
     bursts = [
-        BurstSpec(at_s=rng.uniform(0, duration_s), tasks=rng.randint(2, robots + 4), cutoff_s=cutoff_s)
+        specs.BurstSpec(at_s=rng.uniform(0, duration_s), tasks=rng.randint(2, robots + 4), cutoff_s=cutoff_s)
         for _ in range(rng.choice((0, 0, 1, 2)))
     ]
     scenario = Scenario(
@@ -101,11 +87,11 @@ def draw_case(seed: int) -> Case:
         seed=seed,
         duration_s=duration_s,
         drain_s=900,
-        floor=FloorSpec(map="drawn"),
-        fleet=FleetSpec(robots, (slowest, slowest * rng.choice((1, 1, 2))), rng.choice((0.2, 1, 1, 3))),
-        stations=StationsSpec(rng.choice((1, 2, 4, 16))),
+        floor=specs.FloorSpec(map="drawn"),
+        fleet=specs.FleetSpec(robots, (slowest, slowest * rng.choice((1, 1, 2))), rng.choice((0.2, 1, 1, 3))),
+        stations=specs.StationsSpec(rng.choice((1, 2, 4, 16))),
         radio=replace(_radio(rng), mac=Random(f"mac/{seed}").choice(_MACS)),
-        clocks=ClocksSpec(rng.choice((0, 30, 3600)), rng.choice((0, 500))),
+        clocks=specs.ClocksSpec(rng.choice((0, 30, 3600)), rng.choice((0, 500))),
         load=(load,),
         burst=tuple(bursts),
         fault=_faults(rng, duration_s, robots, len(floor.inducts)),
@@ -138,7 +124,7 @@ def _equipped(scenario: Scenario, floor: Floor, rng: Random) -> tuple[Scenario, 
     if rng.random() < 0.5 or not cells:
         return scenario, floor
     # Some robots start too low to reach a charger, and some can't outlast a wait at a dead eject station.
-    battery = BatterySpec(
+    battery = specs.BatterySpec(
         run_s=rng.choice((100, 300, 5400)),
         idle_share=rng.choice((0, 0.2, 1)),
         charge_s=rng.choice((5, 30)),
@@ -178,10 +164,10 @@ def _floor(rng: Random) -> Floor:
             continue  # shelving cut a station off
 
 
-def _radio(rng: Random) -> RadioSpec:
+def _radio(rng: Random) -> specs.RadioSpec:
     # No protocol can keep a deadline over a link that loses everything. The promises are made for 30%.
     loss, edge_loss = rng.choice(((0, 0), (0.05, 0.3), (0.05, 0.3), (0.3, 0.3)))
-    return RadioSpec(
+    return specs.RadioSpec(
         range_m=rng.choice((6, 10, 15, 15, 40)),
         loss=loss,
         edge_loss=edge_loss,

@@ -12,18 +12,10 @@ from functools import partial
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from skerry import site_plan
 from skerry.model.errors import BadInput, MustStop
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
-from skerry.site_plan import (
-    Draft,
-    LabelledDisk,
-    Member,
-    MemberStatus,
-    RadioSettings,
-    Settings,
-    SignedPlan,
-    successor,
-)
+from skerry.site_plan import Draft, Member, MemberStatus, Settings, SignedPlan
 from skerry.site_plan.signed_plan import Layout, SitePlan
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.random_scenario import Case
@@ -60,7 +52,7 @@ class SiteOperator:
         self._rng = rng = case.scenario.rng("site operator")
         fleet_setup = simulation.fleet_setup
         self._key, self._other_key = (Ed25519PrivateKey.from_private_bytes(rng.randbytes(32)) for _ in "ab")
-        radio = RadioSettings(channel="air:1", mtu=case.scenario.radio.mtu)
+        radio = site_plan.RadioSettings(channel="air:1", mtu=case.scenario.radio.mtu)
         self._settings = Settings(radio=radio, handling_s=case.scenario.fleet.handling_s, strategy="any")
         self._layout = Layout.of(fleet_setup.floor)
         self._addresses = self._faults = 0
@@ -297,7 +289,7 @@ class SiteOperator:
 
     def _foreign_disk(self, node: NodeId) -> MemoryDisk:
         table = MemoryDisk(node, self._simulation.timeline, Failpoints())
-        LabelledDisk(table, self._foreign_plan().site, node)
+        site_plan.LabelledDisk(table, self._foreign_plan().site, node)
         return table
 
     # Signing and spreading.
@@ -315,7 +307,7 @@ class SiteOperator:
 
     def _sign(self, earlier: list[SignedPlan], settings: Settings | None = None) -> SignedPlan:
         draft = Draft(self._layout, self._nodes, settings or self._settings)
-        plan = successor(draft, [signed.plan for signed in earlier])
+        plan = site_plan.successor(draft, [signed.plan for signed in earlier])
         self._record(plan)
         return SignedPlan.sign(plan, self._key)
 
@@ -338,7 +330,7 @@ class SiteOperator:
         whole = Layout.of(self._simulation.fleet_setup.floor)
         every_station = {node: self._member(node) for node in self._simulation.fleet_setup.nodes}
         try:
-            successor(Draft(layout, every_station, self._settings), [])
+            site_plan.successor(Draft(layout, every_station, self._settings), [])
         except BadInput:
             return False
 

@@ -55,7 +55,8 @@ class PackedViews:
             with path.open("rb") as file:
                 file.seek(-_OFFSET.size, os.SEEK_END)
                 file.seek(*_OFFSET.unpack(file.read()))
-                index = msgspec.msgpack.decode(file.read()[: -_OFFSET.size], type=_Index)
+                data = file.read()[: -_OFFSET.size]
+            index = msgspec.msgpack.decode(data, type=_Index)
         self.replaces = index.replaces
         self.counters = Counter(index.counters)
         self.nodes = index.nodes

@@ -9,16 +9,10 @@ import msgspec
 from yarl import URL
 
 from skerry.api_schema import Task
+from skerry.model import tasks
 from skerry.model.errors import RunFailed
 from skerry.model.node_names import id_of, name_of
-from skerry.model.tasks import (
-    STAMP_HEADER,
-    STATION_HEADER,
-    StatusCode,
-    TaskRequest,
-    TaskResponse,
-    TaskStatus,
-)
+from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.world.load_client import ANSWER_S, LoadClient, Request
 
@@ -60,7 +54,7 @@ class HttpSender:
     async def _send(self, session: aiohttp.ClientSession, request: Request) -> None:
         answer, retry_after, stamp = None, True, None
         method, path, body = self._http_request(request)
-        headers = {STATION_HEADER: name_of(request.to), STAMP_HEADER: request.stamp}
+        headers = {tasks.STATION_HEADER: name_of(request.to), tasks.STAMP_HEADER: request.stamp}
         try:
             url = URL(self._run_context.url(request.to) + path, encoded=True)
             async with session.request(method, url, json=body, headers=headers) as response:
@@ -69,7 +63,7 @@ class HttpSender:
             pass
         else:
             retry_after = response.status != StatusCode.FULL or "Retry-After" in response.headers
-            answer, stamp = _answer(request, response.status, data), response.headers.get(STAMP_HEADER)
+            answer, stamp = _answer(request, response.status, data), response.headers.get(tasks.STAMP_HEADER)
         self._client.on_answer(request, answer, self._now(), retry_after, stamp)
         if answer and answer.code is StatusCode.STALE:
             self.wake_up()

@@ -20,14 +20,8 @@ from skerry.runtime.robot_process import run_robot
 from skerry_testbed.history import NodeRecorder, events
 from skerry_testbed.link_emulator.node_radio import EmulatedRadio
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
-from skerry_testbed.process.emulated_drivers import (
-    Conveyor,
-    EmulatedDock,
-    EmulatedVehicle,
-    InductRecorder,
-    RobotRecorder,
-    WorldClient,
-)
+from skerry_testbed.process import emulated_drivers as drivers
+from skerry_testbed.process.emulated_drivers import Conveyor, EmulatedDock, EmulatedVehicle, WorldClient
 from skerry_testbed.process.fork_server import Spawn
 from skerry_testbed.process.memory_sampler import sample_memory_regularly
 from skerry_testbed.process.old_or_empty_disk import RollbackDisk
@@ -69,7 +63,7 @@ class _Incarnation:
     def as_robot(self) -> NoReturn:
         radio = EmulatedRadio(self._run_context, self._node)
         self._await_start()
-        recorder = RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming)
+        recorder = drivers.RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming)
         context, strategy = self._context(recorder, Random()), self._run_context.strategy
         dock, vehicle = EmulatedDock(self._world_client, alone=False), EmulatedVehicle(self._world_client)
         run_robot(
@@ -91,7 +85,7 @@ class _Incarnation:
         def plugged() -> bool:
             return not unplugged[node_index]
 
-        context = self._context(InductRecorder(self._writer, node, belt.tell), SystemRandom())
+        context = self._context(drivers.InductRecorder(self._writer, node, belt.tell), SystemRandom())
         tokens = {"operator": ApiToken.of(run_context.machines.token, Role.OPERATE)}
         induct = InductProcess(context, run_context.strategy, run_context.induct_config, tokens, self._clock)
         server = UnpluggableServer(induct.app, listener, plugged)

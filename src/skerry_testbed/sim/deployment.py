@@ -12,20 +12,12 @@ from dataclasses import dataclass, replace
 from functools import partial
 from itertools import takewhile
 
+from skerry import site_plan
 from skerry.model.errors import MustStop
 from skerry.model.floor import Floor
 from skerry.model.node_names import NOBODY, Kind, NodeId, kind_of
 from skerry.model.ports import Datagram, Node
-from skerry.site_plan import (
-    LabelledDisk,
-    PlanAcceptor,
-    PlanChanged,
-    PlanExchange,
-    SignedPlan,
-    choose_plan,
-    keep_successor,
-    transfer,
-)
+from skerry.site_plan import PlanChanged, SignedPlan, transfer
 from skerry_testbed.sim.failpoints import PowerCut
 from skerry_testbed.sim.fleet import Parts
 from skerry_testbed.sim.node_process import Host
@@ -112,8 +104,8 @@ class Deployment:
     def _install(self, parts: Parts) -> Parts:
         me, machine = parts.context.me, self.machines[parts.context.me]
         given = self._handed_on.pop(me, machine.plan_file)
-        disk = LabelledDisk(parts.disk, given.site, me)
-        signed = choose_plan(me, disk, given)
+        disk = site_plan.LabelledDisk(parts.disk, given.site, me)
+        signed = site_plan.choose_plan(me, disk, given)
         plan = signed.plan
         if plan.nodes[me].dock != machine.address:
             raise MustStop(f"can't listen on {plan.nodes[me].dock}")
@@ -128,14 +120,14 @@ class Deployment:
         )
 
         def adopt(fetched: SignedPlan) -> None:
-            keep_successor(me, disk, process.signed, fetched)
+            site_plan.keep_successor(me, disk, process.signed, fetched)
             process.signed = fetched
             self._configure(parts, fetched)
             self.counts[f"adopted a plan in place: {kind_of(me).name.lower()}"] += 1
 
-        exchange = PlanExchange(me, signed, parts.context.recorder, parts.context.random, adopt)
+        exchange = site_plan.PlanExchange(me, signed, parts.context.recorder, parts.context.random, adopt)
         if kind_of(me) is Kind.INDUCT:
-            exchange.use_acceptor(PlanAcceptor(me, disk, parts.wire, parts.context.random))
+            exchange.use_acceptor(site_plan.PlanAcceptor(me, disk, parts.wire, parts.context.random))
         if parts.radio:
             exchange.use_radio(parts.radio)
         parts.context.plan_port = exchange

@@ -24,22 +24,14 @@ from skerry.model.equipment import PUSH_CLEAR_S
 from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import Docking, Label, VehicleState
+from skerry_testbed.world import physical_events as facts
 from skerry_testbed.world.active_faults import ActiveFaults
 from skerry_testbed.world.batteries import Batteries
 from skerry_testbed.world.berths import Berths
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.motion import Motion
 from skerry_testbed.world.parcels import Parcels
-from skerry_testbed.world.physical_events import (
-    Admitted,
-    Diverted,
-    Fact,
-    FaultChange,
-    LoadingBegan,
-    RanFlat,
-    Trip,
-    UnloadingBegan,
-)
+from skerry_testbed.world.physical_events import Fact, FaultChange
 
 REPORT_S = 1.0
 STANDING_REPORT_S = 2.0
@@ -103,7 +95,7 @@ class Physics:
         at_eject = station and station >= Kind.EJECT and self._at(station, robot, now)
         if station and at_eject and label and label.task == task:
             charge = self.state(robot, now).charge
-            self._decide(UnloadingBegan(now, label, robot, station, rejected=True, charge=charge))
+            self._decide(facts.UnloadingBegan(now, label, robot, station, rejected=True, charge=charge))
 
     def state(self, robot: NodeId, now: float) -> VehicleState:
         trip, done = self.motion.trips[robot], self.motion.done(robot, now)
@@ -157,13 +149,13 @@ class Physics:
     def admit(self, label: Label, now: float) -> None:
         there = self.parcels.belts[label.induct].get(label.task) == label
         if not there and (label.induct, label.task) not in self.parcels.handed:
-            while self.parcels.knows(Admitted(now, label)):  # relabelled and back again in one instant
+            while self.parcels.knows(facts.Admitted(now, label)):  # relabelled and back again in one instant
                 now = math.nextafter(now, math.inf)
-            self._decide(Admitted(now, label))
+            self._decide(facts.Admitted(now, label))
 
     def divert(self, induct: NodeId, task: str, now: float) -> None:
         if label := self.parcels.belts[induct].get(task):
-            self._decide(Diverted(now, label))
+            self._decide(facts.Diverted(now, label))
 
     def scan(self, induct: NodeId) -> Sequence[Label]:
         return list(self.parcels.belts[induct].values())
@@ -173,14 +165,14 @@ class Physics:
             return False
         # A parcel that is not on the belt is handed over all the same, for the checker to see.
         label = self.parcels.labels.get((induct, task), Label(task, induct, Kind.EJECT.value))
-        self._decide(LoadingBegan(now, label, robot, token))
+        self._decide(facts.LoadingBegan(now, label, robot, token))
         return True
 
     def take(self, eject: NodeId, task: str, robot: NodeId, now: float) -> bool:
         label = self.parcels.deck(robot) if self._can_serve(eject, robot, now) else None
         if label is None or label.task != task:
             return False
-        self._decide(UnloadingBegan(now, label, robot, eject, rejected=False))
+        self._decide(facts.UnloadingBegan(now, label, robot, eject, rejected=False))
         return True
 
     # For the drivers.
@@ -211,28 +203,28 @@ class Physics:
         return list(filter(self._can_drive, filter(self.parcels.deck, self.fleet_setup.robots)))
 
     def apply(self, fact: Fact) -> None:
-        if isinstance(fact, Trip):
+        if isinstance(fact, facts.Trip):
             self.motion.apply(fact)
             if fact.robot in self._mine:
                 self._metered[fact.robot] = fact.done
                 self._wake(fact.robot, 0.0)
         elif isinstance(fact, FaultChange):
             self._apply_fault(fact)
-        elif isinstance(fact, RanFlat):
+        elif isinstance(fact, facts.RanFlat):
             self.flat.add(fact.robot)
             self._stop(fact.robot, fact.t)
-        elif self.parcels.apply(fact) and isinstance(fact, LoadingBegan | UnloadingBegan):
+        elif self.parcels.apply(fact) and isinstance(fact, facts.LoadingBegan | facts.UnloadingBegan):
             self._handle(fact)
 
     def _decide(self, fact: Fact) -> None:
         self._tell(fact)
         self.apply(fact)
 
-    def _handle(self, fact: LoadingBegan | UnloadingBegan) -> None:
+    def _handle(self, fact: facts.LoadingBegan | facts.UnloadingBegan) -> None:
         robot, until_s = fact.robot, fact.t + self._handling_s
         self._handled_s[robot] = max(self._handled_s[robot], until_s)
-        if isinstance(fact, LoadingBegan) or not fact.rejected:
-            station = fact.label.induct if isinstance(fact, LoadingBegan) else fact.at
+        if isinstance(fact, facts.LoadingBegan) or not fact.rejected:
+            station = fact.label.induct if isinstance(fact, facts.LoadingBegan) else fact.at
             served = {other: end_s for other, end_s in self._served[station].items() if end_s > fact.t}
             self._served[station] = {**served, robot: self._handled_s[robot]}
             self._rejected.pop(robot, None)
@@ -262,7 +254,7 @@ class Physics:
     def _attend(self, robot: NodeId, now: float) -> None:
         """Brings the robot's place and battery up to date, and sets its timer for their next change."""
         if self._batteries and robot not in self.flat and not self._batteries.charge(robot, now):
-            self._decide(RanFlat(now, robot))
+            self._decide(facts.RanFlat(now, robot))
         if (cell := self._placed.get(robot)) is not None and not self._keeps_place(robot, cell, now):
             self._places[self._placed.pop(robot)].leave(robot, now)
             self._call_next(self._places[cell])

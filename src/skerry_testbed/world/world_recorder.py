@@ -11,16 +11,9 @@ from skerry.ledger.placement import planned_mirrors
 from skerry.model.node_names import Kind, kind_of
 from skerry.model.ports import LEASE_S, Docking
 from skerry_testbed.history import Writer, events
+from skerry_testbed.world import physical_events as facts
 from skerry_testbed.world.fleet_setup import FleetSetup
-from skerry_testbed.world.physical_events import (
-    Admitted,
-    Diverted,
-    Fact,
-    FaultChange,
-    LoadingBegan,
-    RanFlat,
-    UnloadingBegan,
-)
+from skerry_testbed.world.physical_events import Fact, FaultChange
 from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.radio_links import Mesh
 
@@ -34,16 +27,16 @@ class FactRecorder:
 
     def fact(self, fact: Fact) -> None:
         match fact:
-            case Admitted(label=label):
+            case facts.Admitted(label=label):
                 self._write(events.Admit(label.task, label.induct, label.eject))
-            case Diverted(label=label):
+            case facts.Diverted(label=label):
                 self._write(events.Divert(label.task, label.induct))
-            case LoadingBegan():
+            case facts.LoadingBegan():
                 self._write(events.Handover(fact.label.task, fact.robot, fact.token))
-            case UnloadingBegan():
+            case facts.UnloadingBegan():
                 at = None if fact.rejected else fact.at
                 self._write(events.Drop(fact.label.task, fact.robot, at, fact.charge))
-            case RanFlat():
+            case facts.RanFlat():
                 self._write(events.Flat(fact.robot))
             case FaultChange():
                 self._change(fact)

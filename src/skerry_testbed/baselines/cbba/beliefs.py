@@ -14,15 +14,8 @@ from math import inf
 
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import LEASE_S, NodeContext
-from skerry_testbed.baselines.cbba.belief_message import (
-    STAMP_BYTES,
-    UNCLAIMED,
-    BeliefMessage,
-    ListedTask,
-    Timestamp,
-    WinningBid,
-    encode,
-)
+from skerry_testbed.baselines.cbba import belief_message
+from skerry_testbed.baselines.cbba.belief_message import UNCLAIMED, BeliefMessage, ListedTask, WinningBid
 from skerry_testbed.baselines.cbba.conflict_rules import Action, decide
 
 _HOP_S = 0.01  # taken off a lease for its time on the air, so that one passed to and fro can only shrink
@@ -95,14 +88,14 @@ class Beliefs:
             self._sign(now)
         stamps = self._stamps(winners, now)
         message = BeliefMessage(self.induct, self.epoch, self.version, self.listed_tasks, claims, stamps)
-        encoded = encode(message)
+        encoded = belief_message.encode(message)
         if others := [robot for robot in self._counts if robot not in winners]:
-            room = max(0, (room_bytes - len(encoded) - 2) // STAMP_BYTES)
+            room = max(0, (room_bytes - len(encoded) - 2) // belief_message.STAMP_BYTES)
             if len(others) > room:
                 self._recorder.count("cbba_page_cut")
                 others = self._random.sample(others, room)
             message.stamps.extend(self._stamps(others, now))
-            encoded = encode(message)
+            encoded = belief_message.encode(message)
         return encoded
 
     def expire(self, now: float) -> None:
@@ -142,7 +135,7 @@ class Beliefs:
     def _has_lapsed(self, robot: NodeId, count: int) -> bool:
         return robot in self._lapsed and self._lapsed[robot][0] == count
 
-    def _restamp(self, stamp: Timestamp, now: float) -> None:
+    def _restamp(self, stamp: belief_message.Timestamp, now: float) -> None:
         if stamp.robot != self._me:
             if not self._has_lapsed(stamp.robot, stamp.count):
                 self._lease(stamp.robot, stamp.count, now + min(LEASE_S, stamp.lease_cs / 100 - _HOP_S))
@@ -162,6 +155,8 @@ class Beliefs:
         if end < self._no_expiry_before:
             self._no_expiry_before = end
 
-    def _stamps(self, robots: set[NodeId] | list[NodeId], now: float) -> list[Timestamp]:
+    def _stamps(self, robots: set[NodeId] | list[NodeId], now: float) -> list[belief_message.Timestamp]:
         counts, ends = self._counts, self._lease_ends
-        return [Timestamp(robot, counts[robot], int((ends[robot] - now) * 100)) for robot in robots]
+        return [
+            belief_message.Timestamp(robot, counts[robot], int((ends[robot] - now) * 100)) for robot in robots
+        ]

@@ -4,22 +4,7 @@ from dataclasses import dataclass, field
 
 from skerry.model.node_names import NodeId
 from skerry.model.tasks import OUTCOMES, StatusCode
-from skerry_testbed.history import History
-from skerry_testbed.history.events import (
-    Ack,
-    Admit,
-    Cancel,
-    Divert,
-    Drop,
-    Event,
-    Handover,
-    OutcomeRead,
-    Redirect,
-    Redirected,
-    Refuse,
-    Submit,
-    TaskKey,
-)
+from skerry_testbed.history import History, events
 
 
 @dataclass(slots=True)
@@ -28,24 +13,24 @@ class Parcel:
 
     task: str
     induct: NodeId | None = None
-    submit: Submit | None = None  # None for a task that came from a client that records nothing
-    ack: Ack | None = None
-    refuse: Refuse | None = None
-    cancel: Cancel | None = None
-    admit: Admit | None = None
-    divert: Divert | None = None
+    submit: events.Submit | None = None  # None for a task that came from a client that records nothing
+    ack: events.Ack | None = None
+    refuse: events.Refuse | None = None
+    cancel: events.Cancel | None = None
+    admit: events.Admit | None = None
+    divert: events.Divert | None = None
     label: NodeId | None = None  # the eject station on the parcel's last label
-    redirects: list[Redirect | Redirected] = field(default_factory=list)
-    handovers: list[Handover] = field(default_factory=list)
-    drops: list[Drop] = field(default_factory=list)
-    reads: list[OutcomeRead] = field(default_factory=list)
+    redirects: list[events.Redirect | events.Redirected] = field(default_factory=list)
+    handovers: list[events.Handover] = field(default_factory=list)
+    drops: list[events.Drop] = field(default_factory=list)
+    reads: list[events.OutcomeRead] = field(default_factory=list)
 
     @property
-    def handover(self) -> Handover | None:
+    def handover(self) -> events.Handover | None:
         return self.handovers[0] if self.handovers else None
 
     @property
-    def delivery(self) -> Drop | None:
+    def delivery(self) -> events.Drop | None:
         """The drop at the eject station that the client asked for."""
         for drop in self.drops:
             if drop.at is not None and (not self.submit or drop.at in self.destinations):
@@ -63,7 +48,7 @@ class Parcel:
         overlapping = False  # the answers to requests that overlap may come in either order
         asking = 0
         for event in self.redirects:
-            if isinstance(event, Redirect):
+            if isinstance(event, events.Redirect):
                 overlapping, asking = asking > 0, asking + 1
                 unclear.append(event.eject)
                 continue
@@ -76,37 +61,37 @@ class Parcel:
         return agreed + unclear
 
     @property
-    def outcomes(self) -> list[OutcomeRead]:
+    def outcomes(self) -> list[events.OutcomeRead]:
         return [read for read in self.reads if read.state in OUTCOMES]
 
     @property
     def turned_away(self) -> bool:
         return self.refuse is not None and self.refuse.status == StatusCode.FULL
 
-    def note(self, event: Event) -> None:
+    def note(self, event: events.Event) -> None:
         match event:
-            case Submit() if not self.submit:
+            case events.Submit() if not self.submit:
                 self.submit, self.induct = event, event.induct
-            case TaskKey() if self.induct is None:
+            case events.TaskKey() if self.induct is None:
                 self.induct = event.node
-            case Admit():
+            case events.Admit():
                 self.admit, self.induct = self.admit or event, self.induct or event.induct
                 self.label = event.eject
-            case Redirect() | Redirected():
+            case events.Redirect() | events.Redirected():
                 self.redirects.append(event)
-            case Ack():
+            case events.Ack():
                 self.ack = self.ack or event
-            case Refuse():
+            case events.Refuse():
                 self.refuse = self.refuse or event
-            case Cancel():
+            case events.Cancel():
                 self.cancel = self.cancel or event
-            case Divert():
+            case events.Divert():
                 self.divert = self.divert or event
-            case Handover():
+            case events.Handover():
                 self.handovers.append(event)
-            case Drop():
+            case events.Drop():
                 self.drops.append(event)
-            case OutcomeRead():
+            case events.OutcomeRead():
                 self.reads.append(event)
 
 
