@@ -71,9 +71,8 @@ class SiteFolder:
             endpoints = json.loads(self.endpoints_file.read_bytes())
             scheme = next(iter(endpoints["inducts"].values()), "http").partition(":")[0]
         except (OSError, ValueError, LookupError, TypeError, AttributeError) as error:
-            raise BadInput(
-                f"{self.endpoints_file}: expected the file that `skerry init` wrote: {error}"
-            ) from None
+            expected = "the file that `skerry init` wrote"
+            raise BadInput(f"{self.endpoints_file}: expected {expected}: {error}") from None
         inducts = signed.plan.existing(Kind.INDUCT)
         endpoints["inducts"] = {name_of(node): f"{scheme}://{own.http}" for node, own in inducts.items()}
         text = self.draft_file.read_text(encoding="utf-8")

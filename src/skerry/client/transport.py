@@ -41,12 +41,8 @@ _NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 # These are answered before the station's logic sees the request, so they say nothing of an earlier try.
 _TURNED_AWAY = (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN, HTTPStatus.MISDIRECTED_REQUEST)
 # A 412 or a 421 changes nothing, but an earlier try of the same request may have.
-_UNKNOWN = (
-    NO_ANSWER,
-    HTTPStatus.PRECONDITION_FAILED,
-    HTTPStatus.MISDIRECTED_REQUEST,
-    HTTPStatus.SERVICE_UNAVAILABLE,
-)
+_NOTHING_CHANGED = (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.MISDIRECTED_REQUEST)
+_UNKNOWN = (NO_ANSWER, HTTPStatus.SERVICE_UNAVAILABLE, *_NOTHING_CHANGED)
 
 
 class Refused(Exception):
@@ -289,12 +285,9 @@ class Transport:
         return {"Authorization": f"Bearer {self.token}", STATION_HEADER: induct}
 
     def _read_endpoints(self) -> Endpoints:
-        try:
+        expected = f"{self._path}: expected the endpoints.json of `skerry up` or `init`"
+        with as_bad_input(expected, OSError, msgspec.DecodeError):
             endpoints = msgspec.json.decode(self._path.read_bytes(), type=Endpoints)
-        except (OSError, msgspec.DecodeError) as error:
-            raise BadInput(
-                f"{self._path}: expected the endpoints.json of `skerry up` or `init`: {error}"
-            ) from None
         if not endpoints.inducts:
             raise BadInput(f"{self._path}: inducts: expected at least one station")
         _checked_token(endpoints.token, f"{self._path}: token")

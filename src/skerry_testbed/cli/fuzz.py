@@ -11,7 +11,7 @@ from skerry.model.errors import BadInput, as_bad_input
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.baselines.central import any_strategy
-from skerry_testbed.fuzz import CampaignTotals, Trial, campaign, run_trial
+from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
 from skerry_testbed.history.files import FOLDER
 
 _PROGRESS_EVERY = 100
@@ -53,19 +53,15 @@ def fuzz(
                 click.echo(f"    replay: skerry fuzz --seed {trial.seed} --strategy {strategy}{flag}")
             if tally.trials % _PROGRESS_EVERY == 0:
                 click.echo(f"{tally.trials:,} of {seeds:,} seeds, {len(tally.failed)} failed", err=True)
-        click.echo("\n".join(tally.lines()))
     else:
         out = out or Path(f"runs/fuzz-{seed}")
         shutil.rmtree(out / FOLDER, ignore_errors=True)
         with as_bad_input(f"--out {out}: expected a folder that can be written", OSError):
             trial = run_trial(seed, chosen, out, not fixed_site, not no_late_copies)
         tally.add(trial)
-        _show_replay(trial, tally, out)
-    sys.exit(1 if tally.failed else 0)
-
-
-def _show_replay(trial: Trial, tally: CampaignTotals, out: Path) -> None:
     click.echo("\n".join(tally.lines()))
-    for failure in trial.failures:
-        click.echo(f"FAILED: {failure.story}")
-    click.echo(f"To read what happened: skerry history {out}")
+    if seed is not None:
+        for failure in trial.failures:
+            click.echo(f"FAILED: {failure.story}")
+        click.echo(f"To read what happened: skerry history {out}")
+    sys.exit(1 if tally.failed else 0)

@@ -59,9 +59,10 @@ class BarcodeReuse:
         if isinstance(host.node, InductNode) and not host.paused:
             page = host.node.requests.page(Query(limit=PAGE_MAX), host.clock())
             kept = {(status.task_request.barcode, status.task_request.attempt) for status in page.tasks}
-            if (again.barcode, again.attempt - 1) in kept:
+            before = replace(again, attempt=again.attempt - 1)
+            if (before.barcode, before.attempt) in kept:
                 self._counts["barcode: again, while the last attempt is kept"] += 1
-            elif page.code is StatusCode.OK and self._simulation.client.saved(_before(again)):
+            elif page.code is StatusCode.OK and self._simulation.client.saved(before):
                 self._counts["barcode: again, after the last attempt was pruned"] += 1
 
     def _redirect(self, arrival: Arrival) -> None:
@@ -78,7 +79,3 @@ class BarcodeReuse:
         arrival = replace(arrival, at_s=simulation.timeline.now + wait_s, eject=eject)
         simulation.client.add(arrival)
         return arrival
-
-
-def _before(arrival: Arrival) -> Arrival:
-    return replace(arrival, attempt=arrival.attempt - 1)

@@ -42,7 +42,7 @@ class LateCopies:
         self._share = rng.choice((0, 0, 0.2, 0.5))
         self._drawn: set[tuple[str, str]] = set()
         for arrival in simulation.load.arrivals:
-            for act in (self._cancel, self._redirect, self._prioritise):
+            for act in (operator.cancel, self._redirect, self._prioritise):
                 if rng.random() < self._share / 2:
                     at_ms = ms_of(arrival.at_s) + rng.randint(10, 2000)
                     simulation.timeline.after(at_ms, partial(act, arrival))
@@ -66,11 +66,8 @@ class LateCopies:
         self._hold(arrival.induct, partial(deliver, request, partial(self._count, verb)))
         return True
 
-    def _cancel(self, arrival: Arrival) -> None:
-        self._simulation.client.cancel(arrival, self._simulation.timeline.now)
-
     def _cancel_and_submit_again(self, arrival: Arrival) -> None:
-        self._cancel(arrival)
+        self._operator.cancel(arrival)
         self._reuse.submit_again(arrival)
 
     def _redirect(self, arrival: Arrival) -> None:

@@ -23,7 +23,7 @@ class TaskOperator:
         fleet_setup, after = simulation.fleet_setup, simulation.timeline.after
         cancels, hurries = rng.choice((0, 0, 0.1, 0.4)), rng.choice((0, 0, 0.3))
         for arrival in simulation.load.arrivals:
-            for share, act in ((cancels, self._cancel), (hurries, self._hurry)):
+            for share, act in ((cancels, self.cancel), (hurries, self._hurry)):
                 if rng.random() < share:
                     # Often within milliseconds, to race the saving and a robot that is already at the dock.
                     delay_ms = rng.randint(1, rng.choice((8, 200, 15_000)))
@@ -40,7 +40,7 @@ class TaskOperator:
         for node in self._drained:
             self._insist(node)
 
-    def _cancel(self, arrival: Arrival) -> None:
+    def cancel(self, arrival: Arrival) -> None:
         self._simulation.client.cancel(arrival, self._simulation.timeline.now)
 
     def _hurry(self, arrival: Arrival) -> None:

@@ -49,12 +49,11 @@ class Supervisor:
         from skerry_testbed.process.world_server import WorldServer
 
         theirs = [self._world_servers_end, *fork_servers.values()]
-        self._start(
-            _WORLD_SERVER,
-            "world",
-            lambda: WorldServer(run_context, load, self._world_servers_end, fork_servers).serve(),
-            [sock.fileno() for sock in theirs],
-        )
+
+        def serve_world() -> None:
+            WorldServer(run_context, load, self._world_servers_end, fork_servers).serve()
+
+        self._start(_WORLD_SERVER, "world", serve_world, [sock.fileno() for sock in theirs])
         for sock in theirs:
             sock.close()
         self._start_dashboard()

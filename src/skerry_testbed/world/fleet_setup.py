@@ -53,12 +53,10 @@ class FleetSetup:
         rng, first = scenario.rng("charges"), scenario.battery.start if scenario.battery else (1.0, 1.0)
         self.first_charges = [rng.uniform(*first) for _ in self.robots]
         rng, clocks = scenario.rng("clocks"), scenario.clocks
-        self.clocks = {
-            node: NodeClock(
-                rng.uniform(-1, 1) * clocks.skew_s, 1 + rng.uniform(-1, 1) * clocks.drift_ppm / 1e6
-            )
-            for node in self.nodes
-        }
+        self.clocks: dict[NodeId, NodeClock] = {}
+        for node in self.nodes:
+            skew_s = rng.uniform(-1, 1) * clocks.skew_s
+            self.clocks[node] = NodeClock(skew_s, 1 + rng.uniform(-1, 1) * clocks.drift_ppm / 1e6)
 
     def varied(self, **changes: Any) -> Self:
         """The same fleet, in a scenario with another load or other faults."""

@@ -53,11 +53,9 @@ class UdpInbox:
 
     def drain(self) -> list[bytes]:
         datagrams: list[bytes] = []
-        try:
+        with suppress(OSError):
             for _ in range(DRAIN_LIMIT):
                 datagrams.append(self._answerable(*self._sock.recvfrom(DATAGRAM_BYTES)))
-        except OSError:
-            pass
         return datagrams
 
     def _answerable(self, data: bytes, source: Address) -> Datagram:
