@@ -95,21 +95,9 @@ class Rejected(_Message, frozen=True, tag=13):
     label: Label
 
 
-Message = (
-    Ready
-    | Welcome
-    | Leaving
-    | AskToken
-    | Grant
-    | Arrived
-    | Hold
-    | TurnedAway
-    | Dropped
-    | ReceiptCommitted
-    | Halted
-    | ReceiptStored
-    | Rejected
-)
+_FromRobot = Ready | Leaving | AskToken | Arrived | Dropped | Rejected | Halted
+_FromStation = Welcome | Grant | Hold | TurnedAway | ReceiptStored | ReceiptCommitted
+Message = _FromRobot | _FromStation
 Dock = Channel[Message]
 
 _DECODER: Decoder[Message] = Decoder(Message)

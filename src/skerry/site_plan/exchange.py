@@ -34,11 +34,20 @@ from skerry.model.errors import BadInput
 from skerry.model.floor import Cell
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Datagram, Radio, Recorder
-from skerry.site_plan import transfer
 from skerry.site_plan.plan_vote import PlanAcceptor
 from skerry.site_plan.signed_plan import SignedPlan, digest_of
 from skerry.site_plan.succession import check_acceptable
-from skerry.site_plan.transfer import Downloads, PlanStamp
+from skerry.site_plan.transfer import (
+    MARK,
+    Downloads,
+    FetchPiece,
+    Piece,
+    PlanStamp,
+    decode,
+    encode,
+    piece_of,
+    stamp_of,
+)
 
 _STAMP_GAP_MAX_S = 5.0
 _ROUND_S = 1.0  # a node that is behind asks this often, and a neighbourhood answers at most this often
@@ -81,7 +90,7 @@ class PlanExchange:
         self.binding = signed.digest
         self.has = signed.plan.has
         self.inducts_as_old_as = signed.plan.inducts_as_old_as
-        self.stamp = transfer.encode(transfer.stamp_of(signed, self._me, is_reply=False))
+        self.stamp = encode(stamp_of(signed, self._me, is_reply=False))
         self._signed = signed
         self._downloads = Downloads()
         self._stamped_at = self._stamp_at = self._quiet_until = -inf
@@ -111,28 +120,28 @@ class PlanExchange:
     def on_unauthentic(self, packet: bytes) -> bool:
         if not isinstance(packet, Datagram):
             return False
-        answer: PlanStamp | transfer.FetchPiece | transfer.Piece | None = None
-        match message := transfer.decode(packet):
+        answer: PlanStamp | FetchPiece | Piece | None = None
+        match message := decode(packet):
             case PlanStamp():
                 if not message.is_reply:
-                    stamp = transfer.stamp_of(self._signed, self._me, is_reply=True)
+                    stamp = stamp_of(self._signed, self._me, is_reply=True)
                     catching_up = self._acceptor is not None and self._acceptor.catching_up
-                    packet.reply(transfer.encode(replace(stamp, catching_up=catching_up)))
+                    packet.reply(encode(replace(stamp, catching_up=catching_up)))
                 answer = self._compare(message)
-            case transfer.FetchPiece():
-                answer = transfer.piece_of(self._signed, message)
-            case transfer.Piece():
+            case FetchPiece():
+                answer = piece_of(self._signed, message)
+            case Piece():
                 outcome = self._add(message)
                 if isinstance(outcome, SignedPlan):
                     self._fetched = _Fetched(outcome, None)
                 else:
                     answer = outcome
-            case None if not packet.startswith(transfer.MARK):
-                answer = transfer.stamp_of(self._signed, self._me, is_reply=False)
+            case None if not packet.startswith(MARK):
+                answer = stamp_of(self._signed, self._me, is_reply=False)
         if answer:
-            packet.reply(transfer.encode(answer))
+            packet.reply(encode(answer))
         if message and self._acceptor and (vote := self._acceptor.answer(message, self._signed)):
-            packet.reply(transfer.encode(vote))
+            packet.reply(encode(vote))
         return message is not None
 
     def step(self, now: float, frames: Sequence[bytes]) -> Sequence[bytes]:
@@ -142,7 +151,7 @@ class PlanExchange:
             return frames
         others = []
         for frame in frames:
-            if frame.startswith(transfer.MARK):
+            if frame.startswith(MARK):
                 self._hear(frame, now)
             else:
                 others.append(frame)
@@ -156,7 +165,7 @@ class PlanExchange:
 
     def _hear(self, frame: bytes, now: float) -> None:
         mine = self._signed
-        match message := transfer.decode(frame):
+        match message := decode(frame):
             case PlanStamp() if message.digest != mine.digest:
                 if self._compare(message):
                     self._stamp_at = min(self._stamp_at, self._stamped_at + _ROUND_S)
@@ -167,35 +176,32 @@ class PlanExchange:
                     # Late answers are exponentially likelier, so that even in a crowd few come first.
                     delay_s = _ROUND_S * log(self._random.uniform(1, _CROWD), _CROWD)
                     self._broadcast_at = min(self._broadcast_at, now + delay_s)
-            case transfer.Piece() if message.digest == mine.digest:
+            case Piece() if message.digest == mine.digest:
                 if self._next_piece == 0:
                     self._broadcast_at, self._quiet_until = inf, now + _ROUND_S
-            case transfer.Piece() if isinstance(signed := self._add(message), SignedPlan):
+            case Piece() if isinstance(signed := self._add(message), SignedPlan):
                 self._fetched = _Fetched(signed, signed.plan.floor().reachable)
 
     def _broadcast(self, radio: Radio, now: float) -> None:
         if self._next_piece == 0:
             # The stamp opens the hearers' downloads.
-            radio.send(transfer.encode(transfer.stamp_of(self._signed, self._me, is_reply=True)))
+            radio.send(encode(stamp_of(self._signed, self._me, is_reply=True)))
         for _ in range(_PIECES_A_STEP):
-            if (
-                piece := transfer.piece_of(
-                    self._signed, transfer.FetchPiece(self._signed.digest, self._next_piece)
-                )
-            ) is None:
+            if (piece := piece_of(self._signed, FetchPiece(self._signed.digest, self._next_piece))) is None:
                 self._next_piece, self._broadcast_at, self._quiet_until = 0, inf, now + _ROUND_S
                 return
-            radio.send(transfer.encode(piece))
+            radio.send(encode(piece))
             self._next_piece += 1
 
-    def _compare(self, theirs: PlanStamp) -> transfer.FetchPiece | None:
+    def _compare(self, theirs: PlanStamp) -> FetchPiece | None:
         """Reports a difference that needs an operator. Gives a request if theirs is a plan to fetch."""
         mine = self._signed
         peer = name_of(theirs.node) if 0 <= theirs.node < NOBODY else None
         if peer and theirs.site != mine.site:
             difference = f"{peer} belongs to site {theirs.site[:32]}, and this is site {mine.site}"
-            remedy = "stop it, or give the two sites separate addresses"
-            self._report("peer_of_other_site", difference, remedy)
+            self._report(
+                "peer_of_other_site", difference, "stop it, or give the two sites separate addresses"
+            )
         elif peer and theirs.version == mine.version and theirs.digest != mine.digest:
             difference = f"{peer} holds another plan that is also version {mine.version}"
             self._report("peer_on_rival_plan", difference, "run `skerry plan apply`, to replace both")
@@ -203,7 +209,7 @@ class PlanExchange:
             return None
         return self._downloads.resume(theirs.digest)
 
-    def _add(self, piece: transfer.Piece) -> SignedPlan | transfer.FetchPiece | None:
+    def _add(self, piece: Piece) -> SignedPlan | FetchPiece | None:
         if not isinstance(data := self._downloads.add(piece), bytes):
             return data
         try:

@@ -121,25 +121,10 @@ class Suspect(_Message, frozen=True, tag=30):
     silent_s: float
 
 
-Message = (
-    LedgerMessage
-    | UnloadRequest
-    | UnloadPermit
-    | Receipt
-    | RejectReport
-    | ReceiptAck
-    | Inquiry
-    | Report
-    | Void
-    | Voided
-    | Ping
-    | ServiceStates
-    | AskGenerations
-    | KnownGenerations
-    | FleetHalted
-    | EjectStatus
-    | Suspect
-)
+_AboutUnloading = UnloadRequest | UnloadPermit | Receipt | RejectReport | ReceiptAck
+_AboutLateParcels = Inquiry | Report | Void | Voided
+_AboutNodes = Ping | ServiceStates | AskGenerations | KnownGenerations | FleetHalted | EjectStatus | Suspect
+Message = LedgerMessage | _AboutUnloading | _AboutLateParcels | _AboutNodes
 Wire = Channel[Message]
 
 _DECODER: Decoder[Message] = Decoder(Message)
