@@ -50,11 +50,9 @@ class Task(_Record):
     priority: int = 0
     state: State
     robot: Annotated[str | None, _doc("The claimant, or from the pickup on the carrier.")] = None
-    overdue: Annotated[bool, _doc("The carrier has been silent for too long.")] = False
+    overdue: Annotated[bool, _doc("The parcel is late at its eject station.")] = False
     last_seen: Annotated[Place | None, _doc("Where the carrier was last known to be.")] = None
-    reason: Annotated[str | None, _doc("Why it is undeliverable. Only `unconfirmed` may be corrected.")] = (
-        None
-    )
+    reason: Annotated[str | None, _doc("Why it is undeliverable. Only `unconfirmed` can change.")] = None
     attempt: int
     uid: Annotated[str, _doc("No other task, at any station or time, has the same.")]
     saved_at: Annotated[_Time, _doc("Null for a task that was recovered from the belt.")] = None

@@ -68,8 +68,7 @@ def problems_of(
     found += [problem for robot in robots if not robot.drained for problem in _of_robot(robot)]
     silent = [eject for eject in ejects if eject.silent and not eject.closed]
     found += [Problem(Trouble.EJECT_SILENT, eject.name, _silence(eject.age_s)) for eject in silent]
-    rank = {kind: number for number, kind in enumerate(Trouble)}
-    return sorted(found, key=lambda problem: rank[problem.kind])
+    return sorted(found, key=lambda problem: list(Trouble).index(problem.kind))
 
 
 def duration_in_words(seconds: float) -> str:

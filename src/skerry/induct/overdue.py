@@ -32,14 +32,8 @@ from skerry.induct.eject_monitor import EjectMonitor, EjectProber
 from skerry.induct.handover import HandoverControl
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
-from skerry.model.ledger_rows import (
-    EPOCH_SHIFT,
-    INCARNATIONS_MAX,
-    NO_INCARNATION,
-    CarrierStatus,
-    OutcomeKind,
-    Row,
-)
+from skerry.model import ledger_rows
+from skerry.model.ledger_rows import CarrierStatus, OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Label, NodeContext
 from skerry.net.wire.messages import TASKS_A_MESSAGE, Inquiry, Report, Suspect, Void, Voided, Wire
@@ -62,7 +56,7 @@ class _OverdueTimer:
     void_from: float
     halted_s: float = 0.0
     absent_since: float = inf
-    eject_incarnation: int = NO_INCARNATION
+    eject_incarnation: int = ledger_rows.NO_INCARNATION
     incarnation_since: float = inf
     answered_at: float = -inf
     answered_s: float = 0.0  # for how long the eject station has been answering, summed over its incarnations
@@ -199,7 +193,7 @@ class OverdueTracker:
         unused = dict(voided.unused)
         others = [(other, number) for other, number in row.permits if other != incarnation]
         unaccounted = any(unused.get(other, 0) < number for other, number in others)
-        if (unaccounted or len(row.permits) >= INCARNATIONS_MAX) and not row.rejected:
+        if (unaccounted or len(row.permits) >= ledger_rows.INCARNATIONS_MAX) and not row.rejected:
             if timer := self._timers.get(row.task):
                 # A carrier that gave up just before this incarnation began is still on its way to a dock.
                 timer.on_answer(incarnation, now)
@@ -207,7 +201,7 @@ class OverdueTracker:
                 if now < timer.incarnation_since + wait_s and timer.answered_s < wait_s + _RESTARTS_S:
                     return
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_restarted")
-        elif row.serial >> EPOCH_SHIFT <= self._ledger.header.doubt_epoch:
+        elif row.serial >> ledger_rows.EPOCH_SHIFT <= self._ledger.header.doubt_epoch:
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_ledger_damaged")
         elif row.picked:
             self._end(row, OutcomeKind.CARRIER_LOST, "carrier_lost")

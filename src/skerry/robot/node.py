@@ -330,15 +330,7 @@ class RobotNode:
         stuck = state.deck is not None and self._session is not None and self._session.silent_s >= SILENT_S
         stuck = stuck or (self._drop_reporter.staying_for is not None and not state.handling)
         available = not (stuck or self._store.drained) and state.charge > 0
-        availability = Availability(
-            state.cell,
-            state.speed_m_s,
-            free_cell,
-            free_in_s,
-            state.halted,
-            available,
-            state.charge,
-            state.docking,
-            None if state.goal is None or state.to_go_s is None else (state.goal, state.to_go_s),
-        )
+        drive = None if state.goal is None or state.to_go_s is None else (state.goal, state.to_go_s)
+        next_free = state.cell, state.speed_m_s, free_cell, free_in_s
+        availability = Availability(*next_free, state.halted, available, state.charge, state.docking, drive)
         self._bidder.on_availability(availability, now)

@@ -295,12 +295,9 @@ class Coordinator:
                                 break
                     await asyncio.sleep(_TURN_S)
         host = run_context.machines.addresses[self._machine_index][0]
-        control, dashboard = (
-            f"http://{host}:{control_port}",
-            f"http://{host}:{self._supervisor.dashboard_port}",
-        )
+        dashboard = f"http://{host}:{self._supervisor.dashboard_port}"
         inducts = {name_of(induct): run_context.url(induct) for induct in run_context.fleet_setup.inducts}
-        token = run_context.machines.token
+        token, control = run_context.machines.token, f"http://{host}:{control_port}"
         endpoints = {"inducts": inducts, "token": token, "dashboard": dashboard, "control": control}
         draft = run_context.folder / "endpoints.draft"
         draft.touch(0o600)

@@ -6,13 +6,12 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from statistics import fmean
 
 from matplotlib.figure import Figure
 
 from skerry.model.errors import as_bad_input
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
-from skerry_testbed.checker.metrics.run_statistics import ServiceFigures
+from skerry_testbed.checker.metrics.run_statistics import ServiceFigures, known_mean
 from skerry_testbed.report import plots
 from skerry_testbed.report.html_page import document, grid_html, plot_html, table_html
 from skerry_testbed.report.run_record import Record, load_record, write_json
@@ -35,8 +34,7 @@ class Pool:
         return ServiceFigures.of(self.parcel_metrics)
 
     def mean(self, figure: Callable[[Record], float | None]) -> float | None:
-        known = [value for record in self.records if (value := figure(record)) is not None]
-        return fmean(known) if known else None
+        return known_mean(map(figure, self.records))
 
     def worst(self, figure: Callable[[Record], float | None]) -> float | None:
         return max((value for record in self.records if (value := figure(record)) is not None), default=None)

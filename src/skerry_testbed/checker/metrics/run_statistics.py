@@ -94,9 +94,9 @@ class ServiceFigures(Struct, frozen=True):
             dock_bound_s=Spread.of(parcel.dock_bound_s for parcel in parcel_metrics),
             allocation_s=Spread.of(parcel.allocation_s for parcel in in_large_groups),
             allocation_in_small_groups_s=Spread.of(p.allocation_s for p in parcel_metrics if p.small_group),
-            claimant_changes_a_task=_mean(parcel.changes for parcel in parcel_metrics),
-            settled_changes_in_5_s=_mean(parcel.settled_changes for parcel in parcel_metrics),
-            claims_kept=_mean(parcel.kept for parcel in parcel_metrics),
+            claimant_changes_a_task=known_mean(parcel.changes for parcel in parcel_metrics),
+            settled_changes_in_5_s=known_mean(parcel.settled_changes for parcel in parcel_metrics),
+            claims_kept=known_mean(parcel.kept for parcel in parcel_metrics),
             submission_to_delivery_s=Spread.of(parcel.delivery_s for parcel in parcel_metrics),
             allocation_by_radio_s=Spread.of(p.allocation_s for p in in_large_groups if not p.unheard),
             who_chose=shares(parcel.chosen_by for parcel in parcel_metrics),
@@ -187,6 +187,6 @@ def _missed_cutoff(parcel: Parcel, end: float) -> bool:
     return done > parcel.submit.t + parcel.submit.cutoff_s
 
 
-def _mean(values: Iterable[float | None]) -> float | None:
+def known_mean(values: Iterable[float | None]) -> float | None:
     known = [value for value in values if value is not None]
     return fmean(known) if known else None
