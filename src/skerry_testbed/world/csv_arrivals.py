@@ -55,7 +55,7 @@ def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, Node
     inducts, ejects = ({name_of(node): node for node in ids} for ids in (floor.induct_ids, floor.eject_ids))
     reader = csv.reader(io.StringIO(text), strict=True)
     rows: list[tuple[_Time, NodeId, NodeId, float]] = []
-    with as_bad_input(f"{spec.csv}:{max(reader.line_num, 1)}", csv.Error, _BadCell):
+    try:
         header = _header(next(reader, []))
         for cells in filter(None, reader):
             if len(cells) != len(header):
@@ -66,6 +66,8 @@ def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, Node
             time = _time(row, "time", like=rows[0][0] if rows else None)
             stations = _station(row, "induct", inducts), _station(row, "eject", ejects)
             rows.append((time, *stations, _cutoff_s(row, time, spec.cutoff_s)))
+    except (csv.Error, _BadCell) as error:
+        raise BadInput(f"{spec.csv}:{max(reader.line_num, 1)}: {error}") from None
     return rows
 
 
