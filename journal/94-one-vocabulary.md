@@ -25,6 +25,26 @@ with which the histories of fixed simulations and fuzz seeds were compared befor
 - **Some names are data.** The history's tags came from class names, so four events changed their names. Disk keys such as `"pocket"` keep the old words, and so do the labels from which the test bed
   derives its random streams (`"life/..."`, `"gremlins"`), since a new label would give every seed another history.
 
+## Could a stranger find their way?
+One reader, who had seen only the list of files, guessed what each module does, and was right for **294 of 315** (93%, graded strictly). Another answered four questions from the documents alone, and **all four** answers agreed with the code.
+Fifteen modules were then renamed (8716ec1; the last table has them), and the sentences that had confused the second reader were rewritten (f4c11b3).
+
+## The size
+The work was to leave `src` smaller than it found it. The lines are those of `git ls-files -z -- 'src/*.py' | xargs -0 cat | wc -l`.
+
+| step | lines |
+| --- | ---: |
+| before the renaming | 39,241 |
+| the renaming and restructuring: mostly imports, and statements that no longer fitted on a line | +934 |
+| mends of wrong answers, merged meanwhile, which are no part of this work | +304 |
+| removed afterwards | -942 |
+| at bba56bd | 39,537 |
+
+So this work's own balance is 8 lines fewer, and the whole is 296 lines longer. Little of what went was logic. Roughly: 530 lines by naming the intermediate values of long statements, 160 by importing a module in place of a list of its names,
+110 of duplicates and wrappers, 80 by folding small modules into their users, 25 by grouping the unions of messages, and 20 of dead code. The histories of fixed simulations and fuzz seeds stayed the same.
+
+We had expected more from dead code. `vulture`, a search for references by type, and a search for duplicates found almost none. Folding a module saves only about six lines.
+
 ## Old and new names
 The earlier entries stay as they were written. These tables translate them.
 
@@ -54,3 +74,11 @@ The earlier entries stay as they were written. These tables translate them.
 | checker | seat → node index; epoch → interval; stint → stable group; quarrel → disagreement; sieve → prefilter; fare → parcel metrics; excuses → undeliverable causes; contests → merge winner |
 | dashboard | film → playback; referee → promise monitor; story → parcel trace |
 | events of the history | `life` → `incarnation`; `lot` → `task_key`; `mend` → `fault_end`; `stock` → `memory_sample` |
+
+| where | renamed after the readers | folded into its user |
+| --- | --- | --- |
+| nodes | `halt_detector` → `estop_detector`; `induct.telemetry` → `fleet_sightings`; `retirement` → `station_retirement`; `acceptor`, `proposer` → `generation_acceptor`, `generation_proposer` | `eject.telemetry` → `node` |
+| runtime | `api.server` → `connection_limits`; `chassis` → `chassis_interface`; `vehicle` → `vehicle_on_chassis` | `wakeup` → `vehicle_on_chassis` |
+| operator's tools | `preflight` → `plan_review`; `diagnosis` → `site_problems`; `hub_status` → `site_status` | `plan_pull` → `site_edits`; `fleet_records` → `site_problems`; `task_table` → `task_poller`; `barcode_lookup` → `api_commands` |
+| running the test bed | `supervisor` → `helper_processes`; `rollback_disk` → `old_or_empty_disk`; `command_operator` → `plan_command_operator` | `ipc` → `world_rpc`; `event_log_export` → `event_log`; `wire_split` → `nemesis`; `kinematics` → `motion`; `shipped_scenarios` → `world.scenario` |
+| judging and showing | `figures` → `run_statistics` | `metrics.batteries` → `run_statistics`; `terminal_summary` → `tables`; `dashboard.stations` → `server` |
