@@ -45,6 +45,8 @@ So this work's own balance is 8 lines fewer, and the whole is 296 lines longer. 
 
 We had expected more from dead code. `vulture`, a search for references by type, and a search for duplicates found almost none. Folding a module saves only about six lines.
 
+In a fresh clone of bba56bd, on two cores, `make demo` took 2 min 52 s, with the install, and `make test` passed its 1,442 tests in 10 min 21 s.
+
 ## Old and new names
 The earlier entries stay as they were written. These tables translate them.
 
