@@ -22,7 +22,7 @@ import httpx
 import msgspec
 
 from skerry.api_schema import Station
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.task_id import NEWEST
 from skerry.model.tasks import NO_STAMP, STAMP_HEADER, STATION_HEADER
 
@@ -41,12 +41,8 @@ _NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 # These are answered before the station's logic sees the request, so they say nothing of an earlier try.
 _TURNED_AWAY = (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN, HTTPStatus.MISDIRECTED_REQUEST)
 # A 412 or a 421 changes nothing, but an earlier try of the same request may have.
-_UNKNOWN = (
-    NO_ANSWER,
-    HTTPStatus.PRECONDITION_FAILED,
-    HTTPStatus.MISDIRECTED_REQUEST,
-    HTTPStatus.SERVICE_UNAVAILABLE,
-)
+_NOTHING_CHANGED = (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.MISDIRECTED_REQUEST)
+_UNKNOWN = (NO_ANSWER, HTTPStatus.SERVICE_UNAVAILABLE, *_NOTHING_CHANGED)
 
 
 class Refused(Exception):
@@ -119,10 +115,8 @@ class Transport:
         self._given_token = None if token is None else _checked_token(token, "token")
         self._endpoints = self._read_endpoints()
         self._addresses = self._endpoints.inducts  # and of removed stations, which a call may have listed
-        try:
+        with as_bad_input(f"{ca_file}: can't read the certificate", OSError):
             self._tls = ssl.create_default_context(cafile=ca_file)
-        except OSError as error:
-            raise BadInput(f"{ca_file}: can't read the certificate: {error}") from None
         self._pools: dict[str, httpx.Client] = {}
         self._replica_that_answered: dict[str, str] = {}
         self._stamps: dict[str, str] = {}
@@ -291,12 +285,9 @@ class Transport:
         return {"Authorization": f"Bearer {self.token}", STATION_HEADER: induct}
 
     def _read_endpoints(self) -> Endpoints:
-        try:
+        expected = f"{self._path}: expected the endpoints.json of `skerry up` or `init`"
+        with as_bad_input(expected, OSError, msgspec.DecodeError):
             endpoints = msgspec.json.decode(self._path.read_bytes(), type=Endpoints)
-        except (OSError, msgspec.DecodeError) as error:
-            raise BadInput(
-                f"{self._path}: expected the endpoints.json of `skerry up` or `init`: {error}"
-            ) from None
         if not endpoints.inducts:
             raise BadInput(f"{self._path}: inducts: expected at least one station")
         _checked_token(endpoints.token, f"{self._path}: token")

@@ -10,16 +10,16 @@ from functools import partial
 from math import inf
 
 from skerry.induct.config import InductConfig
-from skerry.induct.halt_detector import HaltDetector
+from skerry.induct.estop_detector import HaltDetector
+from skerry.induct.fleet_sightings import Telemetry
 from skerry.induct.handover import HandoverControl
 from skerry.induct.ledger_roles import HeldLedger, Primary
 from skerry.induct.pause_fence import PauseFence
 from skerry.induct.pending_requests import PendingRequests
 from skerry.induct.readiness import Readiness
 from skerry.induct.request_handler import RequestHandler
-from skerry.induct.retirement import LedgerCensus
 from skerry.induct.service_registry import ServiceRegistry
-from skerry.induct.telemetry import Telemetry
+from skerry.induct.station_retirement import LedgerCensus
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.placement import EVERYWHERE
 from skerry.model.ledger_rows import ServiceMode, ServiceState
@@ -57,9 +57,8 @@ class InductNode:
         self._wire = channel = open_wire(context, wire)
         self._pending = pending = PendingRequests()
         stored = disk.load()
-        self._ledgers = ledgers = LocalReplicas(
-            context, channel, disk, stored, config.hosts, config.replace_after_s
-        )
+        ledgers = LocalReplicas(context, channel, disk, stored, config.hosts, config.replace_after_s)
+        self._ledgers = ledgers
         self._handover = HandoverControl(context, auctioneer, belt, self._dock, ledgers.own, config)
         self._own = HeldLedger(context, channel, ledgers.own, pending, config, (self._handover, auctioneer))
         self._held = held = {context.me: self._own}
@@ -118,9 +117,8 @@ class InductNode:
             self._dispatch(*received, now)
 
     def drained_robots(self) -> list[NodeId]:
-        return sorted(
-            r for r in self._context.robots if self._registry.about(r).service is ServiceMode.DRAINED
-        )
+        states = map(self._registry.about, sorted(self._context.robots))
+        return [state.node for state in states if state.service is ServiceMode.DRAINED]
 
     def tables(self) -> Mapping[str, int]:
         """The number of entries in each table, for the metrics."""
@@ -316,6 +314,5 @@ class InductNode:
 
 def _is_robots_report(message: object) -> bool:
     """A retired station is ignored, but a robot may be standing there with the only evidence of a parcel."""
-    return isinstance(message, wired.RejectReport) or (
-        isinstance(message, wired.Receipt) and message.reported_by_robot
-    )
+    is_drop = isinstance(message, wired.Receipt) and message.reported_by_robot
+    return is_drop or isinstance(message, wired.RejectReport)

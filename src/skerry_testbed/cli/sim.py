@@ -9,16 +9,15 @@ from pathlib import Path
 
 import click
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import as_bad_input
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
-from skerry_testbed.cli.shipped_scenarios import find_scenario
 from skerry_testbed.history import FileWriter
 from skerry_testbed.history.files import FOLDER
 from skerry_testbed.report import conclude
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.fleet_setup import FleetSetup
-from skerry_testbed.world.scenario import read_scenario
+from skerry_testbed.world.scenario import find_scenario, read_scenario
 
 _PROGRESS_EVERY_S = 30
 
@@ -34,19 +33,16 @@ def sim(scenario: Path, out: Path, seed: int | None, strategy: str, drain: float
     chosen = any_strategy(strategy)
     spec = read_scenario(find_scenario(scenario), seed)
     fleet_setup = FleetSetup(spec, spec.read_floor())
-    try:
+    with as_bad_input(f"--out {out}: expected a folder that can be written", OSError):
         shutil.rmtree(out / FOLDER, ignore_errors=True)
         simulation = Simulation(fleet_setup, chosen, partial(FileWriter, out, "sim"))
-    except OSError as error:
-        raise BadInput(f"--out {out}: expected a folder that can be written: {error}") from None
     started_s = time.monotonic()
 
     def show_progress(second: int) -> None:
         if second % _PROGRESS_EVERY_S == 0:
             phase = f"of {spec.duration_s:g} s" if second <= spec.duration_s else "draining"
-            click.echo(
-                f"{spec.name}: {second} s, {phase}; took {time.monotonic() - started_s:.0f} s", err=True
-            )
+            took_s = time.monotonic() - started_s
+            click.echo(f"{spec.name}: {second} s, {phase}; took {took_s:.0f} s", err=True)
 
     # Nodes make millions of short-lived objects and hardly any cycles.
     gc.set_threshold(100_000, 50, 100)

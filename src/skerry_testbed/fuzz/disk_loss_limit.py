@@ -69,12 +69,8 @@ class DiskLossLimit:
         if host.paused or not isinstance(host.node, InductNode):
             return False
         station, now = host.node, host.clock()
-        active_faults = station.requests.health(now)
-        return (
-            active_faults.ready
-            and active_faults.protection is not Protection.DEGRADED
-            and all(
-                station.requests.page(Query(induct=owner, limit=1), now).code is StatusCode.OK
-                for owner in station.requests.mirrored()
-            )
-        )
+        health = station.requests.health(now)
+        if not health.ready or health.protection is Protection.DEGRADED:
+            return False
+        queries = (Query(induct=owner, limit=1) for owner in station.requests.mirrored())
+        return all(station.requests.page(query, now).code is StatusCode.OK for query in queries)

@@ -42,7 +42,7 @@ class LateCopies:
         self._share = rng.choice((0, 0, 0.2, 0.5))
         self._drawn: set[tuple[str, str]] = set()
         for arrival in simulation.load.arrivals:
-            for act in (self._cancel, self._redirect, self._prioritise):
+            for act in (operator.cancel, self._redirect, self._prioritise):
                 if rng.random() < self._share / 2:
                     at_ms = ms_of(arrival.at_s) + rng.randint(10, 2000)
                     simulation.timeline.after(at_ms, partial(act, arrival))
@@ -53,9 +53,8 @@ class LateCopies:
         if arrival is None or verb == "read" or (arrival.task, verb) in self._drawn:
             return False
         self._drawn.add((arrival.task, verb))
-        is_in_time = simulation.timeline.now <= min(
-            arrival.at_s + 15, simulation.fleet_setup.scenario.duration_s
-        )
+        last_s = min(arrival.at_s + 15, simulation.fleet_setup.scenario.duration_s)
+        is_in_time = simulation.timeline.now <= last_s
         if not is_in_time or self._rng.random() >= self._share * (1 if verb == "submit" else 2):
             return False
         if verb == "redirect":
@@ -67,18 +66,14 @@ class LateCopies:
         self._hold(arrival.induct, partial(deliver, request, partial(self._count, verb)))
         return True
 
-    def _cancel(self, arrival: Arrival) -> None:
-        self._simulation.client.cancel(arrival, self._simulation.timeline.now)
-
     def _cancel_and_submit_again(self, arrival: Arrival) -> None:
-        self._cancel(arrival)
+        self._operator.cancel(arrival)
         self._reuse.submit_again(arrival)
 
     def _redirect(self, arrival: Arrival) -> None:
         simulation = self._simulation
-        simulation.client.redirect(
-            arrival, self._rng.choice(simulation.fleet_setup.ejects), simulation.timeline.now
-        )
+        eject = self._rng.choice(simulation.fleet_setup.ejects)
+        simulation.client.redirect(arrival, eject, simulation.timeline.now)
 
     def _prioritise(self, arrival: Arrival) -> None:
         """A request for priority 1 is held back, and one for priority 2 overtakes it."""

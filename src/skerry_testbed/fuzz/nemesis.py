@@ -15,7 +15,7 @@ from typing import Literal
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.late_copies import LateCopies
-from skerry_testbed.fuzz.random_scenario import DISK_FATES, outage_s
+from skerry_testbed.fuzz.random_scenario import DISK_FATES, Case, outage_s
 from skerry_testbed.history import events
 from skerry_testbed.sim import Failpoints, Simulation
 from skerry_testbed.sim.failpoints import Port, PowerCut
@@ -41,6 +41,8 @@ _TRAPS: tuple[tuple[Kind, Port], ...] = (
     (Kind.EJECT, "disk"),
 )
 
+_SHARE_WITH_WIRE_SPLIT = 0.25
+
 
 @dataclass(slots=True)
 class _Trap:
@@ -49,7 +51,7 @@ class _Trap:
 
 
 @dataclass(frozen=True, slots=True)
-class _Line:
+class _LinkFaults:
     loss: float = 0.0
     repeats: float = 0.0
     jitter_ms: int = 0
@@ -63,7 +65,7 @@ class Nemesis(Failpoints):
         self._rng = rng
         self._traps: dict[Port, list[_Trap]] = {}
         self._failing: dict[NodeId, float] = {}  # the share of commits that fail
-        self._lines = {"dock": self._line(), "wire": self._line()}
+        self._links = {"dock": self._link_faults(), "wire": self._link_faults()}
         self.report_lag_ms = rng.choice((0, 0, 3, 80))
 
     def attach(self, simulation: Simulation, bound: DiskLossLimit) -> None:
@@ -72,11 +74,7 @@ class Nemesis(Failpoints):
         self._bound = bound
         rng, fleet_setup, after = self._rng, simulation.fleet_setup, simulation.timeline.after
         duration_ms = ms_of(fleet_setup.scenario.duration_s)
-        nodes = {
-            Kind.ROBOT: fleet_setup.robots,
-            Kind.INDUCT: fleet_setup.inducts,
-            Kind.EJECT: fleet_setup.ejects,
-        }
+        nodes = fleet_setup.of_kind
         for _ in range(rng.choice((0, 0, 1, 2, 4, 8))):
             kind, port = rng.choice(_TRAPS)
             after(rng.randrange(duration_ms), partial(self._set_trap, nodes[kind], port))
@@ -94,12 +92,12 @@ class Nemesis(Failpoints):
                     return
 
     def delays_ms(self, port: Port) -> Sequence[int]:
-        line, rng = self._lines[port], self._rng
-        if rng.random() < line.loss:
+        link, rng = self._links[port], self._rng
+        if rng.random() < link.loss:
             return ()
         return [
-            1 + int(rng.random() * (15_000 if rng.random() < line.strays else line.jitter_ms))
-            for _ in range(2 if rng.random() < line.repeats else 1)
+            1 + int(rng.random() * (15_000 if rng.random() < link.strays else link.jitter_ms))
+            for _ in range(2 if rng.random() < link.repeats else 1)
         ]
 
     def requests_held(self) -> int:
@@ -122,11 +120,11 @@ class Nemesis(Failpoints):
     def disk_after(self, node: NodeId, crash: FaultChange) -> DiskFate:
         return self._bound.allow(node, crash.disk)
 
-    def _line(self) -> _Line:
+    def _link_faults(self) -> _LinkFaults:
         choice = self._rng.choice
         if choice((True, False)):
-            return _Line()
-        return _Line(choice((0, 0.02, 0.2)), choice((0, 0.2)), choice((0, 5, 100)), choice((0, 0.03)))
+            return _LinkFaults()
+        return _LinkFaults(choice((0, 0.02, 0.2)), choice((0, 0.2)), choice((0, 5, 100)), choice((0, 0.03)))
 
     def _set_trap(self, nodes: Container[NodeId], port: Port) -> None:
         self._traps.setdefault(port, []).append(_Trap(nodes, self._rng.randint(1, 6)))
@@ -152,3 +150,22 @@ class Nemesis(Failpoints):
             write(events.FaultEnd(number))
 
         self._simulation.timeline.after(self._rng.randrange(15_000), repair)
+
+
+def plan_wire_split(simulation: Simulation, case: Case, counts: Counter[str]) -> None:
+    """Splits the stations' wire in two, often for longer than any timeout, and then heals it. Not where a
+    station is lost, since an operator who retires one across a split has a loss to accept."""
+    rng, fleet_setup = case.scenario.rng("wire split"), simulation.fleet_setup
+    if case.loses_a_station or rng.random() >= _SHARE_WITH_WIRE_SPLIT:
+        return
+    side = rng.sample(fleet_setup.inducts, max(len(fleet_setup.inducts) // 2, 1))
+    side += [eject for eject in fleet_setup.ejects if rng.random() < 0.5]
+    for_s = rng.uniform(*rng.choice(((0.5, 5), (5, 40), (40, 120), (40, 120))))
+
+    def split() -> None:
+        counts["fault: wire split"] += 1
+        if simulation.physics.carriers():
+            counts["fault: wire split, with parcels on their way"] += 1
+        simulation.split_wire(side, for_s)
+
+    simulation.timeline.after(rng.randrange(ms_of(case.scenario.duration_s)), split)

@@ -25,7 +25,7 @@ from skerry_testbed.world.fleet_setup import FleetSetup
 
 LOOPBACK: Address = ("127.0.0.1", 0)
 
-_KEPT_WITHIN_A_RUN = ("history", "disks", "annals")
+_KEPT_WITHIN_A_RUN = ("history", "disks", "event_log")
 
 
 class RunContext:
@@ -83,7 +83,7 @@ class RunContext:
                 file.flush()
                 os.fsync(file.fileno())
             # The world server writes this anew from the event log.
-            for path in (self.folder / "history").glob("annals.*"):
+            for path in (self.folder / "history").glob("event_log.*"):
                 path.unlink()
         return kept
 
@@ -105,7 +105,7 @@ class RunContext:
     def _give_addresses(self) -> None:
         """This machine's ports are held for the whole run, so a station finds its own free on restart."""
         machines, offsets = self.machines, [int(Port.STATIONS)] * self.machines.count
-        for station in (*self.fleet_setup.inducts, *self.fleet_setup.ejects):
+        for station in self.fleet_setup.stations:
             home = self.home[station]
             host, wire_port = _, http_port = machines.address(home, offsets[home])
             if home == machines.place:

@@ -28,12 +28,13 @@ from skerry_testbed.history import events
 from skerry_testbed.machine.addresses import Port
 from skerry_testbed.machine.child_process import IpcStream
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
-from skerry_testbed.process import ipc
+from skerry_testbed.process import world_rpc
 from skerry_testbed.process.control_api import control_app
+from skerry_testbed.process.helper_processes import Supervisor
 from skerry_testbed.process.load_http import HttpSender
 from skerry_testbed.process.progress import Progress
 from skerry_testbed.process.resource_usage import USAGE_S, ResourceUsage
-from skerry_testbed.process.supervisor import Supervisor
+from skerry_testbed.process.world_rpc import ToCoordinator
 from skerry_testbed.world.load import Arrival, Load
 from skerry_testbed.world.load_client import LoadClientConfig
 from skerry_testbed.world.physical_events import FaultChange
@@ -69,12 +70,12 @@ class Coordinator:
         self._cut_short = drain_s is not None and drain_s < scenario.drain_s
         drain_s = scenario.drain_s if drain_s is None else drain_s
         self._deadline_s = math.inf if run_context.endless else scenario.duration_s + drain_s
-        self._world_server = IpcStream[ipc.ToCoordinator](supervisor.world_server, ipc.ToCoordinator)
+        self._world_server: IpcStream[ToCoordinator] = IpcStream(supervisor.world_server, ToCoordinator)
         self._load_shards = LoadShards(run_context, load, self._publish)
         self._http_sender = HttpSender(run_context, self._load_shards.client)
         self._upload = HistoryUpload(run_context)
         self._progress = Progress(run_context)
-        self._fleet_status: ipc.FleetStatus | None = None
+        self._fleet_status: world_rpc.FleetStatus | None = None
         self._asked: deque[asyncio.Future[FaultChange | None]] = deque()
         self._shutdown_steps: dict[str, dict[int, ShutdownStep]] = {"read": {}, "done": {}, "gather": {}}
         self._present = [self._machine_index]
@@ -122,7 +123,9 @@ class Coordinator:
             "machines": self._present,
         }
 
-    async def ask_world_server(self, message: ipc.InjectFault | ipc.EndFault) -> FaultChange | None:
+    async def ask_world_server(
+        self, message: world_rpc.InjectFault | world_rpc.EndFault
+    ) -> FaultChange | None:
         answer: asyncio.Future[FaultChange | None] = asyncio.get_running_loop().create_future()
         self._asked.append(answer)
         self._world_server.send(message)
@@ -165,11 +168,8 @@ class Coordinator:
         return over and self._load_shards.settled and self._fleet_status.quiet
 
     def _time_to_shut_down(self) -> bool:
-        return (
-            bool(self._shutdown_steps["read"])
-            or self._now() >= self._deadline_s
-            or (self._leads and self._drained())
-        )
+        begun_elsewhere = bool(self._shutdown_steps["read"])
+        return begun_elsewhere or self._now() >= self._deadline_s or (self._leads and self._drained())
 
     async def _shut_down(self) -> int:
         read, done, gather = self._shutdown_steps.values()
@@ -195,9 +195,7 @@ class Coordinator:
     async def _until(self, condition: Callable[[], bool]) -> None:
         """Waits for the condition or an interrupt, and raises if a process fails meanwhile."""
         while not (self._interrupted or condition()):
-            if failed_child := self._supervisor.failed_child(
-                within_s=5.0 if self._world_server_gone else 0.0
-            ):
+            if failed_child := self._supervisor.failed_child(5.0 if self._world_server_gone else 0.0):
                 raise RunFailed(failed_child)
             if self._world_server_gone:
                 raise RunFailed("the world server has gone")
@@ -207,7 +205,7 @@ class Coordinator:
             await asyncio.sleep(_TURN_S / 2)
 
     def _publish(self, entry: Entry) -> None:
-        self._world_server.send(ipc.Logged(pack(entry)))
+        self._world_server.send(world_rpc.Logged(pack(entry)))
 
     def _hear_world_server(self) -> None:
         try:
@@ -218,17 +216,17 @@ class Coordinator:
             return
         for message in heard:
             match message:
-                case ipc.Logged():
+                case world_rpc.Logged():
                     for entry, _ in unpack(message.entry):
                         if isinstance(entry, ShutdownStep):
                             self._shutdown_steps[entry.step][entry.machine] = entry
                         else:
                             self._load_shards.learn(entry)
-                case ipc.FaultApplied():
+                case world_rpc.FaultApplied():
                     self._asked.popleft().set_result(message.change)
-                case ipc.Waiting():
+                case world_rpc.Waiting():
                     self._progress.wait(message.what_for)
-                case ipc.FleetStatus():
+                case world_rpc.FleetStatus():
                     self._fleet_status = message
 
     # Tasks that run throughout.
@@ -297,15 +295,10 @@ class Coordinator:
                                 break
                     await asyncio.sleep(_TURN_S)
         host = run_context.machines.addresses[self._machine_index][0]
-        control, dashboard = (f"http://{host}:{port}" for port in (control_port, self._supervisor.live_port))
-        endpoints = {
-            "inducts": {
-                name_of(induct): run_context.url(induct) for induct in run_context.fleet_setup.inducts
-            },
-            "token": run_context.machines.token,
-            "dashboard": dashboard,
-            "control": control,
-        }
+        dashboard = f"http://{host}:{self._supervisor.dashboard_port}"
+        inducts = {name_of(induct): run_context.url(induct) for induct in run_context.fleet_setup.inducts}
+        token, control = run_context.machines.token, f"http://{host}:{control_port}"
+        endpoints = {"inducts": inducts, "token": token, "dashboard": dashboard, "control": control}
         draft = run_context.folder / "endpoints.draft"
         draft.touch(0o600)
         draft.write_text(json.dumps(endpoints, indent=2) + "\n")

@@ -5,8 +5,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from skerry_testbed.checker.findings import Finding
-from skerry_testbed.checker.metrics.figures import Spread
 from skerry_testbed.checker.metrics.resource_cost import LAG_BUDGET_MS
+from skerry_testbed.checker.metrics.run_statistics import Spread
 from skerry_testbed.checker.metrics.who_chose import Chooser
 from skerry_testbed.report.run_record import Record
 
@@ -18,6 +18,8 @@ CHOOSERS = {
     Chooser.OWN_BID: "To a bid from a robot's own bundle",
     Chooser.OTHER: "To a robot that overtook the claimant",
 }
+
+_EXAMPLES = 3
 
 
 @dataclass(frozen=True)
@@ -90,15 +92,8 @@ def _times(record: Record) -> Table:
     service = record.figures.service
     rows = [row("Belt wait", service.belt_wait_s)]
     if service.worst_station:
-        rows.append(
-            (
-                f"  at the worst station, {service.worst_station}",
-                "",
-                number(service.worst_station_p99_s, "s"),
-                "",
-                "",
-            )
-        )
+        worst_p99 = number(service.worst_station_p99_s, "s")
+        rows.append((f"  at the worst station, {service.worst_station}", "", worst_p99, "", ""))
     rows += [row("Dock bound", service.dock_bound_s), row("Allocation", service.allocation_s)]
     if 0 < service.allocation_by_radio_s.count < service.allocation_s.count:
         rows.append(row("  of those that a robot heard of", service.allocation_by_radio_s))
@@ -133,17 +128,12 @@ def _batteries(record: Record) -> Table:
     if (found := record.figures.batteries) is None:
         return Table("Batteries", [])
     before, after = found.mean_charge_at_warmup, found.mean_charge_at_duration
+    points = 100 * (after - before)
     rows: list[Row] = [
-        (
-            "Robots that ran flat",
-            f"{found.flat_robots:,} (least charge {percent(found.least_charge)})",
-        ),
+        ("Robots that ran flat", f"{found.flat_robots:,} (least charge {percent(found.least_charge)})"),
         ("On chargers, on average", f"{percent(found.share_on_chargers)} of the fleet"),
         (f"Mean charge at {record.start.warmup_s:g} s", f"{before:.1%}"),
-        (
-            f"Mean charge at {record.start.duration_s:g} s",
-            f"{after:.1%} ({100 * (after - before):+.1f} points)",
-        ),
+        (f"Mean charge at {record.start.duration_s:g} s", f"{after:.1%} ({points:+.1f} points)"),
     ]
     return Table("Batteries", rows)
 
@@ -220,3 +210,26 @@ def _kinds(record: Record) -> Table:
         for name, kind in record.cost.by_kind.items()
     ]
     return Table("By kind of process", rows, ("processes", "cores", "PSS each"))
+
+
+def summary(record: Record) -> str:
+    """The report for a terminal: warnings first, the verdict last, where the eye comes to rest."""
+    lines = [*warnings(record), title(record)]
+    for table in tables(record):
+        lines += ["", *table_lines(table)]
+    lines += ["", "Promises"]
+    for finding in record.judgement.findings:
+        lines.append(f"  {finding.promise} {finding.title:<13} {status(finding):<11} {extent(finding)}")
+        lines += [f"      {violation}" for violation in finding.violations[:_EXAMPLES]]
+    lines += ["", "No promise was broken." if record.judgement.kept else "A PROMISE WAS BROKEN."]
+    return "\n".join(lines)
+
+
+def table_lines(table: Table) -> list[str]:
+    rows = [(f"  {row[0]}", *row[1:]) for row in table.rows]
+    if table.heads:
+        rows.insert(0, (table.title, *table.heads))
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    align = str.rjust if table.heads else str.ljust
+    lines = ["  ".join([row[0].ljust(max(widths[0], 35)), *map(align, row[1:], widths[1:])]) for row in rows]
+    return [line.rstrip() for line in (lines if table.heads else [table.title, *lines])]

@@ -7,7 +7,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import Floor
 from skerry.model.node_names import NodeId, name_of
 from skerry_testbed.world.scenario import MOST_TASKS, ReplaySpec
@@ -44,18 +44,14 @@ def read_arrivals(spec: ReplaySpec, floor: Floor, duration_s: float) -> list[Rep
         for time, induct, eject, cutoff_s in rows
     ]
     if (first_s := min(arrivals).at_s) > duration_s:
-        raise BadInput(
-            f"{spec.csv}: the first arrival is at {first_s:g} s: expected one within duration_s "
-            f"({duration_s:g})"
-        )
+        expected = f"one within duration_s ({duration_s:g})"
+        raise BadInput(f"{spec.csv}: the first arrival is at {first_s:g} s: expected {expected}")
     return [arrival for arrival in arrivals if arrival.at_s <= duration_s]
 
 
 def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, NodeId, float]]:
-    try:
+    with as_bad_input(f"{spec.csv}: can't read the arrivals", OSError, ValueError):
         text = Path(spec.csv).read_text(encoding="utf-8-sig")  # spreadsheets begin with a byte-order mark
-    except (OSError, ValueError) as error:
-        raise BadInput(f"{spec.csv}: can't read the arrivals: {error}") from None
     inducts, ejects = ({name_of(node): node for node in ids} for ids in (floor.induct_ids, floor.eject_ids))
     reader = csv.reader(io.StringIO(text), strict=True)
     rows: list[tuple[_Time, NodeId, NodeId, float]] = []
@@ -79,9 +75,8 @@ def _header(cells: list[str]) -> list[str]:
     header = [cell.strip().lower() for cell in cells]
     for column in _REQUIRED:
         if header.count(column) != 1:
-            raise csv.Error(
-                f"expected a header that names the column {column!r} once, such as time,induct,eject,cutoff"
-            )
+            example = "time,induct,eject,cutoff"
+            raise csv.Error(f"expected a header that names the column {column!r} once, such as {example}")
     return header
 
 

@@ -24,22 +24,14 @@ from skerry.model.equipment import PUSH_CLEAR_S
 from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import Docking, Label, VehicleState
+from skerry_testbed.world import physical_events as facts
 from skerry_testbed.world.active_faults import ActiveFaults
 from skerry_testbed.world.batteries import Batteries
 from skerry_testbed.world.berths import Berths
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.motion import Motion
 from skerry_testbed.world.parcels import Parcels
-from skerry_testbed.world.physical_events import (
-    Admitted,
-    Diverted,
-    Fact,
-    FaultChange,
-    LoadingBegan,
-    RanFlat,
-    Trip,
-    UnloadingBegan,
-)
+from skerry_testbed.world.physical_events import Fact, FaultChange
 
 REPORT_S = 1.0
 STANDING_REPORT_S = 2.0
@@ -62,25 +54,18 @@ class Physics:
         self._handling_s = fleet_setup.scenario.fleet.handling_s
         self._tell = tell
         self._mine = {robot for robot in fleet_setup.robots if mine is None or robot in mine}
-        self._cells = {
-            station: self._floor.cell_of(station) for station in (*fleet_setup.inducts, *fleet_setup.ejects)
-        }
-        self._handled_s = dict.fromkeys(
-            fleet_setup.robots, -math.inf
-        )  # until when a robot is loaded or unloaded
+        self._cells = {station: self._floor.cell_of(station) for station in fleet_setup.stations}
+        self._handled_s = dict.fromkeys(fleet_setup.robots, -math.inf)  # when its loading or unloading ends
         self._served: dict[NodeId, dict[NodeId, float]] = {station: {} for station in self._cells}  # likewise
         equipment = fleet_setup.equipment
-        self._berths = {
-            **dict.fromkeys(fleet_setup.inducts, equipment.berths),
-            **dict.fromkeys(fleet_setup.ejects, 1),
-        }
+        self._berths = dict.fromkeys(fleet_setup.inducts, equipment.berths)
+        self._berths |= dict.fromkeys(fleet_setup.ejects, 1)
         self._swaps = equipment.swap_s > 0
         self._places: dict[Cell, Berths] = {}
         if self._swaps:
             self._places = {self._cells[at]: Berths(n, equipment.swap_s) for at, n in self._berths.items()}
-        self._batteries = (
-            Batteries(equipment.battery, fleet_setup.first_charges) if equipment.battery else None
-        )
+        battery = equipment.battery
+        self._batteries = Batteries(battery, fleet_setup.first_charges) if battery else None
         self._chargers = frozenset(self._floor.chargers if self._batteries else ())
         self._places.update({cell: Berths(1, 0.0) for cell in self._chargers})
         self._placed: dict[NodeId, Cell] = {}  # by robot: where it holds a place or waits for one
@@ -107,18 +92,10 @@ class Physics:
     def reject(self, robot: NodeId, task: str, now: float) -> None:
         station = self._floor.station_at(self.motion.cell(robot, now))
         label = self.parcels.deck(robot)
-        if (
-            station
-            and station >= Kind.EJECT
-            and label
-            and label.task == task
-            and self._at(station, robot, now)
-        ):
-            self._decide(
-                UnloadingBegan(
-                    now, label, robot, station, rejected=True, charge=self.state(robot, now).charge
-                )
-            )
+        at_eject = station and station >= Kind.EJECT and self._at(station, robot, now)
+        if station and at_eject and label and label.task == task:
+            charge = self.state(robot, now).charge
+            self._decide(facts.UnloadingBegan(now, label, robot, station, rejected=True, charge=charge))
 
     def state(self, robot: NodeId, now: float) -> VehicleState:
         trip, done = self.motion.trips[robot], self.motion.done(robot, now)
@@ -172,13 +149,13 @@ class Physics:
     def admit(self, label: Label, now: float) -> None:
         there = self.parcels.belts[label.induct].get(label.task) == label
         if not there and (label.induct, label.task) not in self.parcels.handed:
-            while self.parcels.knows(Admitted(now, label)):  # relabelled and back again in one instant
+            while self.parcels.knows(facts.Admitted(now, label)):  # relabelled and back again in one instant
                 now = math.nextafter(now, math.inf)
-            self._decide(Admitted(now, label))
+            self._decide(facts.Admitted(now, label))
 
     def divert(self, induct: NodeId, task: str, now: float) -> None:
         if label := self.parcels.belts[induct].get(task):
-            self._decide(Diverted(now, label))
+            self._decide(facts.Diverted(now, label))
 
     def scan(self, induct: NodeId) -> Sequence[Label]:
         return list(self.parcels.belts[induct].values())
@@ -188,14 +165,14 @@ class Physics:
             return False
         # A parcel that is not on the belt is handed over all the same, for the checker to see.
         label = self.parcels.labels.get((induct, task), Label(task, induct, Kind.EJECT.value))
-        self._decide(LoadingBegan(now, label, robot, token))
+        self._decide(facts.LoadingBegan(now, label, robot, token))
         return True
 
     def take(self, eject: NodeId, task: str, robot: NodeId, now: float) -> bool:
         label = self.parcels.deck(robot) if self._can_serve(eject, robot, now) else None
         if label is None or label.task != task:
             return False
-        self._decide(UnloadingBegan(now, label, robot, eject, rejected=False))
+        self._decide(facts.UnloadingBegan(now, label, robot, eject, rejected=False))
         return True
 
     # For the drivers.
@@ -215,48 +192,39 @@ class Physics:
 
     def charges(self, now: float) -> list[float]:
         """Every robot's; none if they have no batteries."""
-        return (
-            [self._batteries.charge(robot, now) for robot in self.fleet_setup.robots]
-            if self._batteries
-            else []
-        )
+        robots = self.fleet_setup.robots
+        return [self._batteries.charge(robot, now) for robot in robots] if self._batteries else []
 
     def handling(self, robot: NodeId, now: float) -> bool:
         return now < self._handled_s[robot]
 
     def carriers(self) -> list[NodeId]:
         """The robots that can drive and have a parcel on their deck."""
-        return [
-            robot for robot in self.fleet_setup.robots if self.parcels.deck(robot) and self._can_drive(robot)
-        ]
-
-    def snapshot(self) -> list[Fact]:
-        """Facts that bring a new `Physics`, on a machine that has lost its own, up to date."""
-        return [*self.active_faults.snapshot(), *self.parcels.snapshot(), *self.motion.trips]
+        return list(filter(self._can_drive, filter(self.parcels.deck, self.fleet_setup.robots)))
 
     def apply(self, fact: Fact) -> None:
-        if isinstance(fact, Trip):
+        if isinstance(fact, facts.Trip):
             self.motion.apply(fact)
             if fact.robot in self._mine:
                 self._metered[fact.robot] = fact.done
                 self._wake(fact.robot, 0.0)
         elif isinstance(fact, FaultChange):
-            self._suffer(fact)
-        elif isinstance(fact, RanFlat):
+            self._apply_fault(fact)
+        elif isinstance(fact, facts.RanFlat):
             self.flat.add(fact.robot)
             self._stop(fact.robot, fact.t)
-        elif self.parcels.apply(fact) and isinstance(fact, LoadingBegan | UnloadingBegan):
+        elif self.parcels.apply(fact) and isinstance(fact, facts.LoadingBegan | facts.UnloadingBegan):
             self._handle(fact)
 
     def _decide(self, fact: Fact) -> None:
         self._tell(fact)
         self.apply(fact)
 
-    def _handle(self, fact: LoadingBegan | UnloadingBegan) -> None:
+    def _handle(self, fact: facts.LoadingBegan | facts.UnloadingBegan) -> None:
         robot, until_s = fact.robot, fact.t + self._handling_s
         self._handled_s[robot] = max(self._handled_s[robot], until_s)
-        if isinstance(fact, LoadingBegan) or not fact.rejected:
-            station = fact.label.induct if isinstance(fact, LoadingBegan) else fact.at
+        if isinstance(fact, facts.LoadingBegan) or not fact.rejected:
+            station = fact.label.induct if isinstance(fact, facts.LoadingBegan) else fact.at
             served = {other: end_s for other, end_s in self._served[station].items() if end_s > fact.t}
             self._served[station] = {**served, robot: self._handled_s[robot]}
             self._rejected.pop(robot, None)
@@ -268,7 +236,7 @@ class Physics:
             if self._goal(robot, fact.t) is not None:
                 self._plan(robot, fact.t)
 
-    def _suffer(self, change: FaultChange) -> None:
+    def _apply_fault(self, change: FaultChange) -> None:
         was_down, was_frozen = self.active_faults.down, self.active_faults.frozen
         if not self.active_faults.apply(change):
             return
@@ -286,7 +254,7 @@ class Physics:
     def _attend(self, robot: NodeId, now: float) -> None:
         """Brings the robot's place and battery up to date, and sets its timer for their next change."""
         if self._batteries and robot not in self.flat and not self._batteries.charge(robot, now):
-            self._decide(RanFlat(now, robot))
+            self._decide(facts.RanFlat(now, robot))
         if (cell := self._placed.get(robot)) is not None and not self._keeps_place(robot, cell, now):
             self._places[self._placed.pop(robot)].leave(robot, now)
             self._call_next(self._places[cell])
@@ -354,9 +322,8 @@ class Physics:
         """For floors that have no swap time."""
         busy, cell = self._busy(station, now), self._cells[station]
         line = [robot for robot in self.motion.standing_on(cell, now) if robot not in busy]
-        return [*busy, *sorted(line, key=self.motion.ends_s.__getitem__)][
-            : max(self._berths[station], len(busy))
-        ]
+        line.sort(key=self.motion.ends_s.__getitem__)
+        return [*busy, *line][: max(self._berths[station], len(busy))]
 
     def _busy(self, station: NodeId, now: float) -> set[NodeId]:
         """The robots that make one of its berths useless to others."""
@@ -372,12 +339,10 @@ class Physics:
         return robot not in self.active_faults.down and robot not in self.flat
 
     def _at(self, station: NodeId, robot: NodeId, now: float) -> bool:
-        return (
-            robot in self.fleet_setup.robots
-            and self._can_drive(robot)
-            and not self.handling(robot, now)
-            and self.motion.stands_on(robot, now) == self._cells[station]
+        is_free = (
+            robot in self.fleet_setup.robots and self._can_drive(robot) and not self.handling(robot, now)
         )
+        return is_free and self.motion.stands_on(robot, now) == self._cells[station]
 
     def _goal(self, robot: NodeId, now: float) -> Cell | None:
         arrived = self.motion.done(robot, now) == len(self.motion.trips[robot].moves)

@@ -14,11 +14,11 @@ from msgspec import json
 from paho.mqtt.client import Client, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import as_bad_input
 from skerry.model.floor import Floor
 from skerry.model.ports import NodeContext
 from skerry.runtime.config_files import Vda5050, address_of, read_secret
-from skerry.runtime.drivers.chassis import Aim, Pose
+from skerry.runtime.drivers.chassis_interface import Aim, Pose
 from skerry.runtime.drivers.vda5050 import Body, Pilot, Topic, instant
 
 log = logging.getLogger(__name__)
@@ -44,17 +44,14 @@ class MqttChassis:
         client.on_connect = lambda _client, _data, _flags, reason, _more: self._on_connect(str(reason))
         client.on_disconnect = lambda *_: self._hear(None)
         client.on_message = lambda _client, _data, message: self._hear(message)
-        client.will_set(
-            self._prefix + "instantActions", self._encode("instantActions", instant("cancelOrder"))
-        )
+        last_will = self._encode("instantActions", instant("cancelOrder"))
+        client.will_set(self._prefix + "instantActions", last_will)
         if config.username:
             password = read_secret(config.password_file) if config.password_file else None
             client.username_pw_set(config.username, password)
         if config.ca_file:
-            try:
+            with as_bad_input(f"{config.ca_file}: can't read the certificate", OSError):
                 client.tls_set(str(config.ca_file))
-            except OSError as error:
-                raise BadInput(f"{config.ca_file}: can't read the certificate: {error}") from None
         client.reconnect_delay_set(1, 2)
         client.connect_async(*address_of(config.broker), keepalive=_KEEP_ALIVE_S)
         client.loop_start()

@@ -68,18 +68,14 @@ def _breaches(evidence: Evidence, parcel: Parcel, submit: Submit) -> Iterator[Br
     retained_s = min(RETAINED_S, evidence.start.retention_s)
     for read in parcel.reads:
         if read.state == "missing":
-            if (known and read.t < submit.t + retained_s) or (
-                not known and parcel.ack and parcel.ack.t <= read.t
-            ):
+            must_know = read.t < submit.t + retained_s if known else parcel.ack and parcel.ack.t <= read.t
+            if must_know:
                 yield "lost", read.t, "saved, but its station does not know it"
                 return
         elif not known or (read.state, read.reason) != (known.state, known.reason):
             if known and not (known.reason == UNCONFIRMED and read.state in OUTCOMES and parcel.drops):
-                yield (
-                    "not final",
-                    read.t,
-                    f"read as {known.words} at {known.t:.3f} s, and then as {read.words}",
-                )
+                story = f"read as {known.words} at {known.t:.3f} s, and then as {read.words}"
+                yield "not final", read.t, story
                 return
             if read.state in OUTCOMES:
                 known = read
@@ -117,13 +113,13 @@ def _unjustified(
         yield "no reason", "no reason is given"
     if read.reason != UNCONFIRMED and parcel.delivery:
         yield "untrue", _whereabouts(parcel)
-    excuses = UndeliverableCauses(evidence, parcel, submit, read)
-    if read.reason == UNCONFIRMED and not excuses.evidence_lost():
+    causes = UndeliverableCauses(evidence, parcel, submit, read)
+    if read.reason == UNCONFIRMED and not causes.evidence_lost():
         yield UNCONFIRMED, f"{eject} was neither gone nor had lost its disk"
-    if not (handover := excuses.handover):
-        if not excuses.stranded():
+    if not (handover := causes.handover):
+        if not causes.stranded():
             yield "fetchable", f"it was on the belt, a robot could fetch it and {eject} was in service"
-    elif read.reason != UNCONFIRMED and not excuses.held_up(handover):
+    elif read.reason != UNCONFIRMED and not causes.held_up(handover):
         yield "hasty", f"nothing had held up {name_of(handover.robot)}, or not for long"
 
 

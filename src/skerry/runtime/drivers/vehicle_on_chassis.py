@@ -7,9 +7,12 @@ carries, and finishes a lift that was under way.
 """
 
 import logging
+import os
 import secrets
 import select
 import socket
+import threading
+import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -22,17 +25,44 @@ from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import Disk, Label, NodeContext, VehicleState
 from skerry.runtime.drivers import deferred_sigterm
-from skerry.runtime.drivers.chassis import Chassis, Lift, Pose
+from skerry.runtime.drivers.chassis_interface import Chassis, Lift, Pose
 from skerry.runtime.drivers.interfaces import Clock
 from skerry.runtime.drivers.interlock import HOLD_S, MARK, Ask, Begun, Go, Held, seal, unseal
 from skerry.runtime.drivers.udp_link import DATAGRAM_BYTES, DRAIN_LIMIT, Address, UdpInbox
-from skerry.runtime.drivers.wakeup import Wakeup
 
 log = logging.getLogger(__name__)
 
 _REPORT_S = 1.0
 _KEY = "deck"
 _UNANSWERED_MAX = 3
+
+TICK_S = 0.05
+
+
+class Wakeup:
+    """A pipe that wakes the robot's event loop on a steady tick, and whenever any thread rings it."""
+
+    def __init__(self) -> None:
+        self._read_end, self._write_end = os.pipe()
+        os.set_blocking(self._read_end, False)
+        os.set_blocking(self._write_end, False)
+        threading.Thread(target=self._tick, name="wakeup", daemon=True).start()
+
+    def fileno(self) -> int:
+        return self._read_end
+
+    def ring(self) -> None:
+        with suppress(BlockingIOError):
+            os.write(self._write_end, b"!")
+
+    def silence(self) -> None:
+        with suppress(BlockingIOError):
+            os.read(self._read_end, 65536)
+
+    def _tick(self) -> None:
+        while True:
+            time.sleep(TICK_S)
+            self.ring()
 
 
 class Deck(Struct, frozen=True):
@@ -210,11 +240,8 @@ class VehicleDock(UdpInbox):
 
     def on_plan(self, docks: Mapping[NodeId, Address], stamp: bytes) -> None:
         self._stamp = stamp
-        self._stations = {
-            self._context.floor.cell_of(node): (node, address)
-            for node, address in docks.items()
-            if kind_of(node) is not Kind.ROBOT
-        }
+        stations = [node for node in docks if kind_of(node) is not Kind.ROBOT]
+        self._stations = {self._context.floor.cell_of(node): (node, docks[node]) for node in stations}
 
     def send(self, to: NodeId, message: bytes) -> None:
         if (station := self._station()) and station[0] == to:
