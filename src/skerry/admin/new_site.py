@@ -18,8 +18,8 @@ from msgspec import to_builtins
 from skerry.admin.plan_draft import LETTERS, LINKS
 from skerry.admin.site_folder import SiteFolder, write_file, write_toml
 from skerry.model.api_tokens import ApiToken, Role
-from skerry.model.errors import BadInput
-from skerry.model.floor import Floor, read_floor
+from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.floor import map_text, read_floor
 from skerry.model.node_names import CAPACITY, Kind, NodeId, id_of, kind_of, name_of
 from skerry.runtime.config_files import EjectFile, InductFile, SiteFile, address_of, blaming, read_file
 from skerry.runtime.drivers.udp_link import bind_udp
@@ -40,16 +40,12 @@ def write_site(
         raise BadInput(f"{out}: expected a new or empty folder, so that no site's keys are overwritten")
     channel = f"{_GROUP}:{next(ports)}"
     next(ports)  # the radio uses two
-    positions = {
-        station: floor.xy(floor.cell_of(station)) for station in (*floor.induct_ids, *floor.eject_ids)
-    }
+    positions = {node: floor.xy(floor.cell_of(node)) for node in (*floor.induct_ids, *floor.eject_ids)}
     free = np.flatnonzero(floor.reachable)
     positions |= {n: floor.xy(int(free[(2 * n + 1) * free.size // (2 * robots)])) for n in range(robots)}
     tables = {node: _node_table(node, at, host, ports) for node, at in positions.items()}
-    try:
+    with as_bad_input(f"{out}: can't write the site", OSError):
         out.mkdir(parents=True, exist_ok=True)
-    except OSError as error:
-        raise BadInput(f"{out}: can't write the site: {error}") from None
 
     folder, token = SiteFolder(out), secrets.token_urlsafe(32)
     for path, secret in (
@@ -58,7 +54,7 @@ def write_site(
         (folder.endpoints_file, json.dumps({"inducts": {}, "token": token})),
     ):
         write_file(path, f"{secret}\n".encode(), secret=True)
-    write_file(out / "floor.map", drawn(floor).encode())
+    write_file(out / "floor.map", map_text(floor.rows()).encode())
     head = {
         "handling_s": 3.0,
         "floor": {"map": "floor.map", "cell_m": 1.0, "closed": []},
@@ -90,9 +86,7 @@ def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | No
         raise BadInput(f"the site has used all {CAPACITY[kind]} names for {kind.name.lower()}s")
     with blaming(site.floor.map, "--at"):
         cell, (x, y) = floor.cell_at(*at), at
-        vacant = cell not in floor.chargers and all(
-            table.get("at") != [x, y] for table in site.nodes.values()
-        )
+        vacant = cell not in floor.chargers and [x, y] not in (row.get("at") for row in site.nodes.values())
         if not floor.reachable[cell] or (kind in LETTERS and not vacant):
             raise BadInput(f"[{x}, {y}]: expected a vacant floor cell from which the stations can be reached")
     host = host or next((address[0] for address in addresses), "127.0.0.1")
@@ -133,17 +127,6 @@ def _node_table(node: NodeId, at: tuple[int, int], host: str, ports: Iterator[in
 
 def _append_nodes(folder: SiteFolder, tables: Mapping[NodeId, dict[str, object]]) -> None:
     """Gives each node a key. The tables go at the end of `site.toml`, so the operator's comments stay."""
-    nodes = {
-        name_of(node): table | {"public_key": folder.new_node_key(node)} for node, table in tables.items()
-    }
+    nodes = {name_of(node): keys | {"public_key": folder.new_node_key(node)} for node, keys in tables.items()}
     text = "\n" + tomlkit.dumps({"nodes": nodes})
     write_file(folder.draft_file, folder.draft_file.read_bytes() + text.encode())
-
-
-def drawn(floor: Floor) -> str:
-    """The map with only the stations that were kept."""
-    grid = np.where(floor.free, ".", "@")
-    for letter, cells in (("E", floor.inducts), ("S", floor.ejects), ("C", floor.chargers)):
-        grid.flat[list(cells)] = letter
-    header = f"type octile\nheight {floor.height}\nwidth {floor.width}\nmap\n"
-    return header + "".join("".join(row) + "\n" for row in grid)

@@ -1,9 +1,9 @@
 """The one path by which a command changes a site's plan.
 
     survey    ask the stations which plan they hold                            `site_plan/rollout.py`
-    review    refuse what is stale or unsafe                                   `admin/preflight.py`
+    review    refuse what is stale or unsafe                                   `admin/plan_review.py`
     confirm   ask the operator; then survey and review again
-    retire    have the stations retire each induct station that is to leave    `induct/retirement.py`
+    retire    have the stations retire each induct station that is to leave    `induct/station_retirement.py`
     agree     have a majority of the induct stations choose the plan           `site_plan/plan_vote.py`
     publish   write it into the folder, and give it to every station
 
@@ -12,6 +12,7 @@ The folder is not written to before the last step.
 
 import sys
 from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass
 from functools import cached_property, wraps
 from pathlib import Path
 from random import SystemRandom
@@ -21,7 +22,7 @@ from urllib.parse import urlencode
 import click
 
 from skerry.admin.new_site import has_never_started
-from skerry.admin.preflight import Objection, Review, objections_to_completing, review
+from skerry.admin.plan_review import Objection, Review, objections_to_completing, review
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.client.transport import Transport
@@ -65,20 +66,14 @@ def change_options(command: Callable[..., None]) -> Callable[..., None]:
     return run
 
 
+@dataclass
 class SiteChange:
     """One command's way through those steps. A step that is refused ends the process."""
 
-    def __init__(
-        self,
-        folder: SiteFolder,
-        ca: Path | None = None,
-        patience_s: float = 0.0,
-        accepted: Sequence[str] = (),
-    ) -> None:
-        self.folder = folder
-        self._ca = ca
-        self._patience_s = patience_s
-        self._accepted = accepted
+    folder: SiteFolder
+    ca: Path | None = None
+    patience_s: float = 0.0
+    accepted: Sequence[str] = ()
 
     @cached_property
     def running(self) -> SignedPlan:
@@ -111,7 +106,7 @@ class SiteChange:
         for station in found.to_retire:
             self._retire(name_of(station))
         step = self._rollout.agree(
-            own, found.electorates, key, SystemRandom(), self._patience_s, self._check_abandoned
+            own, found.electorates, key, SystemRandom(), self.patience_s, self._check_abandoned
         )
         chosen, proposed = over_the_wire(self._rollout, step)
         if chosen is None and proposed:
@@ -119,20 +114,17 @@ class SiteChange:
         if chosen is None:
             _fail(REFUSED, "too few stations answered in time, and the plan was not changed: repeat it")
         if own.plan.identity() not in (chosen.plan.identity(), *chosen.plan.replaces):
-            over_the_wire(self._rollout, self._rollout.spread(chosen, self._patience_s))
+            over_the_wire(self._rollout, self._rollout.spread(chosen, self.patience_s))
             theirs = "; ".join(describe(self.running.plan, chosen.plan))
-            _fail(
-                REFUSED,
-                f"another command came first, with version {chosen.version} ({theirs}). "
-                "Your change was not made: repeat it",
-            )
+            why = f"another command came first, with version {chosen.version} ({theirs})"
+            _fail(REFUSED, f"{why}. Your change was not made: repeat it")
         return own
 
     def publish(self, signed: SignedPlan, edited_from: str = "") -> None:
         """`edited_from` is as for `SiteFolder.save`."""
         self.folder.save(signed, edited_from)
-        spread = self._rollout.spread(signed, self._patience_s)
-        behind = over_the_wire(self._rollout, spread, min(_HEAD_START_S, self._patience_s / 2))
+        spread = self._rollout.spread(signed, self.patience_s)
+        behind = over_the_wire(self._rollout, spread, min(_HEAD_START_S, self.patience_s / 2))
         stations = signed.plan.existing(Kind.INDUCT, Kind.EJECT)
         lacking = [name_of(node) for node in stations if not self._rollout.runs(node, signed)]
         click.echo(
@@ -163,15 +155,15 @@ class SiteChange:
 
     @cached_property
     def _transport(self) -> Transport:
-        return Transport(self.folder.endpoints_file, self._ca, self._patience_s)
+        return Transport(self.folder.endpoints_file, self.ca, self.patience_s)
 
     def _review(self, draft: Draft) -> Review:
         new_site = not self._rollout.answering() and has_never_started(self.folder)
         with blaming(self.folder.draft_file):
-            return review(draft, self._rollout, self._find_task, self._accepted, new_site=new_site)
+            return review(draft, self._rollout, self._find_task, self.accepted, new_site=new_site)
 
     def _check_abandoned(self, theirs: SitePlan, own_was_proposed: bool) -> None:
-        if objections := objections_to_completing(theirs, self._rollout, self._find_task, self._accepted):
+        if objections := objections_to_completing(theirs, self._rollout, self._find_task, self.accepted):
             changes = describe(self.running.plan, theirs)
             click.echo(
                 "\n  ".join(["Another command's unfinished plan must come first. It would:", *changes])
@@ -193,9 +185,8 @@ class SiteChange:
     def _retire(self, station: str) -> None:
         reply = self._transport.insist_at_any(self._answering(), "POST", f"/v1/nodes/{station}/retire")
         if reply.unknown:
-            _fail(
-                UNFINISHED, f"{station} may have been retired, and the plan was not changed: {reply.detail}"
-            )
+            why = f"{station} may have been retired, and the plan was not changed: {reply.detail}"
+            _fail(UNFINISHED, why)
         if not reply.ok:
             _fail(REFUSED, f"the plan was not changed, since {station} was not retired: {reply.detail}")
         click.echo(f"{station} is retired.")

@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import CAPACITY, Kind, NodeId, kind_of, number_of
 
 Cell = int
@@ -130,6 +130,13 @@ class Floor:
         """The driving distance between a cell and an induct station."""
         return self.cell_m * int(self.to_inducts[cell, induct - Kind.INDUCT])
 
+    def rows(self) -> list[str]:
+        """As the rows of a map: tiled, and with only the stations that were kept."""
+        grid = np.where(self.free, ".", "@")
+        for letter, cells in (("E", self.inducts), ("S", self.ejects), ("C", self.chargers)):
+            grid.flat[list(cells)] = letter
+        return ["".join(row) for row in grid.tolist()]
+
     def beside(self, cell: Cell) -> Cell:
         """A free cell next to this one, if possible one that has no station or charger."""
         x, y = self.xy(cell)
@@ -168,9 +175,8 @@ def count_steps(free: NDArray[np.bool_], goals: Sequence[tuple[int, int]]) -> Fi
     stride = rimmed.shape[1]
     unseen = np.tile(rimmed.ravel(), len(goals))
     steps = np.full(unseen.size, UNREACHABLE, np.uint16)
-    frontier = np.array(
-        [n * rimmed.size + (y + 1) * stride + x + 1 for n, (x, y) in enumerate(goals)], np.intp
-    )
+    starts = [n * rimmed.size + (y + 1) * stride + x + 1 for n, (x, y) in enumerate(goals)]
+    frontier = np.array(starts, np.intp)
     unseen[frontier] = False
     distance = 0
     while frontier.size:
@@ -213,13 +219,15 @@ def _table_of(columns: dict[Cell, Field], goals: Sequence[Cell]) -> Field:
     return table
 
 
+def map_text(rows: Sequence[str]) -> str:
+    return "\n".join(["type octile", f"height {len(rows)}", f"width {len(rows[0])}", "map", *rows, ""])
+
+
 def read_floor(
     path: Path, cell_m: float = 1.0, tile: tuple[int, int] = (1, 1), inducts: int = 0, ejects: int = 0
 ) -> Floor:
-    try:
+    with as_bad_input(f"{path}: can't read the map", OSError, UnicodeDecodeError):
         text = path.read_text(encoding="ascii")
-    except (OSError, UnicodeDecodeError) as error:
-        raise BadInput(f"{path}: can't read the map: {error}") from None
     return parse_floor(text, str(path), cell_m, tile, inducts, ejects)
 
 
@@ -247,13 +255,8 @@ def parse_floor(
             grid.flat[cells[np.arange(keep) * cells.size // keep]] = letter
     grid = np.tile(grid, (tile[1], tile[0]))
     _check_station_counts(grid, source)
-    floor = Floor(
-        (grid != b"@") & (grid != b"T"),
-        np.flatnonzero(grid == b"E").tolist(),
-        np.flatnonzero(grid == b"S").tolist(),
-        cell_m,
-        chargers=np.flatnonzero(grid == b"C").tolist(),
-    )
+    induct_cells, eject_cells, chargers = (np.flatnonzero(grid == key).tolist() for key in (b"E", b"S", b"C"))
+    floor = Floor((grid != b"@") & (grid != b"T"), induct_cells, eject_cells, cell_m, chargers=chargers)
     for kind, stations in (("induct", floor.inducts), ("eject", floor.ejects), ("charger", floor.chargers)):
         for number, cell in enumerate(stations):
             if not floor.reachable[cell]:

@@ -17,15 +17,19 @@ import msgspec
 from msgspec import Struct
 
 from skerry.model.node_names import NodeId
+from skerry_testbed.history import FileWriter
 from skerry_testbed.history.events import Event
-from skerry_testbed.world.physical_events import Fact
+from skerry_testbed.world.physical_events import Fact, FaultChange, Trip
+from skerry_testbed.world.world_recorder import FactRecorder
 
-FOLDER = "annals"
+FOLDER = "event_log"
 HEARTBEAT_S = 0.1
 SILENT_S = 2 * HEARTBEAT_S
 """A machine is taken to have gone on for this long after its last heartbeat."""
 
 StreamId = int
+
+EXPORT_NAME = "event_log"  # of the history files that an `EventLogExporter` writes
 
 
 class Heartbeat(Struct, frozen=True, array_like=True, tag=True):
@@ -103,9 +107,8 @@ class EventLog:
     def __init__(self, folder: Path) -> None:
         self._folder = folder / FOLDER
         self._folder.mkdir(parents=True, exist_ok=True)
-        self.streams = {
-            int(path.stem, 16): bytearray(read_stream(path)) for path in self._folder.glob("*.stream")
-        }
+        paths = self._folder.glob("*.stream")
+        self.streams = {int(path.stem, 16): bytearray(read_stream(path)) for path in paths}
         self.last_heartbeat: dict[StreamId, float] = {}
         self._read: dict[StreamId, int] = {}
         self._saved: dict[StreamId, int] = {}
@@ -146,3 +149,27 @@ class EventLog:
                     file.write(data[saved:])
                     file.truncate()
                 self._saved[stream] = len(data)
+
+
+class EventLogExporter:
+    """Turns entries into a history's events: live on each machine, and again when gathering. It sets the
+    writer's clock, so that a fact is recorded with its own time, however late it comes."""
+
+    def __init__(self, writer: FileWriter) -> None:
+        self._writer = writer
+        self._world_recorder = FactRecorder(writer)
+        self._t = 0.0
+        self._changes: set[tuple[int, bool]] = set()
+        writer.clock = lambda: self._t
+
+    def write(self, entry: Entry) -> None:
+        if isinstance(entry, Event):
+            self._writer.write(entry)
+        elif not isinstance(entry, Mark | Trip):
+            if isinstance(entry, FaultChange):
+                # Both sides of a partition may have ended it.
+                if (entry.serial, entry.on) in self._changes:
+                    return
+                self._changes.add((entry.serial, entry.on))
+            self._t = entry.t
+            self._world_recorder.fact(entry)

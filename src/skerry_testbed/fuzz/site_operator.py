@@ -12,18 +12,10 @@ from functools import partial
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from skerry import site_plan
 from skerry.model.errors import BadInput, MustStop
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
-from skerry.site_plan import (
-    Draft,
-    LabelledDisk,
-    Member,
-    MemberStatus,
-    RadioSettings,
-    Settings,
-    SignedPlan,
-    successor,
-)
+from skerry.site_plan import Draft, Member, MemberStatus, Settings, SignedPlan
 from skerry.site_plan.signed_plan import Layout, SitePlan
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.random_scenario import Case
@@ -60,15 +52,14 @@ class SiteOperator:
         self._rng = rng = case.scenario.rng("site operator")
         fleet_setup = simulation.fleet_setup
         self._key, self._other_key = (Ed25519PrivateKey.from_private_bytes(rng.randbytes(32)) for _ in "ab")
-        radio = RadioSettings(channel="air:1", mtu=case.scenario.radio.mtu)
+        radio = site_plan.RadioSettings(channel="air:1", mtu=case.scenario.radio.mtu)
         self._settings = Settings(radio=radio, handling_s=case.scenario.fleet.handling_s, strategy="any")
         self._layout = Layout.of(fleet_setup.floor)
         self._addresses = self._faults = 0
         self._own_disks: dict[NodeId, MemoryDisk] = {}  # of nodes that have been given another's
         self._not_yet_added = self._choose_latecomers()
-        self._nodes = {
-            node: self._member(node) for node in fleet_setup.nodes if node not in self._not_yet_added
-        }
+        founders = [node for node in fleet_setup.nodes if node not in self._not_yet_added]
+        self._nodes = {node: self._member(node) for node in founders}
         self.plans = [self._sign([])]
         """Every version that it has signed for the site."""
         machines = {node: Machine(self.plans[0], "") for node in fleet_setup.nodes}
@@ -96,16 +87,12 @@ class SiteOperator:
 
     def _choose_latecomers(self) -> list[NodeId]:
         fleet_setup, case, rng = self._simulation.fleet_setup, self._case, self._rng
-        return [
-            node
-            # A station that is lost for good while it has no mirror takes its tasks with it.
-            for nodes, least in (
-                (fleet_setup.robots, 1),
-                (fleet_setup.inducts, 1 + case.loses_a_station),
-                (fleet_setup.ejects, 1),
-            )
-            for node in nodes[max(least, len(nodes) - rng.choice((0, 0, 0, 1, 2))) :]
-        ]
+        # A station that is lost for good while it has no mirror takes its tasks with it.
+        least = {Kind.ROBOT: 1, Kind.INDUCT: 1 + case.loses_a_station, Kind.EJECT: 1}
+        latecomers: list[NodeId] = []
+        for kind, nodes in fleet_setup.of_kind.items():
+            latecomers += nodes[max(least[kind], len(nodes) - rng.choice((0, 0, 0, 1, 2))) :]
+        return latecomers
 
     def _schedule(self) -> None:
         rng, duration_s = self._rng, self._case.scenario.duration_s
@@ -302,7 +289,7 @@ class SiteOperator:
 
     def _foreign_disk(self, node: NodeId) -> MemoryDisk:
         table = MemoryDisk(node, self._simulation.timeline, Failpoints())
-        LabelledDisk(table, self._foreign_plan().site, node)
+        site_plan.LabelledDisk(table, self._foreign_plan().site, node)
         return table
 
     # Signing and spreading.
@@ -320,7 +307,7 @@ class SiteOperator:
 
     def _sign(self, earlier: list[SignedPlan], settings: Settings | None = None) -> SignedPlan:
         draft = Draft(self._layout, self._nodes, settings or self._settings)
-        plan = successor(draft, [signed.plan for signed in earlier])
+        plan = site_plan.successor(draft, [signed.plan for signed in earlier])
         self._record(plan)
         return SignedPlan.sign(plan, self._key)
 
@@ -343,7 +330,7 @@ class SiteOperator:
         whole = Layout.of(self._simulation.fleet_setup.floor)
         every_station = {node: self._member(node) for node in self._simulation.fleet_setup.nodes}
         try:
-            successor(Draft(layout, every_station, self._settings), [])
+            site_plan.successor(Draft(layout, every_station, self._settings), [])
         except BadInput:
             return False
 
@@ -371,7 +358,7 @@ class SiteOperator:
         return Member(dock=address, wire=address, cell=self._simulation.fleet_setup.floor.cell_of(node))
 
     def _stations(self) -> list[NodeId]:
-        return [node for node in self._simulation.fleet_setup.nodes if kind_of(node) is not Kind.ROBOT]
+        return list(self._simulation.fleet_setup.stations)
 
     def _can_spare(self, node: NodeId) -> bool:
         """Another of its kind must be left, and one robot must be left that can work."""
@@ -400,7 +387,6 @@ class SiteOperator:
         self._simulation.timeline.after(ms_of(delay_s), call)
 
     def _count(self, what: str, node: NodeId | None = None) -> None:
-        self.counts[
-            f"site operator: {what}" + ("" if node is None else f": {kind_of(node).name.lower()}")
-        ] += 1
+        whose = "" if node is None else f": {kind_of(node).name.lower()}"
+        self.counts[f"site operator: {what}{whose}"] += 1
         self._simulation.writer.write(events.Note(self._stations()[0] if node is None else node, what, {}))

@@ -8,7 +8,6 @@ the token. Bodies are the scenario's own `[[fault]]` and `[[burst]]` tables, as 
     PUT    /v1/histories/{machine}   how a machine hands in its history at the end of a run
 """
 
-import copy
 import hmac
 import secrets
 from collections.abc import AsyncIterator
@@ -21,10 +20,10 @@ from fastapi.responses import JSONResponse, PlainTextResponse
 from msgspec.structs import replace
 
 from skerry.http_server import new_app, problem, read_body
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import NodeId, id_of, kind_of, name_of
 from skerry_testbed.machine.run_context import RunContext
-from skerry_testbed.process import ipc
+from skerry_testbed.process import world_rpc
 from skerry_testbed.world.load import Arrival, Load
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import Scenario, parse_scenario
@@ -35,7 +34,9 @@ _MOST_TASKS = 10_000
 class FleetControl(Protocol):
     def status(self) -> dict[str, object]: ...
 
-    async def ask_world_server(self, message: ipc.InjectFault | ipc.EndFault) -> FaultChange | None: ...
+    async def ask_world_server(
+        self, message: world_rpc.InjectFault | world_rpc.EndFault
+    ) -> FaultChange | None: ...
 
     def submit(self, arrivals: list[Arrival]) -> None: ...
 
@@ -68,28 +69,24 @@ def control_app(run_context: RunContext, fleet: FleetControl) -> FastAPI:
         if nodes and table.get("kind") != "split":
             table.setdefault("target", kind_of(nodes[0]).name.lower())
         fault = _parse("fault", table).fault[0]
-        return _answer(await fleet.ask_world_server(ipc.InjectFault(fault, nodes)), 201)
+        return _answer(await fleet.ask_world_server(world_rpc.InjectFault(fault, nodes)), 201)
 
     @app.delete("/v1/faults/{number}")
     async def end_fault(number: Annotated[int, Path(gt=-(10**18), lt=10**18)]) -> Response:
-        return _answer(await fleet.ask_world_server(ipc.EndFault(number)), 200)
+        return _answer(await fleet.ask_world_server(world_rpc.EndFault(number)), 200)
 
     @app.post("/v1/bursts")
     async def burst(request: Request) -> Response:
         spec = replace(_parse("burst", await _table(request)).burst[0], at_s=0)
         if spec.tasks > _MOST_TASKS:
             raise BadInput(f"request: tasks: expected at most {_MOST_TASKS:,}")
-        fleet_setup = copy.copy(run_context.fleet_setup)
-        fleet_setup.scenario = replace(
-            fleet_setup.scenario, seed=secrets.randbits(32), load=(), replay=(), burst=(spec,)
+        fleet_setup = run_context.fleet_setup.varied(
+            seed=secrets.randbits(32), load=(), replay=(), burst=(spec,)
         )
         drawn, prefix, at_s = Load(fleet_setup).arrivals, f"B{secrets.token_hex(3)}-", now()
         arrivals = [replace(one, at_s=at_s, barcode=f"{prefix}{number}") for number, one in enumerate(drawn)]
         fleet.submit(arrivals)
-        tasks = [
-            {"id": one.barcode, "induct": name_of(one.induct), "eject": name_of(one.eject)}
-            for one in arrivals
-        ]
+        tasks = [{"id": a.barcode, "induct": name_of(a.induct), "eject": name_of(a.eject)} for a in arrivals]
         return JSONResponse({"t": at_s, "tasks": tasks}, status_code=201)
 
     @app.put("/v1/histories/{machine}")
@@ -103,18 +100,14 @@ def control_app(run_context: RunContext, fleet: FleetControl) -> FastAPI:
 
 
 async def _table(request: Request) -> dict[str, Any]:
-    try:
+    with as_bad_input("request: expected a JSON object", msgspec.DecodeError):
         return msgspec.json.decode(await read_body(request), type=dict[str, Any])
-    except msgspec.DecodeError as error:
-        raise BadInput(f"request: expected a JSON object: {error}") from None
 
 
 def _parse(name: str, table: dict[str, Any]) -> Scenario:
     """By way of TOML, so that a request is held to exactly the rules of a scenario file."""
-    try:
+    with as_bad_input("request", TypeError):
         text = tomlkit.dumps({name: [{key: value for key, value in table.items() if value is not None}]})
-    except TypeError as error:
-        raise BadInput(f"request: {error}") from None
     return parse_scenario(text, "request")
 
 
@@ -131,10 +124,6 @@ def _nodes(run_context: RunContext, names: object) -> list[NodeId]:
 def _answer(change: FaultChange | None, status: int) -> Response:
     if change is None:
         return problem(404, "no fault of that number is in force")
-    body = {
-        "number": change.serial,
-        "t": change.t,
-        "kind": change.kind,
-        "nodes": [name_of(n) for n in change.nodes],
-    }
+    nodes = [name_of(node) for node in change.nodes]
+    body = {"number": change.serial, "t": change.t, "kind": change.kind, "nodes": nodes}
     return JSONResponse(body, status_code=status)

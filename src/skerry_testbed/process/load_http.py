@@ -9,16 +9,10 @@ import msgspec
 from yarl import URL
 
 from skerry.api_schema import Task
+from skerry.model import tasks
 from skerry.model.errors import RunFailed
 from skerry.model.node_names import id_of, name_of
-from skerry.model.tasks import (
-    STAMP_HEADER,
-    STATION_HEADER,
-    StatusCode,
-    TaskRequest,
-    TaskResponse,
-    TaskStatus,
-)
+from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.world.load_client import ANSWER_S, LoadClient, Request
 
@@ -60,7 +54,7 @@ class HttpSender:
     async def _send(self, session: aiohttp.ClientSession, request: Request) -> None:
         answer, retry_after, stamp = None, True, None
         method, path, body = self._http_request(request)
-        headers = {STATION_HEADER: name_of(request.to), STAMP_HEADER: request.stamp}
+        headers = {tasks.STATION_HEADER: name_of(request.to), tasks.STAMP_HEADER: request.stamp}
         try:
             url = URL(self._run_context.url(request.to) + path, encoded=True)
             async with session.request(method, url, json=body, headers=headers) as response:
@@ -69,7 +63,7 @@ class HttpSender:
             pass
         else:
             retry_after = response.status != StatusCode.FULL or "Retry-After" in response.headers
-            answer, stamp = _answer(request, response.status, data), response.headers.get(STAMP_HEADER)
+            answer, stamp = _answer(request, response.status, data), response.headers.get(tasks.STAMP_HEADER)
         self._client.on_answer(request, answer, self._now(), retry_after, stamp)
         if answer and answer.code is StatusCode.STALE:
             self.wake_up()
@@ -79,9 +73,8 @@ class HttpSender:
         if arrival is None:
             return "POST", f"/v1/nodes/{induct}/retire?accept_loss={str(request.accept_loss).lower()}", None
         if request.verb == "submit":
-            cutoff = datetime.fromtimestamp(
-                self._run_context.shared_memory.start_unix[0] + arrival.at_s + arrival.cutoff_s, UTC
-            )
+            start_unix = self._run_context.shared_memory.start_unix[0]
+            cutoff = datetime.fromtimestamp(start_unix + arrival.at_s + arrival.cutoff_s, UTC)
             body = {"id": arrival.barcode, "eject": name_of(arrival.eject), "cutoff": cutoff.isoformat()}
             return "POST", "/v1/tasks", {**body, "attempt": arrival.attempt}
         path, which = f"/v1/tasks/{quote(arrival.barcode, safe='')}", f"?attempt={arrival.attempt}"
@@ -96,9 +89,8 @@ def _answer(request: Request, status: int, data: bytes) -> TaskResponse:
     try:
         code = StatusCode(status)
     except ValueError:
-        raise RunFailed(
-            f"{name_of(request.to)} answered {status} to a {request.verb}: {data[:200]!r}"
-        ) from None
+        why = f"{name_of(request.to)} answered {status} to a {request.verb}: {data[:200]!r}"
+        raise RunFailed(why) from None
     if request.arrival is None or code not in (StatusCode.OK, StatusCode.SAVED):
         return TaskResponse(code, detail=data.decode(errors="replace"))  # the operator reads its remedy
     task = msgspec.json.decode(data, type=Task)

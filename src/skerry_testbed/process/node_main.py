@@ -20,17 +20,11 @@ from skerry.runtime.robot_process import run_robot
 from skerry_testbed.history import NodeRecorder, events
 from skerry_testbed.link_emulator.node_radio import EmulatedRadio
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
-from skerry_testbed.process.emulated_drivers import (
-    Conveyor,
-    EmulatedDock,
-    EmulatedVehicle,
-    InductRecorder,
-    RobotRecorder,
-    WorldClient,
-)
+from skerry_testbed.process import emulated_drivers as drivers
+from skerry_testbed.process.emulated_drivers import Conveyor, EmulatedDock, EmulatedVehicle, WorldClient
 from skerry_testbed.process.fork_server import Spawn
 from skerry_testbed.process.memory_sampler import sample_memory_regularly
-from skerry_testbed.process.rollback_disk import RollbackDisk
+from skerry_testbed.process.old_or_empty_disk import RollbackDisk
 
 _UPTIME_S = 1000.0
 _BACKLOG = 1024
@@ -57,9 +51,8 @@ class _Incarnation:
         self._writer = run_context.writer(name)
         if self._node < Kind.EJECT:
             self._writer.create_files()
-        self._disk = RollbackDisk(
-            run_context.folder / "disks" / name, self._writer.clock, spawn.disk, spawn.crashed_at
-        )
+        folder = run_context.folder / "disks" / name
+        self._disk = RollbackDisk(folder, self._writer.clock, spawn.disk, spawn.crashed_at)
         run_context.shared_memory.claiming[self._node_index] = False
         self._world_client = WorldClient(run_context, spawn.node, listens=True, ready=False)
 
@@ -69,18 +62,12 @@ class _Incarnation:
 
     def as_robot(self) -> NoReturn:
         radio = EmulatedRadio(self._run_context, self._node)
-        world_client = self._world_client
         self._await_start()
+        recorder = drivers.RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming)
+        context, strategy = self._context(recorder, Random()), self._run_context.strategy
+        dock, vehicle = EmulatedDock(self._world_client, alone=False), EmulatedVehicle(self._world_client)
         run_robot(
-            self._context(
-                RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming), Random()
-            ),
-            self._run_context.strategy,
-            radio=radio,
-            dock=EmulatedDock(world_client, alone=False),
-            vehicle=EmulatedVehicle(world_client),
-            disk=self._disk,
-            clock=self._clock,
+            context, strategy, radio=radio, dock=dock, vehicle=vehicle, disk=self._disk, clock=self._clock
         )
 
     def as_induct(self) -> NoReturn:
@@ -98,7 +85,7 @@ class _Incarnation:
         def plugged() -> bool:
             return not unplugged[node_index]
 
-        context = self._context(InductRecorder(self._writer, node, belt.tell), SystemRandom())
+        context = self._context(drivers.InductRecorder(self._writer, node, belt.tell), SystemRandom())
         tokens = {"operator": ApiToken.of(run_context.machines.token, Role.OPERATE)}
         induct = InductProcess(context, run_context.strategy, run_context.induct_config, tokens, self._clock)
         server = UnpluggableServer(induct.app, listener, plugged)
@@ -111,14 +98,10 @@ class _Incarnation:
         dock = EmulatedDock(self._world_client, alone=True)
         self._await_start()
         recorder = NodeRecorder(self._writer, self._node)
+        context = self._context(recorder, SystemRandom())
+        config = self._run_context.fleet_setup.eject_config(self._run_context.induct_config.hosts)
         run_eject(
-            self._context(recorder, SystemRandom()),
-            self._run_context.fleet_setup.eject_config(self._run_context.induct_config.hosts),
-            chute=chute,
-            dock=dock,
-            wire=self._wire,
-            disk=self._disk,
-            clock=self._clock,
+            context, config, chute=chute, dock=dock, wire=self._wire, disk=self._disk, clock=self._clock
         )
 
     def _await_start(self) -> None:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from skerry.model.errors import RunFailed
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
-from skerry_testbed.cluster import event_log_export
+from skerry_testbed.cluster import event_log
 from skerry_testbed.cluster.event_log import Entry, Mark, ShutdownStep, pack, unpack
 from skerry_testbed.cluster.fault_ownership import FaultOwnership, own_serial
 from skerry_testbed.cluster.membership import ClusterMembership
@@ -23,7 +23,7 @@ from skerry_testbed.history import events
 from skerry_testbed.link_emulator import connectivity
 from skerry_testbed.machine.child_process import IpcStream, await_data, exit_reason
 from skerry_testbed.machine.run_context import RunContext
-from skerry_testbed.process import ipc, world_rpc
+from skerry_testbed.process import world_rpc
 from skerry_testbed.process.fault_injector import FaultInjector
 from skerry_testbed.process.fork_server import ChildStopped, Signal, Spawn
 from skerry_testbed.process.world_rpc_server import RpcServer
@@ -38,15 +38,8 @@ _FLEET_STATUS_S = 0.5
 _REPORT_GRID_S = 0.01  # vehicles' reports are sent together, up to this late and never early
 _RESTART_S = 5.0
 _WAKE_MARGIN_S = 0.1
-_FOR_COORDINATOR = (
-    events.Submit,
-    events.Ack,
-    events.Refuse,
-    events.OutcomeRead,
-    Admitted,
-    FaultChange,
-    ShutdownStep,
-)
+_CLIENT_EVENTS = (events.Submit, events.Ack, events.Refuse, events.OutcomeRead)
+_FOR_COORDINATOR = (*_CLIENT_EVENTS, Admitted, FaultChange, ShutdownStep)
 
 
 class WorldServer:
@@ -65,15 +58,13 @@ class WorldServer:
         self._shared_memory = run_context.shared_memory
         self._mine = frozenset(run_context.mine)
         self._now = run_context.shared_memory.true_clock()
-        self._coordinator: IpcStream[ipc.ToWorldServer] = IpcStream(coordinator, ipc.ToWorldServer)
+        self._coordinator = IpcStream[world_rpc.ToWorldServer](coordinator, world_rpc.ToWorldServer)
         self._fork_servers = {
             inducts: IpcStream[ChildStopped](sock, ChildStopped) for inducts, sock in fork_servers.items()
         }
         self._physics = Physics(run_context.fleet_setup, self._decided, self._mine)
         self._links = Links(run_context.fleet_setup)
-        self._fault_ownership = FaultOwnership(
-            self._physics, load, self._claims, machines.place, machines.count
-        )
+        self._fault_ownership = FaultOwnership(self._physics, load, self._claims, machines)
         self._rpc = RpcServer(run_context.world_server_address, self._serve, self._on_hello)
         self._replaying = False
         self._affected: set[NodeId] = set()
@@ -85,16 +76,13 @@ class WorldServer:
         self._fault_injector = FaultInjector(
             run_context.mine, self._physics.active_faults, self._to_fork_server, self._publish
         )
-        writer = run_context.writer(event_log_export.NAME)
-        self._exporter = event_log_export.EventLogExporter(writer)
+        writer = run_context.writer(event_log.EXPORT_NAME)
+        self._exporter = event_log.EventLogExporter(writer)
         WorldRecorder(run_context.fleet_setup, writer).start(
             run_context.strategy.name, "up" if run_context.endless else "run", run_context.induct_config
         )
-        self._writer = run_context.writer(
-            f"{connectivity.NAME}-{self._membership.replicator.stream:08x}"
-            if self._membership
-            else connectivity.NAME
-        )
+        stream = f"-{self._membership.replicator.stream:08x}" if self._membership else ""
+        self._writer = run_context.writer(connectivity.NAME + stream)
         self._connectivity = connectivity.ConnectivityMonitor(
             run_context, self._links, self._physics, self._writer
         )
@@ -111,9 +99,8 @@ class WorldServer:
         while True:
             ready = {fd for fd, _ in poll.poll(max(0.0, 1000 * (self._due_s - self._now())))}
             if self._membership:
-                self._meet_other_machines(
-                    self._membership, has_news=self._membership.replicator.fileno() in ready
-                )
+                has_news = self._membership.replicator.fileno() in ready
+                self._meet_other_machines(self._membership, has_news=has_news)
             if self._rpc.fileno() in ready:
                 self._rpc.serve_ready()
             for fork_server in self._fork_servers.values():
@@ -151,7 +138,7 @@ class WorldServer:
             self._rpc.serve_ready()
 
     def _wait_for(self, what: str) -> None:
-        self._coordinator.send(ipc.Waiting(what))
+        self._coordinator.send(world_rpc.Waiting(what))
         for fork_server in self._fork_servers.values():
             fork_server.flush()
             for stopped in fork_server.drain():
@@ -168,9 +155,8 @@ class WorldServer:
         else:
             self._shared_memory.origin[0], self._shared_memory.start_unix[0] = time.monotonic(), time.time()
         if membership and membership.lost_at is not None:
-            self._outage(
-                FaultChange(membership.lost_at, own_serial(), "crash", tuple(mine), disk=membership.disk)
-            )
+            crash = FaultChange(membership.lost_at, own_serial(), "crash", tuple(mine), disk=membership.disk)
+            self._outage(crash)
             for node in mine:
                 self._publish(events.Down(node, "crash", membership.disk, t=membership.lost_at))
                 if self._physics.active_faults.running(node):
@@ -181,9 +167,8 @@ class WorldServer:
             self._on_hello(node)
 
     def _on_hello(self, node: NodeId) -> None:
-        released = (
-            self._shared_memory.serving[0] and self._fault_injector.runs(node) and self._rpc.release(node)
-        )
+        may_start = self._shared_memory.serving[0] and self._fault_injector.runs(node)
+        released = may_start and self._rpc.release(node)
         if released and kind_of(node) is Kind.ROBOT:
             self._rpc.tell(node, self._physics.state(node, self._now()))
 
@@ -210,7 +195,7 @@ class WorldServer:
     def _record(self, entry: Entry) -> None:
         self._exporter.write(entry)
         if isinstance(entry, _FOR_COORDINATOR):
-            self._coordinator.queue(ipc.Logged(pack(entry)))
+            self._coordinator.queue(world_rpc.Logged(pack(entry)))
 
     def _apply(self, fact: Fact) -> None:
         self._links.apply(fact)
@@ -246,7 +231,7 @@ class WorldServer:
             groups = self._connectivity.groups or (
                 self._membership.replicator.groups() if self._membership else 0
             )
-            self._coordinator.send(ipc.FleetStatus(running, groups, quiet))
+            self._coordinator.send(world_rpc.FleetStatus(running, groups, quiet))
         if self._membership:
             self._membership.push_urgent()
 
@@ -343,14 +328,14 @@ class WorldServer:
     def _failure(self, stopped: ChildStopped) -> RunFailed:
         return RunFailed(exit_reason(name_of(stopped.node), self._run_context.logs, stopped.exit_code or 0))
 
-    def _on_request(self, request: ipc.ToWorldServer) -> None:
+    def _on_request(self, request: world_rpc.ToWorldServer) -> None:
         now = self._now()
-        if isinstance(request, ipc.Logged):
+        if isinstance(request, world_rpc.Logged):
             for entry, _ in unpack(request.entry):
                 self._publish(entry)
             return
         change: FaultChange | None
-        if isinstance(request, ipc.InjectFault):
+        if isinstance(request, world_rpc.InjectFault):
             change = self._fault_ownership.ask(request.fault, request.nodes, now)
         else:
             changes = (one for one in self._fault_ownership.in_force() if one.serial == request.serial)
@@ -358,4 +343,4 @@ class WorldServer:
         if change:
             self._publish(change)
             self._enforce(now)
-        self._coordinator.send(ipc.FaultApplied(change))
+        self._coordinator.send(world_rpc.FaultApplied(change))

@@ -6,18 +6,16 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from statistics import fmean
 
 from matplotlib.figure import Figure
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import as_bad_input
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
-from skerry_testbed.checker.metrics.figures import ServiceFigures
+from skerry_testbed.checker.metrics.run_statistics import ServiceFigures, known_mean
 from skerry_testbed.report import plots
 from skerry_testbed.report.html_page import document, grid_html, plot_html, table_html
 from skerry_testbed.report.run_record import Record, load_record, write_json
-from skerry_testbed.report.tables import CHOOSERS, Row, Table, number, percent
-from skerry_testbed.report.terminal_summary import table_lines
+from skerry_testbed.report.tables import CHOOSERS, Row, Table, number, percent, table_lines
 
 RIVAL = "central"
 
@@ -36,8 +34,7 @@ class Pool:
         return ServiceFigures.of(self.parcel_metrics)
 
     def mean(self, figure: Callable[[Record], float | None]) -> float | None:
-        known = [value for record in self.records if (value := figure(record)) is not None]
-        return fmean(known) if known else None
+        return known_mean(map(figure, self.records))
 
     def worst(self, figure: Callable[[Record], float | None]) -> float | None:
         return max((value for record in self.records if (value := figure(record)) is not None), default=None)
@@ -46,10 +43,8 @@ class Pool:
 def compare(runs: Sequence[Path], out: Path) -> int:
     """Writes compare.html, compare.json and the plots, prints the tables, and gives the exit status."""
     records = [load_record(run) for run in runs]
-    try:
+    with as_bad_input(f"--out {out}: expected a folder that can be written", OSError, briefly=True):
         out.mkdir(parents=True, exist_ok=True)
-    except OSError as error:
-        raise BadInput(f"--out {out}: expected a folder that can be written: {error.strerror}") from None
     notes = [
         f"The emulator fell behind in {run}: lag p99 {number(record.cost.emulator_lag_p99_ms, 'ms')}."
         for run, record in zip(runs, records, strict=True)
@@ -136,9 +131,8 @@ def _pooled(scenario: str, pools: Sequence[Pool]) -> Table:
     }
     rows: list[Row] = [(name, *map(cell, pools)) for name, cell in cells.items()]
     for kind, name in CHOOSERS.items():
-        rows.append(
-            (f"Parcels {name.lower()}", *(percent(pool.service.who_chose.get(kind)) for pool in pools))
-        )
+        shares = (percent(pool.service.who_chose.get(kind)) for pool in pools)
+        rows.append((f"Parcels {name.lower()}", *shares))
     rows = [row for row in rows if set(row[1:]) != {"-"}]
     return Table(f"{scenario}, pooled", rows, tuple(pool.name for pool in pools))
 
@@ -150,16 +144,9 @@ def _each(scenario: str, pools: Sequence[Pool]) -> Table:
             service, flow = record.figures.service, record.figures.flow
             waits = service.belt_wait_s
             times = waits.p50, waits.p99, waits.max, service.dock_bound_s.p99, service.allocation_s.p99
-            rows.append(
-                (
-                    f"{pool.name}, seed {record.setup.seed}",
-                    *(number(time, "s") for time in times),
-                    percent(service.claims_kept),
-                    number(flow.refusals),
-                    number(flow.deliveries_an_hour),
-                    _broken([record]),
-                )
-            )
+            name = f"{pool.name}, seed {record.setup.seed}"
+            counts = percent(service.claims_kept), number(flow.refusals), number(flow.deliveries_an_hour)
+            rows.append((name, *(number(time, "s") for time in times), *counts, _broken([record])))
     heads = ("wait p50", "p99", "max", "bound p99", "alloc. p99", "kept", "refused", "an hour", "broken")
     return Table(f"{scenario}, each run", rows, heads)
 
@@ -174,7 +161,7 @@ def _plots(scenario: str, pools: Sequence[Pool]) -> dict[str, Figure]:
     each = {p.name: [r.figures.service.belt_wait_s.p99 or 0.0 for r in p.records] for p in pools}
     each[seeds.name] = [r.figures.service.dock_bound_s.p99 or 0.0 for r in seeds.records]
     allocations = {
-        p.name: [parcel.allocation_s for parcel in p.parcel_metrics if not parcel.small_group] for p in pools
+        p.name: [one.allocation_s for one in p.parcel_metrics if not one.small_group] for p in pools
     }
     return {
         "belt-wait": plots.tails(f"Belt wait, {scenario}", waits),

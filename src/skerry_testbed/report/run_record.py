@@ -18,8 +18,8 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, kind_of
 from skerry_testbed.checker import Evidence, Judgement, judge
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics, parcel_metrics
-from skerry_testbed.checker.metrics.figures import Figures, figures, measured
 from skerry_testbed.checker.metrics.resource_cost import Cost, cost
+from skerry_testbed.checker.metrics.run_statistics import Figures, figures, measured
 from skerry_testbed.history import History
 from skerry_testbed.history.events import Apart, Battery, Fault, FaultEnd, Setup, Start
 
@@ -162,7 +162,6 @@ def _island_samples(evidence: Evidence) -> list[IslandSample]:
     samples = []
     for t in np.linspace(0, evidence.end, _SAMPLES, endpoint=False).tolist():
         leaders = islands.leader[interval := islands.at(t)][islands.present[interval]]
-        samples.append(
-            IslandSample(t, counts[interval], len(leaders) - int(np.bincount(leaders).max(initial=0)))
-        )
+        largest = int(np.bincount(leaders).max(initial=0))
+        samples.append(IslandSample(t, counts[interval], len(leaders) - largest))
     return samples

@@ -12,21 +12,12 @@ from dataclasses import dataclass, replace
 from functools import partial
 from itertools import takewhile
 
+from skerry import site_plan
 from skerry.model.errors import MustStop
 from skerry.model.floor import Floor
 from skerry.model.node_names import NOBODY, Kind, NodeId, kind_of
 from skerry.model.ports import Datagram, Node
-from skerry.site_plan import (
-    LabelledDisk,
-    NodeKeyring,
-    PlanAcceptor,
-    PlanChanged,
-    PlanExchange,
-    SignedPlan,
-    choose_plan,
-    keep_successor,
-    transfer,
-)
+from skerry.site_plan import PlanChanged, SignedPlan, transfer
 from skerry_testbed.sim.failpoints import PowerCut
 from skerry_testbed.sim.fleet import Parts
 from skerry_testbed.sim.node_process import Host
@@ -35,6 +26,8 @@ from skerry_testbed.sim.simulation import Simulation
 from skerry_testbed.world.scenario import FaultSpec
 
 _REBUILD_S = 0.05
+
+OnRefusal = Callable[[NodeId, MustStop], float | None]
 
 
 @dataclass(slots=True)
@@ -55,21 +48,16 @@ class _Process:
 class Deployment:
     """`on_refusal` is told when a node stops itself, and says how long it stays off; None for ever.
 
-    With `secret_of`, nodes use the keys that their plans give them. Without, all share one, which is faster.
+    All nodes share one key, which is faster than the keys that a plan would give them.
     """
 
     def __init__(
-        self,
-        simulation: Simulation,
-        machines: dict[NodeId, Machine],
-        on_refusal: Callable[[NodeId, MustStop], float | None],
-        secret_of: Callable[[NodeId], bytes] | None = None,
+        self, simulation: Simulation, machines: dict[NodeId, Machine], on_refusal: OnRefusal
     ) -> None:
         self.machines = machines
         self.counts: Counter[str] = Counter()
         self._simulation = simulation
         self._on_refusal = on_refusal
-        self._secret_of = secret_of
         self._processes: dict[NodeId, _Process] = {}
         self._handed_on: dict[NodeId, SignedPlan] = {}  # from one incarnation to the next of a process
         self._old_copies: dict[NodeId, tuple[_Process, Host]] = {}
@@ -87,14 +75,11 @@ class Deployment:
 
     def push(self, station: NodeId, signed: SignedPlan) -> None:
         """What `skerry plan apply` sends to a station over the wire."""
-        pieces = (
-            transfer.piece_of(signed, transfer.FetchPiece(signed.digest, n)) for n in range(len(signed.data))
-        )
+        fetches = (transfer.FetchPiece(signed.digest, n) for n in range(len(signed.data)))
+        pieces = (transfer.piece_of(signed, fetch) for fetch in fetches)
         for message in (transfer.stamp_of(signed, NOBODY, is_reply=True), *takewhile(bool, pieces)):
             assert message is not None
-            datagram = Datagram(transfer.encode(message))
-            datagram.reply = lambda _: None
-            self._simulation.hosts[station].call(partial(_on_wire, datagram))
+            self.ask(station, transfer.encode(message), lambda _: None)
 
     def ask(self, station: NodeId, message: bytes, reply: Callable[[bytes], None]) -> None:
         """One datagram of an operator's command, over the wire."""
@@ -119,8 +104,8 @@ class Deployment:
     def _install(self, parts: Parts) -> Parts:
         me, machine = parts.context.me, self.machines[parts.context.me]
         given = self._handed_on.pop(me, machine.plan_file)
-        disk = LabelledDisk(parts.disk, given.site, me)
-        signed = choose_plan(me, disk, given)
+        disk = site_plan.LabelledDisk(parts.disk, given.site, me)
+        signed = site_plan.choose_plan(me, disk, given)
         plan = signed.plan
         if plan.nodes[me].dock != machine.address:
             raise MustStop(f"can't listen on {plan.nodes[me].dock}")
@@ -135,14 +120,14 @@ class Deployment:
         )
 
         def adopt(fetched: SignedPlan) -> None:
-            keep_successor(me, disk, process.signed, fetched)
+            site_plan.keep_successor(me, disk, process.signed, fetched)
             process.signed = fetched
             self._configure(parts, fetched)
             self.counts[f"adopted a plan in place: {kind_of(me).name.lower()}"] += 1
 
-        exchange = PlanExchange(me, signed, parts.context.recorder, parts.context.random, adopt)
+        exchange = site_plan.PlanExchange(me, signed, parts.context.recorder, parts.context.random, adopt)
         if kind_of(me) is Kind.INDUCT:
-            exchange.use_acceptor(PlanAcceptor(me, disk, parts.wire, parts.context.random))
+            exchange.use_acceptor(site_plan.PlanAcceptor(me, disk, parts.wire, parts.context.random))
         if parts.radio:
             exchange.use_radio(parts.radio)
         parts.context.plan_port = exchange
@@ -155,34 +140,31 @@ class Deployment:
             self._floors[key] = plan.floor()
         context.floor, context.robots = self._floors[key], plan.existing(Kind.ROBOT).keys()
         parts.induct_config.hosts = parts.eject_config.hosts = plan.hosts()
-        if self._secret_of:
-            context.keyring = keyring = NodeKeyring(context.me, [self._secret_of(context.me)], plan)
-            context.site_key = keyring.radio_key()
 
-    def _send(self, line: SimLink, sender: _Process, _: NodeId, to: NodeId, message: bytes) -> None:
+    def _send(self, link: SimLink, sender: _Process, _: NodeId, to: NodeId, message: bytes) -> None:
         plan = sender.signed.plan
         if plan.has(to):
-            self._carry(line, sender, to, plan.nodes[to].dock, message)
+            self._carry(link, sender, to, plan.nodes[to].dock, message)
 
-    def _carry(self, line: SimLink, sender: _Process, to: NodeId, address: str, message: bytes) -> None:
+    def _carry(self, link: SimLink, sender: _Process, to: NodeId, address: str, message: bytes) -> None:
         """To each copy of the node that listens at this address. A dock link needs no addresses."""
 
         def hears(process: _Process) -> bool:
-            return line.port == "dock" or process.address == address
+            return link.port == "dock" or process.address == address
 
         if (process := self._processes.get(to)) and hears(process):
-            line.carry(sender.node, to, self._datagram(line, sender, process, message))
+            link.carry(sender.node, to, self._datagram(link, sender, process, message))
         if to in self._old_copies and hears((old := self._old_copies[to])[0]):
             physics, ends = self._simulation.physics, (sender.node, to)
-            datagram = self._datagram(line, sender, old[0], message)
-            if line.port == "wire" and all(map(physics.active_faults.wired, ends)):
+            datagram = self._datagram(link, sender, old[0], message)
+            if link.port == "wire" and all(map(physics.active_faults.wired, ends)):
                 self._simulation.timeline.after(1, partial(old[1].call, partial(_on_wire, datagram)))
-            elif line.port == "dock" and physics.docked(min(ends), max(ends), self._simulation.timeline.now):
+            elif link.port == "dock" and physics.docked(min(ends), max(ends), self._simulation.timeline.now):
                 self._simulation.timeline.after(1, partial(old[1].call, partial(_on_dock, datagram)))
 
-    def _datagram(self, line: SimLink, sender: _Process, receiver: _Process, message: bytes) -> Datagram:
+    def _datagram(self, link: SimLink, sender: _Process, receiver: _Process, message: bytes) -> Datagram:
         datagram = Datagram(message)
-        datagram.reply = partial(self._carry, line, receiver, sender.node, sender.address)
+        datagram.reply = partial(self._carry, link, receiver, sender.node, sender.address)
         return datagram
 
     def _exited(self, node: NodeId, error: Exception) -> PowerCut | None:

@@ -1,6 +1,8 @@
 """Who is in a run: the nodes, where each robot starts, its speed and charge, and how wrong each clock is."""
 
+import copy
 from random import Random
+from typing import Any, Self
 
 import numpy as np
 from msgspec import Struct
@@ -35,6 +37,8 @@ class FleetSetup:
         self.robots = range(scenario.fleet.robots)
         self.inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
         self.ejects = range(Kind.EJECT, Kind.EJECT + len(floor.ejects))
+        self.of_kind = {Kind.ROBOT: self.robots, Kind.INDUCT: self.inducts, Kind.EJECT: self.ejects}
+        self.stations: tuple[NodeId, ...] = (*self.inducts, *self.ejects)
         self.radios: tuple[NodeId, ...] = (*self.robots, *self.inducts)
         self.nodes: tuple[NodeId, ...] = (*self.radios, *self.ejects)
         self.place = {node: place for place, node in enumerate(self.nodes)}
@@ -49,12 +53,16 @@ class FleetSetup:
         rng, first = scenario.rng("charges"), scenario.battery.start if scenario.battery else (1.0, 1.0)
         self.first_charges = [rng.uniform(*first) for _ in self.robots]
         rng, clocks = scenario.rng("clocks"), scenario.clocks
-        self.clocks = {
-            node: NodeClock(
-                rng.uniform(-1, 1) * clocks.skew_s, 1 + rng.uniform(-1, 1) * clocks.drift_ppm / 1e6
-            )
-            for node in self.nodes
-        }
+        self.clocks: dict[NodeId, NodeClock] = {}
+        for node in self.nodes:
+            skew_s = rng.uniform(-1, 1) * clocks.skew_s
+            self.clocks[node] = NodeClock(skew_s, 1 + rng.uniform(-1, 1) * clocks.drift_ppm / 1e6)
+
+    def varied(self, **changes: Any) -> Self:
+        """The same fleet, in a scenario with another load or other faults."""
+        other = copy.copy(self)
+        other.scenario = replace(self.scenario, **changes)
+        return other
 
     def node_context(
         self, node: NodeId, site_key: bytes, random: Random, wall: WallClock, recorder: Recorder
@@ -70,9 +78,8 @@ class FleetSetup:
 
     def eject_config(self, hosts: Hosts) -> EjectConfig:
         config = EjectConfig(hosts=hosts)
-        return replace(
-            config, retention_s=min(config.retention_s, self.scenario.stations.retention_s * 2 / 3)
-        )
+        most_s = self.scenario.stations.retention_s * 2 / 3
+        return replace(config, retention_s=min(config.retention_s, most_s))
 
     def _draw_cells(self) -> list[Cell]:
         # A free cell that shelving walls in is no place to start from.

@@ -39,9 +39,7 @@ _LAST_READINGS_S = 1000  # a second, so that the end of a big run is no flood
 
 class LoadClientConfig(Struct, frozen=True, kw_only=True):
     read_every_s: float = 5.0
-    read_together: bool = (
-        False  # all of a station's open tasks at one instant, so that it wakes once for them
-    )
+    read_together: bool = False  # all of a station's open tasks at once, so that it wakes once for them
     retire_after_s: float = 300.0
     reread_every_s: float = math.inf  # how often a task that has its outcome is read again
     retention_s: float = 1800.0  # stations may forget a finished task after this, so it isn't asked for
@@ -50,9 +48,8 @@ class LoadClientConfig(Struct, frozen=True, kw_only=True):
         """Where stations forget sooner, the last reading finds fewer tasks, so each is read again in time."""
         if retention_s >= self.retention_s:
             return self
-        return replace(
-            self, retention_s=retention_s, reread_every_s=min(self.reread_every_s, 0.45 * retention_s)
-        )
+        reread_every_s = min(self.reread_every_s, 0.45 * retention_s)
+        return replace(self, retention_s=retention_s, reread_every_s=reread_every_s)
 
 
 class Request(Struct, frozen=True):
@@ -75,7 +72,7 @@ class _Task:
     answered: bool = False
     told: tuple[str, str | None] | None = None  # the state and reason last recorded
     finished_s: float = math.inf
-    reported_by_robot: TaskStatus | None = None  # what a mirror said in this reading, short of an outcome
+    mirror_said: TaskStatus | None = None  # what a mirror said in this reading, short of an outcome
 
 
 class LoadClient:
@@ -96,7 +93,7 @@ class LoadClient:
         self._retired_without_loss: set[NodeId] = set()
         self._stamps: dict[NodeId, str] = {}
         self._last_readings: int | None = None  # how many are still out
-        self._task_request = itertools.count()
+        self._serials = itertools.count()
         self._agenda: list[tuple[float, int, Request]] = []
         for arrival in load.arrivals:
             self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
@@ -185,11 +182,8 @@ class LoadClient:
     def read_all(self, now: float) -> None:
         """Drops whatever else it meant to do, and starts the last reading."""
         self._agenda.clear()
-        arrivals = [
-            arrival
-            for arrival in self._arrivals
-            if (task := self._tasks.get(arrival.task)) and task.saved and self._retained(task, now)
-        ]
+        saved = filter(self.saved, self._arrivals)
+        arrivals = [arrival for arrival in saved if self._retained(self._tasks[arrival.task], now)]
         for number, arrival in enumerate(arrivals):
             request = Request("read", arrival.induct, arrival.induct, arrival, last=True)
             self._plan(now + number / _LAST_READINGS_S, request)
@@ -266,7 +260,7 @@ class LoadClient:
         status = answer.status if answer and answer.code is StatusCode.OK else None
         at_home = request.to == request.induct
         if at_home:
-            task.reported_by_robot = None
+            task.mirror_said = None
         if at_home and status and status.state not in OUTCOMES:
             task.open_s = max(task.open_s, now - ANSWER_S)  # the request is no older than that
         if at_home and answer and answer.code is StatusCode.NOT_FOUND:
@@ -276,13 +270,13 @@ class LoadClient:
             self._learn(arrival.task, status, now, request.last)
         else:
             # A mirror may lag, or the ledger may have moved away from it.
-            task.reported_by_robot = status or task.reported_by_robot
+            task.mirror_said = status or task.mirror_said
             sources = (request.induct, *self._mirrors[request.induct])
             if request.to != sources[-1]:
                 self._plan(now, replace(request, to=sources[sources.index(request.to) + 1]))
                 return
-            if task.reported_by_robot and request.last:
-                self._learn(arrival.task, task.reported_by_robot, now, request.last)
+            if task.mirror_said and request.last:
+                self._learn(arrival.task, task.mirror_said, now, request.last)
         if request.last and self._last_readings:
             self._last_readings -= 1
         elif self._retained(task, now):
@@ -322,7 +316,7 @@ class LoadClient:
 
     def _plan(self, at_s: float, request: Request) -> None:
         if at_s < math.inf and (request.last or self._last_readings is None):
-            heapq.heappush(self._agenda, (at_s, next(self._task_request), request))
+            heapq.heappush(self._agenda, (at_s, next(self._serials), request))
 
 
 def _asks_to_accept_a_loss(answer: TaskResponse | None, code: StatusCode) -> bool:
@@ -331,9 +325,5 @@ def _asks_to_accept_a_loss(answer: TaskResponse | None, code: StatusCode) -> boo
 
 def drained(now: float, client: LoadClient, faults: FaultSchedule, physics: Physics) -> bool:
     """The rule by which a run ends before `drain_s` is up."""
-    return (
-        now >= physics.fleet_setup.scenario.duration_s
-        and client.settled
-        and faults.over
-        and not physics.carriers()
-    )
+    load_is_over = now >= physics.fleet_setup.scenario.duration_s
+    return load_is_over and client.settled and faults.over and not physics.carriers()

@@ -9,9 +9,10 @@ from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from skerry.model.equipment import BatteryModel, Equipment
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import Floor, read_floor
 from skerry.model.node_names import CAPACITY, Kind
 
@@ -42,6 +43,10 @@ _TARGETS: dict[FaultKind, tuple[Target, ...]] = {
 
 CAPTURE_RATIO = 1.2
 """A frame survives an overlapping one only if that one's sender is at least this many times as far away."""
+
+SCENARIOS = (Path(__file__).parents[1] / "scenarios").resolve()
+"""Those that are installed with the package. In a checkout it is a link to the top folder
+`scenarios`; a wheel holds a copy."""
 
 
 class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -180,18 +185,13 @@ class Scenario(_Table, frozen=True):
 
 def read_scenario(path: Path, seed: int | None = None) -> Scenario:
     """The files' paths come back absolute, so the record can travel to other processes."""
-    try:
+    with as_bad_input(f"{path}: can't read the scenario", OSError, UnicodeDecodeError):
         text = path.read_text(encoding="utf-8")
-    except (OSError, UnicodeDecodeError) as error:
-        raise BadInput(f"{path}: can't read the scenario: {error}") from None
     scenario = parse_scenario(text, str(path))
-    floor = msgspec.structs.replace(scenario.floor, map=str((path.parent / scenario.floor.map).absolute()))
-    replay = tuple(
-        msgspec.structs.replace(spec, csv=str((path.parent / spec.csv).absolute()))
-        for spec in scenario.replay
-    )
+    floor = replace(scenario.floor, map=str((path.parent / scenario.floor.map).absolute()))
+    replay = tuple(replace(spec, csv=str((path.parent / spec.csv).absolute())) for spec in scenario.replay)
     seed = scenario.seed if seed is None else seed
-    return msgspec.structs.replace(scenario, floor=floor, replay=replay, seed=seed)
+    return replace(scenario, floor=floor, replay=replay, seed=seed)
 
 
 def parse_scenario(text: str, source: str = "scenario") -> Scenario:
@@ -272,3 +272,14 @@ def _misfits(fault: FaultSpec) -> Iterator[tuple[str, str]]:
 
 def target_of(fault: FaultSpec) -> Target:
     return "induct" if fault.kind == "wire_cut" and fault.target == "robot" else fault.target
+
+
+def shipped_scenarios() -> dict[str, Path]:
+    """By the name that the commands take: `small`, or `other/shed`."""
+    paths = [*sorted(SCENARIOS.glob("*.toml")), *sorted(SCENARIOS.glob("*/*.toml"))]
+    return {path.relative_to(SCENARIOS).with_suffix("").as_posix(): path for path in paths}
+
+
+def find_scenario(given: Path) -> Path:
+    """A file of that name comes first, and then the shipped scenario of that name."""
+    return given if given.is_file() else shipped_scenarios().get(given.as_posix(), given)

@@ -13,16 +13,9 @@ from skerry.ledger.placement import planned_mirrors
 from skerry.model.node_names import Kind, kind_of
 from skerry.model.ports import LEASE_S, Docking
 from skerry_testbed.history import Writer, events
+from skerry_testbed.world import physical_events as facts
 from skerry_testbed.world.fleet_setup import FleetSetup
-from skerry_testbed.world.physical_events import (
-    Admitted,
-    Diverted,
-    Fact,
-    FaultChange,
-    LoadingBegan,
-    RanFlat,
-    UnloadingBegan,
-)
+from skerry_testbed.world.physical_events import Fact, FaultChange
 from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.radio_links import Mesh
 
@@ -36,16 +29,16 @@ class FactRecorder:
 
     def fact(self, fact: Fact) -> None:
         match fact:
-            case Admitted(label=label):
+            case facts.Admitted(label=label):
                 self._write(events.Admit(label.task, label.induct, label.eject))
-            case Diverted(label=label):
+            case facts.Diverted(label=label):
                 self._write(events.Divert(label.task, label.induct))
-            case LoadingBegan():
+            case facts.LoadingBegan():
                 self._write(events.Handover(fact.label.task, fact.robot, fact.token))
-            case UnloadingBegan():
+            case facts.UnloadingBegan():
                 at = None if fact.rejected else fact.at
                 self._write(events.Drop(fact.label.task, fact.robot, at, fact.charge))
-            case RanFlat():
+            case facts.RanFlat():
                 self._write(events.Flat(fact.robot))
             case FaultChange():
                 self._change(fact)
@@ -54,11 +47,8 @@ class FactRecorder:
         """`Down` and `Up` are the driver's to record: it alone knows when a node stopped and started."""
         counted = [node for node in change.nodes if change.kind != "split" or kind_of(node) is Kind.ROBOT]
         wanted = len(counted) + change.short
-        self._write(
-            events.Fault(change.serial, change.kind, change.nodes, wanted)
-            if change.on
-            else events.FaultEnd(change.serial)
-        )
+        began = events.Fault(change.serial, change.kind, change.nodes, wanted)
+        self._write(began if change.on else events.FaultEnd(change.serial))
         if change.kind == "freeze":
             self._freezes += 1 if change.on else -1
             if self._freezes == int(change.on):
@@ -80,22 +70,21 @@ class WorldRecorder(FactRecorder):
     def start(self, strategy: str, driver: str, config: InductConfig) -> None:
         scenario, floor = self._fleet_setup.scenario, self._fleet_setup.floor
         fleet = scenario.fleet
-        self._write(
-            events.Start(
-                scenario.warmup_s,
-                scenario.duration_s,
-                LEASE_S,
-                fleet.handling_s,
-                config.queue,
-                config.retention_s,
-                config.give_up_s,
-                config.grace_s,
-                berths=scenario.stations.berths,
-                swap_s=scenario.stations.swap_s,
-                accel_m_s2=fleet.accel_m_s2,
-                turn_s=fleet.turn_s,
-            )
+        start = events.Start(
+            scenario.warmup_s,
+            scenario.duration_s,
+            LEASE_S,
+            fleet.handling_s,
+            config.queue,
+            config.retention_s,
+            config.give_up_s,
+            config.grace_s,
+            berths=scenario.stations.berths,
+            swap_s=scenario.stations.swap_s,
+            accel_m_s2=fleet.accel_m_s2,
+            turn_s=fleet.turn_s,
         )
+        self._write(start)
         self._write(
             events.Setup(
                 scenario.name,
@@ -103,7 +92,7 @@ class WorldRecorder(FactRecorder):
                 strategy,
                 driver,
                 fleet.robots,
-                events.rows_of(floor),
+                floor.rows(),
                 floor.cell_m,
                 radio=strategy != "central",
                 scenario=_portable(msgspec.to_builtins(scenario)),

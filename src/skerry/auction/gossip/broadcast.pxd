@@ -9,7 +9,7 @@ from skerry.auction.gossip.status_relay cimport ReportRelay
 from skerry.net.radio.logical_clock cimport LogicalClock
 from skerry.net.radio.transceiver cimport Transceiver
 
-cdef double inf, _HELLO_EVERY_S, _EXPIRE_EVERY_S, _REPEAT_S, _EARLY_SHARE
+cdef double inf, _HELLO_EVERY_S, _EXPIRE_EVERY_S, _AIR_WINDOW_S, _REPEAT_S, _EARLY_SHARE
 cdef int RECORD_BYTES, BUSY, QUIET, REPLY, FEW, _AIR_OVERHEAD_BYTES
 
 cdef class Gossip:

@@ -35,6 +35,8 @@ from skerry.net.radio.transceiver import Transceiver
 _HELLO_EVERY_S = 0.4
 _EXPIRE_EVERY_S = 2.0
 _AIR_OVERHEAD_BYTES = 76
+_AIR_WINDOW_S = 0.12
+"""A node that has been silent may send its share of this much time on the air at once."""
 _REPEAT_S = 0.024
 _EARLY_SHARE = 0.25
 """A node that is awake anyway sends its beacon up to this share of the gap early, to save a wake-up."""
@@ -242,7 +244,7 @@ class Gossip:
         """Charges a frame to the node's share of the air, and puts off the next beacon."""
         config, neighbours = self._config, self.neighbours
         spent_s = (payload_bytes + _AIR_OVERHEAD_BYTES) / neighbours.bytes_s
-        self._air_free_s = max(self._air_free_s, logical_now_s - config.airtime_window_s) + spent_s
+        self._air_free_s = max(self._air_free_s, logical_now_s - _AIR_WINDOW_S) + spent_s
         gap_s = config.quiet_beacon_s if neighbours.quiet else config.beacon_s
         gap_s *= 0.9 + 0.3 * self._random.random()
         if neighbours.count <= config.few_neighbours:

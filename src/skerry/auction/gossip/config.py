@@ -32,8 +32,6 @@ class GossipConfig:
     few_senders: int = 3
     """A node that has lately heard no more neighbours than this asks about a difference at once."""
     airtime_share: float = 0.75
-    airtime_window_s: float = 0.4
-    """A node that has been silent may send its share of this much time on the air at once."""
     summary_share: float = 0.2
     """Summaries take at most this much of a node's share of the air."""
     advert_copies: int = 3

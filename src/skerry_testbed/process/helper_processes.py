@@ -21,6 +21,7 @@ from skerry_testbed.process.node_main import run_node
 from skerry_testbed.world.load import Load
 
 _SHUTDOWN_S = 20.0
+_WAITED_FOR = ("world", "harness")  # the kinds of process that end by themselves
 _LIVE = "live"
 _WORLD_SERVER = "world-server"
 
@@ -33,7 +34,7 @@ class Supervisor:
         self.kinds = {os.getpid(): "harness"}
         self._names: dict[int, str] = {}
         self.world_server, self._world_servers_end = socket.socketpair()
-        self.live_port = 0
+        self.dashboard_port = 0
 
     def start(self, load: Load) -> None:
         run_context = self._run_context
@@ -41,26 +42,21 @@ class Supervisor:
         if run_context.central:
             from skerry_testbed.link_emulator.central_link import dispatch
 
-            self._start(
-                "dispatcher",
-                "dispatcher",
-                partial(dispatch, run_context),
-                [run_context.emulator_socket.fileno()],
-            )
+            keep = [run_context.emulator_socket.fileno()]
+            self._start("dispatcher", "dispatcher", partial(dispatch, run_context), keep)
         else:
             self._start_emulator()
         from skerry_testbed.process.world_server import WorldServer
 
         theirs = [self._world_servers_end, *fork_servers.values()]
-        self._start(
-            _WORLD_SERVER,
-            "world",
-            lambda: WorldServer(run_context, load, self._world_servers_end, fork_servers).serve(),
-            [sock.fileno() for sock in theirs],
-        )
+
+        def serve_world() -> None:
+            WorldServer(run_context, load, self._world_servers_end, fork_servers).serve()
+
+        self._start(_WORLD_SERVER, "world", serve_world, [sock.fileno() for sock in theirs])
         for sock in theirs:
             sock.close()
-        self._start_live_floor()
+        self._start_dashboard()
 
     def failed_child(self, within_s: float = 0.0) -> str | None:
         """Why a process has failed, if one has. A fork server that ends with the world server has not."""
@@ -77,10 +73,7 @@ class Supervisor:
         """The world server ends when its socket closes, and then the fork servers reap the nodes and end."""
         self.world_server.close()
         deadline = time.monotonic() + (_SHUTDOWN_S if self._run_context.shared_memory.serving[0] else 0)
-        while (
-            any(self.kinds[pid] in ("world", "harness") for pid in self._names)
-            and time.monotonic() < deadline
-        ):
+        while time.monotonic() < deadline and any(self.kinds[pid] in _WAITED_FOR for pid in self._names):
             time.sleep(0.01)
             self._reap()
         for pid in self._names:
@@ -105,16 +98,12 @@ class Supervisor:
                 importlib.import_module("skerry.runtime.induct_process")
             ForkServer(run_context, theirs, partial(run_node, run_context)).serve()
 
-        self._start(
-            "inducts" if inducts else "nodes",
-            "harness",
-            serve_forks,
-            [theirs.fileno(), *run_context.wire_fds.values()],
-        )
+        keep = [theirs.fileno(), *run_context.wire_fds.values()]
+        self._start("inducts" if inducts else "nodes", "harness", serve_forks, keep)
         theirs.close()
         return ours
 
-    def _start_live_floor(self) -> None:
+    def _start_dashboard(self) -> None:
         run_context = self._run_context
 
         def watch() -> None:
@@ -122,16 +111,12 @@ class Supervisor:
             select.select([listener], [], [])  # it loads nothing until somebody looks
             from skerry_testbed.dashboard.server import serve
 
-            serve(
-                run_context.folder,
-                listener,
-                run_context.out / "endpoints.json",
-                whole=run_context.machines.count == 1,
-            )
+            endpoints = run_context.out / "endpoints.json"
+            serve(run_context.folder, listener, endpoints, whole=run_context.machines.count == 1)
 
         with bind_tcp((run_context.machines.listen, 0)) as listener:
             listener.listen()
-            self.live_port = listener.getsockname()[1]
+            self.dashboard_port = listener.getsockname()[1]
             self._start(_LIVE, _LIVE, watch, [listener.fileno()])
 
     def _start_emulator(self) -> None:

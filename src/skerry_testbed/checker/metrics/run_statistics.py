@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 from statistics import fmean
 from typing import Self
 
+import numpy as np
 from msgspec import Struct
 
 from skerry.model.node_names import NodeId, name_of
@@ -16,12 +17,38 @@ from skerry.model.tasks import State
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
-from skerry_testbed.checker.metrics.batteries import BatteryFigures, battery_figures
 from skerry_testbed.checker.metrics.disagreement import longest_disagreement_s
 from skerry_testbed.checker.metrics.merges import Churn, Merge, churn, merges
 from skerry_testbed.checker.metrics.resource_cost import share
 from skerry_testbed.checker.metrics.who_chose import Chooser, shares
-from skerry_testbed.history.events import Driven, Drop
+from skerry_testbed.history.events import Battery, Driven, Drop, Flat
+
+
+class BatteryFigures(Struct, frozen=True):
+    """These show whether a belt wait was bought by running the fleet down. Charges run from 0 to 1."""
+
+    flat_robots: int  # in the whole run
+    least_charge: float  # likewise
+    share_on_chargers: float  # of the fleet, on average between warm-up and duration
+    mean_charge_at_warmup: float
+    mean_charge_at_duration: float
+
+
+def battery_figures(evidence: Evidence, start: float, end: float) -> BatteryFigures | None:
+    """None if the robots had no batteries. Between two samples the fleet's mean is interpolated."""
+    samples = evidence.history.of(Battery)
+    if not samples or evidence.setup is None:
+        return None
+    times = [sample.t for sample in samples]
+    at_start, at_end = np.interp([start, end], times, [sample.mean for sample in samples]).tolist()
+    charging = [sample.charging for sample in samples if start <= sample.t <= end] or [samples[-1].charging]
+    return BatteryFigures(
+        flat_robots=len(evidence.history.of(Flat)),
+        least_charge=min(sample.least for sample in samples),
+        share_on_chargers=fmean(charging) / evidence.setup.robots,
+        mean_charge_at_warmup=at_start,
+        mean_charge_at_duration=at_end,
+    )
 
 
 class Spread(Struct, frozen=True):
@@ -60,24 +87,19 @@ class ServiceFigures(Struct, frozen=True):
     def of(cls, parcel_metrics: Sequence[ParcelMetrics]) -> Self:
         stations = by_station(parcel_metrics)
         worst = max(stations, key=lambda induct: stations[induct].p99 or 0.0, default=None)
+        in_large_groups = [parcel for parcel in parcel_metrics if not parcel.small_group]
         return cls(
             belt_wait_s=Spread.of(parcel.belt_wait_s for parcel in parcel_metrics),
             worst_station=None if worst is None else name_of(worst),
             worst_station_p99_s=None if worst is None else stations[worst].p99,
             dock_bound_s=Spread.of(parcel.dock_bound_s for parcel in parcel_metrics),
-            allocation_s=Spread.of(
-                parcel.allocation_s for parcel in parcel_metrics if not parcel.small_group
-            ),
-            allocation_in_small_groups_s=Spread.of(
-                parcel.allocation_s for parcel in parcel_metrics if parcel.small_group
-            ),
-            claimant_changes_a_task=_mean(parcel.changes for parcel in parcel_metrics),
-            settled_changes_in_5_s=_mean(parcel.settled_changes for parcel in parcel_metrics),
-            claims_kept=_mean(parcel.kept for parcel in parcel_metrics),
+            allocation_s=Spread.of(parcel.allocation_s for parcel in in_large_groups),
+            allocation_in_small_groups_s=Spread.of(p.allocation_s for p in parcel_metrics if p.small_group),
+            claimant_changes_a_task=known_mean(parcel.changes for parcel in parcel_metrics),
+            settled_changes_in_5_s=known_mean(parcel.settled_changes for parcel in parcel_metrics),
+            claims_kept=known_mean(parcel.kept for parcel in parcel_metrics),
             submission_to_delivery_s=Spread.of(parcel.delivery_s for parcel in parcel_metrics),
-            allocation_by_radio_s=Spread.of(
-                parcel.allocation_s for parcel in parcel_metrics if not (parcel.small_group or parcel.unheard)
-            ),
+            allocation_by_radio_s=Spread.of(p.allocation_s for p in in_large_groups if not p.unheard),
             who_chose=shares(parcel.chosen_by for parcel in parcel_metrics),
         )
 
@@ -120,14 +142,9 @@ def figures(evidence: Evidence, parcel_metrics: Sequence[ParcelMetrics]) -> Figu
     ended = merges(evidence)
     longest = max((merge.merge_s for merge in ended), default=None)
     span = measured(evidence)
+    batteries, disagreement_s = battery_figures(evidence, *span), longest_disagreement_s(evidence)
     return Figures(
-        service,
-        _flow(evidence),
-        churn(evidence, *span),
-        ended,
-        longest,
-        battery_figures(evidence, *span),
-        longest_disagreement_s(evidence),
+        service, _flow(evidence), churn(evidence, *span), ended, longest, batteries, disagreement_s
     )
 
 
@@ -174,6 +191,6 @@ def _missed_cutoff(parcel: Parcel, end: float) -> bool:
     return done > parcel.submit.t + parcel.submit.cutoff_s
 
 
-def _mean(values: Iterable[float | None]) -> float | None:
+def known_mean(values: Iterable[float | None]) -> float | None:
     known = [value for value in values if value is not None]
     return fmean(known) if known else None
