@@ -100,14 +100,14 @@ def test_a_shortage_that_was_met_in_one_island_is_not_met_again_in_the_next(
 ) -> None:
     if not carrying:
         monkeypatch.setattr(Adverts, "refresher", lambda self, logical_now_s: ())
-    courier, latecomer, crowd = 0, 1, range(2, 8)
+    messenger, latecomer, crowd = 0, 1, range(2, 8)
     rig = Rig()
     rig.station()
-    rig.robot(courier, 20, halted=False)
+    rig.robot(messenger, 20, halted=False)
     for robot in crowd:
         rig.robot(robot, 10, halted=False)
     rig.run(20)
-    rig.split([courier, latecomer])
+    rig.split([messenger, latecomer])
     rig.robot(latecomer, 90, halted=False)
     rig.run(8)
     assert rig.members[latecomer].participant.goal == chosen

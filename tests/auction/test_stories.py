@@ -256,7 +256,7 @@ def test_a_parcel_that_is_offered_again_is_never_in_a_view_twice() -> None:
 
 @pytest.mark.plain_python
 def test_nonsense_from_a_node_that_has_the_key_crashes_nobody(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Member, "view", lambda self, task_key, claimant: None)  # it makes lots up
+    monkeypatch.setattr(Member, "view", lambda self, task_key, claimant: None)  # it invents task keys
     rig = hall(10, 50, 70, halted=False)
     rig.offer(*"abc")
     captured = rig.members[2]

@@ -63,8 +63,11 @@ def test_cases_cover_every_fault_and_small_sites():
 
 
 def test_a_failure_prints_the_command_that_replays_it(monkeypatch, tmp_path):
+    def trials(seeds, strategy, jobs, site_changes, late_copies):
+        return [run_trial(seeds[0], STRATEGY, site_changes=site_changes, late_copies=late_copies)]
+
     monkeypatch.setattr(RobotNode, "on_dock", lambda self, message, now: 1 / 0)
-    monkeypatch.setattr("skerry_testbed.cli.fuzz.campaign", lambda seeds, *_: [run_trial(seeds[0], STRATEGY)])
+    monkeypatch.setattr("skerry_testbed.cli.fuzz.campaign", trials)
     found = CliRunner().invoke(skerry, ["fuzz", "--first", "3", "--seeds", "1"])
     story, command = re.search(r"FAILED seed 3: (.*)\n +replay: skerry (.*)", found.output).groups()
     replayed = CliRunner().invoke(skerry, [*command.split(), "--out", str(tmp_path)])

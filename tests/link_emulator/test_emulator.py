@@ -21,7 +21,7 @@ from skerry_testbed.link_emulator.node_radio import EmulatedRadio
 from skerry_testbed.link_emulator.processes import emulator_processes
 from skerry_testbed.link_emulator.shard import RadioShard
 from skerry_testbed.machine.child_process import fork
-from skerry_testbed.machine.peer_transport import roomy
+from skerry_testbed.machine.peer_transport import with_large_buffers
 from skerry_testbed.machine.run_context import LOOPBACK
 from skerry_testbed.world.radio_links import Links, Mesh, Unlinked
 from tests.process.tiny_floor import eventually, run_context_in
@@ -44,7 +44,7 @@ class Bench:
         patch.setattr(time, "monotonic", lambda: self.now)
         run_context = run_context_in(folder, f"[radio]\n{radio}")
         run_context.shared_memory.origin[0], run_context.shared_memory.serving[0] = 0.0, True
-        sock = roomy(bind_udp(LOOPBACK))
+        sock = with_large_buffers(bind_udp(LOOPBACK))
         self.shard = RadioShard(run_context, sock, range(len(run_context.fleet_setup.radios)))
         self.ingress = RadioIngress(run_context, [sock.getsockname()] if apart else self.shard)
         self.radios = [EmulatedRadio(run_context, robot) for robot in range(3)]

@@ -18,7 +18,7 @@ from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.http import deliver
-from skerry_testbed.sim.node_process import Errand
+from skerry_testbed.sim.node_process import Call
 from skerry_testbed.sim.timeline import ms_of
 from skerry_testbed.world.load import Arrival
 from skerry_testbed.world.load_client import ANSWER_S, Request
@@ -98,7 +98,7 @@ class LateCopies:
         if self._simulation.physics.active_faults.wired(arrival.induct):
             self._simulation.hosts[arrival.induct].call(ask)
 
-    def _hold(self, induct: NodeId, errand: Errand) -> None:
+    def _hold(self, induct: NodeId, call: Call) -> None:
         simulation, host = self._simulation, self._simulation.hosts[induct]
         late_s, addressee = self._rng.uniform(*self._rng.choice(_LATE_S)), host.node
 
@@ -109,7 +109,7 @@ class LateCopies:
                     self._counts["late copy: over a minute late"] += 1
                 if host.node is not addressee:
                     self._counts["late copy: after a restart"] += 1
-                host.call(errand)
+                host.call(call)
 
         self.held += 1
         simulation.timeline.after(_GIVEN_UP_MS + ms_of(late_s), arrive)

@@ -19,7 +19,7 @@ from skerry.runtime.drivers.udp_link import bind_udp
 from skerry_testbed.link_emulator.egress import RadioEgress
 from skerry_testbed.link_emulator.ingress import RadioIngress
 from skerry_testbed.link_emulator.shard import RadioShard
-from skerry_testbed.machine.peer_transport import BUFFER_BYTES, roomy
+from skerry_testbed.machine.peer_transport import BUFFER_BYTES, with_large_buffers
 from skerry_testbed.machine.run_context import LOOPBACK, RunContext
 
 _RADIOS_A_SHARD = 700
@@ -58,7 +58,7 @@ def emulator_processes(
             processes.append(
                 Process(f"sender-{number}-{sender}", partial(_send, run_context, theirs), [theirs])
             )
-        sock = run_context.emulator_socket if shards == 1 else roomy(bind_udp(LOOPBACK))
+        sock = run_context.emulator_socket if shards == 1 else with_large_buffers(bind_udp(LOOPBACK))
         shard = partial(RadioShard, run_context, sock, radios[number::shards], streams)
         if shards == 1:
             return [
@@ -82,4 +82,4 @@ def _shard(shard: Callable[[], RadioShard]) -> None:
 
 
 def _send(run_context: RunContext, shard: socket.socket) -> None:
-    RadioEgress(run_context, roomy(bind_udp(LOOPBACK))).serve(shard)
+    RadioEgress(run_context, with_large_buffers(bind_udp(LOOPBACK))).serve(shard)

@@ -19,7 +19,7 @@ PAYLOAD_BYTES = 1472 - _TAG_BYTES - 1
 _DRAIN_LIMIT = 1024
 
 
-def roomy(sock: socket.socket) -> socket.socket:
+def with_large_buffers(sock: socket.socket) -> socket.socket:
     """Makes the socket non-blocking, and gives it large buffers."""
     sock.setblocking(False)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
@@ -31,7 +31,7 @@ class PeerTransport:
     """One UDP socket that sends to the other machines, and drops what they did not seal."""
 
     def __init__(self, machines: Machines, port: Port, run_digest: bytes) -> None:
-        self._sock = roomy(bind_udp(machines.own(port)))
+        self._sock = with_large_buffers(bind_udp(machines.own(port)))
         self._me = bytes([machines.place])
         self._addresses = [machines.address(machine, port) for machine in range(machines.count)]
         self._mac = hashlib.blake2b(run_digest, key=machines.key(port.name), digest_size=_TAG_BYTES)

@@ -19,7 +19,7 @@ from skerry.model.strategy import Strategy
 from skerry.runtime.drivers.udp_link import Address, bind_udp
 from skerry_testbed.history import FileWriter
 from skerry_testbed.machine.addresses import Machines, Port, assign_machines, folder_of
-from skerry_testbed.machine.peer_transport import roomy
+from skerry_testbed.machine.peer_transport import with_large_buffers
 from skerry_testbed.machine.shared_memory import SharedMemory
 from skerry_testbed.world.fleet_setup import FleetSetup
 
@@ -55,7 +55,7 @@ class RunContext:
 
         _allow_many_files()
         self.world_server_address = f"\0skerry-{secrets.token_hex(8)}"
-        self.emulator_socket = roomy(bind_udp(LOOPBACK))
+        self.emulator_socket = with_large_buffers(bind_udp(LOOPBACK))
         self.emulator_address: Address = self.emulator_socket.getsockname()
         self.wire: dict[NodeId, Address] = {}
         self.http: dict[NodeId, Address] = {}

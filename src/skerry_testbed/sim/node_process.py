@@ -19,7 +19,7 @@ _GAP_MS = round(RADIO_GAP_S * 1000)
 _BUFFER_MESSAGES = 2000
 _NO_FRAMES: Sequence[bytes] = ()
 
-Errand = Callable[[Any, float], object]
+Call = Callable[[Any, float], object]
 """A call on a node, given the node and the time on its clock."""
 
 
@@ -61,7 +61,7 @@ class Host:
         self._timeline = timeline
         self._wakes = wakes
         self._on_power_cut = on_power_cut
-        self._backlog: list[Errand] = []
+        self._backlog: list[Call] = []
 
     def boot(self, build: Callable[[], Steps], clock_s: float) -> None:
         """Starts a new incarnation, whose monotonic clock reads `clock_s`."""
@@ -95,17 +95,17 @@ class Host:
     def resume(self) -> None:
         self.paused = False
         backlog, self._backlog = self._backlog, []
-        for errand in backlog:
-            self.call(errand)
+        for call in backlog:
+            self.call(call)
         self.step()
 
-    def call(self, errand: Errand) -> None:
+    def call(self, call: Call) -> None:
         if self.paused:
             if len(self._backlog) < _BUFFER_MESSAGES:
-                self._backlog.append(errand)
+                self._backlog.append(call)
         elif self.node:
             try:
-                errand(self.node, self.clock())
+                call(self.node, self.clock())
             except (PowerCut, Exception) as error:
                 self._fail(error)
             self.step()

@@ -1,6 +1,6 @@
-"""A driver is a port of the hub that can also be listened to.
+"""A driver is a port that can also be listened to.
 
-The shell waits until a driver's file descriptor is readable, then drains it. Drivers may share a
+A node's loop waits until a driver's file descriptor is readable, then drains it. Drivers may share a
 descriptor: all of them are then drained, the vehicle before the dock. The belt and the chute only answer
 calls, so their ports need nothing more.
 """
