@@ -245,8 +245,7 @@ class Gossip:
         config, neighbours = self._config, self.neighbours
         spent_s = (payload_bytes + _AIR_OVERHEAD_BYTES) / neighbours.bytes_s
         self._air_free_s = max(self._air_free_s, logical_now_s - _AIR_WINDOW_S) + spent_s
-        gap_s = config.quiet_beacon_s if neighbours.quiet else config.beacon_s
-        gap_s *= 0.9 + 0.3 * self._random.random()
+        gap_s = config.beacon_s * (0.9 + 0.3 * self._random.random())
         if neighbours.count <= config.few_neighbours:
             gap_s /= 2
         self._beacon_s = logical_now_s + gap_s
