@@ -28,6 +28,7 @@ with which the histories of fixed simulations and fuzz seeds were compared befor
 ## Could a stranger find their way?
 One reader, who had seen only the list of files, guessed what each module does, and was right for **294 of 315** (93%, graded strictly). Another answered four questions from the documents alone, and **all four** answers agreed with the code.
 Fifteen modules were then renamed (8716ec1; the last table has them), and the sentences that had confused the second reader were rewritten (f4c11b3).
+Two fresh readers then tried 9bd3659, and a third person graded them: **286 of 301** modules (95%), and **all four** answers. The second reader found that ARCHITECTURE.md's twelve steps don't double back.
 
 ## The size
 The work was to leave `src` smaller than it found it. The lines are those of `git ls-files -z -- 'src/*.py' | xargs -0 cat | wc -l`.

@@ -14,7 +14,7 @@ class GossipConfig:
     least_relays: int = 2
     """A relay goes quiet if it shares the first number of other relays with each neighbour, and a quiet node
     relays again if it shares fewer than the second with any."""
-    repeats: int = 2
+    repeats: int = 4
     """How many times a record is repeated while the far end of a weak link has not shown that it has it."""
     rides: int = 1
     """Any other record goes out this many more times, in frames that are leaving anyway."""
