@@ -7,7 +7,8 @@ import pytest
 from skerry.auction.consensus.claim import Claim
 from skerry.model.floor import parse_floor
 from skerry.model.ports import LEASE_S
-from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, TICK_S, Member, Rig
+from skerry.model.strategy import Availability
+from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Member, Rig
 
 
 def hall(*cells: int, halted: bool = True, **options: object) -> Rig:
@@ -137,14 +138,12 @@ def test_news_crosses_a_chain_of_bad_links_within_two_seconds(seed: int) -> None
     assert len(rig.agreed()) == 3
 
 
-@pytest.mark.parametrize(("parcels", "short"), [(1, False), (8, True)])
-def test_a_relay_takes_a_short_nap_after_the_first_frame_of_a_burst(parcels: int, short: bool) -> None:
+@pytest.mark.parametrize(("parcels", "naps"), [(1, False), (8, True)])
+def test_a_node_naps_in_a_rush_but_not_after_a_lone_change(parcels: int, naps: bool) -> None:
     rig = hall(40, bundle=0)
-    robot = rig.members[0]
     rig.offer(*map(str, range(parcels)))
-    while robot.asleep_until <= rig.now:
-        rig.run(TICK_S)
-    assert (robot.asleep_until - rig.now < 0.02) == short
+    rig.run(1)
+    assert (rig.members[0].asleep_until > 0) == naps
 
 
 def test_a_merge_is_cheap_however_much_happened_during_the_split() -> None:
@@ -255,15 +254,16 @@ def test_a_parcel_that_is_offered_again_is_never_in_a_view_twice() -> None:
     assert rig.agreed() == {"b": 0}
 
 
+@pytest.mark.plain_python
 def test_nonsense_from_a_node_that_has_the_key_crashes_nobody(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Member, "view", lambda self, task_key, claimant: None)  # it makes lots up
+    monkeypatch.setattr(Member, "view", lambda self, task_key, claimant: None)  # it invents task keys
     rig = hall(10, 50, 70, halted=False)
     rig.offer(*"abc")
     captured = rig.members[2]
     link = captured.participant._gossip._link
     send = link.send
 
-    def garble(payload: bytes, now: float, *, urgent: bool) -> None:
+    def garble(payload: bytes, now: float) -> None:
         for _ in range(20):
             mutant = bytearray(payload + rig.rng.randbytes(rig.rng.choice((0, 0, 7, 40))))
             mutant[rig.rng.randrange(len(mutant))] = rig.rng.randrange(256)
@@ -392,6 +392,18 @@ def test_the_stations_of_a_large_site_take_turns_to_begin_listing() -> None:
     assert max(later - earlier for earlier, later in pairwise(listed)) <= 3
 
 
+def test_a_loaded_robot_that_runs_flat_in_a_halt_changes_no_view() -> None:
+    """Found by the fuzzer: the vehicle lost its route, and the longer estimate passed for a pickup."""
+    rig = hall(10)
+    rig.place(0, 10, free_in_s=4.0)
+    rig.offer("a")
+    rig.run(LEASE_S + 2)
+    changes, robot = rig.view_changes, rig.members[0]
+    robot.participant.on_availability(Availability(10, 1.0, 10, 11.0, True, False), robot.now)
+    rig.run(LEASE_S + 2)
+    assert (rig.agreed(), rig.view_changes) == ({"a": 0}, changes)
+
+
 def test_a_halted_robots_own_bids_do_not_seem_to_end_a_calm_later() -> None:
     """They were counted at the next change of the table, however long after, and trading began again."""
     rig = hall()
@@ -415,7 +427,7 @@ def test_a_station_names_its_winner_while_it_waits_to_begin_a_new_epoch() -> Non
     for awarded in (False, True):  # after the second time, it waits before it lists again
         rig.run(1)
         assert not awarded or auctioneer.award([1], station.now) == ("a", 1)
-        stray = Claim(INDUCT, 0, auctioneer._epoch + 1, 0).pack()
+        stray = Claim(INDUCT, 0, auctioneer._slots.epoch + 1, 0).pack()
         auctioneer._gossip.merge([stray], auctioneer._gossip.clock.at(station.now), relay=False)
         auctioneer.step(station.now, ())
     assert (auctioneer.claimant("a"), rig.view(INDUCT)) == (1, {"a": 1})

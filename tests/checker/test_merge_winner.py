@@ -173,10 +173,12 @@ def with_a_clock(monkeypatch: pytest.MonkeyPatch, bug: Callable[[Claim, int], Cl
     return real_merge(replace(auction, bidder=bidder), 15)
 
 
+@pytest.mark.plain_python
 def test_an_auction_in_which_the_later_wall_clock_wins_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
     assert with_a_clock(monkeypatch, lambda entry, skew_s: entry._replace(round=1000 + skew_s)).missed
 
 
+@pytest.mark.plain_python
 def test_so_is_one_whose_bids_are_times_of_arrival_on_a_wall_clock(monkeypatch: pytest.MonkeyPatch) -> None:
     def bug(entry: Claim, skew_s: int) -> Claim:
         return entry._replace(bid_key=bid_key_of(entry.bid_s + skew_s, 0, halted=entry.halted))

@@ -39,7 +39,7 @@ class DefaultBidder:
         """Makes everything that holds a logical time, or is derived from the plan."""
         context, config = self._context, self._config
         self._basis = basis_of_bids(context, self._radio)
-        self._table = table = ClaimTable(context.floor, context.recorder.view)
+        self._table = table = ClaimTable(context.floor, context.recorder.view, context.me)
         self._adverts = adverts = Adverts(context.floor, context.random)
         self._gossip = gossip = Gossip(context, self._radio, config.gossip, table, adverts)
         self._bundle = Bundle(context, table, adverts, gossip, config.bidding)
@@ -77,15 +77,17 @@ class DefaultBidder:
         before = self._availability
         if before is None:
             self._started, self._review_s = now, 0.0
-        elif (
-            availability.halted != before.halted
-            or availability.free_in_s > before.free_in_s + self._context.handling_s
-        ):
+        elif availability.halted != before.halted:
             self._review_s = 0.0
-        elif availability.halted:
+        elif availability.halted and (before.free_in_s or not availability.free_in_s):
             return  # it can fetch nothing anyway, and only a pickup may change the claims of a halted fleet
-        elif (availability.available, availability.docking) != (before.available, before.docking):
-            self._review_s = 0.0
+        else:
+            is_loaded = availability.free_in_s > before.free_in_s + self._context.handling_s
+            if is_loaded or (availability.available, availability.docking) != (
+                before.available,
+                before.docking,
+            ):
+                self._review_s = 0.0
         self._availability, self._availability_at = availability, now
 
     def report(self, packed: bytes, now: float) -> None:

@@ -6,10 +6,11 @@ late. Each delivery then waits twice:
 1. In a wheel of 1 ms slots, until it is *due*. Jitter is drawn on the wheel's own grid: a frame is due at one
    of the slots' instants within the scenario's range of delays. Senders don't keep time with the wheel, so
    delays are as uniform as the scenario asks, and rounding adds nothing to a hop.
-2. In its receiver's queue, until that queue is *released* as one datagram. An urgent frame is released at
-   once, unless the receiver was woken less than `RADIO_GAP_S` ago: a node would not look at it before then
-   anyway. Background frames go along with urgent ones, or on their own after `BACKGROUND_HOLD_S`. So no frame
-   comes early, and the number of datagrams is bounded however much a radio hears.
+2. In its receiver's queue, until that queue is *released* as one datagram. A frame that wakes its receiver is
+   released at once, unless the receiver naps or was woken less than `RADIO_GAP_S` ago: a node would not look
+   at it before then anyway. Frames that it sleeps through go along with one that wakes it. Otherwise they go
+   to its quiet socket just before its next timed step, or after `QUIET_HOLD_S`. So no frame comes early, and
+   the number of datagrams is bounded however much a radio hears.
 
 On shared air the wheel would do harm: it wakes nodes together, so their answers would collide more often than
 they should. So each sender's frames contend for the air a random part of a slot late, and that *phase* is
@@ -25,7 +26,6 @@ import math
 import pickle
 import socket
 import time
-from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from random import Random
 
@@ -34,7 +34,14 @@ import numpy as np
 from skerry.model.ports import RADIO_GAP_S
 from skerry_testbed.history import events
 from skerry_testbed.link_emulator.egress import Batch, RadioEgress
-from skerry_testbed.link_emulator.node_radio import DATAGRAM_BYTES, SENT, Datagram, Downlink
+from skerry_testbed.link_emulator.node_radio import (
+    DATAGRAM_BYTES,
+    SENT,
+    Datagram,
+    Downlink,
+    digest_in,
+    socket_number,
+)
 from skerry_testbed.link_emulator.traffic_stats import Overflows, TrafficStats
 from skerry_testbed.machine.child_process import await_data
 from skerry_testbed.machine.run_context import RunContext
@@ -44,23 +51,40 @@ from skerry_testbed.world.csma_native import shared_air
 from skerry_testbed.world.radio_model import RadioModel
 
 TICK_S = 0.001
-BACKGROUND_HOLD_S = 0.040
+QUIET_HOLD_S = 0.100
 GC_THRESHOLD = 200_000  # the wheel is full of short-lived tuples, and there are no cycles to find
 
 _SLOTS_A_SECOND = 1 / TICK_S
 _GAP_SLOTS = round(RADIO_GAP_S / TICK_S)
-_HOLD_SLOTS = round(BACKGROUND_HOLD_S / TICK_S)
+_HOLD_SLOTS = round(QUIET_HOLD_S / TICK_S)
+_LEAD_SLOTS = 2  # quiet frames leave this long before a timed step
+_RECHECK_SLOTS = 10  # a node may move its timer at any step
 _READ_FOR_S = 0.002  # then what is due goes out, however much more has come
+_NEVER = 1 << 62
+
+
+class _Queue:
+    """The frames that have reached one radio and wait to be released. Its times are numbers of slots."""
+
+    __slots__ = ("check_at", "frames", "gap_ends_at", "queued_at", "receiver", "waking_at")
+
+    def __init__(self, receiver: int) -> None:
+        self.receiver = receiver
+        self.frames: list[bytes] = []
+        self.queued_at = 0  # when its first frame was due
+        self.waking_at = _NEVER  # when its first frame that wakes the node was due
+        self.gap_ends_at = -_NEVER
+        self.check_at = _NEVER  # when to see next whether it may be released
 
 
 class _Slot:
-    """What happens in one millisecond. Queues go by `socket_number`: odd ones are urgent."""
+    """What happens in one millisecond."""
 
-    __slots__ = ("due", "released")
+    __slots__ = ("checks", "due")
 
     def __init__(self) -> None:
-        self.due: list[tuple[int, bytes]] = []
-        self.released: list[int] = []
+        self.due: list[tuple[_Queue, int, bytes]] = []  # a frame, after its receiver and its digest
+        self.checks: list[_Queue] = []
 
 
 class RadioShard:
@@ -75,7 +99,7 @@ class RadioShard:
         spec, radios = run_context.fleet_setup.scenario.radio, len(run_context.fleet_setup.radios)
         self._run_context = run_context
         self._sock = sock
-        self._air: RadioModel | SharedAir[tuple[bytes, bool, int]] = (
+        self._air: RadioModel | SharedAir[tuple[bytes, int]] = (
             shared_air(spec, radios, Random())
             if spec.mac == "csma"
             else RadioModel(run_context.fleet_setup, Random(), receivers)
@@ -88,9 +112,11 @@ class RadioShard:
         self._delay_s = spec.delay_ms / 1000
         # Unless the jitter is a whole number of slots, the slot drawn may lie beyond the range.
         self._grid_lag_s = 0.0 if spec.jitter_ms and not spec.jitter_ms % (1000 * TICK_S) else TICK_S
-        self._wheel: defaultdict[int, _Slot] = defaultdict(_Slot)
-        self._queues: list[list[bytes]] = [[] for _ in range(2 * radios)]
-        self._release_at = [-1 << 62] * (2 * radios)  # for an empty urgent queue: no sooner than this slot
+        self._digests = run_context.shared_memory.radio_digest
+        self._naps_until_s = run_context.shared_memory.radio_nap_until_s
+        self._next_steps_s = run_context.shared_memory.radio_next_step_s
+        self._wheel: dict[int, _Slot] = {}
+        self._queues = [_Queue(receiver) for receiver in range(radios)]
         self._frames_heard = 0
         self._rng = np.random.default_rng()
         self._phases_us = [0] * radios
@@ -142,64 +168,84 @@ class RadioShard:
         air, now, unpack, at = self._air, self._now(), SENT.unpack_from, 0
         sent_s = None
         while at < len(batch):
-            sender, length, urgent, sent_s = unpack(batch, at)
+            sender, length, sent_s = unpack(batch, at)
             at += SENT.size + length
             if sent_s > now:  # a clock on another machine may be ahead
                 sent_s = now
             if isinstance(air, SharedAir):
                 phase_us = self._phases_us[sender]
-                air.offer(
-                    sender, length, int(sent_s * 1e6) + phase_us, (batch[at - length : at], urgent, phase_us)
-                )
+                air.offer(sender, length, int(sent_s * 1e6) + phase_us, (batch[at - length : at], phase_us))
             elif hearers := air.carry(sender, length, sent_s):
-                self._file(batch[at - length : at], urgent, sent_s, hearers)
+                self._file(batch[at - length : at], sent_s, hearers)
         if isinstance(air, SharedAir) and (until_s := complete_until_s or sent_s):
-            for (frame, urgent, phase_us), end_us, reached in air.advance(int(until_s * 1e6)):
-                self._file(frame, urgent, (end_us - phase_us) / 1e6, reached.items())
+            for (frame, phase_us), end_us, reached in air.advance(int(until_s * 1e6)):
+                self._file(frame, (end_us - phase_us) / 1e6, reached.items())
 
-    def _file(self, frame: bytes, urgent: bool, sent_s: float, hearers: Iterable[tuple[int, float]]) -> None:
-        wheel, delay_s = self._wheel, self._delay_s
+    def _file(self, frame: bytes, sent_s: float, hearers: Iterable[tuple[int, float]]) -> None:
+        delay_s = self._delay_s
         first = math.ceil((sent_s + delay_s) * _SLOTS_A_SECOND) - delay_s * _SLOTS_A_SECOND + 1e-6
+        digest = digest_in(frame, 0, len(frame))
         for receiver, after_s in hearers:
-            wheel[int(first + after_s * _SLOTS_A_SECOND)].due.append((2 * receiver + urgent, frame))
+            self._slot(int(first + after_s * _SLOTS_A_SECOND)).due.append(
+                (self._queues[receiver], digest, frame)
+            )
+
+    def _slot(self, number: int) -> _Slot:
+        if (slot := self._wheel.get(number)) is None:
+            slot = self._wheel[number] = _Slot()
+        return slot
 
     def deliver(self) -> None:
-        wheel, current = self._wheel, math.floor(self._now() * _SLOTS_A_SECOND + 1e-9)
-        if not wheel or min(wheel) > current:
+        current = math.floor(self._now() * _SLOTS_A_SECOND + 1e-9)
+        if not (numbers := sorted([number for number in self._wheel if number <= current])):
             return
         if notice := self._news_of_links():
             self.tune(notice)
-        queues, release_at = self._queues, self._release_at
-        for number in sorted(number for number in wheel if number <= current):
-            for queue, frame in wheel[number].due:
-                if not queues[queue]:
-                    at = max(number, release_at[queue]) if queue & 1 else number + _HOLD_SLOTS
-                    release_at[queue] = at
-                    wheel[at].released.append(queue)
-                queues[queue].append(frame)
-        datagrams: list[Datagram] = []
-        batch = Batch(datagrams, [])
-        for number in sorted(number for number in wheel if number <= current):
-            if frames := self._release(number, wheel.pop(number).released, current, datagrams):
-                batch.due.append((min(number * TICK_S, self._links_due_s) - self._grid_lag_s, frames))
-                self._frames_heard += frames
-        self._egress.send(batch)
+        checks: list[_Queue] = []
+        for number in numbers:
+            slot = self._wheel.pop(number)
+            checks += slot.checks
+            for queue, digest, frame in slot.due:
+                wakes = queue.waking_at == _NEVER and digest != self._digests[queue.receiver]
+                if wakes:
+                    queue.waking_at = number
+                if not queue.frames:
+                    queue.queued_at = number
+                if wakes or not queue.frames:
+                    queue.check_at = number
+                    checks.append(queue)
+                queue.frames.append(frame)
+        self._egress.send(self._release(checks, current))
 
-    def _release(self, number: int, released: list[int], current: int, datagrams: list[Datagram]) -> int:
-        """Says how many frames it added to the datagrams."""
-        queues, release_at, pack, count = self._queues, self._release_at, self._downlink.pack, 0
-        for queue in released:
-            frames = queues[queue]
-            if not frames or release_at[queue] != number:  # its background frames went with urgent ones
+    def _release(self, checks: list[_Queue], current: int) -> Batch:
+        """Releases those of the queues whose time has come, and sets a time to check each of the others."""
+        datagrams: list[Datagram] = []
+        released: dict[int, int] = {}  # how many frames, by the slot in which they should have left
+        for queue in checks:
+            if queue.check_at > current:  # it has been checked since
                 continue
-            queues[queue] = []
-            if queue & 1:
-                release_at[queue] = current + _GAP_SLOTS
-                if background := queues[queue - 1]:
-                    frames, queues[queue - 1] = background + frames, []
-            pack(queue, frames, datagrams)
-            count += len(frames)
-        return count
+            waking, at = queue.waking_at != _NEVER, self._release_at(queue)
+            if at > current:
+                queue.check_at = at if waking else min(at, current + _RECHECK_SLOTS)
+                self._slot(queue.check_at).checks.append(queue)
+                continue
+            if waking:
+                queue.gap_ends_at = current + _GAP_SLOTS
+            at = max(at, queue.check_at)
+            released[at] = released.get(at, 0) + len(queue.frames)
+            self._frames_heard += len(queue.frames)
+            self._downlink.pack(socket_number(queue.receiver, waking=waking), queue.frames, datagrams)
+            queue.frames, queue.waking_at, queue.check_at = [], _NEVER, _NEVER
+        due = [(min(at * TICK_S, self._links_due_s) - self._grid_lag_s, released[at]) for at in released]
+        return Batch(datagrams, due)
+
+    def _release_at(self, queue: _Queue) -> int:
+        if queue.waking_at != _NEVER:
+            nap_ends_at = int(self._naps_until_s[queue.receiver] * _SLOTS_A_SECOND + 0.5)
+            return max(queue.waking_at, queue.gap_ends_at, nap_ends_at)
+        step_at = self._next_steps_s[queue.receiver] * _SLOTS_A_SECOND - _LEAD_SLOTS
+        latest = queue.queued_at + _HOLD_SLOTS
+        return int(step_at) if queue.queued_at <= step_at < latest else latest
 
     def stats(self, over_s: float) -> tuple[events.Traffic, events.Lag]:
         traffic, self._frames_heard = events.Traffic(over_s, frames_heard=self._frames_heard), 0

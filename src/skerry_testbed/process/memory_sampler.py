@@ -14,7 +14,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
-from types import FunctionType
+from types import FunctionType, GetSetDescriptorType
 from typing import Any
 
 from skerry.model.node_names import NodeId
@@ -23,6 +23,7 @@ from skerry_testbed.process.resource_usage import memory_of
 
 EVERY_S = 60.0
 
+_OURS = ("skerry.", "skerry_testbed.")
 _CONTAINERS = frozenset({dict, defaultdict, Counter, set, frozenset, list, deque, tuple, bytearray})
 _GROWING = _CONTAINERS - {tuple, frozenset}
 
@@ -62,16 +63,19 @@ def _entries(table: Any) -> int:
 
 @cache
 def _attributes(kind: type) -> tuple[tuple[str, str], ...]:
-    """The names that its `__init__` uses. `vars` would do, but it slows an object down for good."""
+    """The names that its `__init__` uses, or that a compiled class shows. `vars` would do for the former,
+    but it slows an object down for good."""
     found: dict[str, str] = {}
     for base in kind.__mro__:
-        if (
-            str(base.__module__).startswith(("skerry.", "skerry_testbed."))
-            and type(init := vars(base).get("__init__")) is FunctionType
-        ):
+        # Cython puts a class of its own, `memoryview`, into the modules that it compiles.
+        if str(base.__module__).startswith(_OURS) and "memoryview" not in base.__name__:
+            names = [name for name, member in vars(base).items() if type(member) is GetSetDescriptorType]
+            if type(init := vars(base).get("__init__")) is FunctionType:
+                names += init.__code__.co_names
             owner = f"{base.__module__.split('.')[1]}.{base.__name__}"
-            names = [
-                name for name in init.__code__.co_names if not isinstance(getattr(kind, name, None), property)
-            ]
-            found |= {name: f"{owner}.{name.lstrip('_')}" for name in names}
+            found |= {
+                name: f"{owner}.{name.lstrip('_')}"
+                for name in names
+                if not name.startswith("__") and not isinstance(getattr(kind, name, None), property)
+            }
     return tuple(found.items())

@@ -1,9 +1,8 @@
 """The stand-in for one node's process: its clock, its socket buffers, and the loop that steps it.
 
-It steps a node as the real loop does: when the node asked to be woken, after any other call, and when an
-urgent frame comes, unless the last step with such frames was less than `RADIO_GAP_S` ago. Background frames
-wait for the next step. What comes for a paused node waits in its buffers; what comes for a crashed one is
-lost.
+It steps a node as the real loop does: when the node asked to be woken, after any other call, and when a frame
+comes that it does not sleep through, unless it is resting. Every step gets all the frames that have come.
+What comes for a paused node waits in its buffers; what comes for a crashed one is lost.
 """
 
 import traceback
@@ -20,7 +19,7 @@ _GAP_MS = round(RADIO_GAP_S * 1000)
 _BUFFER_MESSAGES = 2000
 _NO_FRAMES: Sequence[bytes] = ()
 
-Errand = Callable[[Any, float], object]
+Call = Callable[[Any, float], object]
 """A call on a node, given the node and the time on its clock."""
 
 
@@ -35,7 +34,7 @@ class NodeFailed(RunFailed):
 class Host:
     __slots__ = (
         "_backlog", "_on_power_cut", "_origin_s", "_rate", "_timeline", "_wake_s", "_wakes",
-        "background", "inbox", "name", "node", "on_exit", "paused", "rest_ms", "timer_ms", "twin",
+        "digest", "inbox", "name", "node", "on_exit", "paused", "rest_ms", "timer_ms", "twin", "waking",
     )  # fmt: skip
 
     def __init__(
@@ -50,7 +49,8 @@ class Host:
         self.node: Steps | None = None
         self.paused = False
         self.inbox: list[bytes] = []
-        self.background: list[bytes] = []
+        self.waking = False  # the inbox has a frame that wakes it
+        self.digest: bytes | None = None  # frames with this don't wake it
         self.rest_ms = 0  # frames don't wake it before this
         self.timer_ms = NEVER_MS
         self.twin: Host | None = None  # a second copy of the node, which hears the same frames
@@ -61,7 +61,7 @@ class Host:
         self._timeline = timeline
         self._wakes = wakes
         self._on_power_cut = on_power_cut
-        self._backlog: list[Errand] = []
+        self._backlog: list[Call] = []
 
     def boot(self, build: Callable[[], Steps], clock_s: float) -> None:
         """Starts a new incarnation, whose monotonic clock reads `clock_s`."""
@@ -88,30 +88,33 @@ class Host:
     def crash(self) -> None:
         self.node = self._wake_s = None
         self.timer_ms = NEVER_MS
+        self.digest, self.waking = None, False
         self.inbox.clear()
-        self.background.clear()
         self._backlog.clear()
 
     def resume(self) -> None:
         self.paused = False
         backlog, self._backlog = self._backlog, []
-        for errand in backlog:
-            self.call(errand)
+        for call in backlog:
+            self.call(call)
         self.step()
 
-    def call(self, errand: Errand) -> None:
+    def call(self, call: Call) -> None:
         if self.paused:
             if len(self._backlog) < _BUFFER_MESSAGES:
-                self._backlog.append(errand)
+                self._backlog.append(call)
         elif self.node:
             try:
-                errand(self.node, self.clock())
+                call(self.node, self.clock())
             except (PowerCut, Exception) as error:
                 self._fail(error)
             self.step()
 
     def nap(self, seconds: float) -> None:
         self.rest_ms = self._timeline.ms + round(seconds * 1000)
+
+    def sleep_through(self, digest: bytes) -> None:
+        self.digest = digest
 
     def step(self) -> None:
         node = self.node
@@ -120,12 +123,11 @@ class Host:
         timeline = self._timeline
         ms = timeline.ms
         frames = _NO_FRAMES
-        if self.inbox and self.rest_ms <= ms:
+        if self.inbox:
             frames, self.inbox = self.inbox, []
-            self.rest_ms = ms + _GAP_MS
-        if background := self.background:
-            background += frames
-            frames, self.background = background, []
+            if self.waking and self.rest_ms <= ms:
+                self.rest_ms = ms + _GAP_MS
+            self.waking = False
         if self.twin and frames:
             self.twin.inbox += frames
             self.twin.step()

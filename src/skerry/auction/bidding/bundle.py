@@ -110,6 +110,8 @@ class Bundle:
         while len(self._claims) < self._config.bundle:
             mine = held.pop(0) if held else None
             tradable = mine is None or logical_now_s >= selection.tradable_from_s(mine)
+            if mine is None and self._claims and self._damping.is_storm(logical_now_s):
+                break  # a later parcel can wait until the first claims have reached everyone
             if mine and tradable and self._has_fallen_behind(mine, trips, logical_now_s):
                 self._withdraw(mine, logical_now_s)  # the robot's plans have changed, so others get a fair go
                 continue

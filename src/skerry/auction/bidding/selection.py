@@ -68,20 +68,13 @@ class Selection:
         self._lost_s = logical_now_s
 
     def tradable_from_s(self, claim: Claim) -> float:
-        return self._damping.tradable_from_s(self._table.named_s[claim.key], self._now_s, halted=self._halted)
+        return self._damping.tradable_from_s(self._table.named_s(claim), self._now_s, halted=self._halted)
 
     def margin_s(self, cost_s: float) -> float:
         return max(self._config.least_margin_s(halted=self._halted), self._config.margin_share * cost_s)
 
     def backoff_s(self, cost_s: float) -> float:
-        """A halted robot has nothing to gain by haste, so it lets a storm thin out."""
-        backoff_s = self._config.backoff * self._publisher.round_trip_s * cost_s
-        if self._halted and self._damping.is_storm(self._now_s):
-            backoff_s = (
-                self._config.halted_wait * self._publisher.round_trip_s
-                + self._config.halted_backoff * backoff_s
-            )
-        return min(backoff_s, self._longest_backoff_s)
+        return min(self._config.backoff * self._publisher.round_trip_s * cost_s, self._longest_backoff_s)
 
     def choose(
         self, trips: Trips, mine: Claim | None, is_barred: Callable[[NodeId], bool], *, first: bool
@@ -131,7 +124,7 @@ class Selection:
             claim, wait_s = unclaimed[ahead], self.backoff_s(0.0)
         else:
             claim, wait_s = self._random.choice(unclaimed[ahead:]), self.backoff_s(cost_s)
-        return Choice(claim, max(self._table.named_s[claim.key], self._lost_s) + wait_s)
+        return Choice(claim, max(self._table.named_s(claim), self._lost_s) + wait_s)
 
     def _outbid(self, parcels: list[Claim], cost_s: float) -> Choice | None:
         """The weakest of the other robots' claims, if this robot beats it by the margin."""

@@ -41,12 +41,10 @@ class StandingBids:
     def first_bid(self, listed: Claim, inbound: Sequence[RobotIntent], logical_now_s: float) -> Claim | None:
         """That of the first robot that has no parcel here yet."""
         listing = self._table.listings.get(self._me)
-        taken = {claim.robot for claim in listing.parcels.values()} if listing else set()
+        taken = {claim.robot for claim in listing.in_order()} if listing else set()
         for intent in inbound:
             if intent.robot in taken:
                 continue
-            if intent.halted and len(taken) > 1:
-                break  # there is no hurry, and in a flood these bids would meet the radio at its busiest
             if _is_sound(intent, logical_now_s):
                 return _bid(listed, intent)
             if intent.remaining_s(logical_now_s) > NEAR_DOCK_S and not intent.halted:
@@ -74,7 +72,7 @@ class StandingBids:
             claim = min(tied, key=lambda c: (c.robot != intent.robot, c.robot in behind, c.bid_key))
             parcels.remove(claim)
             if claim.robot != intent.robot:
-                if logical_now_s < self._table.named_s[claim.key] + self._hold_down_s:
+                if logical_now_s < self._table.named_s(claim) + self._hold_down_s:
                     return
                 yield _bid(claim, intent)
 
