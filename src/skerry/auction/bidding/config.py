@@ -20,8 +20,6 @@ class BiddingConfig:
     mostly heard before the others are made."""
     most_unclaimed: int = 8
     """A station lists no more parcels while this many of its own have no claimant."""
-    patience_s: float = 0.05
-    """How long a parcel is left to the robots that are bound for its station."""
     hold_down_s: float = 1.0
     """How long a new claim is left in peace, so that a group hears one name at a time."""
     churn_limit: float = 15.0

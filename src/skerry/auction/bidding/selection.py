@@ -118,8 +118,7 @@ class Selection:
         is_inbound = first and self._me in inbound
         ahead = inbound.index(self._me) if is_inbound else len(inbound)
         if ahead >= len(unclaimed):
-            claim = unclaimed[ahead % len(unclaimed)]
-            wait_s = self._config.patience_s + self.backoff_s(cost_s)
+            claim, wait_s = unclaimed[ahead % len(unclaimed)], self.backoff_s(cost_s)
         elif is_inbound:
             claim, wait_s = unclaimed[ahead], self.backoff_s(0.0)
         else:
