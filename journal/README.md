@@ -18,6 +18,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [09](09-two-speeds.md) Gossip at two speeds, with effort only where links are weak.
 - [09a](09a-storms.md) Storms: admission control, and a stall that was not the protocol's.
 - [09b](09b-bursts.md) Bursts: 300 parcels at one instant.
+- [09c](09c-allocation-within-a-second.md) Allocation within a second, on a moving fleet and shared air.
 
 **Rebalancing and charging**
 - [64](64-intents.md) Intents that stand until they are due.
@@ -112,3 +113,4 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [95](95-untangling-the-stations.md) Untangling the stations' logic, with the same histories.
 - [96](96-one-http-stack.md) One HTTP stack, one schema, and a small install.
 - [97](97-a-compiled-step.md) A compiled step, a filter in the kernel, and the emulator's stall.
+- [98](98-figures-of-the-third-round.md) The figures after the third round, with every miss.
