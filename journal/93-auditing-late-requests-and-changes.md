@@ -98,3 +98,37 @@ Somebody who wrote none of it read the changes to the checker, the fuzzer and th
 
 The checker does not judge whether a retirement had to be refused. A planted refusal of one that could be spared fails two of the ledger's own tests.
 After these mends, `skerry fuzz --first 24000000 --seeds 400` had no failure.
+
+## The repeat, after the mends and the renaming
+Somebody who wrote none of the code repeated the audit on d5a82c3, which also has the new radio driver. **No wrong answer was found.** The scripts needed only two new module names.
+Six loaded runs on new seeds had 6 to 8 induct stations. Those came back 51 times with an old disk and 49 times with an empty one, and 26 were retired and replaced. The client's link dropped 73 times, and 1,044 writes were held back.
+
+| check (none failed) | judged |
+| --- | --- |
+| A saved task has an outcome that can be read, and the stream has it. | 2,049 tasks |
+| A saved task never reads 404; an outcome is final. | 52,388; 39,844 answers |
+| `delivered`, `cancelled` and `undeliverable` are true. | 1,241; 729; 79 |
+| One pickup, of a submitted task, by the robot that is named. | 1,244 |
+| A task that got 429 is never saved or picked up; a 429 has `Retry-After`, and the belt can have been full. | 1,274 tasks; 1,403 answers |
+| The last redirect stands; a copy that came after the client's answers saves nothing. | 1,268 tasks; 683 copies |
+| An unsafe, stale or unheard command fails. | 103 |
+| A revoked token gets 401; a revoked robot gets no parcel. | 8,325 answers; 6 robots |
+| No traceback, rival plan or restart for a plan, in 2,269 adoptions. | 162 logs |
+
+Falsified, each run's record failed 11 to 13 checks. The earlier faults stayed mended, and 96 crashes during an adoption harmed none of 96 tasks. Of the findings above:
+
+- The late retirement (1) still takes effect, but the client now raises `Unknown`. Its read at a mirror (5) does so too; a bare request still gets the 404.
+- Both stale plans (2) are refused, and the site goes on saving. But the abandoned one blocks a revocation until the dead stations are back or the risk is accepted, as plan.md says.
+- The stream (3) goes on, and the voters (4) remember, on sites of six and seven.
+
+`python -m audit scenarios/small.toml --seed 205` had no finding in 13,724 answers about 216 saved tasks. It judged promise 3 on 102 occasions, promise 4 on 150 and promise 5 on 578.
+One of its 39 checks, "overdue before given up", had nothing to judge. Nothing was run at full size.
+
+**The changed tests.** Of 27 bugs that were planted in admission, naps, the codec, charging and votes, 20 were caught. The new charge thresholds are as tight as the old, and a test of two lost disks covers the sites of four and five that the test of a dead station dropped. These were missed:
+
+| test | what it misses |
+| --- | --- |
+| The idle robot and the far dock | **It lost strictness.** It now lets a robot at 80% stay on its charger while a parcel waits, which [66](66-charging.md) calls the wrong trade, and it passes with the price that 66 took back. The old test's failures were real: the robot stays on 8 of 30 seeds, and on 7 before the new gossip. |
+| A robot's second bid in a storm | **It passes with its rule deleted,** because it looks after 0.1 s. After 0.4 s there are 30 claims with the rule, and 36 to 38 without. |
+| Naps | Nothing checks that a node tells `Naps` whether it is quiet or has a weak link, and a relay's nap can be doubled. |
+| The codec | Its random messages missed a bug that drops the peer 0. Their peers are drawn as before. |
