@@ -47,8 +47,8 @@ def test_in_a_storm_a_robot_bids_for_its_second_parcel_only_later() -> None:
     rig.offer(*FLOOD[:60])
     while len(rig.view(INDUCT)) < 30:
         rig.run(0.01)
-    rig.run(0.1)
-    assert len(rig.view(INDUCT)) < 40
+    rig.run(0.4)
+    assert len(rig.view(INDUCT)) == 30
     rig.run(8)
     assert len(rig.agreed()) == 60
 

@@ -193,16 +193,16 @@ TWO_DOCKS = parse_floor("type octile\nheight 1\nwidth 201\nmap\nE..C.S" + "." * 
 """From the charger, work at INDUCT takes 12% of the battery, and at OTHER_INDUCT 50%."""
 
 
-def two_docks() -> Rig:
-    rig = Rig(floor=TWO_DOCKS)
+def two_docks(seed: int = 1) -> Rig:
+    rig = Rig(floor=TWO_DOCKS, seed=seed)
     rig.station()
     rig.station(OTHER_INDUCT)
     return rig
 
 
-@pytest.mark.parametrize("heard", [True, False])
-def test_an_idle_robot_charges_for_a_far_dock_that_is_waiting_for_it(heard: bool) -> None:
-    rig = two_docks()
+@pytest.mark.parametrize(("heard", "seed"), [(False, 1), *((True, seed) for seed in range(10))])
+def test_an_idle_robot_charges_for_a_far_dock_that_is_waiting_for_it(heard: bool, seed: int) -> None:
+    rig = two_docks(seed)
     idle = robot(rig, 0, 0, 0.4)
     if heard:
         rig.offer("a", at=OTHER_INDUCT)
@@ -210,11 +210,11 @@ def test_an_idle_robot_charges_for_a_far_dock_that_is_waiting_for_it(heard: bool
         rig.split([OTHER_INDUCT])
     rig.run(30 if heard else 330)
     assert rig.counts["auction_recharging"] == 1
-    for charge, recharging in ((0.65, True), (0.8, False), (1.0, False)):  # at 0.8 it may stay to top up
+    for charge, charger in ((0.65, 3), (0.8, None)):
         report(rig, 0, 3, charge, Docking.ON_CHARGER)
         rig.run(5)
-        assert idle._planner._charging.recharging == recharging and (idle.charger == 3 or not recharging)
-    assert (idle.charger, idle.goal) == (None, OTHER_INDUCT)
+        assert idle.charger == charger
+    assert idle.goal == OTHER_INDUCT
 
 
 def test_a_robot_whose_errand_is_beyond_its_battery_does_not_turn_back_on_the_way() -> None:

@@ -84,7 +84,10 @@ class Planner:
     def review(self, availability: Availability, age_s: float, logical_now_s: float) -> float:
         """Decides anew, from an availability that is `age_s` old. Returns when a waiting bid will be due."""
         trips = self._corrected(self._follow(availability), availability, age_s)
+        was_recharging = self._charging.recharging
         self._charging.observe(availability, trips, self.goal, logical_now_s)
+        if was_recharging and not self._charging.recharging:
+            self._target = NOBODY  # so it bids for what has waited meanwhile, before it thinks of topping up
         looking = logical_now_s >= self._look_s and not availability.halted
         if looking:
             self._look_round(availability, trips, logical_now_s)
