@@ -157,6 +157,19 @@ class TestHosts:
         site.run(5)
         assert (site.submit("q"), site.outcome("p")) == (StatusCode.SAVED, "waiting")
 
+    def test_a_ledger_is_not_founded_on_a_stand_in_that_the_others_may_retire(self) -> None:
+        """Found by the fuzzer. `HOME` has had every greeting answered, and is then cut off with `D`, which
+        is not one of its planned mirrors. The others take its ledger to be where the plan puts it."""
+        site = FakeSite(9, robots=0, hosts="abcabcabc", late=[D])
+        others = set(site.inducts) - {HOME, D}
+        site.parted = {frozenset((near, far)) for near in (HOME, D) for far in others}
+        site.start(D)
+        site.run(2)
+        assert site.ask(A, "retire", D).code is StatusCode.OK
+        site.parted = set()
+        site.run(5)
+        assert (site.submit("p"), replicas(site, HOME)) == (StatusCode.SAVED, {HOME, A, B})
+
     def test_three_stations_leave_a_dead_host_for_their_own_with_empty_disks(self) -> None:
         """The replicas used to be worked out anew from the addresses, and so were looked for elsewhere."""
         site = FakeSite(5, hosts="aaabc")

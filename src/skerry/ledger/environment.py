@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from skerry.ledger.failure_detector import FailureDetector
-from skerry.ledger.placement import ENOUGH_REPLICAS, Placement
+from skerry.ledger.placement import Placement
 from skerry.ledger.quorum import can_commit
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
@@ -44,16 +44,6 @@ class ReplicaEnvironment:
         gone = self.retired - self.written_off
         return self.is_stranded(generation) and can_commit(generation, set(generation.members) - gone)
 
-    def first_replicas(self, owner: NodeId, willing: set[NodeId]) -> tuple[NodeId, ...]:
-        """Who holds a new ledger. Where the plan has five or more for it, one that has not answered makes up
-        the five, since four could not restart while one of them is dead."""
-        chosen, hosts = self.wanted_replicas(owner, (), willing), self.placement.hosts
-        planned = self.planned_replicas(owner)
-        if not len(chosen) < ENOUGH_REPLICAS <= len(planned):
-            return chosen
-        used = {hosts[station] for station in chosen}
-        return (*chosen, min(set(planned) - set(chosen), key=lambda node: (hosts[node] in used, node)))
-
     def wanted_replicas(
         self, owner: NodeId, current: tuple[NodeId, ...], willing: set[NodeId] | None = None
     ) -> tuple[NodeId, ...]:
@@ -68,7 +58,7 @@ class ReplicaEnvironment:
             if station in self.retired:
                 return False
             if station == owner:
-                return owner in current or not current
+                return owner in current
             if station in current:
                 return station not in detector.absent
             return station not in detector.silent if willing is None else station in willing

@@ -25,7 +25,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from skerry.ledger.environment import ReplicaEnvironment
-from skerry.ledger.quorum import can_commit, can_recover, commit_size, is_damaged, lost_disks
+from skerry.ledger.quorum import can_commit, can_recover, is_damaged, lost_disks
 from skerry.ledger.state_transfer import Snapshot, Transfer
 from skerry.model.ledger_rows import LedgerHeader
 from skerry.model.node_names import NodeId, name_of
@@ -147,8 +147,8 @@ class Proposer:
         self._needs_everybody |= generation is not None and env.is_stranded(generation)
         witnesses = env.in_service() if self._needs_everybody else set()
         if now >= self._retry_at:
-            current = generation.replicas if generation else ()
-            candidates = env.wanted_replicas(self._owner, current) if self._may_move() else ()
+            current = generation.replicas if generation and env.leads(generation) else ()
+            candidates = env.wanted_replicas(self._owner, current) if current else ()
             members = generation.members if generation else ()
             planned = env.planned_replicas(self._owner)  # they can show that it is not outgrown
             self._asked = {*members, *candidates, *planned, *witnesses} - env.retired
@@ -239,14 +239,14 @@ class Proposer:
     def _next_generation(self) -> Generation:
         generation, willing, retired = self._generation, set(self._asked), self._env.retired
         if generation is None:
-            return Generation(self.ballot, self._env.first_replicas(self._owner, willing))
+            return Generation(self.ballot, self._env.planned_replicas(self._owner))
         if self._needs_everybody and self._env.may_abandon(generation):
             left = (tuple(node for node in group if node not in retired) for group in generation.groups)
             return Generation(self.ballot, *filter(None, left))
         if generation.previous:
             previous = () if self._established == generation.ballot else generation.previous
             return Generation(self.ballot, generation.replicas, previous)
-        if self._may_move():
+        if self._env.leads(generation):
             wanted = self._env.wanted_replicas(self._owner, generation.replicas, willing)
             joint = Generation(self.ballot, wanted, generation.replicas)
             if set(wanted) != set(generation.replicas) and can_commit(joint, willing - retired):
@@ -268,13 +268,9 @@ class Proposer:
         recorder.event("ledger_damaged", induct=name_of(self._owner), lost=sorted(map(name_of, gone)))
         return Snapshot(marked_damaged(state.header, gap=self._owner in gone), state.rows)
 
-    def _may_move(self) -> bool:
-        return self._generation is None or self._env.leads(self._generation)
-
     def _can_found(self, willing: set[NodeId]) -> bool:
-        env = self._env
-        replicas = env.wanted_replicas(self._owner, (), willing)
-        return len(replicas) >= commit_size(env.placement.size(env.retired))
+        """A ledger begins where the plan puts it, which is where all who don't know of it take it to be."""
+        return can_commit(Generation(NO_BALLOT, self._env.planned_replicas(self._owner)), willing)
 
     def _prepare(self, node: NodeId) -> wired.Prepare:
         confirming = self.phase is not ProposalPhase.PREPARE
