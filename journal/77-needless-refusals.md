@@ -78,6 +78,32 @@ which it sees from each voter's answering twice in one incarnation. That costs 0
 
 Larger quorums were not built, since they don't help when the voters lose their disks one after another.
 
+## A ledger that was founded on a stand-in
+Seed 30005065 (at 9bcb3ee) left three robots with their parcels for ever. The site had seven stations on three hosts, so its ledgers had three replicas. induct-3 had every greeting answered
+in a gap of 0.4 s between two cuts, and the second cut left it with induct-5, which is none of its planned mirrors. It founded its ledger on those two. Meanwhile the others retired induct-5.
+They knew nothing of that ledger, took it to be where the plan puts it, and so saw no objection. One of two replicas can't commit, and the ledger waited for an `--accept-loss` that nobody had reason to give.
+
+The founder and the retirement disagreed on where a new ledger is. **The first generation is now always the planned one**, and a commit quorum of it has to answer. That replaces two rules: the choice of
+stand-ins, and the silent fifth replica above. A station that is silent at the founding is replaced later, like any silent mirror. The story is `test_a_ledger_is_not_founded_on_a_stand_in_that_the_others_may_retire`.
+
+## A plan crossed lossy hops too slowly
+The test of ten hops at 30% loss failed once. Its nodes drew their timing from one generator that the whole module shared, so the result depended on which tests had run before it, and on how many examples Hypothesis had tried.
+With fresh timing and losses it failed for **one seed in four**. The "under 60 s" of [44](44-spreading-a-plan.md) had been one lucky draw. A hop takes about two broadcasts, and each cost a wait for the next stamp,
+a delay before the answer, and a rest after it, of about 1 s each. Each row is 500 seeds. The crowd is 120 nodes with up to 40 neighbours each, at the same loss (20 seeds).
+
+| option | ten hops: median, most | over 60 s | the crowd: time, bytes |
+| --- | --- | --- | --- |
+| As it was | 53 s, 86 s | 134 | 10.0 s, 74 kB |
+| Answer a stamp that came during the rest, after it | 48 s, 82 s | 38 | 9.7 s, 75 kB |
+| No rest | 45 s, 84 s | 38 | 9.4 s, 79 kB |
+| Ask every 0.25 s while behind | 45 s, 79 s | 38 | 8.7 s, 83 kB |
+| All three times 0.5 s | 34 s, 65 s | 1 | 7.3 s, 87 kB |
+| **Ask and rest 0.4 s, and keep the delay** | 36 s, 58 s | 0 | 8.6 s, 102 kB |
+
+The delay was kept because it is what stops a crowd from answering all at once. With 0.5 s (and the second row's change), 40 neighbours sent a latecomer over ten times the plan in 15 of 200 seeds, against 1 of 200 both before and now.
+The plan here has 513 bytes, so the 60-byte stamps weigh far more than they do beside Hallbrook's 56 kB; the change was not measured at that size.
+Every test of the module now starts from a fixed seed, and this one runs for seeds 0 to 49, of which 12 failed before. Losses have no bound: of 2,000 other seeds, 4 still take over 60 s, and the slowest 72 s.
+
 ## Still open
 | seeds | what happens |
 | --- | --- |

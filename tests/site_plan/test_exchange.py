@@ -17,7 +17,13 @@ from skerry.site_plan import PlanExchange, transfer
 from tests.site_plan.sites import FIRST, OTHER_KEY, signed
 
 SECOND = signed(FIRST, eject_2=3)
-_incarnations = Random(0)
+_random = Random()
+
+
+@pytest.fixture(autouse=True)
+def _seeded():
+    """Every node's timing and every loss comes from this, so no test may depend on those before it."""
+    _random.seed(0)
 
 
 class Node:
@@ -30,7 +36,7 @@ class Node:
         self.start(plan)
 
     def start(self, plan):
-        self.plan, rng = plan, Random(_incarnations.random())
+        self.plan, rng = plan, Random(_random.random())
         self.exchange = PlanExchange(self.me, plan, self, rng, partial(setattr, self, "plan"))
         self.exchange.use_radio(Radio(self.frames))
         context = NodeContext(
@@ -79,7 +85,7 @@ def nodes(*names_and_plans):
 
 def on_the_air(fleet, neighbours, seconds, loss=0.3):
     """Returns how many bytes were sent."""
-    rng, sent = Random(1), 0
+    rng, sent = _random, 0
     for _ in range(5 * seconds):
         frames = [[*node.frames] for node in fleet]
         for place, node in enumerate(fleet):
@@ -164,7 +170,9 @@ def test_a_damaged_datagram_raises_nothing(data):
         station.adopt()
 
 
-def test_a_plan_crosses_ten_lossy_hops_to_robots_that_never_dock():
+@pytest.mark.parametrize("seed", range(50))
+def test_a_plan_crosses_ten_lossy_hops_to_robots_that_never_dock(seed):
+    _random.seed(seed)
     fleet = nodes(("induct-0", SECOND), *[("robot-0", FIRST)] * 10)
     on_the_air(fleet, lambda place: [other for other in (place - 1, place + 1) if 0 <= other <= 10], 60)
     assert [node.plan.version for node in fleet] == [2] * 11

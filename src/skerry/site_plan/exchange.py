@@ -51,7 +51,8 @@ from skerry.site_plan.transfer import (
 )
 
 _STAMP_GAP_MAX_S = 5.0
-_ROUND_S = 1.0  # a node that is behind asks this often, and a neighbourhood answers at most this often
+_ROUND_S = 0.4  # a node that is behind asks this often, and a neighbourhood rests this long after an answer
+_ANSWER_DELAY_MAX_S = 1.0
 _PIECES_A_STEP = 16
 _CROWD = 64  # the most neighbours for which the delay before an answer is reckoned
 _REMEMBERED_MAX = 4096
@@ -177,7 +178,7 @@ class PlanExchange:
                     message.site == mine.site and message.version < mine.version and now >= self._quiet_until
                 ):
                     # Late answers are exponentially likelier, so that even in a crowd few come first.
-                    delay_s = _ROUND_S * log(self._random.uniform(1, _CROWD), _CROWD)
+                    delay_s = _ANSWER_DELAY_MAX_S * log(self._random.uniform(1, _CROWD), _CROWD)
                     self._broadcast_at = min(self._broadcast_at, now + delay_s)
             case Piece() if message.digest == mine.digest:
                 if self._next_piece == 0:
