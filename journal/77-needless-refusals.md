@@ -104,7 +104,27 @@ The delay was kept because it is what stops a crowd from answering all at once. 
 The plan here has 513 bytes, so the 60-byte stamps weigh far more than they do beside Hallbrook's 56 kB; the change was not measured at that size.
 Every test of the module now starts from a fixed seed, and this one runs for seeds 0 to 49, of which 12 failed before. Losses have no bound: of 2,000 other seeds, 4 still take over 60 s, and the slowest 72 s.
 
-## Still open
+## The next 50,000 seeds
+`skerry fuzz --first 31000000 --seeds 50000` ran at d5a82c3. These are its failures.
+
+**31045534, `carrier_lost` 6 s too soon: mended.** The carrier stood in an eject station's queue for 9 s, and was then removed from the plan. The ledger asks after a late carrier every 4 s, but a visit ends 1.6 s after the robot's last word,
+so one lost packet before each question hid the whole wait. The ledger's patience then ran from the pickup. An eject station now also reports a carrier that has spoken in the last 4.5 s.
+A wait that ends before the ledger's first question still goes unseen, and may bring a decision forward by up to 20 s of its 270.
+
+**31015133, `carrier_lost` with too little excuse: left.** The carrier was down for 15 s and came back with an empty disk and the site's first plan, which lacked its parcel's eject station. It drove to another eject station
+for a newer plan, as it should, and so arrived 10 s later, 0.4 s after its token was voided. The outcome was true, and came 31 s after the pickup, where the fuzzer's patience is 28 s. The checker does not count such a detour as a delay.
+
+**31022367, tasks lost: the known limit** of [plan.md](../docs/plan.md#old-disks-with-old-plan-files). A site grew from one station to two. The first lost its disk and started on the first plan, while the second station was down, the only eject station
+of that plan was paused, and its own radio was deaf. It saw just what it would see at the site's first start, and after 5 s it founded a new ledger. The README had named only restored backups, and now names empty disks too.
+A station with an empty disk could wait until an eject station has answered. That was not built: it closes only this half of the limit, and a new small site would refuse tasks while its eject stations are down.
+
+| seeds with no outcome in time | what happens |
+| --- | --- |
+| 31017434 | A robot crashed for good on the only charger, and the only living one waits for it. |
+| 31000715 31020320 31020569 31030667 31032548 31037311 31040453 | One working robot was still picking parcels up, every 30 to 60 s, when the run ended. |
+| 31037868 | One robot, on a battery of 100 s, took 100 s to come back and claim the last parcel, 12 s before the end. |
+
+## Still open from the first campaign
 | seeds | what happens |
 | --- | --- |
 | 21001420 21013824 21029401 | Pickups stop for good while one robot is on a charger, and none is flat. |

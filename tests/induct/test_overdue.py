@@ -88,6 +88,17 @@ def test_nor_is_a_long_queue_at_the_eject_station() -> None:
     assert site.outcome("p") == "delivered"
 
 
+@pytest.mark.parametrize("second", range(4))
+def test_nor_is_a_queued_robot_that_is_heard_only_between_the_ledgers_questions(second: int) -> None:
+    """Found by the fuzzer. The ledger asks every 4 s, and a visit ends 1.6 s after the robot's last word."""
+    site = loaded()
+    site.hardware[EJECT].busy_until = math.inf
+    site.run(25)
+    site.fate = lambda point: math.inf if point.node == 0 and int(site.now) % 4 != second else 0.0
+    site.run(400)
+    assert (site.outcome("p"), site.counts["overdue"]) == ("picked_up", 0)
+
+
 def test_a_station_that_is_cut_off_blames_nobody() -> None:
     site = FakeSite(robots=0)
     site.submit("p")

@@ -33,6 +33,7 @@ _LAST_RETRY_S = 1.0
 _CHUTE_RETRY_S = 0.02
 _ASKS_FOR_A_LOW_BATTERY = 6  # they take 3.5 s, which is within a robot's turn in the berth
 _GREETING_S = 2.0  # for a robot that has got the berth to be heard
+_LATELY_S = 4.5  # just over the time between a ledger's questions, so that no visit falls between two
 
 _PHASES = 97
 
@@ -97,6 +98,7 @@ class EjectNode:
         self._config = config
         self._telemetry = StatusSender(context, self._wire)
         self._visits: dict[NodeId, _Visit] = {}  # in the order of arrival
+        self._lapsed: dict[Label, float] = {}  # when robots that have lately fallen silent last spoke
         self._placement = Placement(config.hosts)
         self._visited = self._passed_on = 0
         self._berth_queue = BerthQueue(context)
@@ -186,6 +188,8 @@ class EjectNode:
     def _serve(self, now: float) -> float:
         """Gives robots their turns in order. It asks for a permit late, so that few go unused."""
         for robot in [robot for robot, visit in self._visits.items() if now >= visit.heard_at + PRESENT_S]:
+            self._lapsed = {label: at for label, at in self._lapsed.items() if now < at + _LATELY_S}
+            self._lapsed[self._visits[robot].label] = self._visits[robot].heard_at
             self._end_visit(robot, now)
         if not self._visits:
             return inf
@@ -260,7 +264,7 @@ class EjectNode:
             label = Label(task, owner, self._context.me)
             if (robot := self._receipts[label].taken_from) is not None:
                 self._wire.send(sequencer, self._receipt(label, robot))
-            elif label in waiting:
+            elif label in waiting or now < self._lapsed.get(label, -inf) + _LATELY_S:
                 present.append(task)
             elif not self._berth_queue.may_hide_a_robot(now):
                 absent.append(task)
