@@ -175,11 +175,13 @@ def test_a_lone_station_with_an_empty_disk_and_an_old_plan_copes_with_what_is_on
     site = Site("E..S.S", "eject-1")
     site.apply()
     site.run(5)
-    site.simulation.inject(FaultSpec(kind="crash", for_s=30), [0, EJECT, OTHER_EJECT])
+    site.simulation.inject(FaultSpec(kind="crash", for_s=30), [0, OTHER_EJECT])
     assert site.submit("P", OTHER_EJECT) is StatusCode.SAVED
+    site.simulation.inject(FaultSpec(kind="crash", for_s=0.1, disk="empty"), [EJECT])
+    site.machines[EJECT].plan_file = site.plans[0]  # it answers, but has no newer plan to give
     site.replace_with_a_spare(HOME)
     site.run(20)
-    assert site.read("P").status.state == "waiting"
+    assert (site.read("P").status.state, site.deployment.plan_of(HOME)) == ("waiting", site.plans[0])
     site.run(40)
     assert site.read("P").status.state == "delivered"
 
@@ -241,6 +243,30 @@ def test_after_a_power_cut_with_one_of_six_dead_the_others_catch_up_on_their_vot
         site.deployment.ask(station, question, lambda answer: rollout.answer(answer, print))
     site.run(1)
     assert rollout.answering() - rollout.catching_up() == set(others)
+
+
+def test_a_site_that_grew_from_one_station_does_not_begin_again_while_no_eject_station_answers():
+    """Found by the fuzzer. On its first plan and an empty disk, it used to found a new ledger after 5 s."""
+    site = Site("E" + "." * 40 + "E.S", "induct-1", toml="radio.range_m = 0.5")
+    site.simulation.inject(FaultSpec(kind="crash"), [0])
+    site.apply()
+    site.run(30)
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+    site.simulation.inject(FaultSpec(kind="crash", for_s=30), [HOME + 1, EJECT])
+    site.replace_with_a_spare(HOME)
+    site.run(20)
+    assert site.submit("Q", EJECT) is StatusCode.UNAVAILABLE
+    site.run(30)
+    assert (site.submit("P", EJECT), site.submit("Q", EJECT)) == (StatusCode.OK, StatusCode.SAVED)
+
+
+def test_a_station_that_has_its_ledger_gives_outcomes_though_no_eject_station_ever_answers():
+    site = Site("EE..S")
+    site.simulation.inject(FaultSpec(kind="crash"), [0, EJECT])
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+    site.simulation.inject(FaultSpec(kind="crash", for_s=0.01), [HOME, HOME + 1])
+    site.run(60)
+    assert site.read("P").status.reason == "eject_down"
 
 
 def test_on_two_hosts_a_dead_eject_station_delays_a_restart_by_no_more_than_the_checker_allows():

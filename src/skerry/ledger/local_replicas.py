@@ -6,6 +6,8 @@ nobody does: the plan says where a ledger ought to be, never that it doesn't exi
 
 On a site of only one or two hosts, all the disks and plan files may be from before the site grew, and
 nothing on them shows it. So such a station first calls the eject stations, which may have a newer plan.
+It founds no ledger until one of them has answered. One that has a ledger waits only briefly, since its tasks
+need their outcomes even if every eject station is gone.
 """
 
 from collections.abc import Mapping, Set
@@ -71,6 +73,7 @@ class LocalReplicas:
         # Those that have not answered the greeting, the nearest in the ring first.
         self._awaited = dict.fromkeys(node for node in others if node not in self._env.retired)
         self._plan_witnesses: set[NodeId] = set()
+        self._founding_witnesses: set[NodeId] = set()  # one of these has to answer before a founding
         self._plan_check_ends = inf
         self._greeted_back: set[NodeId] = set()
         self._greet_at = -inf
@@ -81,7 +84,7 @@ class LocalReplicas:
     @property
     def awaited(self) -> list[NodeId]:
         """Stations that have yet to say whether they hold this station's ledger."""
-        return sorted({*self._awaited, *self._plan_witnesses})
+        return sorted({*self._awaited, *self._plan_witnesses, *self._founding_witnesses})
 
     @property
     def disk_failing(self) -> bool:
@@ -118,8 +121,9 @@ class LocalReplicas:
 
     def on_heard(self, station: NodeId) -> None:
         """Whoever is heard on the wire holds the same plan."""
-        if station in self._plan_witnesses:
-            self._plan_witnesses.remove(station)
+        if station in self._plan_witnesses or station in self._founding_witnesses:
+            self._plan_witnesses.discard(station)
+            self._founding_witnesses.clear()
             self._consider_founding()
 
     def answer_probe(self, sender: NodeId, message: object) -> bool:
@@ -145,7 +149,7 @@ class LocalReplicas:
             (self._replicas.get(owner) or self._open(owner, {})).on_message(sender, incarnation, message, now)
 
     def step(self, now: float) -> float:
-        if (self._awaited or self._plan_witnesses) and now >= self._greet_at:
+        if (self._awaited or self._plan_witnesses or self._founding_witnesses) and now >= self._greet_at:
             self._greet(now)
         if self._plan_witnesses:
             return self._greet_at
@@ -153,7 +157,7 @@ class LocalReplicas:
         revision, wake = self._env.detector.revision, min(wake, self._env.detector.step(now))
         if self._env.detector.revision != revision:
             return now
-        return min(wake, self._greet_at) if self._awaited else wake
+        return min(wake, self._greet_at) if self._awaited or self._founding_witnesses else wake
 
     def _on_hello(self, sender: NodeId) -> None:
         """A station whose disk is failing is of no use as a replica, so it stays silent and is replaced."""
@@ -169,11 +173,13 @@ class LocalReplicas:
 
     def _greet(self, now: float) -> None:
         self._plan_check_ends = min(self._plan_check_ends, now + _PLAN_CHECK_S)
-        for eject in sorted(self._plan_witnesses):
-            if now < self._plan_check_ends:
-                self._env.wire.send(eject, Ping())
-            else:
-                self.on_heard(eject)
+        if self.own.generation:
+            self._founding_witnesses.clear()
+        if self._plan_witnesses and now >= self._plan_check_ends:
+            self._plan_witnesses.clear()
+            self._consider_founding()
+        for eject in sorted(self._plan_witnesses | self._founding_witnesses):
+            self._env.wire.send(eject, Ping())
         many = len(self._awaited) > _GREETINGS_AT_ONCE
         for station in list(self._awaited)[:_GREETINGS_AT_ONCE]:
             self._awaited[station] = self._awaited.pop(station)
@@ -186,10 +192,11 @@ class LocalReplicas:
         hosts = {self.placement.hosts[station] for station in self._env.in_service()}
         if not self.own.recovered and context.plan_port.can_change and len(hosts) <= LOST_DISKS_BORNE:
             self._plan_witnesses = set(context.floor.eject_ids[:_GREETINGS_AT_ONCE])
+            self._founding_witnesses = set(self._plan_witnesses)
             self._plan_check_ends, self._greet_at = inf, -inf
 
     def _consider_founding(self) -> None:
-        if self.own.generation or self._plan_witnesses:
+        if self.own.generation or self._plan_witnesses or self._founding_witnesses:
             return
         if not self._awaited or (len(self._awaited) == 1 and self._one_may_be_silent()):
             self.own.allow_founding()
