@@ -260,6 +260,20 @@ class TestCannotSave:
         assert dies_after(9, "aabb", *away) == dies_after(4, "aabb") == NEEDLESS
         assert dies_after(4, "aabc", *away) == NEEDLESS
 
+    def test_on_two_hosts_a_new_station_waits_while_every_eject_station_of_its_plan_is_away(self) -> None:
+        def on(hosts: str, *more: Event) -> Broken:
+            named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}
+            request = Submit("b", INDUCT, EJECT, t=100), Refuse("b", 503, t=130)
+            plan = Note(INDUCT, "plan_signed", {"hosts": named}, t=0)
+            setup = replace(FOUR_STATIONS, rows=["EEEESS"])
+            return Story(end=1000).add(setup, plan, *request, *more).broken()
+
+        one, both = crashed(EJECT, 0, 900), (*crashed(EJECT, 0, 900), *crashed(EJECT + 1, 0, 900))
+        assert not on("aabb", *both)
+        assert not on("aabb", *one, Note(INDUCT, "plan_held", {"ejects": ["eject-0"]}, t=0))
+        assert on("aabb", *one) == on("aabc", *both) == NEEDLESS
+        assert on("aabb", *one, *crashed(EJECT + 1, 50, 900)) == NEEDLESS
+
     def test_a_ledger_is_lost_only_with_its_own_stations_disk_and_a_mirrors(self) -> None:
         def losing(*nodes: NodeId) -> Broken:
             return refused(*(event for node in nodes for event in crashed(node, 10, 12, "empty")))

@@ -369,7 +369,7 @@ class Bid(Event):
 
 
 class Note(Event):
-    """Whatever else a node has to say. It explains a run. The checker reads only where ledgers moved."""
+    """Whatever else a node has to say. It explains a run. The checker reads those on ledgers and plans."""
 
     node: NodeId
     what: str

@@ -15,9 +15,10 @@ from itertools import takewhile
 from skerry import site_plan
 from skerry.model.errors import MustStop
 from skerry.model.floor import Floor
-from skerry.model.node_names import NOBODY, Kind, NodeId, kind_of
+from skerry.model.node_names import NOBODY, Kind, NodeId, kind_of, name_of
 from skerry.model.ports import Datagram, Node
 from skerry.site_plan import PlanChanged, SignedPlan, transfer
+from skerry_testbed.history import events
 from skerry_testbed.sim.failpoints import PowerCut
 from skerry_testbed.sim.fleet import Parts
 from skerry_testbed.sim.node_process import Host
@@ -140,6 +141,8 @@ class Deployment:
             self._floors[key] = plan.floor()
         context.floor, context.robots = self._floors[key], plan.existing(Kind.ROBOT).keys()
         parts.induct_config.hosts = parts.eject_config.hosts = plan.hosts()
+        ejects = [name_of(eject) for eject in context.floor.eject_ids]
+        self._simulation.writer.write(events.Note(context.me, "plan_held", {"ejects": ejects}))
 
     def _send(self, link: SimLink, sender: _Process, _: NodeId, to: NodeId, message: bytes) -> None:
         plan = sender.signed.plan

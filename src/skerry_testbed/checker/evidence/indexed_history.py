@@ -76,6 +76,15 @@ class Evidence:
         ]
 
     @cached_property
+    def ejects_in_plan(self) -> dict[NodeId, list[tuple[float, list[NodeId]]]]:
+        """For each node, from when its own plan had which eject stations. Empty if that was not recorded."""
+        held: dict[NodeId, list[tuple[float, list[NodeId]]]] = {}
+        for note in self.history.of(Note):
+            if note.what == "plan_held":
+                held.setdefault(note.node, []).append((note.t, list(map(id_of, note.fields["ejects"]))))
+        return held
+
+    @cached_property
     def replanned(self) -> bool:
         """An operator has changed the site's stations or hosts, so they are not those of the setup."""
         return any(note.what == "replanned" for note in self.history.of(Note))

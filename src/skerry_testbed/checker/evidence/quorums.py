@@ -57,6 +57,7 @@ class Quorums:
             self._generations = list(self._grown(self._generations))
         self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
         self._signed_plans, self._ejects = evidence.plans, evidence.floor.eject_ids if evidence.floor else ()
+        self._held_ejects = [(-math.inf, list(self._ejects)), *evidence.ejects_in_plan.get(induct, ())]
         self._checking_plan = cache(self._find_plan_checks)
         self._catching_up = cache(self._find_catching_up)
         groups = [group for _, generation in self._generations for group in generation]
@@ -120,9 +121,11 @@ class Quorums:
     def _founding(self) -> Span:
         """A station with a new disk can't tell a new ledger from one that it has forgotten, so it waits
         until all the others in the plan have answered. One may be silent if any earlier ledger had five
-        replicas: if the stations of the first plan that had this one are on five hosts."""
+        replicas: if the stations of the first plan that had this one are on five hosts. On one or two
+        hosts, it also waits while every eject station of its own plan is away."""
         own = self._own
         absences = {node: self._outages.away(node, [own]) for _, hosts in self._plans for node in hosts}
+        absences |= {eject: self._outages.away(eject, [own]) for eject in self._ejects if self._signed_plans}
         first = next((hosts for _, hosts in self._plans if own in hosts), {})
 
         def hindered(t: float, away: set[NodeId]) -> bool:
@@ -130,10 +133,14 @@ class Quorums:
             as_old = [host for station, host in hosts.items() if station in first]
             replicas = len(as_old) if len(set(as_old)) < _HOSTS_KEPT_APART else len(set(as_old))
             silent = (away & hosts.keys()) - self._granted(t - _RETIRING_S)
-            not_yet_planned = bool(first) and own not in hosts
-            return own in away or not_yet_planned or len(silent) > (replicas >= _ENOUGH_REPLICAS)
+            cannot_ask = own in away or (bool(first) and own not in hosts)
+            ejects = next(ejects for since, ejects in reversed(self._held_ejects) if since <= t)
+            is_small = len({hosts[node] for node in hosts.keys() - self._granted(t)}) < _HOSTS_KEPT_APART
+            unanswered = is_small and bool(ejects) and away.issuperset(ejects)
+            return cannot_ask or unanswered or len(silent) > (replicas >= _ENOUGH_REPLICAS)
 
         changes = [*(since for since, _ in self._plans), *(t + _RETIRING_S for t in self._granted_s.values())]
+        changes += [*(since for since, _ in self._held_ejects), *self._granted_s.values()]
         return 0.0, _first_chance(_when(hindered, absences, changes), 0.0)
 
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
