@@ -205,6 +205,16 @@ class TestCarrierLost:
     def test_what_may_hold_it_up(self, delay: tuple[Event, ...]) -> None:
         assert not carried(given_up("carrier_lost"), *delay)
 
+    def test_a_carrier_that_has_lost_its_plan_is_held_up_until_it_knows_its_eject_station(self) -> None:
+        def learns_at(t: float, disk: str = "empty", robot: NodeId = 0) -> Broken:
+            old = Note(robot, "plan_held", {"ejects": ["eject-1"]}, t=11)
+            new = Note(robot, "plan_held", {"ejects": ["eject-0", "eject-1"]}, t=t)
+            return carried(given_up("carrier_lost"), *crashed(robot, 10, 11, disk), old, new)
+
+        assert not learns_at(800) and not learns_at(800, "old")
+        assert learns_at(12) == learns_at(800, "kept") == learns_at(800, robot=1) == HASTY
+        assert carried(given_up("carrier_lost"), *crashed(0, 10, 11, "empty")) == HASTY
+
     def test_a_ledger_that_cannot_commit_is_no_excuse(self) -> None:
         stalled = FOUR_STATIONS, *paused(INDUCT, 10, 800), *paused(MIRRORS[0], 10, 800)
         assert carried(given_up("carrier_lost"), *stalled, Drop("a", 0, None, t=430)) == HASTY

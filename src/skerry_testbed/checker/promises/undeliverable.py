@@ -12,6 +12,7 @@ A ledger that can't commit is no excuse by itself: its parcels have to wait.
 """
 
 import math
+from collections.abc import Iterator
 
 from skerry.model.equipment import Equipment
 from skerry.model.floor import Floor
@@ -67,6 +68,7 @@ class UndeliverableCauses:
         eject = self._submit.eject
         away = self._outages.away
         delays = [*self._evidence.freezes, *away(handover.robot, [eject]), *away(eject)]
+        delays += self._without_its_station(handover.robot)
         if not any(drop.t <= by for drop in self._parcel.drops):
             # To a working ledger, an eject station behind a split is as good as down. But its robots wait.
             working = gaps(self._quorums.split_spans())
@@ -94,6 +96,13 @@ class UndeliverableCauses:
             for crash in outages
             if crash.kind == "crash" and crash.start >= start
         )
+
+    def _without_its_station(self, carrier: NodeId) -> Iterator[Span]:
+        """From each restart on an old or empty disk until the carrier's plan has its eject station again."""
+        held = self._evidence.ejects_in_plan.get(carrier, ())
+        for crash in self._outages.of(carrier):
+            if crash.disk != "kept" and (later := [(t, ejects) for t, ejects in held if t > crash.start]):
+                yield crash.start, next((t for t, ejects in later if self._submit.eject in ejects), math.inf)
 
     def _lacks_a_station(self, by: float) -> bool:
         ends = {self._submit.induct, self._submit.eject}
