@@ -111,12 +111,14 @@ Every test of the module now starts from a fixed seed, and this one runs for see
 so one lost packet before each question hid the whole wait. The ledger's patience then ran from the pickup. An eject station now also reports a carrier that has spoken in the last 4.5 s.
 A wait that ends before the ledger's first question still goes unseen, and may bring a decision forward by up to 20 s of its 270.
 
-**31015133, `carrier_lost` with too little excuse: left.** The carrier was down for 15 s and came back with an empty disk and the site's first plan, which lacked its parcel's eject station. It drove to another eject station
-for a newer plan, as it should, and so arrived 10 s later, 0.4 s after its token was voided. The outcome was true, and came 31 s after the pickup, where the fuzzer's patience is 28 s. The checker does not count such a detour as a delay.
+**31015133, `carrier_lost` with too little excuse: the checker was wrong.** The carrier was down for 15 s and came back with an empty disk and the site's first plan, which lacked its parcel's eject station. It drove to another eject station
+for a newer plan, as it should, and so arrived 10 s later, 0.4 s after its token was voided. The outcome was true, and came 31 s after the pickup, where the fuzzer's patience is 28 s. The history now records which eject stations each node's plan has, and the checker counts such a carrier as held up until its plan has the right one.
 
-**31022367, tasks lost: the known limit** of [plan.md](../docs/plan.md#old-disks-with-old-plan-files). A site grew from one station to two. The first lost its disk and started on the first plan, while the second station was down, the only eject station
-of that plan was paused, and its own radio was deaf. It saw just what it would see at the site's first start, and after 5 s it founded a new ledger. The README had named only restored backups, and now names empty disks too.
-A station with an empty disk could wait until an eject station has answered. That was not built: it closes only this half of the limit, and a new small site would refuse tasks while its eject stations are down.
+**31022367, tasks lost: mended.** It was within the known limit of [plan.md](../docs/plan.md#old-disks-with-old-plan-files). A site grew from one station to two. The first lost its disk and started on the first plan, while the second station was down, the only eject station
+of that plan was paused, and its own radio was deaf. It saw just what it would see at the site's first start, and after 5 s it founded a new ledger.
+We first made every start on one or two hosts wait until an eject station has answered, which would cover old disks too. But a site's only eject station may be gone for good, and then a restart leaves its saved tasks with no outcome.
+Of 10,000 seeds from 31300000, 76 have four induct stations at most and lose their only eject station for good, and 10 of those failed so. **Now only a founding waits**, since a station with no ledger owes no outcome, and all 76 pass.
+The checker excuses that wait while every eject station of the station's own plan is away. What remains of the limit is an old disk, or an empty one together with an eject station that has the old plan too.
 
 | seeds with no outcome in time | what happens |
 | --- | --- |
