@@ -205,6 +205,16 @@ class TestCarrierLost:
     def test_what_may_hold_it_up(self, delay: tuple[Event, ...]) -> None:
         assert not carried(given_up("carrier_lost"), *delay)
 
+    def test_a_carrier_that_has_lost_its_plan_is_held_up_until_it_knows_its_eject_station(self) -> None:
+        def learns_at(t: float, disk: str = "empty", robot: NodeId = 0) -> Broken:
+            old = Note(robot, "plan_held", {"ejects": ["eject-1"]}, t=11)
+            new = Note(robot, "plan_held", {"ejects": ["eject-0", "eject-1"]}, t=t)
+            return carried(given_up("carrier_lost"), *crashed(robot, 10, 11, disk), old, new)
+
+        assert not learns_at(800) and not learns_at(800, "old")
+        assert learns_at(12) == learns_at(800, "kept") == learns_at(800, robot=1) == HASTY
+        assert carried(given_up("carrier_lost"), *crashed(0, 10, 11, "empty")) == HASTY
+
     def test_a_ledger_that_cannot_commit_is_no_excuse(self) -> None:
         stalled = FOUR_STATIONS, *paused(INDUCT, 10, 800), *paused(MIRRORS[0], 10, 800)
         assert carried(given_up("carrier_lost"), *stalled, Drop("a", 0, None, t=430)) == HASTY
@@ -259,6 +269,20 @@ class TestCannotSave:
         assert not dies_after(7, "aabb", *away)
         assert dies_after(9, "aabb", *away) == dies_after(4, "aabb") == NEEDLESS
         assert dies_after(4, "aabc", *away) == NEEDLESS
+
+    def test_on_two_hosts_a_new_station_waits_while_every_eject_station_of_its_plan_is_away(self) -> None:
+        def on(hosts: str, *more: Event) -> Broken:
+            named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}
+            request = Submit("b", INDUCT, EJECT, t=100), Refuse("b", 503, t=130)
+            plan = Note(INDUCT, "plan_signed", {"hosts": named}, t=0)
+            setup = replace(FOUR_STATIONS, rows=["EEEESS"])
+            return Story(end=1000).add(setup, plan, *request, *more).broken()
+
+        one, both = crashed(EJECT, 0, 900), (*crashed(EJECT, 0, 900), *crashed(EJECT + 1, 0, 900))
+        assert not on("aabb", *both)
+        assert not on("aabb", *one, Note(INDUCT, "plan_held", {"ejects": ["eject-0"]}, t=0))
+        assert on("aabb", *one) == on("aabc", *both) == NEEDLESS
+        assert on("aabb", *one, *crashed(EJECT + 1, 50, 900)) == NEEDLESS
 
     def test_a_ledger_is_lost_only_with_its_own_stations_disk_and_a_mirrors(self) -> None:
         def losing(*nodes: NodeId) -> Broken:
