@@ -22,11 +22,11 @@ class GossipConfig:
     """A node that has learnt this many records in about the last seventh of a second is in a *rush*."""
     nap_s: float = 0.012
     """How long a relay naps in a rush, unless it has a weak link."""
-    quiet_naps: float = 6.0
+    quiet_naps: float = 4.0
     """A quiet node naps this many times as long."""
     late_naps: float = 6.0
     """When processors or the air are short, a nap is this many times as long as frames are late."""
-    strong_link_patience: float = 4.0
+    strong_link_patience: float = 3.0
     """How many round trips a difference over a strong link is left to mend itself."""
     few_senders: int = 3
     """A node that has lately heard no more neighbours than this asks about a difference at once."""
