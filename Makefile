@@ -30,9 +30,11 @@ test: lint compile
 	$(BIN)/pytest -q -n $(WORKERS) -m "not full and not plain_python"
 	SKERRY_COMPILED=0 $(BIN)/pytest -q -n $(WORKERS) -m "not full and plain_python"
 
+# Tests on virtual time run side by side, each with up to four processes. Those in real time run alone.
+VIRTUAL_TIME := tests/fuzz tests/induct tests/ledger tests/sim tests/test_compiled.py tests/world
 test-full: compile
-	$(BIN)/pytest -q -m "full and not plain_python"
-	SKERRY_COMPILED=0 $(BIN)/pytest -q -m "full and plain_python"
+	$(BIN)/pytest -q -n $(WORKERS) -m full $(VIRTUAL_TIME)
+	$(BIN)/pytest -q -m full $(addprefix --ignore=,$(VIRTUAL_TIME))
 
 # About two hours on a quiet 32-core machine. For less: make bench BENCH="--scenarios burst --seeds 101"
 bench: compile
