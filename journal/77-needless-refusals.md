@@ -122,8 +122,9 @@ The checker excuses that wait while every eject station of the station's own pla
 
 | seeds with no outcome in time | what happens |
 | --- | --- |
-| 31017434 | A robot crashed for good on the only charger, and the only living one waits for it. |
+| 31014909 31017434 | A robot crashed for good on the only charger, and the living ones wait for it. |
 | 31000715 31020320 31020569 31030667 31032548 31037311 31040453 | One working robot was still picking parcels up, every 30 to 60 s, when the run ended. |
+| 31009576 31009711 31009937 31009954 31014852 31029219 31029422 31029725 31034377 31039775 31049375 | Likewise, with one or two robots left. In all but one, the rest had run flat: their batteries last 100 s and start under 30%. |
 | 31037868 | One robot, on a battery of 100 s, took 100 s to come back and claim the last parcel, 12 s before the end. |
 
 ## Still open from the first campaign
