@@ -96,8 +96,9 @@ def test_the_repeat_of_a_cancel_whose_answer_was_lost_ends_no_later_attempt(tmp_
 
 def test_a_removed_station_s_tasks_are_read_and_its_address_serves_nobody_in_its_name(tmp_path):
     with bench(tmp_path, inducts=3) as site:
-        site.start("induct-0", "induct-1", "induct-2", "robot-0")  # the robot will have nowhere to unload
+        site.start("induct-0", "induct-1", "induct-2", "robot-0", "eject-0")
         site.await_ready()
+        site.kill("eject-0")  # the robot will have nowhere to unload
         site.submit("P", at="induct-2")
         site.await_state("P", "picked_up", at="induct-2")
         eventually(lambda: site.ask("GET", "/v1/tasks/P").json().get("state") == "picked_up")

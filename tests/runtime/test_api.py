@@ -215,7 +215,7 @@ def test_promtool_accepts_the_metrics_and_the_alerts(tmp_path):
         floor.write_text(floor.read_text().replace("\n.........", "\n....C....", 1))
         with site.editing("site") as config:
             config["equipment"] = {"battery": {}}
-        site.start("induct-0")
+        site.start("induct-0", "eject-0")
         submit_and_cancel(site, "P")
         site.start("robot-0")
         page = eventually(
@@ -239,7 +239,7 @@ def test_tls(tmp_path):
             config["tls"] = {"certificate": "cert.pem", "private_key": "key.pem"}
         endpoints = site.folder / "endpoints.json"
         endpoints.write_text(endpoints.read_text().replace("http:", "https:"))
-        site.start("induct-0")
+        site.start("induct-0", "eject-0")
         submit = ("submit", "P", "--induct", "induct-0", "--eject", "eject-0", "--site", site.folder)
         assert skerry(*submit, "--ca", site.folder / "cert.pem", "--patience", 90).returncode == 0
         assert "certificate verify failed" in skerry(*submit, "--patience", 0).stderr
