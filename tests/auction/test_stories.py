@@ -343,6 +343,18 @@ def test_a_robot_whose_word_was_long_on_its_way_is_not_named() -> None:
     assert station.participant.award([0], station.now) == ("a", 0)
 
 
+def test_a_robots_late_word_is_remembered_through_many_of_anothers() -> None:
+    """A station that wakes from a pause reads all that the robots on its dock have said meanwhile."""
+    rig = hall(0, 1)
+    station = rig.members[INDUCT]
+    crashed, living = (rig.members[n].participant.dock_sync(rig.members[n].now) for n in (0, 1))
+    rig.run(LEASE_S)
+    rig.offer("a")
+    for stray in [crashed, *[living] * 200]:
+        station.participant.on_dock_sync(stray, station.now)
+    assert station.participant.award([0], station.now) is None
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_a_still_fleet_is_at_rest_a_lease_and_two_seconds_after_a_split(seed: int) -> None:
     rig = hall(*range(3, 200, 9), loss=0.3, seed=seed)

@@ -10,7 +10,6 @@ not change. So a station that recovers late, in an emergency stop, opens when a 
 parcel comes or goes. Nothing could be fetched before that anyway. A new rank waits for the robots likewise.
 """
 
-from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import takewhile
@@ -38,7 +37,6 @@ _UNLISTED = 1 << 56
 _UNTOLD_AWARD_S = 0.05
 _REORDER_EVERY_S = 0.2
 _LATE_DOCK_SYNC_S = 4.0
-_MOST_LATE = 64
 _LAST_SECONDS = 5.0
 """The fleet never forgets a station's epoch, except when it starts afresh at the end of logical time. So a
 station that is about to run out of epochs moves the clock to this long before that end."""
@@ -84,7 +82,7 @@ class DefaultAuctioneer:
         self._holding_back = False
         """Some parcels wait to be admitted to the auction."""
         self._reorder_at = -inf
-        self._late: deque[NodeId] = deque(maxlen=_MOST_LATE)
+        self._late: set[NodeId] = set()
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
         self._awards = context.random.getrandbits(32)
         self._start()
@@ -187,9 +185,9 @@ class DefaultAuctioneer:
         if written := read_dock_sync(self._gossip, dock_sync, now):
             robot, written_s = written
             if written_s < self._gossip.clock.at(now) - _LATE_DOCK_SYNC_S:
-                self._late.append(robot)
-            elif robot in self._late:
-                self._late = deque([other for other in self._late if other != robot], _MOST_LATE)
+                self._late.add(robot)
+            else:
+                self._late.discard(robot)
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         logical_now_s = self._gossip.receive(frames, now)
