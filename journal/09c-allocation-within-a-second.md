@@ -56,7 +56,7 @@ The defaults gave a p99 of 0.65 s in the burst (16 seeds). The longest disagreem
 | `beacon_s` 0.4 | poor 0.99 s, with 19% fewer frames |
 | `rush_records` 9999, so no naps | burst 0.61 s, for twice the steps |
 | `nap_s` 0.024 | burst 0.87 s (0.71), for 22% fewer steps |
-| `quiet_naps` 1 instead of 3 | no quicker, and 22% more steps. It is now 6. |
+| `quiet_naps` 1 instead of 3 | no quicker, and 22% more steps. It is now 4. |
 | `late_naps` 0* | nothing on virtual time; on 8 cores the storm's longest disagreement was 3.7 and 4.0 s (2.0 and 2.3) |
 | `strong_link_patience` 1; 8* | burst 0.68 s, with 18% more bytes; 1.04 s (0.91) |
 | `advert_copies` 999 | burst 0.70 s, and 2% more bytes. That is within the noise; it was kept for peak load ([09](09-two-speeds.md)). |
@@ -82,6 +82,35 @@ Deleted for want of a gain: `patience_s`, `quiet_beacon_s`, `backlog`, `halted_w
 | A larger burst of airtime after a silence | storm 1.01 s against 1.05 |
 | Running the nodes at a lower priority than the emulator | burst on 16 cores 0.93 s against 0.90 |
 
+## Naps, on a real machine
+We first chose long naps for quiet nodes (6), and more patience over strong links (4), from simulated trials in which they cost no time. As real processes, both bursts then had a p99 of 1.13 s (a008bdf), against 0.7 s simulated.
+The emulator's own lag, 5 to 14 ms at p99 in a burst, counted as lateness and lengthened every nap. Short real bursts, three seeds each, gave:
+
+| `quiet_naps`, `strong_link_patience`, and the delay from which a frame is late | allocation p99 |
+| --- | --- |
+| 3, 3, 6 ms | 0.91 s |
+| 3, 3, 16 ms | 0.86 s |
+| 3, 2, 30 ms, with naps of 16 ms | 0.83 s |
+
+We took 4, 3 and 16 ms (d230fcb), since a storm needs the naps to grow.
+
+## The flood is not mended
+In other/flood.toml, 2,200 tasks arrive at once. On two machines of 8 cores, the longest disagreement is 2.2 to 2.9 s, and promise 3 is broken. Simulated, it is under 1 s.
+Most violations name one robot, or a few, that missed some records and got them only when the flood was over. Our reading is that while every bucket of a summary is changing, anti-entropy can't tell an old loss from news on its way.
+So a disagreement lasts as long as the flood does, and the flood lasts as long as the stations need to save it, with the processors full. Each row is four or six seeds of the first 14 s.
+
+| tried | longest disagreement |
+| --- | --- |
+| As it is | 2.2 to 2.9 s |
+| About 35 variants of naps, repeats, relays, summaries and `most_unclaimed`, three seeds each | none clearly better |
+| Robots at a lower priority than stations | 2.2 to 3.1 s |
+| One call to the belt for each parcel, instead of two | 2.3 to 3.0 s |
+| In a storm, a station lists at most 8 parcels | 2.2 to 2.6 s |
+| The same with 3 | 1.7 to 2.0 s, but it would hold most of a burst back for over a second |
+
+These were patches to a copy, and were not committed. Two designs are untried: a sequence number for each sender, so that a hearer sees a gap at once whatever else is changing, and a cheaper way to save many tasks together.
+
 ## What is left
 On shared air, a few robots at the end of one link to a crowd are heard about once in ten tries. In a merge they finish last, and about one simulated merge in seven takes over 2.5 s.
 On a poor radio, a name can take over a second to cross a group. If a second name follows it by about as much, promise 3 is broken: we saw that once in about 250 freezes, before `repeats` was raised.
+Fuzz seed 32026855 breaks promise 3 by 0.07 s, with ten of twelve robots deaf and no loss. We have not found the cause.
