@@ -26,7 +26,7 @@ def test_a_relay_naps_less_than_a_quiet_node_and_least_beside_a_weak_link() -> N
 
 
 def test_naps_grow_when_frames_are_late_but_not_without_end() -> None:
-    assert 3 * nap_s(0.003) < nap_s(0.02) == nap_s(0.02, weak=True) < nap_s(0.1) == nap_s(0.9) < 0.25
+    assert 3 * nap_s(0.003) < nap_s(0.03) == nap_s(0.03, weak=True) < nap_s(0.1) == nap_s(0.9) < 0.25
 
 
 def test_a_node_that_goes_quiet_keeps_its_share_of_the_air() -> None:
