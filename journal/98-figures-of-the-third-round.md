@@ -1,0 +1,1 @@
+# The figures after the third round
