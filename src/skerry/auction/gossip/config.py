@@ -22,7 +22,7 @@ class GossipConfig:
     """A node that has learnt this many records in about the last seventh of a second is in a *rush*."""
     nap_s: float = 0.012
     """How long a relay naps in a rush, unless it has a weak link."""
-    quiet_naps: float = 3.0
+    quiet_naps: float = 4.0
     """A quiet node naps this many times as long."""
     late_naps: float = 6.0
     """When processors or the air are short, a nap is this many times as long as frames are late."""
