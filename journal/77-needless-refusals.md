@@ -131,3 +131,8 @@ The checker excuses that wait while every eject station of the station's own pla
 | --- | --- |
 | 21001420 21013824 21029401 | Pickups stop for good while one robot is on a charger, and none is flat. |
 | 21006930 21007358 21011287 21012061 21015030 21018425 21022919 21025465 21027047 21029804 21036498 21039056 | Robots were still picking parcels up when the run ended. All but the last have batteries of 100 s. |
+
+## Six needless 503s at d230fcb
+In 32032015, 32032102, 32035840 and 32009558, a ledger of three was founded without a promise from one member, which later looked like a lost disk, so one real loss shut the ledger: now all have to promise, or all but one of five or six.
+In 32048840 a lossy wire kept a greeting unanswered for 3 s, and in 32022813 it hid that a mirror had joined and then left the owner out of a generation, for which it waited 8 s.
+Both messages are now repeated sooner and that wait is 1 s, and the checker is unchanged (`tests/ledger/test_lost_messages.py`).

@@ -84,6 +84,11 @@ class Acceptor:
             for page in self.snapshot().answer(fetch):
                 self._send(sender, page)
 
+    def on_formed(self, ballot: Ballot, now: float) -> None:
+        """If this replica is to install that generation, the offer comes at once. Or else it was left out."""
+        if self._holds(ballot) and not self._installing:
+            self.busy_until = min(self.busy_until, now + _PATIENCE_S[0])
+
     def on_install(self, sender: NodeId, generation: Generation, now: float) -> None:
         if self._holds(generation.ballot) and not self._installing:
             self.busy_until = now + self.patience_s

@@ -25,6 +25,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from skerry.ledger.environment import ReplicaEnvironment
+from skerry.ledger.placement import ENOUGH_REPLICAS
 from skerry.ledger.quorum import can_commit, can_recover, is_damaged, lost_disks
 from skerry.ledger.state_transfer import Snapshot, Transfer
 from skerry.model.ledger_rows import LedgerHeader
@@ -269,8 +270,15 @@ class Proposer:
         return Snapshot(marked_damaged(state.header, gap=self._owner in gone), state.rows)
 
     def _can_found(self, willing: set[NodeId]) -> bool:
-        """A ledger begins where the plan puts it, which is where all who don't know of it take it to be."""
-        return can_commit(Generation(NO_BALLOT, self._env.planned_replicas(self._owner)), willing)
+        """A ledger begins where the plan puts it, which is where all who don't know of it take it to be.
+
+        A member that has never promised looks like one that has lost its disk. Only five replicas or more
+        can spare one such, on top of the disks that they may really lose.
+        """
+        planned = self._env.planned_replicas(self._owner)
+        if self.phase is ProposalPhase.CONFIRM:
+            return can_commit(Generation(NO_BALLOT, planned), willing)
+        return len(set(planned) - willing) <= (len(planned) >= ENOUGH_REPLICAS)
 
     def _prepare(self, node: NodeId) -> wired.Prepare:
         confirming = self.phase is not ProposalPhase.PREPARE

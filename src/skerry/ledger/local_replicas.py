@@ -76,7 +76,7 @@ class LocalReplicas:
         self._founding_witnesses: set[NodeId] = set()  # one of these has to answer before a founding
         self._plan_check_ends = inf
         self._greeted_back: set[NodeId] = set()
-        self._greet_at = -inf
+        self._greet_at = self._greeted_at = -inf
         self._backoff = Backoff(_FIRST_RETRY_S, _LAST_RETRY_S)
         self._consider_checking_plan()
         self._consider_founding()
@@ -120,7 +120,10 @@ class LocalReplicas:
                 replica.on_retired()
 
     def on_heard(self, station: NodeId) -> None:
-        """Whoever is heard on the wire holds the same plan."""
+        """Whoever is heard on the wire holds the same plan. If a founding waits for its answer, that or the
+        greeting may have been lost, so it is soon greeted again."""
+        if station in self._awaited and not self.own.generation:
+            self._greet_at = min(self._greet_at, self._greeted_at + _FIRST_RETRY_S)
         if station in self._plan_witnesses or station in self._founding_witnesses:
             self._plan_witnesses.discard(station)
             self._founding_witnesses.clear()
@@ -185,6 +188,7 @@ class LocalReplicas:
             self._awaited[station] = self._awaited.pop(station)
             self._env.wire.send(station, Hello())
             self._env.detector.expect(station, now)
+        self._greeted_at = now
         self._greet_at = now + (self._backoff.wait_s if many else self._backoff.count_try())
 
     def _consider_checking_plan(self) -> None:

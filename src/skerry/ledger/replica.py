@@ -210,6 +210,7 @@ class Replica:
             case wired.Polled(_, generation):
                 if generation:
                     self._learn(generation)
+                    self._acceptor.on_formed(generation.ballot, now)
                 if self._proposer:
                     self._proposer.on_polled(sender, incarnation, message)
             case wired.Prepare() if self._acceptor.accept(sender, message, now):
@@ -220,6 +221,8 @@ class Replica:
                 self._proposer.on_promise(sender, message)
             case wired.Install(_, generation):
                 self._acceptor.on_install(sender, generation, now)
+                if self._replication and self._replication.generation.ballot == generation.ballot:
+                    self._replication.show_joined(sender)
             case wired.FetchRows(initial=False):
                 self._acceptor.on_fetch(sender, message, now)
             case wired.FetchRows() if self._offer and self._offer.formed.generation.ballot == message.ballot:

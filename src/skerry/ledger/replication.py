@@ -174,6 +174,11 @@ class Replication:
     def send_header(self) -> None:
         self.send(_HEADER)
 
+    def show_joined(self, peer: NodeId) -> None:
+        """The peer has yet to hear that this replica has installed the generation."""
+        if peer in self._outboxes:
+            self._outboxes[peer].add(_HEADER)
+
     def hasten(self, task: str) -> None:
         """Somebody waits for a row that another replica wrote to be committed."""
         if (pending := self._pending.get(task)) and pending.take_up_at < inf:
