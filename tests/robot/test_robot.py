@@ -11,7 +11,7 @@ from skerry.model.ports import Label
 from skerry.model.tasks import StatusCode
 from skerry.robot import RobotNode
 from skerry.robot.store import RobotStore
-from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
+from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
 from tests.induct.fakes import FakeHardware, PowerCut
 
 
@@ -118,6 +118,50 @@ def test_so_does_its_word_for_a_drop_and_it_hears_there_that_this_is_committed()
     with patch.object(FakeHardware, "take", take_and_die):
         site.run(400)
     assert (site.outcome("p"), len(site.nodes[0]._store.drops)) == ("delivered", 0)
+
+
+def outwaited_witness(*, unloaded: bool, late: tuple[int, ...] = ()) -> FakeSite:
+    """The robot has given up an eject station that crashed in the act, and its bidder wants it at no dock."""
+    site, take = FakeSite(give_up_s=600, late=late), FakeHardware.take
+
+    def die(hardware: FakeHardware, *arguments: Any) -> None:
+        if unloaded:
+            take(hardware, *arguments)
+        raise PowerCut("kept", for_s=450)
+
+    with patch.object(FakeHardware, "take", die):
+        site.submit("p")
+        site.run(20)
+    site.bidders[0].charger = site.floor.cell_of(EJECT) - 5
+    return site
+
+
+@pytest.mark.parametrize(("unloaded", "outcome"), [(True, "delivered"), (False, "carrier_lost")])
+@pytest.mark.parametrize("late", [(), (OTHER_EJECT,)])
+def test_it_takes_its_word_to_a_dock_before_it_goes_to_a_charger(
+    unloaded: bool, outcome: str, late: tuple[int, ...]
+) -> None:
+    """Found by the fuzzer: it queued at a charger for minutes, and the parcel ended `unconfirmed`."""
+    site = outwaited_witness(unloaded=unloaded, late=late)
+    site.run(1200)
+    assert site.outcome("p") == outcome
+    assert (site.vehicles[0].cell, site.bidders[0].availability.available) == (site.bidders[0].charger, True)
+
+
+def test_it_comes_back_with_its_word_if_no_other_station_hears_it() -> None:
+    site = outwaited_witness(unloaded=True)
+    site.fate = lambda point: math.inf if (point.node, point.what) == (0, "dock") and point.to != EJECT else 0
+    site.run(1200)
+    assert site.outcome("p") == "delivered"
+
+
+def test_a_word_that_nobody_hears_does_not_keep_it_from_work_for_ever() -> None:
+    site = outwaited_witness(unloaded=True)
+    site.fate = lambda point: math.inf if (point.node, point.what) == (0, "dock") else 0
+    site.run(1200)
+    assert not site.bidders[0].availability.available
+    site.run(500)
+    assert (site.vehicles[0].cell, site.bidders[0].availability.available) == (site.bidders[0].charger, True)
 
 
 def test_it_does_not_vouch_for_a_reject_that_the_chute_forestalled() -> None:

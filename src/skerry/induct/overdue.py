@@ -196,8 +196,9 @@ class OverdueTracker:
         if (unaccounted or len(row.permits) >= ledger_rows.INCARNATIONS_MAX) and not row.rejected:
             if timer := self._timers.get(row.task):
                 # A carrier that gave up just before this incarnation began is still on its way to a dock.
+                # If it is not heard there it has to drive back, and an emergency stop may hold it up.
                 timer.on_answer(incarnation, now)
-                wait_s = self._drive_s(row) + self._config.overdue_s
+                wait_s = 2 * self._drive_s(row) + self._config.overdue_s + timer.halted_s
                 if now < timer.incarnation_since + wait_s and timer.answered_s < wait_s + _RESTARTS_S:
                     return
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_restarted")

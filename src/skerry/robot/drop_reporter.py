@@ -2,34 +2,34 @@
 
 An eject station can't take a parcel and write that down in one step. So a robot stays there until the
 station has stored the receipt, and repeats its report at every dock until the ledger has committed it.
+If it has to leave with a report that nobody has acknowledged, it takes that to a dock before anything else.
 """
 
 from math import inf
 
-from skerry.model.floor import Floor
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Label, Recorder, VehicleState
+from skerry.model.ports import Label, NodeContext, VehicleState
 from skerry.net import dock as said
 from skerry.net.dock import REPEAT_S, Dock
+from skerry.robot.report_trip import ReportTrip
 from skerry.robot.store import RobotStore
 
 _STAYING_GAP_S = 0.25  # an eject station that has crashed once may not be back for long
+_TRIP_PATIENCES = 5  # no robot is kept for ever by a ledger that never answers
 
 
 class DropReporter:
     """Notices drops and rejections in the vehicle's reports, and repeats them to stations."""
 
-    def __init__(
-        self, floor: Floor, recorder: Recorder, dock: Dock, store: RobotStore, patience_s: float
-    ) -> None:
-        self._floor = floor
-        self._recorder = recorder
+    def __init__(self, context: NodeContext, dock: Dock, store: RobotStore, patience_s: float) -> None:
+        self._context = context
         self._dock = dock
         self._store = store
         self._patience_s = patience_s
         self._ordered_reject: Label | None = None  # only the vehicle knows whether a take came first
         self._uncommitted_reject: Label | None = None
         self.staying_for: Label | None = None  # the last drop, until its eject station has stored it
+        self.trip: ReportTrip | None = None
         self._stay_until = self._spoke_at = -inf
         self._hearer: NodeId | None = None
         self._stored = ""
@@ -38,16 +38,19 @@ class DropReporter:
     def has_report(self) -> bool:
         return bool(self._store.drops or self._uncommitted_reject)
 
-    def on_plan(self, floor: Floor, patience_s: float) -> None:
-        self._floor, self._patience_s = floor, patience_s
-        if self.staying_for and not floor.has(self.staying_for.eject):
+    def on_plan(self, patience_s: float) -> None:
+        self._patience_s = patience_s
+        if self.staying_for and not self._context.floor.has(self.staying_for.eject):
             self._stay_until = -inf
 
     def on_vehicle(self, before: VehicleState | None, state: VehicleState, now: float) -> None:
         if state.rejected and not (before and before.rejected == state.rejected):
             self._uncommitted_reject = state.rejected
+            self._begin_trip(state.rejected, state, now)
+        elif before is None and self._store.drops:
+            self._begin_trip(self._store.drops[-1], state, now)
         gone = before.deck if before and before.deck != state.deck else None
-        if gone and gone != self._ordered_reject and self._floor.station_at(state.cell) == gone.eject:
+        if gone and gone != self._ordered_reject and self._context.floor.station_at(state.cell) == gone.eject:
             self._store.keep_drop(gone)
             self.staying_for, self._stay_until = gone, now + self._patience_s
             self._spoke_at = now  # the eject station's own message normally comes before the first reminder
@@ -60,23 +63,33 @@ class DropReporter:
 
     def on_receipt_stored(self, task: str) -> None:
         self._stored = task
+        self._end_trip(task)
 
     def on_receipt_committed(self, task: str) -> None:
         self._store.forget_drop(task)
+        self._end_trip(task)
         if self._uncommitted_reject and self._uncommitted_reject.task == task:
             self._uncommitted_reject = None
 
-    def release(self, now: float) -> bool:
-        """True at the moment when the robot need stay no longer. Had it driven on, it could be lost too."""
+    @property
+    def keeps_the_robot(self) -> bool:
+        return self.staying_for is not None or self.trip is not None
+
+    def step(self, state: VehicleState, now: float) -> None:
+        """Ends a stay or a trip that is over. Had the robot driven on at once, it could be lost too."""
+        if self.trip and now >= self.trip.ends_at:
+            self.trip = None
         if (label := self.staying_for) is None:
-            return False
-        if label not in self._store.drops or label.task == self._stored or now >= self._stay_until:
+            return
+        if label not in self._store.drops or label.task == self._stored:
             self.staying_for = None
-        return self.staying_for is None
+        elif now >= self._stay_until:
+            self.staying_for = None
+            self._begin_trip(label, state, now)
 
     def speak(self, station: NodeId | None, now: float) -> float:
         """To the station that it stands at, if any. Says when to be called again."""
-        gap_s = _STAYING_GAP_S if self.staying_for else REPEAT_S
+        gap_s = _STAYING_GAP_S if self.keeps_the_robot else REPEAT_S
         # A robot may be at a dock for less than the time between two reminders, so it speaks as it arrives.
         arrived, self._hearer = station not in (None, self._hearer), station
         if arrived or now >= self._spoke_at + gap_s:
@@ -84,8 +97,15 @@ class DropReporter:
             self._store.write_drops()
             if station is not None:
                 for label in self._store.drops:
-                    self._recorder.count("robot_vouched")
+                    self._context.recorder.count("robot_vouched")
                     self._dock.send(station, said.Dropped(label))
                 if self._uncommitted_reject:
                     self._dock.send(station, said.Rejected(self._uncommitted_reject))
         return self._spoke_at + gap_s
+
+    def _begin_trip(self, label: Label, state: VehicleState, now: float) -> None:
+        self.trip = ReportTrip(self._context, label, state, now + _TRIP_PATIENCES * self._patience_s)
+
+    def _end_trip(self, task: str) -> None:
+        if self.trip and self.trip.label.task == task:
+            self.trip = None

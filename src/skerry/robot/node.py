@@ -55,9 +55,8 @@ class RobotNode:
         self._dock = open_dock(context, dock, _STATIONS_REMEMBERED)
         self._store = RobotStore(disk, context.recorder)
         self._config = config or RobotConfig()
-        self._drop_reporter = DropReporter(
-            self._floor, self._recorder, self._dock, self._store, self._config.eject_patience_s
-        )
+        self._drop_reporter = DropReporter(context, self._dock, self._store, self._config.eject_patience_s)
+        self._was_kept = False  # by the drop reporter, when the bidder was last told
         self._state: VehicleState | None = None
         self._goal: NodeId | None = None  # the bidder's, when last looked at
         self._charger: Cell | None = None  # likewise
@@ -77,7 +76,7 @@ class RobotNode:
         if self._session and not self._floor.has(self._session.station):
             self._session = None
         self._dock.on_plan()
-        self._drop_reporter.on_plan(self._floor, self._config.eject_patience_s)
+        self._drop_reporter.on_plan(self._config.eject_patience_s)
         self._bidder.on_plan(now)
         self._tell_availability(now)
         self._due = now
@@ -150,10 +149,11 @@ class RobotNode:
 
     def _act(self, state: VehicleState, now: float) -> bool:
         """Does what is due and sets the timer. True if the bidder was called, and so needs a step."""
-        if self._drop_reporter.release(now) and not state.handling:
+        self._drop_reporter.step(state, now)
+        if self._was_kept and not self._drop_reporter.keeps_the_robot:
             self._tell_availability(now)  # it has been unavailable; the timer brings the bidder's next step
             self._due = now
-        station = self._destination(state)
+        station = self._destination(state, now)
         stays = state.charge > 0 and self._steer(state, station, now)
         linked = state.goal is None and state.docking is not Docking.WAITING_FOR_BERTH
         here = self._station_at(state.cell) if linked else None
@@ -190,11 +190,16 @@ class RobotNode:
             self._session.resume(now, min(patience_s / 4, patience_s - SILENT_S - self._session.silent_s))
         return self._session
 
-    def _destination(self, state: VehicleState) -> NodeId | None:
+    def _destination(self, state: VehicleState, now: float) -> NodeId | None:
         if state.deck:
             return self._drop_off(state.deck)
         if self._drop_reporter.staying_for:
             return self._drop_reporter.staying_for.eject
+        if (trip := self._drop_reporter.trip) and not state.handling:
+            station = trip.station(state, now)
+            self._due = min(self._due, trip.due)
+            if station is not None:
+                return station
         if self._charger is not None:
             return None
         if self._store.drained:  # it parks where it can hear that it is wanted again
@@ -328,8 +333,8 @@ class RobotNode:
                 to_go_s = self._context.travel.induct_s(free_cell, state.deck.induct, state.speed_m_s)
             free_in_s = max(0.0, self._handled_at - now) + to_go_s + self._context.handling_s
         stuck = state.deck is not None and self._session is not None and self._session.silent_s >= SILENT_S
-        stuck = stuck or (self._drop_reporter.staying_for is not None and not state.handling)
-        available = not (stuck or self._store.drained) and state.charge > 0
+        self._was_kept = self._drop_reporter.keeps_the_robot and not state.handling
+        available = not (stuck or self._was_kept or self._store.drained) and state.charge > 0
         drive = None if state.goal is None or state.to_go_s is None else (state.goal, state.to_go_s)
         next_free = state.cell, state.speed_m_s, free_cell, free_in_s
         availability = Availability(*next_free, state.halted, available, state.charge, state.docking, drive)
