@@ -1,17 +1,21 @@
 """Found by the fuzzer: a few messages that were lost at the wrong moment kept a ledger shut."""
 
+import math
 from collections.abc import Callable
+from random import Random
 from typing import Any
 
 import pytest
 
 from skerry.ledger.generation_acceptor import Acceptor
 from skerry.model.node_names import NodeId
+from skerry.model.ports import StaticPlan
 from skerry.model.tasks import StatusCode
 from skerry.net.authenticated_channel import Channel
 from skerry.net.wire import replication as wired
 from skerry.net.wire.messages import Wire
 from tests.induct.fake_site import HOME, FakeSite
+from tests.induct.fakes import DiskFate
 
 A, B = HOME + 1, HOME + 2
 Lose = Callable[[Callable[[NodeId, NodeId, Any], bool]], None]
@@ -65,6 +69,22 @@ def test_a_new_station_soon_greets_again_one_that_it_hears(lose: Lose) -> None:
         site.run(0.1)
     site.cut.add(A)
     assert site.submit("p") is StatusCode.SAVED
+
+
+@pytest.mark.parametrize(("hosts", "disk"), [("aba", "empty"), ("aba", "kept"), ("abcd", "kept")])
+def test_a_site_starts_within_two_seconds_on_a_lossy_wire(
+    monkeypatch: pytest.MonkeyPatch, hosts: str, disk: DiskFate
+) -> None:
+    """Greetings and proposals backed off, so a start took up to 5 s, and the next fault caught it unready."""
+    monkeypatch.setattr(StaticPlan, "can_change", True)
+    site, rng = FakeSite(len(hosts), robots=0, hosts=hosts), Random(0)
+    site.fate = lambda point: math.inf if rng.random() < 0.2 else 0.002
+    for _ in range(40):
+        site.run(1)
+        for station in site.inducts:
+            site.crash(station, disk, for_s=0.1)
+        site.run(2.1)
+        assert {site.get(station, "health").phase for station in site.inducts} == {"serving"}
 
 
 def test_a_replica_that_is_offered_its_generation_again_says_again_that_it_has_it(lose: Lose) -> None:

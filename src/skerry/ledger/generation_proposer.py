@@ -34,8 +34,7 @@ from skerry.net.wire import replication as wired
 from skerry.net.wire.replication import NO_BALLOT, Ballot, Generation, ReplicaMessage, ReplicaStatus
 
 _STRAGGLER_S = 0.25  # a round that has its quorum waits this long for the others
-_FIRST_RETRY_S = 0.05
-_LAST_RETRY_S = 0.5
+_RETRY_S = 0.05  # with no back-off, since the ledger stands still meanwhile
 _KEEP_ALIVE_S = 0.25
 
 
@@ -141,7 +140,7 @@ class Proposer:
 
     def _enter(self, phase: ProposalPhase, now: float) -> None:
         self.phase, self._since = phase, now
-        self._retry_at, self._retry_s, self._proceed_at = now, _FIRST_RETRY_S, inf
+        self._retry_at, self._proceed_at = now, inf
 
     def _poll(self, now: float) -> float:
         env, generation, answered = self._env, self._generation, self._incarnations.keys()
@@ -285,15 +284,13 @@ class Proposer:
         return wired.Prepare(self._owner, self.ballot, self._incarnations[node], confirming)
 
     def _repeat(self, now: float, request: Callable[[NodeId], ReplicaMessage], nodes: set[NodeId]) -> None:
-        self._retry_at, self._retry_s = now + self._retry_s, min(2 * self._retry_s, _LAST_RETRY_S)
+        self._retry_at = now + _RETRY_S
         for node in sorted(nodes):
             if node != self._env.me:
                 self._env.detector.expect(node, now)
             self._send(node, request(node))
 
     def _may_proceed(self, now: float, *, enough: bool, complete: bool) -> bool:
-        """Whoever is left out will propose again, which stops the ledger. So stragglers are asked often."""
+        """Whoever is left out will propose again, which stops the ledger. So it waits for stragglers."""
         self._proceed_at = min(self._proceed_at, now + _STRAGGLER_S) if enough else inf
-        if enough:
-            self._retry_at = min(self._retry_at, now + _FIRST_RETRY_S)
         return enough and (complete or now >= self._proceed_at)

@@ -21,13 +21,12 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.storage import LedgerStorage, owners_in
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, NodeContext
-from skerry.net.backoff import Backoff
 from skerry.net.wire.messages import Ping, Wire
 from skerry.net.wire.replication import Hello, HelloReply, LedgerMessage, Replicate
 
 _GREETINGS_AT_ONCE = 32
-_FIRST_RETRY_S = 0.05
-_LAST_RETRY_S = 0.5
+_GREET_AGAIN_S = 0.05
+_GREET_WHILE_WORKING_S = 0.5  # once its own ledger no longer waits for the answers
 _PLAN_CHECK_S = 5.0  # such a station waits this long for eject stations that are silent
 
 
@@ -76,8 +75,7 @@ class LocalReplicas:
         self._founding_witnesses: set[NodeId] = set()  # one of these has to answer before a founding
         self._plan_check_ends = inf
         self._greeted_back: set[NodeId] = set()
-        self._greet_at = self._greeted_at = -inf
-        self._backoff = Backoff(_FIRST_RETRY_S, _LAST_RETRY_S)
+        self._greet_at = -inf
         self._consider_checking_plan()
         self._consider_founding()
 
@@ -120,10 +118,7 @@ class LocalReplicas:
                 replica.on_retired()
 
     def on_heard(self, station: NodeId) -> None:
-        """Whoever is heard on the wire holds the same plan. If a founding waits for its answer, that or the
-        greeting may have been lost, so it is soon greeted again."""
-        if station in self._awaited and not self.own.generation:
-            self._greet_at = min(self._greet_at, self._greeted_at + _FIRST_RETRY_S)
+        """Whoever is heard on the wire holds the same plan."""
         if station in self._plan_witnesses or station in self._founding_witnesses:
             self._plan_witnesses.discard(station)
             self._founding_witnesses.clear()
@@ -188,8 +183,7 @@ class LocalReplicas:
             self._awaited[station] = self._awaited.pop(station)
             self._env.wire.send(station, Hello())
             self._env.detector.expect(station, now)
-        self._greeted_at = now
-        self._greet_at = now + (self._backoff.wait_s if many else self._backoff.count_try())
+        self._greet_at = now + (_GREET_WHILE_WORKING_S if self.own.recovered and not many else _GREET_AGAIN_S)
 
     def _consider_checking_plan(self) -> None:
         context = self._env.context
