@@ -4,7 +4,9 @@ from random import Random
 
 import pytest
 
+from skerry.auction.consensus.records import RecordStore
 from skerry.auction.gossip import codec
+from skerry.auction.gossip.anti_entropy import AntiEntropy
 from skerry.auction.gossip.config import GossipConfig
 from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import Neighbours
@@ -38,6 +40,36 @@ def test_a_node_that_goes_quiet_keeps_its_share_of_the_air() -> None:
         neighbours.hello(100, 0.0)
         shares[neighbours.quiet] = neighbours.bytes_s
     assert shares[True] == pytest.approx(6000 * 125 * CONFIG.airtime_share / 8)
+
+
+def questions(hellos: dict[int, bytes], seed: int) -> list[tuple[int, int]]:
+    """In which millisecond a node asks whom, if all these neighbours differ from it and none replies."""
+    random, asked = Random(seed), []
+    neighbours = Neighbours(0, CONFIG, 6000, random)
+    for neighbour, hello in hellos.items():
+        neighbours.on_hello(neighbour, hello, False, 100.0)
+    neighbours.hello(100, 100.0)
+    anti_entropy = AntiEntropy(RecordStore(), neighbours, Naps(CONFIG, random), CONFIG, random)
+    for ms in range(1000):
+        now_s = 100 + ms / 1000
+        for neighbour in hellos if ms % 50 == 0 else ():
+            anti_entropy.compare(neighbour, codec.Message(digest=neighbour), now_s, to_me=False)
+        if (peer := anti_entropy.question(100, now_s)[0]) is not None:
+            asked.append((ms, peer))
+    return asked
+
+
+def test_two_nodes_that_begin_to_ask_together_do_not_stay_in_step() -> None:
+    """Found by the fuzzer: on shared air, their questions to a third node collided for over 2 s."""
+    one, other = (set(questions({1: bytes([1, 2])}, seed)) for seed in (1, 2))
+    assert len(one & other) < len(one) / 4
+
+
+def test_questions_to_deaf_neighbours_do_not_put_off_the_one_that_can_answer() -> None:
+    """Found by the fuzzer: each of them made a strong link wait for an answer that could never come."""
+    deaf = {neighbour: bytes([1]) for neighbour in range(2, 12)}
+    asked = questions({**deaf, 1: bytes([1, *deaf])}, seed=1)
+    assert 1 in [peer for ms, peer in asked if ms < 300]
 
 
 def test_a_node_with_few_neighbours_says_hello_in_every_frame_even_when_it_asks() -> None:

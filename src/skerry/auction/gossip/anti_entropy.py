@@ -99,9 +99,11 @@ class AntiEntropy:
             summary = self.summary(room_bytes)
             self._pace(differences[peer], len(summary), logical_now_s)
             # The answer will do for all that are on strong links, since they hear each other.
+            # A deaf peer gives none, and must not keep them waiting.
             round_trip_s = self._naps.round_trip_s
             later_s = logical_now_s + self._config.strong_link_patience * round_trip_s
-            for node in self._neighbours.strong.intersection(differences):
+            strong = set() if self._neighbours.is_deaf(peer) else self._neighbours.strong
+            for node in strong.intersection(differences):
                 if node != peer or self._changed_s > logical_now_s - round_trip_s:
                     differences[node].ask_s = max(differences[node].ask_s, later_s)
         self.ask_s = max(self._rested_s, min([d.ask_s for d in differences.values()], default=inf))
@@ -135,4 +137,5 @@ class AntiEntropy:
         rest_s = summary_bytes / (share * self._neighbours.bytes_s)
         self._rested_s = logical_now_s + max(self._naps.round_trip_s, rest_s)
         if difference.tries < _TRIES_IN_A_ROW and self._hears_few(logical_now_s):
-            difference.ask_s = self._rested_s = logical_now_s + _AGAIN_S
+            # At a fixed interval, two nodes that ask the same neighbour would collide every time.
+            difference.ask_s = self._rested_s = logical_now_s + _AGAIN_S * (0.75 + self._random.random() / 2)
