@@ -113,4 +113,9 @@ These were patches to a copy, and were not committed. Two designs are untried: a
 ## What is left
 On shared air, a few robots at the end of one link to a crowd are heard about once in ten tries. In a merge they finish last, and about one simulated merge in seven takes over 2.5 s.
 On a poor radio, a name can take over a second to cross a group. If a second name follows it by about as much, promise 3 is broken: we saw that once in about 250 freezes, before `repeats` was raised.
-Fuzz seed 32026855 breaks promise 3 by 0.07 s, with ten of twelve robots deaf and no loss. We have not found the cause.
+
+Two fuzz seeds broke promise 3 with no random loss at all. Both causes were in anti-entropy, and each now has a test in `tests/auction/test_gossip.py`.
+- In 32026855, ten of twelve robots were deaf. Every question put off the questions over strong links, since one answer would do for all of those. The deaf robots were asked without a pause and never answered,
+  so a robot and three stations that could hear each other never asked each other. A question to a deaf neighbour now puts nobody off.
+- In 33014158, on shared air, two robots heard the same frame of a station that had been paused. Each then asked it every 25 ms, in the same millisecond, and for 2.6 s none of their questions got through.
+  That interval is now drawn at random, with the same mean.

@@ -137,3 +137,24 @@ The checker excuses that wait while every eject station of the station's own pla
 In 32032015, 32032102, 32035840 and 32009558, a ledger of three was founded without a promise from one member, which later looked like a lost disk, so one real loss shut the ledger: now all have to promise, or all but one of five or six.
 In 32048840 a lossy wire kept a greeting unanswered for 3 s, and in 32022813 it hid that a mirror had joined and then left the owner out of a generation, for which it waited 8 s.
 Both messages are now repeated sooner and that wait is 1 s, and the checker is unchanged (`tests/ledger/test_lost_messages.py`).
+
+## The 50,000 seeds from 33000000
+**33030890, `unconfirmed` though the robot knew.** An eject station crashed as it took a parcel, and came back 8 s after the robot had stopped waiting for it. The robot then queued at the only charger for 100 s, and reached no dock.
+The ledger allows a witness one trip to a dock, but nothing made the robot take that trip. It could as well have stood idle, or behind an idle robot in a berth, and the same holds for a robot that has used the reject lane.
+**A robot with an unacknowledged report now takes it to a dock before anything else**, unless its battery would not last. It tries the three nearest stations in turn, and goes back to the eject station after each.
+The ledger therefore allows for a trip there and back, and for an emergency stop. A witness that breaks down or has to charge on its way can still be too late, and the checker would still object to that.
+
+**33015315, a needless 503.** On a wire that lost 20% of its packets, two of three stations had not founded their ledgers after 4.5 s. Then the wire was split, and the third station crashed before it healed.
+The checker allows a start 3 s. Greetings and proposals backed off to one in 0.5 s, and the earlier mends had each exempted one more case from that. **Both back-offs are now gone, with their exemptions**:
+a proposer repeats every 50 ms, and so does a station that greets others before its own ledger works. The table gives the time until every replica has joined its ledger, at 20% loss, in 300 first starts (100 for six stations).
+
+| stations, and the most that a packet is delayed | before: median, most, share over 3 s | now |
+| --- | --- | --- |
+| Three on two hosts, 5 ms | 1.4 s, 5.0 s, 10% | 0.8 s, 2.1 s, none |
+| Three on two hosts, 100 ms | 2.1 s, 5.5 s, 18% | 1.7 s, 3.7 s, 2% |
+| Four, 5 ms | 1.2 s, 4.0 s, 1% | 0.9 s, 2.2 s, none |
+| Four, 100 ms | 2.2 s, 5.0 s, 18% | 2.0 s, 3.8 s, 2% |
+| Six, 100 ms | 2.7 s, 6.6 s, 29% | 2.5 s, 4.7 s, 18% |
+
+Restarts gain about as much. So on a wire that is both slow and lossy a start can still take over 3 s. That breaks the promise only if a lasting fault strikes just then.
+The price is 20 small packets a second to each silent station, for each ledger that waits for it.
