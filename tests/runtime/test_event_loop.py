@@ -147,3 +147,27 @@ def test_frames_that_wake_nobody_come_with_the_next_step_whatever_causes_it(run)
     with pytest.raises(Enough):
         run(Node(), radio, [])
     assert steps == [[b"quiet"], [b"quiet", b"waking"]]
+
+
+@both_loops
+def test_no_frame_is_newer_than_the_time_of_its_step(run):
+    """A process may lose its processor just before it reads the radio."""
+    near, air = socket.socketpair(socket.AF_UNIX, socket.SOCK_DGRAM)
+    ages_s = []
+
+    class SlowToRead(Link):
+        def drain(self):
+            time.sleep(0.002)
+            air.send(repr(time.monotonic()).encode())
+            return super().drain()
+
+    class Node:
+        def step(self, now, frames):
+            ages_s.extend(now - float(frame) for frame in frames)
+            if ages_s:
+                raise Enough
+            return now
+
+    with pytest.raises(Enough):
+        run(Node(), SlowToRead(near), [])
+    assert min(ages_s) >= 0

@@ -82,8 +82,9 @@ class AsyncStation:
 
     def _step(self, woken: bool = False) -> None:
         self._step_queued = False
-        now = self.clock()
-        wake = self.station.step(now, self._radio.drain())
+        frames = self._radio.drain()
+        now = self.clock()  # a frame that was sent after `now` would push the fleet's logical clock ahead
+        wake = self.station.step(now, frames)
         if rest_s := self._radio.rest_s(woken, wake - now):
             if self._rest:
                 self._rest.cancel()

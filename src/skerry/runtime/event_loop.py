@@ -64,6 +64,8 @@ def run_loop(node: Node, radio: RadioInbox | None, feeds: Sequence[Feed], clock:
         if radio is None:
             wake = node.step(now, _NO_FRAMES)
         else:
-            wake = node.step(now, radio.drain())
+            frames = radio.drain()
+            now = clock()  # a frame that was sent after `now` would push the fleet's logical clock ahead
+            wake = node.step(now, frames)
             if rest_s := radio.rest_s(woken, wake - now):
                 rest_until = now + rest_s
