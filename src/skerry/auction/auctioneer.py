@@ -28,6 +28,7 @@ from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.rebalancing.demand import DemandAdvertiser
 from skerry.auction.slots import Slots
 from skerry.auction.trip_times import basis_of_bids
+from skerry.auction.x import X, C
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.net.radio.logical_clock import LAST_TIME_S
@@ -57,6 +58,7 @@ class _Parcel:
     awarded: NodeId | None = None
     untold_until: float = -inf  # the fleet hears nothing of its award before this
     unlisted_key: int | None = None
+    offered_at: float = 0.0
     reranked: bool = False  # since it was listed
 
 
@@ -81,7 +83,7 @@ class DefaultAuctioneer:
         self._list_at = inf
         self._holding_back = False
         """Some parcels wait to be admitted to the auction."""
-        self._reorder_at = -inf
+        self._reorder_at = self._paced_at = -inf
         self._late: set[NodeId] = set()
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
         self._awards = context.random.getrandbits(32)
@@ -124,7 +126,7 @@ class DefaultAuctioneer:
             if self._slots.any_emptied and not fresh:
                 # An island may still have it in its old slot, and no view may hold a parcel twice.
                 self._begin_epoch(now)
-            self._parcels[task] = _Parcel(eject, rank_s)
+            self._parcels[task] = _Parcel(eject, rank_s, offered_at=now)
         elif (
             parcel.awarded is None
             and parcel.rank_s != rank_s
@@ -268,7 +270,13 @@ class DefaultAuctioneer:
                 self._gossip.resend([] if parcel.awarded is None else [listed.key])
             elif parcel.awarded is None and (self._holding_back or not self._admission.allows(logical_now_s)):
                 self._holding_back = True
+            elif X["PACE"] and parcel.awarded is None and now < self._paced_at + X["PACE"] and len(self._slots.listed) >= X["HEAD"] and len(self._parcels) > X["DEEP"] and (
+                now > parcel.offered_at + X["OLD"] or self._gossip.late_s(logical_now_s) > X["LATE"]
+            ):
+                self._list_at = min(self._list_at, now + 0.05); C["held"] += 1
+                break
             elif (slot := next(free, None)) is not None:
+                self._paced_at = now; C["list"] += 1
                 self._put_up(task, slot, now)
 
     def _put_up(self, task: str, slot: Claim, now: float) -> None:

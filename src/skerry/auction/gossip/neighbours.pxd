@@ -1,6 +1,7 @@
 cdef double _REMEMBERED_S, _RESIGNING_CHANCE
 
 cdef class Neighbours:
+    cdef public int least_shared
     cdef public long long count, hops
     cdef public bint quiet, _is_station
     cdef public set weak, strong

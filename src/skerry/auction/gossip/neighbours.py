@@ -38,6 +38,7 @@ class _Neighbour(NamedTuple):
 class Neighbours:
     def __init__(self, me: NodeId, config: GossipConfig, kbit_s: float, random: Random) -> None:
         self.count = 0
+        self.least_shared = 9
         self.quiet = False
         self.weak: set[NodeId] = set()
         self.strong: set[NodeId] = set()
@@ -71,6 +72,7 @@ class Neighbours:
         shared = {node: len(other[2]) - len(other[2].translate(None, tags)) for node, other in known.items()}
         self.count = len(known)
         self.weak = {node for node, count in shared.items() if count < config.shared_relays}
+        self.least_shared = min(shared.values(), default=9)
         self.strong = known.keys() - self.weak
         if self.quiet:
             needless = min(shared.values(), default=0) >= config.least_relays
