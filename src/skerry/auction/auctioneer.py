@@ -83,7 +83,7 @@ class DefaultAuctioneer:
         self._list_at = inf
         self._holding_back = False
         """Some parcels wait to be admitted to the auction."""
-        self._reorder_at = self._paced_at = -inf
+        self._reorder_at = self._paced_at = -inf; self._fresh = [-inf] * 30
         self._late: set[NodeId] = set()
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
         self._awards = context.random.getrandbits(32)
@@ -121,7 +121,7 @@ class DefaultAuctioneer:
         parcel = self._parcels.get(task)
         if fresh:
             self._open_if_put_off(now)
-            self._demand.on_arrival()
+            self._demand.on_arrival(); self._fresh = self._fresh[1:] + [now]
         if parcel is None:
             if self._slots.any_emptied and not fresh:
                 # An island may still have it in its old slot, and no view may hold a parcel twice.
@@ -271,9 +271,9 @@ class DefaultAuctioneer:
             elif parcel.awarded is None and (self._holding_back or not self._admission.allows(logical_now_s)):
                 self._holding_back = True
             elif X["PACE"] and parcel.awarded is None and now < self._paced_at + X["PACE"] and len(self._slots.listed) >= X["HEAD"] and len(self._parcels) > X["DEEP"] and (
-                now > parcel.offered_at + X["OLD"] or self._gossip.late_s(logical_now_s) > X["LATE"]
+                now > parcel.offered_at + X["OLD"] or self._gossip.late_s(logical_now_s) > X["LATE"] or (now < self._fresh[-1] + X["RUSH"] and now < self._fresh[-int(X["RUSHN"])] + 1)
             ):
-                self._list_at = min(self._list_at, now + 0.05); C["held"] += 1
+                self._list_at = min(self._list_at, now + 0.03); C["held"] += 1
                 break
             elif (slot := next(free, None)) is not None:
                 self._paced_at = now; C["list"] += 1
