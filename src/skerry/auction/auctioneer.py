@@ -271,7 +271,7 @@ class DefaultAuctioneer:
             elif parcel.awarded is None and (self._holding_back or not self._admission.allows(logical_now_s)):
                 self._holding_back = True
             elif X["PACE"] and parcel.awarded is None and now < self._paced_at + X["PACE"] and len(self._slots.listed) >= X["HEAD"] and len(self._parcels) > X["DEEP"] and (
-                now > parcel.offered_at + X["OLD"] or self._gossip.late_s(logical_now_s) > X["LATE"] or (now < self._fresh[-1] + X["RUSH"] and now < self._fresh[-int(X["RUSHN"])] + 1)
+                (now > parcel.offered_at + X["OLD"] and len(self._parcels) - len(self._slots.listed) > X["BACK"]) or (logical_now_s < self._gossip._naps._late_at + X["HOLD"] * (len(self._parcels) - len(self._slots.listed)) if X["HOLD"] else self._gossip.late_s(logical_now_s) > X["LATE"]) or (now < self._fresh[-1] + X["RUSH"] and now < self._fresh[-int(X["RUSHN"])] + 1)
             ):
                 self._list_at = min(self._list_at, now + 0.03); C["held"] += 1
                 break

@@ -162,7 +162,7 @@ class Gossip:
                     self.reports.receive(message.reports, neighbours.hops, sender_hops, relay, logical_now_s)
         self._woken = woken
         if nap_s := self._naps.take(logical_now_s, quiet=not relay, weak=bool(neighbours.weak)):
-            if X["LNAP"] and neighbours.least_shared == 0:
+            if X["LNAP"] and (neighbours.edge or (X["SNAP"] and self._me >= 32768)):
                 nap_s = min(nap_s, X["LNAP"]); self._naps.until_s = logical_now_s + nap_s + .001
             self._radio.nap(nap_s); C["naps"] += 1; C["nap_ms"] += 1000 * nap_s; C["delay_ms"] += 1000 * self._naps._delay_s
         C["rxrec"] += nrec; C["differ"] += nnews
@@ -181,6 +181,8 @@ class Gossip:
             if message.digest == digest and sender in weak:
                 self._shown[sender] = digest
                 self._queue.confirm(sender)
+            if X["ALL"] and not to_me and message.summary and message.digest != digest and sender in self.neighbours.needy:
+                self._queue.add(self._missing_from(message.summary, logical_now_s))
             if to_me and message.summary:
                 if not message.flags & REPLY:
                     self._count("gossip_summary_answered")
@@ -246,6 +248,9 @@ class Gossip:
         self._link.send(payload, now)
         if neighbours.least_shared < 2 and fresh > X["MANY"]:
             for _ in range(int(X["DUP1"] if neighbours.least_shared else X["DUP0"])):
+                self._link.send(payload, now); C["dup"] += 1
+        if neighbours.edge and (fresh or message.summary) and self._naps.in_rush(logical_now_s):
+            for _ in range(int(X["COPIES"])):
                 self._link.send(payload, now); C["dup"] += 1
         C["lone"] += neighbours.least_shared == 0; C["weak"] += neighbours.least_shared == 1
         if self._me in WATCH: L(self._me, "> r%d%s" % (len(records), "" if message.peer is None else ("R" if message.flags & 4 else "Q") + str(message.peer)), len(queue.unsent))

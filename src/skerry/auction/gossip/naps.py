@@ -29,7 +29,7 @@ class Naps:
         """The end of the latest nap."""
         self._config = config
         self._random = random
-        self._delay_s = self._peak = self._peak_s = 0.0
+        self._delay_s = self._late_at = self._peak = self._peak_s = 0.0
         self._news_s = 0.0
         self._recent_news = 0.0
         """A fading count of the records that this node has learnt, as it stood at `_news_s`."""
@@ -39,6 +39,7 @@ class Naps:
         self._recent_news, self._news_s = self._recent_news_at(logical_now_s) + records, logical_now_s
         delay_s = logical_now_s - max(sent_s, min(self.until_s, logical_now_s)) + X["LAG"]
         if X['HALF']: self._peak = max(self.peak(logical_now_s), delay_s); self._peak_s = logical_now_s
+        if delay_s > X['LATE']: self._late_at = logical_now_s
         self._delay_s += (delay_s - self._delay_s) * _DELAY_GAIN
         self.round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, 3 * self._delay_s))
 
