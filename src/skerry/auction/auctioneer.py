@@ -83,6 +83,7 @@ class DefaultAuctioneer:
         self._list_at = inf
         self._holding_back = False
         """Some parcels wait to be admitted to the auction."""
+        self.coming = 0
         self._reorder_at = self._paced_at = -inf; self._fresh = [-inf] * 30
         self._late: set[NodeId] = set()
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
@@ -270,7 +271,7 @@ class DefaultAuctioneer:
                 self._gossip.resend([] if parcel.awarded is None else [listed.key])
             elif parcel.awarded is None and (self._holding_back or not self._admission.allows(logical_now_s)):
                 self._holding_back = True
-            elif X["PACE"] and parcel.awarded is None and now < self._paced_at + X["PACE"] and len(self._slots.listed) >= X["HEAD"] and len(self._parcels) > X["DEEP"] and (
+            elif X["PACE"] and parcel.awarded is None and now < self._paced_at + X["PACE"] and len(self._slots.listed) >= X["HEAD"] and len(self._parcels) + self.coming > X["DEEP"] and ((X["COMING"] and self.coming) or
                 (now > parcel.offered_at + X["OLD"] and len(self._parcels) - len(self._slots.listed) > X["BACK"]) or (logical_now_s < self._gossip._naps._late_at + X["HOLD"] * (len(self._parcels) - len(self._slots.listed)) if X["HOLD"] else self._gossip.late_s(logical_now_s) > X["LATE"]) or (now < self._fresh[-1] + X["RUSH"] and now < self._fresh[-int(X["RUSHN"])] + 1)
             ):
                 self._list_at = min(self._list_at, now + 0.03); C["held"] += 1

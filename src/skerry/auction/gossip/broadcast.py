@@ -256,6 +256,7 @@ class Gossip:
         if self._me in WATCH: L(self._me, "> r%d%s" % (len(records), "" if message.peer is None else ("R" if message.flags & 4 else "Q") + str(message.peer)), len(queue.unsent))
         if records or queue.repeating or queue.repeat_s < inf:
             doubtful = [node for node in neighbours.weak if self._shown.get(node) != digest]
+            queue.ride = not (X["NORIDE"] and self._naps._delay_s > X["NORIDE"] and self._naps.in_rush(logical_now_s))
             queue.on_sent(records, doubtful, logical_now_s + _REPEAT_S)
             self._shown.clear()
         self._on_sent(len(payload), logical_now_s)

@@ -41,7 +41,7 @@ class Naps:
         if X['HALF']: self._peak = max(self.peak(logical_now_s), delay_s); self._peak_s = logical_now_s
         if delay_s > X['LATE']: self._late_at = logical_now_s
         self._delay_s += (delay_s - self._delay_s) * _DELAY_GAIN
-        self.round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, 3 * self._delay_s))
+        self.round_trip_s = min(X["RTMAX"] or _MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, (X["RTK"] or 3) * self._delay_s))
 
     def peak(self, t):
         return self._peak * exp2(min(0.0, self._peak_s - t) / X['HALF'])
@@ -55,7 +55,7 @@ class Naps:
             return 0.0
         config = self._config
         nap_s = max(
-            RADIO_GAP_S if weak and not X["WNAP"] else config.nap_s, config.late_naps * (self._delay_s - _USUAL_DELAY_S)
+            RADIO_GAP_S if weak and not X["WNAP"] else config.nap_s, config.late_naps * (self._delay_s - (X["USUAL"] or _USUAL_DELAY_S))
         )
         nap_s = min(X["MAXNAP"] or _LONGEST_NAP_S, nap_s * config.quiet_naps if quiet else nap_s)
         nap_s *= 0.5 + self._random.random()
