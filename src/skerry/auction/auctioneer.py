@@ -28,7 +28,6 @@ from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.rebalancing.demand import DemandAdvertiser
 from skerry.auction.slots import Slots
 from skerry.auction.trip_times import basis_of_bids
-from skerry.auction.x import X, C
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.net.radio.logical_clock import LAST_TIME_S
@@ -58,7 +57,6 @@ class _Parcel:
     awarded: NodeId | None = None
     untold_until: float = -inf  # the fleet hears nothing of its award before this
     unlisted_key: int | None = None
-    offered_at: float = 0.0
     reranked: bool = False  # since it was listed
 
 
@@ -83,8 +81,7 @@ class DefaultAuctioneer:
         self._list_at = inf
         self._holding_back = False
         """Some parcels wait to be admitted to the auction."""
-        self.coming = 0
-        self._reorder_at = self._paced_at = -inf; self._fresh = [-inf] * 30
+        self._reorder_at = -inf
         self._late: set[NodeId] = set()
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
         self._awards = context.random.getrandbits(32)
@@ -122,12 +119,12 @@ class DefaultAuctioneer:
         parcel = self._parcels.get(task)
         if fresh:
             self._open_if_put_off(now)
-            self._demand.on_arrival(); self._fresh = self._fresh[1:] + [now]
+            self._demand.on_arrival()
         if parcel is None:
             if self._slots.any_emptied and not fresh:
                 # An island may still have it in its old slot, and no view may hold a parcel twice.
                 self._begin_epoch(now)
-            self._parcels[task] = _Parcel(eject, rank_s, offered_at=now)
+            self._parcels[task] = _Parcel(eject, rank_s)
         elif (
             parcel.awarded is None
             and parcel.rank_s != rank_s
@@ -271,13 +268,7 @@ class DefaultAuctioneer:
                 self._gossip.resend([] if parcel.awarded is None else [listed.key])
             elif parcel.awarded is None and (self._holding_back or not self._admission.allows(logical_now_s)):
                 self._holding_back = True
-            elif X["PACE"] and parcel.awarded is None and now < self._paced_at + X["PACE"] and len(self._slots.listed) >= X["HEAD"] and len(self._parcels) + self.coming > X["DEEP"] and ((X["COMING"] and self.coming) or
-                (now > parcel.offered_at + X["OLD"] and len(self._parcels) - len(self._slots.listed) > X["BACK"]) or (logical_now_s < self._gossip._naps._late_at + X["HOLD"] * (len(self._parcels) - len(self._slots.listed)) if X["HOLD"] else self._gossip.late_s(logical_now_s) > X["LATE"]) or (now < self._fresh[-1] + X["RUSH"] and now < self._fresh[-int(X["RUSHN"])] + 1)
-            ):
-                self._list_at = min(self._list_at, now + 0.03); C["held"] += 1
-                break
             elif (slot := next(free, None)) is not None:
-                self._paced_at = now; C["list"] += 1
                 self._put_up(task, slot, now)
 
     def _put_up(self, task: str, slot: Claim, now: float) -> None:

@@ -11,7 +11,6 @@ from skerry.auction.gossip.dock_sync import read_dock_sync, write_dock_sync
 from skerry.auction.planner import Planner
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.trip_times import basis_of_bids
-from skerry.auction.x import C
 from skerry.model.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext, Radio
@@ -59,7 +58,7 @@ class DefaultBidder:
                 self._start()
                 self._started = now
                 return now
-            self._review(now, logical_now_s); C["rev"] += 1
+            self._review(now, logical_now_s)
         elif logical_now_s >= self._renew_s:
             self._renew(now, logical_now_s)
         return self._gossip.send(now, logical_now_s, min(self._bid_s, bundle.due_s))

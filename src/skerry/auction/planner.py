@@ -23,7 +23,6 @@ from skerry.auction.rebalancing.intent import IntentAdvertiser
 from skerry.auction.rebalancing.reachability import StationReachability
 from skerry.auction.rebalancing.rebalancer import Rebalancer
 from skerry.auction.trip_times import Trips, nearest
-from skerry.auction.x import X
 from skerry.model.floor import Cell
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
@@ -128,7 +127,7 @@ class Planner:
             self._rebalance(trips, logical_now_s, looking=looking)
             return
         self._target = fetching = claims[0].induct
-        if looking and (not X["PEACE"] or logical_now_s >= self._bundle._selection.tradable_from_s(claims[0])) and self._adverts.is_out_of_touch(fetching, logical_now_s - self._config.out_of_touch_s):
+        if looking and self._adverts.is_out_of_touch(fetching, logical_now_s - self._config.out_of_touch_s):
             # The parcel has probably left, so the claim must not keep the robot from a better call.
             self._rebalance(trips, logical_now_s, looking=True)
             if self._target != fetching:

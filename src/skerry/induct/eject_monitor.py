@@ -10,7 +10,6 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from math import inf
 
-from skerry.auction.x import X
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.net.wire.messages import Ping, Suspect, Wire
@@ -44,7 +43,7 @@ class EjectMonitor:
         self._wire = wire
         self._ask = ask
         self._watches: dict[NodeId, _Watch] = {}
-        self._add_at = self._wire_heard_at = self._call_at = -inf
+        self._wire_heard_at = self._call_at = -inf
 
     def __len__(self) -> int:
         return len(self._watches)
@@ -104,10 +103,7 @@ class EjectMonitor:
         """Asks those that are due. Returns those just found silent once more, and when to look again."""
         silent, wake, in_doubt = [], inf, False
         for eject in sorted(wanted - self._watches.keys()):
-            if now < self._add_at:
-                wake = self._add_at
-                break
-            self._watches[eject] = _Watch(); self._add_at = now + X["PING"]
+            self._watches[eject] = _Watch()
         for eject, watch in list(self._watches.items()):
             watch.probe_only &= eject not in wanted
             if now >= watch.judge_at:

@@ -85,7 +85,6 @@ class InductNode:
             self._on_plan(now)
         if now >= self._due:
             self._turn(now)
-        if self._own.intake: self._auctioneer.coming = sum(t not in self._own.ledger.committed for t in self._own.intake._untold)
         wake = self._auctioneer.step(now, frames)
         self.telemetry.step(now)
         if self._handover.undecided:  # what the auctioneer has just heard may have made up its mind

@@ -18,7 +18,6 @@ from skerry.auction.consensus.leases import INTERVAL_S, first_lease
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.trip_times import Trips
-from skerry.auction.x import X
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import LEASE_S, NodeContext
 
@@ -78,8 +77,6 @@ class Bundle:
                     self._take_up(claim)
             elif claim.robot == NOBODY and claim.eject != NOBODY:
                 opened.add(claim.induct)
-        if X['CALM'] and self._claims and self._damping.is_storm(logical_now_s):
-            opened.clear()
         for induct in opened.difference(self._chances):
             if (wait_s := self._wait_to_bid_s(induct)) < inf:
                 self._chances[induct] = logical_now_s + wait_s

@@ -18,7 +18,6 @@ from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.trip_times import Trips
-from skerry.auction.x import X
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
 
@@ -75,7 +74,7 @@ class Selection:
         return max(self._config.least_margin_s(halted=self._halted), self._config.margin_share * cost_s)
 
     def backoff_s(self, cost_s: float) -> float:
-        return min(self._config.backoff * self._publisher.round_trip_s * cost_s * (cost_s / X['QUAD'] if X['QUAD'] else 1), self._longest_backoff_s)
+        return min(self._config.backoff * self._publisher.round_trip_s * cost_s, self._longest_backoff_s)
 
     def choose(
         self, trips: Trips, mine: Claim | None, is_barred: Callable[[NodeId], bool], *, first: bool

@@ -28,7 +28,6 @@ from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import FEW, Neighbours
 from skerry.auction.gossip.send_queue import SendQueue
 from skerry.auction.gossip.status_relay import ReportRelay
-from skerry.auction.x import C, X, tick, L, WATCH
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.net.radio.transceiver import Transceiver
@@ -85,9 +84,6 @@ class Gossip:
     def round_trip_s(self) -> float:
         return self._naps.round_trip_s
 
-    def late_s(self, logical_now_s):
-        return self._naps.peak(logical_now_s) if X["HALF"] else self._naps._delay_s
-
     def publish(self, claim: Claim, logical_now_s: float) -> None:
         self.merge([claim.pack()], logical_now_s, relay=True)
 
@@ -116,7 +112,6 @@ class Gossip:
         former_digest = self._store.digest
         if changed := self._table.merge(records, logical_now_s):
             self._anti_entropy.on_change(former_digest, logical_now_s)
-            C["new"] += len(changed)
             if relay:
                 self._queue.add(changed)
 
@@ -135,24 +130,17 @@ class Gossip:
         logical_now_s = self.advance(now)
         store, neighbours, relay = self._store, self.neighbours, not self.neighbours.quiet
         messages, woken = [], False
-        tick(self._me, neighbours.quiet, neighbours.count); C["step"] += 1; C["rx"] += len(heard); nrec = nnews = 0
         adverts: list[bytes] = []
-        seen = set()
         for sender, payload, sent_s in heard:
-            if len(payload) > 100:
-                if (sender, payload[:64]) in seen: continue
-                seen.add((sender, payload[:64]))
             if (message := self._decode(payload)) is None:
                 self._count("radio_malformed")
                 continue
             messages.append((sender, message, sent_s))
             if message.records:
-                woken = True; nrec += len(message.records) // 25
+                woken = True
                 if message.digest != store.digest and (news := store.not_held(message.records)):
-                    nnews += len(news)
                     self._naps.on_news(len(news), sent_s, logical_now_s)
-                    self.merge(news, logical_now_s, relay=relay and not (X["LEAF"] and neighbours.count == 1 and sender in neighbours.weak))
-            if self._me in WATCH: L(self._me, "<%d r%d%s%s d%d" % (sender, len(message.records)//25, "" if message.peer is None else ("R" if message.flags & 4 else "Q") + str(message.peer), "B" * (message.flags & 1), 1000 * (logical_now_s - sent_s)), nnews)
+                    self.merge(news, logical_now_s, relay=relay)
             if message.adverts:
                 adverts += message.adverts
             if message.hello:
@@ -162,11 +150,7 @@ class Gossip:
                     self.reports.receive(message.reports, neighbours.hops, sender_hops, relay, logical_now_s)
         self._woken = woken
         if nap_s := self._naps.take(logical_now_s, quiet=not relay, weak=bool(neighbours.weak)):
-            if X["LNAP"] and (neighbours.edge or (X["SNAP"] and self._me >= 32768)):
-                nap_s = min(nap_s, X["LNAP"]); self._naps.until_s = logical_now_s + nap_s + .001
-            self._radio.nap(nap_s); C["naps"] += 1; C["nap_ms"] += 1000 * nap_s; C["delay_ms"] += 1000 * self._naps._delay_s
-        C["rxrec"] += nrec; C["differ"] += nnews
-        C["adv"] += len(adverts)
+            self._radio.nap(nap_s)
         if adverts:
             self.merge_adverts(adverts, logical_now_s, relay=relay)
         self._compare(messages, logical_now_s)
@@ -181,14 +165,12 @@ class Gossip:
             if message.digest == digest and sender in weak:
                 self._shown[sender] = digest
                 self._queue.confirm(sender)
-            if X["ALL"] and not to_me and message.summary and message.digest != digest and sender in self.neighbours.needy:
-                self._queue.add(self._missing_from(message.summary, logical_now_s))
             if to_me and message.summary:
                 if not message.flags & REPLY:
                     self._count("gossip_summary_answered")
                     self._reply_to = sender
                 if message.digest != digest:
-                    n = len(self._queue.unsent); self._queue.add(self._missing_from(message.summary, logical_now_s)); C["repair"] += len(self._queue.unsent) - n
+                    self._queue.add(self._missing_from(message.summary, logical_now_s))
 
     def _missing_from(self, summary: bytes, logical_now_s: float) -> list[bytes]:
         """A change that is still on its way explains a bucket's difference, but may also hide an older loss.
@@ -213,7 +195,7 @@ class Gossip:
         while logical_now_s >= self._air_free_s:
             peer, summary = self._reply_to, b""
             napping = self.neighbours.quiet and not self._woken and logical_now_s < self._naps.until_s
-            if peer is None and not napping and (len(queue.unsent) * RECORD_BYTES < self._room_bytes or (X["ASK"] and self.neighbours.least_shared == 0)):
+            if peer is None and not napping and len(queue.unsent) * RECORD_BYTES < self._room_bytes:
                 peer, summary = anti_entropy.question(self._room_bytes * 3 // 4, logical_now_s)
             urgent = bool(queue.unsent) or peer is not None or logical_now_s >= queue.repeat_s - _REPEAT_S / 2
             if not urgent and logical_now_s < self._early_beacon_s:
@@ -237,26 +219,15 @@ class Gossip:
             message.hello = neighbours.hello(room // 2, logical_now_s)
             room -= len(message.hello)
         records = self._add_records(message, room) if queue.unsent or queue.repeating else []
-        fresh = len(records) - len(queue.repeating) if len(queue.unsent) < len(records) else len(records)
-        fresh = min(len(records), len(queue.unsent))
         message.flags |= QUIET * neighbours.quiet | BUSY * queue.holds_more_than(records)
         room -= len(message.records)
         # In a rush a longer frame is likelier to collide, and adverts can wait for the next hello.
         if message.hello or not self._naps.in_rush(logical_now_s):
             self._add_background(message, room, logical_now_s)
-        payload = codec.encode(message); C["tx"] += 1; C["txrec"] += len(records); C["summ"] += bool(message.summary); C["left"] += len(queue.unsent)
+        payload = codec.encode(message)
         self._link.send(payload, now)
-        if neighbours.least_shared < 2 and fresh > X["MANY"]:
-            for _ in range(int(X["DUP1"] if neighbours.least_shared else X["DUP0"])):
-                self._link.send(payload, now); C["dup"] += 1
-        if neighbours.edge and (fresh or message.summary) and self._naps.in_rush(logical_now_s):
-            for _ in range(int(X["COPIES"])):
-                self._link.send(payload, now); C["dup"] += 1
-        C["lone"] += neighbours.least_shared == 0; C["weak"] += neighbours.least_shared == 1
-        if self._me in WATCH: L(self._me, "> r%d%s" % (len(records), "" if message.peer is None else ("R" if message.flags & 4 else "Q") + str(message.peer)), len(queue.unsent))
         if records or queue.repeating or queue.repeat_s < inf:
             doubtful = [node for node in neighbours.weak if self._shown.get(node) != digest]
-            queue.ride = not (X["NORIDE"] and self._naps._delay_s > X["NORIDE"] and self._naps.in_rush(logical_now_s))
             queue.on_sent(records, doubtful, logical_now_s + _REPEAT_S)
             self._shown.clear()
         self._on_sent(len(payload), logical_now_s)
@@ -273,7 +244,7 @@ class Gossip:
         """Charges a frame to the node's share of the air, and puts off the next beacon."""
         config, neighbours = self._config, self.neighbours
         spent_s = (payload_bytes + _AIR_OVERHEAD_BYTES) / neighbours.bytes_s
-        self._air_free_s = max(self._air_free_s, logical_now_s - _AIR_WINDOW_S - X["WIN"]) + spent_s
+        self._air_free_s = max(self._air_free_s, logical_now_s - _AIR_WINDOW_S) + spent_s
         gap_s = config.beacon_s * (0.9 + 0.3 * self._random.random())
         if neighbours.count <= config.few_neighbours:
             gap_s /= 2

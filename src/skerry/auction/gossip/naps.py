@@ -10,7 +10,6 @@ from math import exp2
 from random import Random
 
 from skerry.auction.gossip.config import GossipConfig
-from skerry.auction.x import X
 from skerry.model.ports import RADIO_GAP_S
 
 _NEWS_HALF_LIFE_S = 0.1
@@ -29,7 +28,7 @@ class Naps:
         """The end of the latest nap."""
         self._config = config
         self._random = random
-        self._delay_s = self._late_at = self._peak = self._peak_s = 0.0
+        self._delay_s = 0.0
         self._news_s = 0.0
         self._recent_news = 0.0
         """A fading count of the records that this node has learnt, as it stood at `_news_s`."""
@@ -37,14 +36,9 @@ class Naps:
     def on_news(self, records: int, sent_s: float, logical_now_s: float) -> None:
         """A frame has brought new records. Its delay does not count the nap that the node chose to take."""
         self._recent_news, self._news_s = self._recent_news_at(logical_now_s) + records, logical_now_s
-        delay_s = logical_now_s - max(sent_s, min(self.until_s, logical_now_s)) + X["LAG"]
-        if X['HALF']: self._peak = max(self.peak(logical_now_s), delay_s); self._peak_s = logical_now_s
-        if delay_s > X['LATE']: self._late_at = logical_now_s
+        delay_s = logical_now_s - max(sent_s, min(self.until_s, logical_now_s))
         self._delay_s += (delay_s - self._delay_s) * _DELAY_GAIN
-        self.round_trip_s = min(X["RTMAX"] or _MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, (X["RTK"] or 3) * self._delay_s))
-
-    def peak(self, t):
-        return self._peak * exp2(min(0.0, self._peak_s - t) / X['HALF'])
+        self.round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, 3 * self._delay_s))
 
     def in_rush(self, logical_now_s: float) -> bool:
         return self._recent_news_at(logical_now_s) >= self._config.rush_records
@@ -55,9 +49,9 @@ class Naps:
             return 0.0
         config = self._config
         nap_s = max(
-            RADIO_GAP_S if weak and not X["WNAP"] else config.nap_s, config.late_naps * (self._delay_s - (X["USUAL"] or _USUAL_DELAY_S))
+            RADIO_GAP_S if weak else config.nap_s, config.late_naps * (self._delay_s - _USUAL_DELAY_S)
         )
-        nap_s = min(X["MAXNAP"] or _LONGEST_NAP_S, nap_s * config.quiet_naps if quiet else nap_s)
+        nap_s = min(_LONGEST_NAP_S, nap_s * config.quiet_naps if quiet else nap_s)
         nap_s *= 0.5 + self._random.random()
         self.until_s = logical_now_s + nap_s + 0.001  # a driver may round a nap up to a whole millisecond
         return nap_s

@@ -1,9 +1,6 @@
 cdef double _REMEMBERED_S, _RESIGNING_CHANCE
 
 cdef class Neighbours:
-    cdef public set needy
-    cdef public bint edge
-    cdef public int least_shared
     cdef public long long count, hops
     cdef public bint quiet, _is_station
     cdef public set weak, strong

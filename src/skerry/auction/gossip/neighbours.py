@@ -17,7 +17,6 @@ from random import Random
 from typing import NamedTuple
 
 from skerry.auction.gossip.config import GossipConfig
-from skerry.auction.x import X
 from skerry.model.node_names import Kind, NodeId
 
 UNREACHABLE_HOPS = 24
@@ -39,8 +38,6 @@ class _Neighbour(NamedTuple):
 class Neighbours:
     def __init__(self, me: NodeId, config: GossipConfig, kbit_s: float, random: Random) -> None:
         self.count = 0
-        self.needy = set(); self.edge = False
-        self.least_shared = 9
         self.quiet = False
         self.weak: set[NodeId] = set()
         self.strong: set[NodeId] = set()
@@ -74,9 +71,6 @@ class Neighbours:
         shared = {node: len(other[2]) - len(other[2].translate(None, tags)) for node, other in known.items()}
         self.count = len(known)
         self.weak = {node for node, count in shared.items() if count < config.shared_relays}
-        self.least_shared = min(shared.values(), default=9)
-        self.needy = {node for node, other in known.items() if len(other[2]) <= X["NEEDY"]} if X["NEEDY"] else set()
-        self.edge = bool(self.needy) or 0 < len(tags) <= X["NEEDY"]
         self.strong = known.keys() - self.weak
         if self.quiet:
             needless = min(shared.values(), default=0) >= config.least_relays

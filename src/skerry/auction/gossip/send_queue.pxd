@@ -4,7 +4,6 @@ cdef double inf
 cdef int KEY_BYTES
 
 cdef class SendQueue:
-    cdef public bint ride
     cdef public dict unsent, repeating
     cdef public double repeat_s
     cdef public RecordStore _store

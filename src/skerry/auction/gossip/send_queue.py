@@ -65,7 +65,7 @@ class SendQueue:
             key = record[:KEY_BYTES]
             if key in unsent:
                 del unsent[key]
-                times = config.repeats if doubtful and config.repeats else config.rides * self.ride
+                times = config.repeats if doubtful and config.repeats else config.rides
                 if times and len(repeating) < _MOST_REPEATED:
                     repeating[key] = times
                     self._unconfirmed.update(doubtful if config.repeats else ())
