@@ -69,6 +69,7 @@ class DefaultAuctioneer:
         self._recorder = context.recorder
         self._slots = Slots(context.me, context.recorder)
         self._parcels: dict[str, _Parcel] = {}
+        self._saving = 0
         self._started = inf
         turn = (0.5 + context.me * _GOLDEN_RATIO % 1) * len(context.floor.induct_ids)
         self._listen_s = max(_LISTEN_S, turn / _OPENINGS_A_SECOND)
@@ -114,6 +115,9 @@ class DefaultAuctioneer:
             self._deferring = True
         else:
             self._open_if_put_off(now)
+
+    def expect(self, saving: int) -> None:
+        self._saving = saving
 
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
         parcel = self._parcels.get(task)
@@ -241,7 +245,7 @@ class DefaultAuctioneer:
     # Listing
 
     def _hold_auction(self, now: float, logical_now_s: float) -> None:
-        self._admission.observe(len(self._parcels), logical_now_s)
+        self._admission.observe(len(self._parcels), self._saving, logical_now_s)
         self._damping.observe(self._table.renamings, logical_now_s)
         self._list_at = max(self._list_at, self._started + self._listen_s)
         if now >= self._list_at or (self._holding_back and self._admission.allows(logical_now_s)):
@@ -270,6 +274,7 @@ class DefaultAuctioneer:
                 self._holding_back = True
             elif (slot := next(free, None)) is not None:
                 self._put_up(task, slot, now)
+                self._admission.on_listed(logical_now_s)
 
     def _put_up(self, task: str, slot: Claim, now: float) -> None:
         parcel, logical_now_s = self._parcels[task], self._gossip.clock.at(now)

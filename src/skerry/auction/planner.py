@@ -127,6 +127,7 @@ class Planner:
             self._rebalance(trips, logical_now_s, looking=looking)
             return
         self._target = fetching = claims[0].induct
+        looking = looking and self._bundle.may_give_up(claims[0], logical_now_s)
         if looking and self._adverts.is_out_of_touch(fetching, logical_now_s - self._config.out_of_touch_s):
             # The parcel has probably left, so the claim must not keep the robot from a better call.
             self._rebalance(trips, logical_now_s, looking=True)

@@ -18,6 +18,7 @@ _QUIET_S = 10.0  # between questions to a station that answers
 _URGENT_S = 4.0  # to one that doesn't, or that a late parcel is expected at
 _ANSWER_S = 0.5
 _CALL_GAP_S = 0.1  # the first answer of a new incarnation takes six messages, any of which may be lost
+_NEW_WATCH_GAP_S = 0.2  # or a flood of tasks would set off as many first greetings at once
 _REFERENCES = 2
 MONITORS = 3
 ROUND_S = 20.0
@@ -43,7 +44,7 @@ class EjectMonitor:
         self._wire = wire
         self._ask = ask
         self._watches: dict[NodeId, _Watch] = {}
-        self._wire_heard_at = self._call_at = -inf
+        self._wire_heard_at = self._call_at = self._new_watch_at = -inf
 
     def __len__(self) -> int:
         return len(self._watches)
@@ -103,7 +104,10 @@ class EjectMonitor:
         """Asks those that are due. Returns those just found silent once more, and when to look again."""
         silent, wake, in_doubt = [], inf, False
         for eject in sorted(wanted - self._watches.keys()):
-            self._watches[eject] = _Watch()
+            if now < self._new_watch_at:
+                wake = self._new_watch_at
+                break
+            self._watches[eject], self._new_watch_at = _Watch(), now + _NEW_WATCH_GAP_S
         for eject, watch in list(self._watches.items()):
             watch.probe_only &= eject not in wanted
             if now >= watch.judge_at:

@@ -77,6 +77,9 @@ class Auctioneer(Participant, Protocol):
     def open(self, epoch: int, now: float) -> None:
         """The ledger has caught up, in a new highest epoch. Until then an auctioneer only relays."""
 
+    def expect(self, saving: int) -> None:
+        """This many new tasks are being saved, and will soon be offered. A strategy may ignore that."""
+
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
         """A saved parcel waits on the belt. Parcels go in the order of `rank_s`, a time on this node's
         clock: the arrival, brought forward for a priority or a near cutoff. Offering again changes the

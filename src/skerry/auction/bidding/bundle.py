@@ -61,6 +61,10 @@ class Bundle:
         parcels = map(self._table.parcel, self._claims)
         return [claim for claim in parcels if claim is not None and claim.robot == self._me]
 
+    def may_give_up(self, claim: Claim, logical_now_s: float) -> bool:
+        """Whether damping allowed that at the last revision."""
+        return logical_now_s >= self._selection.tradable_from_s(claim)
+
     def on_changes(self, changes: Sequence[Claim], logical_now_s: float) -> None:
         """Looks through what has changed in the table for claims won and lost, and for unclaimed parcels."""
         self._damping.observe(self._table.renamings, logical_now_s)
@@ -78,7 +82,7 @@ class Bundle:
             elif claim.robot == NOBODY and claim.eject != NOBODY:
                 opened.add(claim.induct)
         for induct in opened.difference(self._chances):
-            if (wait_s := self._wait_to_bid_s(induct)) < inf:
+            if (wait_s := self._wait_to_bid_s(induct, logical_now_s)) < inf:
                 self._chances[induct] = logical_now_s + wait_s
         self.due_s = min(
             self.due_s, logical_now_s if self._changed else min(self._chances.values(), default=inf)
@@ -109,7 +113,7 @@ class Bundle:
         again_s = inf
         while len(self._claims) < self._config.bundle:
             mine = held.pop(0) if held else None
-            tradable = mine is None or logical_now_s >= selection.tradable_from_s(mine)
+            tradable = mine is None or self.may_give_up(mine, logical_now_s)
             if mine is None and self._claims and self._damping.is_storm(logical_now_s):
                 break  # a later parcel can wait until the first claims have reached everyone
             if mine and tradable and self._has_fallen_behind(mine, trips, logical_now_s):
@@ -168,9 +172,9 @@ class Bundle:
             self._claims = {claim.key: claim, **self._claims}
         self._claims[claim.key], self._changed = claim, True
 
-    def _wait_to_bid_s(self, induct: NodeId) -> float:
+    def _wait_to_bid_s(self, induct: NodeId, logical_now_s: float) -> float:
         """A new parcel could replace the first in the bundle, or go on its end. A revision sees the rest."""
-        if not self._legs:
+        if not self._legs or (self._claims and self._damping.is_storm(logical_now_s)):
             return inf
         cost_s = self._legs[0].cost_s(induct)
         if not self._claims:

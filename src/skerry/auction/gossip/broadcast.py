@@ -228,7 +228,8 @@ class Gossip:
         self._link.send(payload, now)
         if records or queue.repeating or queue.repeat_s < inf:
             doubtful = [node for node in neighbours.weak if self._shown.get(node) != digest]
-            queue.on_sent(records, doubtful, logical_now_s + _REPEAT_S)
+            rides = 0 if self._naps.is_overloaded(logical_now_s) else self._config.rides
+            queue.on_sent(records, doubtful, logical_now_s + _REPEAT_S, rides)
             self._shown.clear()
         self._on_sent(len(payload), logical_now_s)
 

@@ -17,14 +17,15 @@ class GossipConfig:
     repeats: int = 4
     """How many times a record is repeated while the far end of a weak link has not shown that it has it."""
     rides: int = 1
-    """Any other record goes out this many more times, in frames that are leaving anyway."""
+    """Any other record goes out this many more times, in frames that are leaving anyway, unless the node
+    is overloaded."""
     rush_records: float = 8.0
     """A node that has learnt this many records in about the last seventh of a second is in a *rush*."""
     nap_s: float = 0.012
     """How long a relay naps in a rush, unless it has a weak link."""
     quiet_naps: float = 4.0
     """A quiet node naps this many times as long."""
-    late_naps: float = 6.0
+    late_naps: float = 4.0
     """When processors or the air are short, a nap is this many times as long as frames are late."""
     strong_link_patience: float = 3.0
     """How many round trips a difference over a strong link is left to mend itself."""

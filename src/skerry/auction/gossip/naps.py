@@ -14,7 +14,7 @@ from skerry.model.ports import RADIO_GAP_S
 
 _NEWS_HALF_LIFE_S = 0.1
 _DELAY_GAIN = 0.1
-_USUAL_DELAY_S = 0.016
+_USUAL_DELAY_S = 0.008
 _LONGEST_NAP_S = 0.15
 _LEAST_ROUND_TRIP_S = 0.04
 _MOST_ROUND_TRIP_S = 0.12
@@ -38,10 +38,14 @@ class Naps:
         self._recent_news, self._news_s = self._recent_news_at(logical_now_s) + records, logical_now_s
         delay_s = logical_now_s - max(sent_s, min(self.until_s, logical_now_s))
         self._delay_s += (delay_s - self._delay_s) * _DELAY_GAIN
-        self.round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, 3 * self._delay_s))
+        self.round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, 6 * self._delay_s))
 
     def in_rush(self, logical_now_s: float) -> bool:
         return self._recent_news_at(logical_now_s) >= self._config.rush_records
+
+    def is_overloaded(self, logical_now_s: float) -> bool:
+        """Whether it is a rush in which frames are late."""
+        return self._delay_s > _USUAL_DELAY_S and self.in_rush(logical_now_s)
 
     def take(self, logical_now_s: float, *, quiet: bool, weak: bool) -> float:
         """How long to nap after this step; 0 for not at all."""

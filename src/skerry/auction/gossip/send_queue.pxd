@@ -12,4 +12,4 @@ cdef class SendQueue:
 
     cpdef confirm(self, neighbour)
     cpdef list peek(self, most)
-    cpdef on_sent(self, records, doubtful, double repeat_s)
+    cpdef on_sent(self, records, doubtful, double repeat_s, rides)

@@ -58,14 +58,16 @@ class SendQueue:
         )
         return len(self.unsent) > sent
 
-    def on_sent(self, records: Iterable[bytes], doubtful: Collection[NodeId], repeat_s: float) -> None:
-        """`doubtful` are the neighbours that may have missed them."""
+    def on_sent(
+        self, records: Iterable[bytes], doubtful: Collection[NodeId], repeat_s: float, rides: int
+    ) -> None:
+        """`doubtful` are the neighbours that may have missed them. With none, the records only ride."""
         unsent, repeating, config = self.unsent, self.repeating, self._config
         for record in records:
             key = record[:KEY_BYTES]
             if key in unsent:
                 del unsent[key]
-                times = config.repeats if doubtful and config.repeats else config.rides
+                times = config.repeats if doubtful and config.repeats else rides
                 if times and len(repeating) < _MOST_REPEATED:
                     repeating[key] = times
                     self._unconfirmed.update(doubtful if config.repeats else ())

@@ -51,6 +51,9 @@ class CbbaAuctioneer:
         self._beliefs.relist(epoch, 1, (), now)
         self._relist_at = now
 
+    def expect(self, saving: int) -> None:
+        pass
+
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
         parcel = self._parcels.get(task)
         if parcel is not None and parcel.awarded_to is None:

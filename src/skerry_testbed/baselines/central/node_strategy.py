@@ -121,6 +121,9 @@ class CentralAuctioneer(_NoDockSync):
         self._last_task_key = self._context.me << 47 | (epoch & 0x7FFF) << 32
         self._report_at = now
 
+    def expect(self, saving: int) -> None:
+        pass
+
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
         if old := self._parcels.get(task):
             task_key = old.task_key
