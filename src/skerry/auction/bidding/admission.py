@@ -20,6 +20,8 @@ from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.model.node_names import NOBODY, NodeId
 
 _HALTED_LISTING_S = 6.0
+_BETWEEN_SAVES_S = 0.2
+"""Tasks are saved in batches, so the saving is over only after a pause this long."""
 _BURST_S = 0.7
 """A large backlog that has lasted longer than this stays paced when the saving is over."""
 
@@ -29,15 +31,16 @@ class Admission:
         self._induct = induct
         self._table = table
         self._config = config
-        self._waiting = self._saving = 0
-        self._belt_changed_s = self._listed_s = 0.0
+        self._waiting = 0
+        self._belt_changed_s = self._listed_s = self._saving_until_s = 0.0
         self._flooded_since_s = inf
 
     def observe(self, waiting: int, saving: int, logical_now_s: float) -> None:
         """Called at every step, with the numbers of parcels that are on the belt and that are being saved."""
+        if saving or waiting > self._waiting:
+            self._saving_until_s = logical_now_s + _BETWEEN_SAVES_S
         if waiting != self._waiting:
             self._waiting, self._belt_changed_s = waiting, logical_now_s
-        self._saving = saving
         listing = self._table.listings.get(self._induct)
         is_flooded = waiting + saving - (listing.count if listing else 0) > self._config.large_backlog
         self._flooded_since_s = min(self._flooded_since_s, logical_now_s) if is_flooded else inf
@@ -49,7 +52,8 @@ class Admission:
         """Whether the station may list one more parcel now."""
         if (listing := self._table.listings.get(self._induct)) is None:
             return True
-        is_paced = logical_now_s >= self._flooded_since_s + (0.0 if self._saving else _BURST_S)
+        grace_s = 0.0 if logical_now_s < self._saving_until_s else _BURST_S
+        is_paced = logical_now_s >= self._flooded_since_s + grace_s
         if is_paced and logical_now_s < self._listed_s + self._config.pace_s:
             return False
         claims = [claim for claim in listing.in_order() if claim.robot != NOBODY]

@@ -20,8 +20,8 @@ class BiddingConfig:
     mostly heard before the others are made."""
     most_unclaimed: int = 8
     """A station lists no more parcels while this many of its own have no claimant."""
-    large_backlog: int = 14
-    pace_s: float = 0.5
+    large_backlog: int = 12
+    pace_s: float = 0.8
     """A station with more parcels than the first still to list may list only one in each such period."""
     hold_down_s: float = 1.0
     """How long a new claim is left in peace, so that a group hears one name at a time."""

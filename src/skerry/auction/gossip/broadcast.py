@@ -28,7 +28,7 @@ from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import FEW, Neighbours
 from skerry.auction.gossip.send_queue import SendQueue
 from skerry.auction.gossip.status_relay import ReportRelay
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.net.radio.transceiver import Transceiver
 
@@ -68,7 +68,7 @@ class Gossip:
         self._adverts = adverts
         self._advert_queue = AdvertQueue()
         self._queue = SendQueue(table.store, config)
-        self._naps = Naps(config, context.random)
+        self._naps = Naps(config, context.random, is_station=context.me >= Kind.INDUCT)
         self._anti_entropy = AntiEntropy(table.store, self.neighbours, self._naps, config, context.random)
         self._room_bytes = self._link.payload_bytes - codec.FRAMING_BYTES
         self._shown: dict[NodeId, int] = {}

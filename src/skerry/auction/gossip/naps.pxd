@@ -2,7 +2,7 @@ cdef double RADIO_GAP_S, _NEWS_HALF_LIFE_S, _DELAY_GAIN, _USUAL_DELAY_S, _LONGES
 cdef double _LEAST_ROUND_TRIP_S, _MOST_ROUND_TRIP_S
 
 cdef class Naps:
-    cdef public double round_trip_s, until_s, _delay_s, _news_s, _recent_news
+    cdef public double round_trip_s, until_s, _longest_s, _delay_s, _news_s, _recent_news
     cdef public object _config, _random
 
     cpdef on_news(self, int records, double sent_s, double logical_now_s)

@@ -3,7 +3,8 @@
 A step costs far more than a record does. So a lone change is passed on at once, but in a *rush*, when many
 records are arriving, a node naps after each step that brought news. The naps grow if frames are late, since
 that means that processors or the air are short, and more steps would only slow the flood down. A node beside
-a weak link otherwise takes none, because a whole part of the fleet may be waiting for it.
+a weak link otherwise takes none, because a whole part of the fleet may be waiting for it. A station's
+naps never grow: its frames are late while it saves tasks, which no nap would help.
 """
 
 from math import exp2
@@ -21,11 +22,12 @@ _MOST_ROUND_TRIP_S = 0.12
 
 
 class Naps:
-    def __init__(self, config: GossipConfig, random: Random) -> None:
+    def __init__(self, config: GossipConfig, random: Random, *, is_station: bool = False) -> None:
         self.round_trip_s = _LEAST_ROUND_TRIP_S
         """About how long a frame and its answer take."""
         self.until_s = 0.0
         """The end of the latest nap."""
+        self._longest_s = config.nap_s if is_station else _LONGEST_NAP_S
         self._config = config
         self._random = random
         self._delay_s = 0.0
@@ -55,7 +57,7 @@ class Naps:
         nap_s = max(
             RADIO_GAP_S if weak else config.nap_s, config.late_naps * (self._delay_s - _USUAL_DELAY_S)
         )
-        nap_s = min(_LONGEST_NAP_S, nap_s * config.quiet_naps if quiet else nap_s)
+        nap_s = min(self._longest_s, nap_s * config.quiet_naps if quiet else nap_s)
         nap_s *= 0.5 + self._random.random()
         self.until_s = logical_now_s + nap_s + 0.001  # a driver may round a nap up to a whole millisecond
         return nap_s
