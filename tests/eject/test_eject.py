@@ -101,3 +101,13 @@ def test_the_record_of_an_unused_unload_permit_outlasts_a_long_emergency_stop() 
     assert site.outcome("p") == "carrier_lost"
     site.run(1000)
     assert len(site.nodes[EJECT]._receipts) == 0
+
+
+def test_a_carrier_that_dies_at_the_chute_is_not_reported_present_for_ever() -> None:
+    site = FakeSite()
+    site.hardware[EJECT].busy_until = 30
+    site.submit("p")
+    site.run(16)
+    site.crash(0)
+    site.run(320)
+    assert site.outcome("p") == "carrier_lost"
