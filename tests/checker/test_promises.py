@@ -18,6 +18,7 @@ from skerry_testbed.history.events import (
     Groups,
     Handover,
     Incarnation,
+    Note,
     OutcomeRead,
     Refuse,
     Retire,
@@ -91,6 +92,17 @@ class TestSaved:
         assert story(Down(EJECT, "crash", t=101)) == {(1, "unconfirmed")}
         assert not story(Down(EJECT, "crash", t=10))
         assert not story(Down(EJECT, "crash", "empty", t=10), Up(EJECT, t=15))
+
+    def test_a_replaced_disk_is_lost_only_when_the_old_machine_stops(self) -> None:
+        """Fuzz seed 34034459. The replacement comes before the pickup, which is at 5 s."""
+
+        def story(old: int, start: float, end: float) -> set[tuple[int, str]]:
+            ran = (Note(old, "old_copy", {"running": on}, t=t) for on, t in ((True, start), (False, end)))
+            replaced = Down(EJECT, "crash", "empty", t=1), Up(EJECT, t=2)
+            return Story().picked_up().add(given_up("unconfirmed"), *replaced, *ran).broken()
+
+        assert not story(EJECT, 1, 10)
+        assert story(EJECT, 1, 3) == story(EJECT, 110, 120) == story(EJECT + 1, 1, 10) == {(1, "unconfirmed")}
 
     def test_only_a_receipt_corrects_unconfirmed(self) -> None:
         story = Story().picked_up().add(Down(EJECT, "pause", t=10), given_up("unconfirmed"), Up(EJECT, t=110))

@@ -352,6 +352,18 @@ class TestFiveReplicas:
         assert not self.refused(*dead, self.signed(0, "abcddd"))
         assert not self.refused(*dead, self.signed(0, "abcd"), self.signed(50, "abcdef"))
 
+    def test_one_of_three_replicas_is_waited_for_though_an_old_ledger_would_have_had_five(self) -> None:
+        """Fuzz seed 34036499. A third host cuts the ledgers from five replicas to three."""
+
+        def grown(hosts: str, *mirrors: NodeId) -> Broken:
+            second = self.signed(1, hosts)
+            second.fields["mirrors_of"] = {name_of(INDUCT): list(map(name_of, mirrors))}
+            return self.refused(*crashed(self.C, 0, 900), self.signed(0, "aaabb"), second)
+
+        assert not grown("aaabbc", self.C, self.E)
+        assert grown("aaabbc", self.D, self.E) == NEEDLESS
+        assert grown("aaabbb", self.A, self.B, self.C, self.D, self.E) == NEEDLESS
+
     def test_it_waits_for_that_station_until_its_retirement_is_granted(self) -> None:
         asked = *crashed(self.A, 0, 900), self.signed(0, "abcddd"), Retire(self.A, t=20)
         assert not self.refused(*asked)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from skerry import site_plan
 from skerry.model.errors import BadInput, MustStop
+from skerry.ledger.placement import planned_mirrors
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.site_plan import Draft, Member, MemberStatus, Settings, SignedPlan
 from skerry.site_plan.signed_plan import Layout, SitePlan
@@ -314,7 +315,10 @@ class SiteOperator:
     def _record(self, plan: SitePlan) -> None:
         """Tells the checker which induct stations the site has from now on."""
         hosts = {name_of(station): host for station, host in plan.hosts().items()}
-        self._simulation.writer.write(events.Note(min(plan.hosts()), "plan_signed", {"hosts": hosts}))
+        mirrors = planned_mirrors(plan.hosts())
+        mirrors_of = {name_of(station): list(map(name_of, mirrors[station])) for station in mirrors}
+        fields = {"hosts": hosts, "mirrors_of": mirrors_of}
+        self._simulation.writer.write(events.Note(min(plan.hosts()), "plan_signed", fields))
 
     def _push(self, signed: SignedPlan, stations: list[NodeId]) -> None:
         for station in filter(self._simulation.physics.active_faults.wired, stations):

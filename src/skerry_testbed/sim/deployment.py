@@ -94,13 +94,18 @@ class Deployment:
         The caller then crashes the node, and the next start is the new copy.
         """
         host = self._simulation.fleet.split_off(node)
-        host.on_exit = self._old_copy_exited
+        host.on_exit = partial(self._old_copy_exited, node)
         self._old_copies[node] = self._processes[node], host
+        self._record_old_copy(node, running=True)
 
     def switch_off_old_copy(self, node: NodeId) -> None:
         if node in self._old_copies:
             self._old_copies.pop(node)[1].crash()
             self._simulation.hosts[node].twin = None
+            self._record_old_copy(node, running=False)
+
+    def _record_old_copy(self, node: NodeId, *, running: bool) -> None:
+        self._simulation.writer.write(events.Note(node, "old_copy", {"running": running}))
 
     def _install(self, parts: Parts) -> Parts:
         me, machine = parts.context.me, self.machines[parts.context.me]
@@ -179,11 +184,12 @@ class Deployment:
             return PowerCut(FaultSpec(kind="crash", for_s=self._on_refusal(node, error)))
         return None
 
-    def _old_copy_exited(self, error: Exception) -> PowerCut | None:
+    def _old_copy_exited(self, node: NodeId, error: Exception) -> PowerCut | None:
         """One that restarts for a new plan finds that the plan's address is not its own."""
         if not isinstance(error, PlanChanged | MustStop):
             return None
         self.counts[f"old copy stopped by {'a peer' if 'second copy' in str(error) else 'a new plan'}"] += 1
+        self._record_old_copy(node, running=False)
         return PowerCut(FaultSpec(kind="crash"))
 
 

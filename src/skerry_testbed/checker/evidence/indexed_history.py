@@ -6,7 +6,7 @@ from functools import cached_property
 
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor
-from skerry.model.node_names import NodeId, id_of
+from skerry.model.node_names import NodeId, id_of, name_of
 from skerry_testbed.checker.evidence.islands import Islands, NodeIndex
 from skerry_testbed.checker.evidence.outages import Outages
 from skerry_testbed.checker.evidence.parcels import Parcel, parcels_of
@@ -74,6 +74,19 @@ class Evidence:
             for note in self.history.of(Note)
             if note.what == "plan_signed"
         ]
+
+    def planned_mirrors(self, induct: NodeId, t: float) -> set[NodeId]:
+        """By the last plan that was signed. Empty if that was not recorded."""
+        signed = [note for note in self.history.of(Note) if note.what == "plan_signed" and note.t <= t]
+        mirrors_of = signed[-1].fields.get("mirrors_of", {}) if signed else {}
+        return set(map(id_of, mirrors_of.get(name_of(induct), ())))
+
+    def old_copy_ran(self, node: NodeId, start: float, end: float) -> bool:
+        """Whether a machine that a replacement had taken over from was still running at any time between."""
+        notes = [note for note in self.history.of(Note) if note.what == "old_copy" and note.node == node]
+        before = [note for note in notes if note.t < start]
+        between = [note for note in notes if start <= note.t <= end]
+        return any(note.fields["running"] for note in (*before[-1:], *between))
 
     @cached_property
     def ejects_in_plan(self) -> dict[NodeId, list[tuple[float, list[NodeId]]]]:

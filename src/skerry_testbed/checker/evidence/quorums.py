@@ -11,7 +11,7 @@ site's plan has changed, a ledger that has had time to grow to its planned size 
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from functools import cache, cached_property
+from functools import cache, cached_property, partial
 from itertools import pairwise
 
 from skerry.model.node_names import NodeId, name_of
@@ -58,6 +58,7 @@ class Quorums:
         self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
         self._signed_plans, self._ejects = evidence.plans, evidence.floor.eject_ids if evidence.floor else ()
         self._held_ejects = [(-math.inf, list(self._ejects)), *evidence.ejects_in_plan.get(induct, ())]
+        self._mirrors_at = partial(evidence.planned_mirrors, induct)
         self._checking_plan = cache(self._find_plan_checks)
         self._catching_up = cache(self._find_catching_up)
         groups = [group for _, generation in self._generations for group in generation]
@@ -121,8 +122,9 @@ class Quorums:
     def _founding(self) -> Span:
         """A station with a new disk can't tell a new ledger from one that it has forgotten, so it waits
         until all the others in the plan have answered. One may be silent if any earlier ledger had five
-        replicas: if the stations of the first plan that had this one are on five hosts. On one or two
-        hosts, it also waits while every eject station of its own plan is away."""
+        replicas: if the stations of the first plan that had this one are on five hosts. But a ledger
+        that is now planned on fewer than five needs each of those. On one or two hosts, it also waits while
+        every eject station of its own plan is away."""
         own = self._own
         absences = {node: self._outages.away(node, [own]) for _, hosts in self._plans for node in hosts}
         absences |= {eject: self._outages.away(eject, [own]) for eject in self._ejects if self._signed_plans}
@@ -131,13 +133,16 @@ class Quorums:
         def hindered(t: float, away: set[NodeId]) -> bool:
             hosts = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
             as_old = [host for station, host in hosts.items() if station in first]
-            replicas = len(as_old) if len(set(as_old)) < _HOSTS_KEPT_APART else len(set(as_old))
+            granted = self._granted(t) & hosts.keys()
+            in_service = [host for station, host in hosts.items() if station not in granted]
             silent = (away & hosts.keys()) - self._granted(t - _RETIRING_S)
             cannot_ask = own in away or (bool(first) and own not in hosts)
             ejects = next(ejects for since, ejects in reversed(self._held_ejects) if since <= t)
-            is_small = len({hosts[node] for node in hosts.keys() - self._granted(t)}) < _HOSTS_KEPT_APART
-            unanswered = is_small and bool(ejects) and away.issuperset(ejects)
-            return cannot_ask or unanswered or len(silent) > (replicas >= _ENOUGH_REPLICAS)
+            unanswered = len(set(in_service)) < _HOSTS_KEPT_APART and bool(ejects) and away.issuperset(ejects)
+            # Any station may have taken a retired one's place.
+            is_mirror = bool(granted) or not silent.isdisjoint(self._mirrors_at(t))
+            one_is_spared = _are_enough(as_old) and (_are_enough(in_service) or not is_mirror)
+            return cannot_ask or unanswered or len(silent) > one_is_spared
 
         changes = [*(since for since, _ in self._plans), *(t + _RETIRING_S for t in self._granted_s.values())]
         changes += [*(since for since, _ in self._held_ejects), *self._granted_s.values()]
@@ -203,6 +208,11 @@ class Quorums:
 
     def _groups_at(self, t: float) -> list[tuple[NodeId, ...]]:
         return next(groups for since, groups in reversed(self._generations) if since <= t)
+
+
+def _are_enough(hosts: list[str]) -> bool:
+    """Whether stations on these hosts give a ledger five replicas."""
+    return (len(hosts) if len(set(hosts)) < _HOSTS_KEPT_APART else len(set(hosts))) >= _ENOUGH_REPLICAS
 
 
 def _first_chance(hindered: list[Span], start: float) -> float:

@@ -87,6 +87,8 @@ class UndeliverableCauses:
         if not (handover := self.handover):
             return False
         start = handover.t - self._evidence.clock_error_s
+        if self._evidence.old_copy_ran(self._submit.eject, start, self._by):
+            return True  # it may have had the permit, and the station has gone on without its disk
         outages = self._outages.during(self._submit.eject, start, self._by)
         failing = [outage for outage in outages if outage.kind == "failing_disk"]
         return any(
