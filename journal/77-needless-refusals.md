@@ -158,3 +158,19 @@ a proposer repeats every 50 ms, and so does a station that greets others before 
 
 Restarts gain about as much. So on a wire that is both slow and lossy a start can still take over 3 s. That breaks the promise only if a lasting fault strikes just then.
 The price is 20 small packets a second to each silent station, for each ledger that waits for it.
+
+## The 50,000 seeds from 34000000
+In both failures the nodes did what the documents say, and the checker lacked a fact. No node's code has changed.
+
+**34034459, `unconfirmed` from a station that had lost its disk.** An operator started a replacement for an eject station on an empty disk, and left the old machine running. A parcel was picked up after that.
+Its carrier spoke to the old copy, which got the unload permit, could not take the parcel, and was then stopped as a second copy. The carrier had crashed for good meanwhile. What became of the permit
+was known only to a machine and a disk that the station no longer had, which is the case that promise 1 names. The checker dated that loss from the replacement's start, which was before the pickup.
+The history now records when an old copy stops, and the disk counts as lost then. An old copy that stopped before the pickup excuses nothing.
+
+**34036499, a 503 that was needed.** The wire's losses played no part. A fifth station was added to a site on two hosts, whose ledgers then had five replicas. A sixth came on a third host, which made it three.
+The fifth station had not yet founded its ledger, and one of its two planned mirrors was down for 44 s. A ledger of three needs every member's promise at its founding, since it would otherwise not bear the loss of one disk
+(see the six 503s above), so the station could not save safely. The checker knew only the older rule, which asks how many replicas an *earlier* ledger would have had. It now knows both.
+The history records each plan's mirrors, so a silent station that is not one of them still excuses nothing, unless a retirement may have moved the ledger.
+
+**Two known gaps remain.** A witness that has to charge or breaks down on its way to a dock can still be too late. The ledger can't tell it from one that stopped at the chute, whose parcel is owed an outcome.
+And a start on a wire that is both slow and lossy can still take more than the checker's 3 s.
