@@ -13,8 +13,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from skerry import site_plan
-from skerry.model.errors import BadInput, MustStop
 from skerry.ledger.placement import planned_mirrors
+from skerry.model.errors import BadInput, MustStop
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.site_plan import Draft, Member, MemberStatus, Settings, SignedPlan
 from skerry.site_plan.signed_plan import Layout, SitePlan
