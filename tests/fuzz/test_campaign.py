@@ -1,4 +1,6 @@
 import re
+from importlib import import_module
+from multiprocessing.pool import ThreadPool
 
 import pytest
 from click.testing import CliRunner
@@ -9,6 +11,7 @@ from skerry.robot import RobotNode
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
 from skerry_testbed.fuzz.random_scenario import draw_case
 from skerry_testbed.fuzz.site_operator import changes_the_site
+from skerry_testbed.fuzz.trial import Failure, Trial
 from skerry_testbed.world.scenario import FaultKind
 
 RARE_PATHS = (
@@ -79,3 +82,29 @@ def test_central_is_fuzzed_on_fixed_sites_since_its_link_carries_no_plans(tmp_pa
     seed = next(seed for seed in range(100) if changes_the_site(draw_case(seed)))
     arguments = ["fuzz", "--seed", str(seed), "--strategy", "central", "--out", str(tmp_path)]
     assert CliRunner().invoke(skerry, arguments).exit_code == 0
+
+
+@pytest.mark.parametrize(
+    ("clauses", "central_clauses", "central_drains", "status"),
+    [
+        (["no outcome"], ["no outcome"], False, 0),
+        (["no outcome"], [], False, 0),  # central ran every robot flat
+        (["no outcome"], [], True, 1),
+        (["no outcome"], ["exception"], False, 1),
+        (["no outcome", "lost"], ["no outcome"], False, 1),
+    ],
+)
+def test_open_tasks_are_counted_apart_only_if_central_leaves_some_too(
+    monkeypatch, clauses, central_clauses, central_drains, status
+):
+    def trial(seed, strategy, **_):
+        found, drained = (clauses, False) if strategy is STRATEGY else (central_clauses, central_drains)
+        return Trial(seed, [Failure(clause, "a story") for clause in found], {}, {}, 1.0, 1.0, drained)
+
+    module = import_module("skerry_testbed.fuzz.campaign")
+    monkeypatch.setattr(module, "run_trial", trial)
+    monkeypatch.setattr(module, "Pool", lambda *_: ThreadPool(1))
+    result = CliRunner().invoke(skerry, ["fuzz", "--seeds", "1"])
+    assert result.exit_code == status
+    assert "seed 0: a story" in result.output and "0 of 1 seeds passed" in result.output
+    assert ("1 more left tasks open" in result.output) == (status == 0)

@@ -49,7 +49,8 @@ def fuzz(
         ):
             tally.add(trial)
             if trial.failures:
-                click.echo(f"FAILED seed {trial.seed}: {trial.failures[0].story}")
+                verdict = "OPEN WITH CENTRAL TOO," if trial.beyond_central else "FAILED"
+                click.echo(f"{verdict} seed {trial.seed}: {trial.failures[0].story}")
                 click.echo(f"    replay: skerry fuzz --seed {trial.seed} --strategy {strategy}{flag}")
             if tally.trials % _PROGRESS_EVERY == 0:
                 click.echo(f"{tally.trials:,} of {seeds:,} seeds, {len(tally.failed)} failed", err=True)

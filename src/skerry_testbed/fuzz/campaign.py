@@ -1,4 +1,8 @@
-"""Many seeds on many cores, with totals that show which rare paths they reached."""
+"""Many seeds on many cores, with totals that show which rare paths they reached.
+
+Some cases have more work than their robots can do in the time. So a seed that fails only by leaving tasks
+open is replayed with the central dispatcher, and is counted apart if that leaves tasks open too.
+"""
 
 import signal
 from collections import Counter
@@ -7,6 +11,9 @@ from dataclasses import dataclass, field
 from functools import partial
 from multiprocessing import Pool
 
+from msgspec.structs import replace
+
+from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz.trial import Trial, run_trial
 
@@ -15,6 +22,7 @@ from skerry_testbed.fuzz.trial import Trial, run_trial
 class CampaignTotals:
     trials: int = 0
     failed: list[int] = field(default_factory=list)
+    beyond_central: list[int] = field(default_factory=list)  # these are not among the failed
     virtual_s: float = 0.0
     cpu_s: float = 0.0
     reached: Counter[str] = field(default_factory=Counter)
@@ -28,7 +36,9 @@ class CampaignTotals:
         self.reached.update(trial.reached)
         self.reached_by.update(trial.reached.keys())
         self.judged.update(trial.judged)
-        if trial.failures:
+        if trial.beyond_central:
+            self.beyond_central.append(trial.seed)
+        elif trial.failures:
             self.failed.append(trial.seed)
 
     def lines(self) -> Iterator[str]:
@@ -38,10 +48,16 @@ class CampaignTotals:
         yield f"\n{'judged':>20}  promise"
         for what, count in self.judged.items():
             yield f"{count:>20,}  {what}"
+        passed = self.trials - len(self.failed) - len(self.beyond_central)
         yield (
-            f"\n{self.trials - len(self.failed):,} of {self.trials:,} seeds passed:"
+            f"\n{passed:,} of {self.trials:,} seeds passed:"
             f" {self.virtual_s / 3600:.1f} virtual hours, {self.cpu_s / self.trials:.2f} s of CPU a seed"
         )
+        if self.beyond_central:
+            yield (
+                f"{len(self.failed):,} failed, and {len(self.beyond_central):,} more left tasks open"
+                " where central does too"
+            )
 
 
 def campaign(
@@ -55,7 +71,12 @@ def campaign(
 
 def _run(strategy: str, site_changes: bool, late_copies: bool, seed: int) -> Trial:
     try:
-        return run_trial(seed, any_strategy(strategy), site_changes=site_changes, late_copies=late_copies)
+        trial = run_trial(seed, any_strategy(strategy), site_changes=site_changes, late_copies=late_copies)
+        if strategy == CENTRAL.name or {failure.clause for failure in trial.failures} != {"no outcome"}:
+            return trial
+        central = run_trial(seed, CENTRAL, late_copies=late_copies)  # it can't follow a change of the site
+        raised = any(failure.clause == "exception" for failure in central.failures)
+        return replace(trial, beyond_central=not (central.drained or raised))
     except Exception as error:
         error.add_note(f"in fuzz seed {seed}")
         raise

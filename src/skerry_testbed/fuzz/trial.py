@@ -46,6 +46,8 @@ class Trial(Struct, frozen=True):
     judged: dict[str, int]  # how much the checker judged, for each promise
     virtual_s: float
     cpu_s: float
+    drained: bool  # no task was open at the end; a fleet that ran flat passes without this
+    beyond_central: bool = False  # it failed only by open tasks, and central leaves tasks open too
 
 
 def run_trial(
@@ -88,7 +90,7 @@ def run_trial(
         if site_operator:
             site_operator.watch(second)
 
-    reached, judged = nemesis.counts, {}
+    reached, judged, drained = nemesis.counts, {}, False
     try:
         drained = simulation.run(each_second=watch, linger_s=_LINGER_S)
     except NodeFailed as error:
@@ -121,7 +123,7 @@ def run_trial(
             for what, count in finding.judged.items()
         }
     cpu_s = time.process_time() - started_s
-    return Trial(seed, failures, dict(reached), judged, simulation.timeline.now, cpu_s)
+    return Trial(seed, failures, dict(reached), judged, simulation.timeline.now, cpu_s, drained)
 
 
 def _through_changes(
