@@ -85,7 +85,7 @@ def test_central_is_fuzzed_on_fixed_sites_since_its_link_carries_no_plans(tmp_pa
 
 
 @pytest.mark.parametrize(
-    ("clauses", "central_clauses", "central_drains", "status"),
+    ("clauses", "central_clauses", "central_settles", "status"),
     [
         (["no outcome"], ["no outcome"], False, 0),
         (["no outcome"], [], False, 0),  # central ran every robot flat
@@ -95,11 +95,11 @@ def test_central_is_fuzzed_on_fixed_sites_since_its_link_carries_no_plans(tmp_pa
     ],
 )
 def test_open_tasks_are_counted_apart_only_if_central_leaves_some_too(
-    monkeypatch, clauses, central_clauses, central_drains, status
+    monkeypatch, clauses, central_clauses, central_settles, status
 ):
     def trial(seed, strategy, **_):
-        found, drained = (clauses, False) if strategy is STRATEGY else (central_clauses, central_drains)
-        return Trial(seed, [Failure(clause, "a story") for clause in found], {}, {}, 1.0, 1.0, drained)
+        found, settled = (clauses, False) if strategy is STRATEGY else (central_clauses, central_settles)
+        return Trial(seed, [Failure(clause, "a story") for clause in found], {}, {}, 1.0, 1.0, settled)
 
     module = import_module("skerry_testbed.fuzz.campaign")
     monkeypatch.setattr(module, "run_trial", trial)

@@ -9,7 +9,6 @@ import click
 
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.strategies import DEFAULT
-from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
 from skerry_testbed.history.files import FOLDER
@@ -38,7 +37,6 @@ def fuzz(
 ) -> None:
     """Run random small floors, loads and faults on virtual time, and judge each against the promises."""
     chosen, tally = any_strategy(strategy), CampaignTotals()
-    fixed_site |= chosen is CENTRAL  # plans travel by radio, which a dispatcher's fleet doesn't have
     flag = " --fixed-site" * fixed_site + " --no-late-copies" * no_late_copies
     if seed is None:
         if out:

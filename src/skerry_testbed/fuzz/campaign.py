@@ -74,9 +74,9 @@ def _run(strategy: str, site_changes: bool, late_copies: bool, seed: int) -> Tri
         trial = run_trial(seed, any_strategy(strategy), site_changes=site_changes, late_copies=late_copies)
         if strategy == CENTRAL.name or {failure.clause for failure in trial.failures} != {"no outcome"}:
             return trial
-        central = run_trial(seed, CENTRAL, late_copies=late_copies)  # it can't follow a change of the site
+        central = run_trial(seed, CENTRAL, site_changes=site_changes, late_copies=late_copies)
         raised = any(failure.clause == "exception" for failure in central.failures)
-        return replace(trial, beyond_central=not (central.drained or raised))
+        return replace(trial, beyond_central=not (central.settled or raised))
     except Exception as error:
         error.add_note(f"in fuzz seed {seed}")
         raise

@@ -12,6 +12,7 @@ from msgspec import Struct
 from skerry.model.node_names import kind_of, name_of
 from skerry.model.strategy import Strategy
 from skerry.model.tasks import StatusCode
+from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.checker import Violation, judge
 from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
@@ -46,7 +47,7 @@ class Trial(Struct, frozen=True):
     judged: dict[str, int]  # how much the checker judged, for each promise
     virtual_s: float
     cpu_s: float
-    drained: bool  # no task was open at the end; a fleet that ran flat passes without this
+    settled: bool  # every saved task got an outcome; a fleet that ran flat passes without that
     beyond_central: bool = False  # it failed only by open tasks, and central leaves tasks open too
 
 
@@ -60,7 +61,8 @@ def run_trial(
     """With `out`, the history is kept in that folder, and an exception comes with its traceback.
 
     With `site_changes`, half of the seeds also get an operator who changes the site, and some of the
-    others one who rebuilds it and restores backups. The rest are the same.
+    others one who rebuilds it and restores backups. The rest are the same. Central gets the same load and
+    faults but no such operator, since plans travel by radio, which a dispatcher's fleet doesn't have.
     With `late_copies`, in half of the seeds some requests arrive long after their client gave them up.
     """
     started_s = time.process_time()
@@ -76,13 +78,12 @@ def run_trial(
     reuse = BarcodeReuse(simulation, nemesis.counts)
     late = LateCopies(simulation, operator, reuse, nemesis.counts) if late_copies else None
     nemesis.late_copies = late
-    kind = CommandOperator if uses_commands(case) else SiteOperator
-    site_operator = kind(simulation, case, bound) if site_changes and changes_the_site(case) else None
-    if restoring:
-        site_operator = BackupOperator(simulation, case, bound)
-
-    if not site_operator:
+    site_operator = None
+    if not (restoring or (site_changes and changes_the_site(case))):
         plan_wire_split(simulation, case, nemesis.counts)
+    elif strategy is not CENTRAL:
+        kind = BackupOperator if restoring else CommandOperator if uses_commands(case) else SiteOperator
+        site_operator = kind(simulation, case, bound)
 
     def watch(second: int) -> None:
         bound.watch()
@@ -90,7 +91,7 @@ def run_trial(
         if site_operator:
             site_operator.watch(second)
 
-    reached, judged, drained = nemesis.counts, {}, False
+    reached, judged = nemesis.counts, {}
     try:
         drained = simulation.run(each_second=watch, linger_s=_LINGER_S)
     except NodeFailed as error:
@@ -123,7 +124,7 @@ def run_trial(
             for what, count in finding.judged.items()
         }
     cpu_s = time.process_time() - started_s
-    return Trial(seed, failures, dict(reached), judged, simulation.timeline.now, cpu_s, drained)
+    return Trial(seed, failures, dict(reached), judged, simulation.timeline.now, cpu_s, simulation.client.settled)
 
 
 def _through_changes(
