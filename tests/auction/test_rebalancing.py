@@ -14,6 +14,7 @@ from skerry.auction.rebalancing.demand import RateEstimator
 from skerry.auction.rebalancing.marginal_value import Supply, table_for
 from skerry.auction.rebalancing.rebalancer import Rebalancer
 from skerry.auction.trip_times import Trips
+from skerry.model.floor import parse_floor
 from skerry.model.node_names import NOBODY, NodeId
 from tests.auction.rig import CORRIDOR, INDUCT, OTHER_INDUCT, Member, Rig
 
@@ -170,3 +171,18 @@ def test_an_intent_for_a_far_station_goes_everywhere_only_after_this_node_has_li
         for robot, now_s in enumerate((10_000.0, 10_059.0, 10_061.0))
     ]
     assert passed_on == [False, False, True]
+
+
+@pytest.mark.parametrize(("waited_s", "goes"), [(5, False), (60, True)])
+def test_a_far_station_is_weighed_at_every_look_once_its_parcel_is_neglected(
+    waited_s: float, goes: bool
+) -> None:
+    floor = parse_floor("type octile\nheight 1\nwidth 21\nmap\nSEEEE" + "." * 15 + "E")
+    far, config = floor.induct_ids[-1], RebalancingConfig(far_chance=0)
+    context, adverts = Member(Rig(floor=floor), 0).context, Adverts(floor, Random(1))
+    adverts.merge(StationDemand(far, NOW_S - 30, 0.1, -8, waited_s).pack(), NOW_S)
+    for induct in floor.induct_ids[:-1]:
+        adverts.merge(StationDemand(induct, NOW_S, 0.01, 0).pack(), NOW_S)
+    rebalancer = Rebalancer(context, adverts, Charging(context, adverts, None, config), config)
+    target = rebalancer.choose(NOBODY, Trips(context, 0, 0.0, 2.0), lambda _: False, NOW_S, looking=True)
+    assert (target == far) == goes

@@ -21,7 +21,7 @@ from skerry.auction.rebalancing.chargers import chargers_of
 from skerry.auction.rebalancing.charging import Charging
 from skerry.auction.rebalancing.intent import IntentAdvertiser
 from skerry.auction.rebalancing.reachability import StationReachability
-from skerry.auction.rebalancing.rebalancer import Rebalancer
+from skerry.auction.rebalancing.rebalancer import NEGLECTED_S, Rebalancer
 from skerry.auction.trip_times import Trips, nearest
 from skerry.model.floor import Cell
 from skerry.model.node_names import NOBODY, NodeId
@@ -30,8 +30,6 @@ from skerry.model.strategy import Availability
 
 _LEAST_DRIVE_S = 0.1
 """A time of 0 would say that the robot has arrived."""
-_NEGLECTED_S = 20.0
-"""A robot with nothing to fetch charges for the sake of a parcel that has waited this long."""
 
 
 class Planner:
@@ -182,7 +180,7 @@ class Planner:
             return self._sought
         demands = (demand for demand in self._adverts.demands.values() if demand.induct not in self._silent)
         oldest = max(demands, key=lambda demand: demand.waited_s, default=None)
-        return oldest.induct if oldest and oldest.waited_s >= _NEGLECTED_S else None
+        return oldest.induct if oldest and oldest.waited_s >= NEGLECTED_S else None
 
     def _rebalance(self, trips: Trips, logical_now_s: float, *, looking: bool) -> None:
         if not self._config.rebalance or trips.free_in_s > self._config.commit_s:

@@ -14,6 +14,7 @@ looks at only a few stations, needs a margin to change, and in a crowd takes a s
 
 import math
 from collections.abc import Callable
+from operator import attrgetter
 from typing import NamedTuple
 
 from skerry.auction.rebalancing.adverts import Adverts, Target
@@ -26,6 +27,8 @@ from skerry.auction.trip_times import Trips, nearest
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
 
+NEGLECTED_S = 20.0
+"""A station whose parcel has waited this long is weighed at every look, and an idle robot charges for it."""
 _CROWD = 10.0
 """So many robots bound for each of the nearest stations make a crowd."""
 _MOST_FORGIVEN_S = 10.0
@@ -72,7 +75,9 @@ class Rebalancer:
 
         count = config.far_choices if random.random() < config.far_chance else config.choices
         inducts = nearest(self._context.floor, trips.cell, config.far_choices)
-        inducts = [induct for induct in inducts if not is_barred(induct)][:count]
+        inducts = [induct for induct in inducts if not is_barred(induct)]
+        oldest = max(map(self._view.demand, inducts[count:]), key=attrgetter("waited_s"), default=None)
+        inducts = inducts[:count] + ([oldest.induct] if oldest and oldest.waited_s >= NEGLECTED_S else [])
         others = [self._options(i, target, trips, logical_now_s) for i in inducts if i != station]
         best = max((option for options, _ in others for option in options), default=None)
         if best is None or held is None:
