@@ -9,7 +9,8 @@ rebalancer weighs it against the waiting that the robot could save meanwhile. So
 they are least missed, and those on chargers are their stations' reserve.
 
 A charger belongs to the robot that will be there first, by the intents, except that one that is recharging
-displaces one that is not. A robot that finds a charger held by a robot that says nothing tells the others.
+displaces one that is not. A robot that finds a charger held by a robot that says nothing tells the others,
+and a robot that gets a charger tells them that it works.
 """
 
 import math
@@ -61,7 +62,7 @@ class Charging:
         """The drives from the charger that the robot was last on."""
         self._waiting_at: Target | None = None
         self._charging_from_s = 0.0
-        self._started = self._flat = False
+        self._flat = False
         self._drives: tuple[tuple[int, float], list[float]] = (-1, 0.0), []
 
     def observe(
@@ -72,14 +73,14 @@ class Charging:
         self._trips, self._charge = trips, availability.charge - battery.used(trips.free_in_s)
         here = self._ids.get(availability.cell)
         held = here if availability.docking is Docking.ON_CHARGER else None
-        if held is not None and held != self.held:
+        if has_arrived := held is not None and held != self.held:
             self._charging_from_s = logical_now_s + battery.plug_s
         self.held, self._waiting_at = (
             held,
             here if availability.docking is Docking.WAITING_FOR_CHARGER else None,
         )
-        self._tell_of_charger(logical_now_s)
-        self._started, self._flat = True, availability.charge <= 0
+        self._tell_of_charger(logical_now_s, has_arrived=has_arrived)
+        self._flat = availability.charge <= 0
         if held is not None:
             self._from_charger = trips
 
@@ -175,10 +176,10 @@ class Charging:
             at_dock = min(at_dock, _MOST_NEEDED - battery.used(self._from_charger.drive_s(induct)))
         return min(_MOST_NEEDED, battery.used(trips.drive_s(induct)) + max(allowance, at_dock))
 
-    def _tell_of_charger(self, logical_now_s: float) -> None:
+    def _tell_of_charger(self, logical_now_s: float, *, has_arrived: bool) -> None:
         adverts = self._adverts
-        if self.held is not None and (self.held in adverts.unusable or not self._started):
-            # It was taken for dead, or has just come back to incarnation.
+        if self.held is not None and (has_arrived or self.held in adverts.unusable):
+            # Others may take this charger for blocked, by an advert that never came here.
             advert = Unusable(self.held, adverts.next_stamp_s(self.held, logical_now_s), withdrawn=True)
             self._publisher.advertise(advert.pack(), logical_now_s)
         elif (charger := self._waiting_at) is not None and charger not in adverts.unusable:
