@@ -8,10 +8,14 @@ from click.testing import CliRunner
 from skerry.auction import STRATEGY
 from skerry.cli import skerry
 from skerry.robot import RobotNode
+from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
+from skerry_testbed.fuzz.backup_operator import restores_backups
 from skerry_testbed.fuzz.random_scenario import draw_case
 from skerry_testbed.fuzz.site_operator import changes_the_site
 from skerry_testbed.fuzz.trial import Failure, Trial
+from skerry_testbed.sim import Simulation
+from skerry_testbed.sim.node_process import NodeFailed
 from skerry_testbed.world.scenario import FaultKind
 
 RARE_PATHS = (
@@ -78,7 +82,7 @@ def test_a_failure_prints_the_command_that_replays_it(monkeypatch, tmp_path):
     assert "ZeroDivisionError" in story and story in replayed.output
 
 
-def test_central_is_fuzzed_on_fixed_sites_since_its_link_carries_no_plans(tmp_path):
+def test_central_is_fuzzed_without_a_site_operator_since_its_link_carries_no_plans(tmp_path):
     seed = next(seed for seed in range(100) if changes_the_site(draw_case(seed)))
     arguments = ["fuzz", "--seed", str(seed), "--strategy", "central", "--out", str(tmp_path)]
     assert CliRunner().invoke(skerry, arguments).exit_code == 0
@@ -108,3 +112,17 @@ def test_open_tasks_are_counted_apart_only_if_central_leaves_some_too(
     assert result.exit_code == status
     assert "seed 0: a story" in result.output and "0 of 1 seeds passed" in result.output
     assert ("1 more left tasks open" in result.output) == (status == 0)
+
+
+def test_central_gets_the_longer_load_of_a_seed_whose_site_is_rebuilt(monkeypatch):
+    scenarios = []
+
+    def run(simulation, **_):
+        scenarios.append(simulation.fleet_setup.scenario)
+        raise NodeFailed("seen enough")
+
+    monkeypatch.setattr(Simulation, "run", run)
+    seed = next(seed for seed in range(100) if restores_backups(draw_case(seed)))
+    for strategy in (STRATEGY, CENTRAL):
+        run_trial(seed, strategy, site_changes=True)
+    assert scenarios[0] == scenarios[1] != draw_case(seed).scenario

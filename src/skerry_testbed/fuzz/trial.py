@@ -108,10 +108,12 @@ def run_trial(
             reached += site_operator.counts
         failures = [Failure(violation.clause, str(violation)) for violation in violations]
         failures += [Failure(*complaint) for complaint in site_operator.complaints] if site_operator else []
+        still_open = {violation.task for violation in violations if violation.clause == "no outcome"}
+        last_loaded = {handover.robot: handover.task for handover in history.of(events.Handover)}
         failures += [
             Failure("stuck", f"{name_of(robot)} runs, but never got rid of its parcel")
             for robot in simulation.physics.carriers()
-            if not drained
+            if not drained and last_loaded.get(robot) not in still_open  # which has failed the seed already
         ]
         failures += [
             Failure("priority undone", f"{task}: a late copy replaced a priority that was acknowledged since")
@@ -124,7 +126,9 @@ def run_trial(
             for what, count in finding.judged.items()
         }
     cpu_s = time.process_time() - started_s
-    return Trial(seed, failures, dict(reached), judged, simulation.timeline.now, cpu_s, simulation.client.settled)
+    return Trial(
+        seed, failures, dict(reached), judged, simulation.timeline.now, cpu_s, simulation.client.settled
+    )
 
 
 def _through_changes(
