@@ -265,11 +265,12 @@ def test_a_dock_that_was_given_up_is_not_the_most_overdue_again_once_the_advert_
 def test_a_charger_that_was_wrongly_taken_for_blocked_is_cleared_by_the_next_robot_on_it() -> None:
     rig = hall()
     mistaken, other = robot(rig, 0, 5, 0.2), robot(rig, 1, 5, 1.0)
-    rig.hears = lambda sender, hearer: sender != 0
     rig.run(2)
+    rig.split([0])
     report(rig, 0, NEAR, 0.2, Docking.WAITING_FOR_CHARGER)
-    rig.run(1)
+    rig.run(3)
     report(rig, 0, 5, 0.2)
+    rig.split([])
     rig.run(8)
     assert (mistaken.charger, other.charger) == (FAR, None)
     report(rig, 1, NEAR, 1.0, Docking.ON_CHARGER)
