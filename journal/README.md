@@ -101,6 +101,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [75](75-late-requests.md) Requests that arrive after their client gave them up.
 - [76](76-a-split-costs-time.md) A split of the wire costs time, and no parcel.
 - [77](77-needless-refusals.md) The needless 503s: three causes in the system and one in the checker, and what 50,000 seeds left open.
+- [78](78-tasks-still-open.md) Fuzz seeds that end with tasks open: a fair comparison with central, two mends, and what is left.
 
 **The audit**
 - [90](90-audit.md) The promises, checked from outside.
