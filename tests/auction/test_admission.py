@@ -32,6 +32,28 @@ def test_a_burst_is_listed_as_fast_as_it_is_claimed() -> None:
     assert listed(rig) == FLOOD[:24]
 
 
+def test_a_flood_is_paced_from_its_first_parcels_while_the_rest_are_being_saved() -> None:
+    rig = hall(*range(10, 70), halted=False)
+    station = rig.members[INDUCT].participant
+    station.expect(40)
+    rig.offer(*FLOOD[:6])
+    rig.run(CONFIG.pace_s / 2)
+    assert listed(rig) == FLOOD[:1]
+    rig.offer(*FLOOD[6:46])
+    rig.run(CONFIG.pace_s)
+    station.expect(0)
+    rig.run(2 * CONFIG.pace_s)
+    assert len(listed(rig)) in (3, 4)
+
+
+def test_a_few_tasks_that_are_being_saved_hold_nothing_back() -> None:
+    rig = hall(*range(10, 40), halted=False)
+    rig.members[INDUCT].participant.expect(6)
+    rig.offer(*FLOOD[:6])
+    rig.run(0.02)
+    assert listed(rig) == FLOOD[:6]
+
+
 @pytest.mark.parametrize("after_s", [0.0, 1.0, 2.0])
 def test_a_deep_belt_lists_a_new_parcel_at_once_if_the_others_are_claimed(after_s: float) -> None:
     rig = hall(*range(10, 70), halted=False)
@@ -43,7 +65,7 @@ def test_a_deep_belt_lists_a_new_parcel_at_once_if_the_others_are_claimed(after_
 
 
 def test_in_a_storm_a_robot_bids_for_its_second_parcel_only_later() -> None:
-    rig = hall(*range(10, 40), halted=False)
+    rig = hall(*range(10, 40), halted=False, large_backlog=60)  # so that nothing is paced
     rig.offer(*FLOOD[:60])
     while len(rig.view(INDUCT)) < 30:
         rig.run(0.01)

@@ -27,6 +27,13 @@ def test_a_relay_naps_less_than_a_quiet_node_and_least_beside_a_weak_link() -> N
     assert 0 < nap_s(0.003, weak=True) < nap_s(0.003) < nap_s(0.003, quiet=True)
 
 
+def test_a_station_that_is_late_because_it_is_busy_naps_no_longer() -> None:
+    naps = Naps(CONFIG, Random(1), is_station=True)
+    for tick in range(100):
+        naps.on_news(10, tick - 0.1, tick)
+    assert naps.take(99, quiet=False, weak=False) == nap_s(0.003)
+
+
 def test_naps_grow_when_frames_are_late_but_not_without_end() -> None:
     assert 3 * nap_s(0.003) < nap_s(0.03) == nap_s(0.03, weak=True) < nap_s(0.1) == nap_s(0.9) < 0.25
 
