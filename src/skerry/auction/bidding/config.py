@@ -20,7 +20,7 @@ class BiddingConfig:
     mostly heard before the others are made."""
     most_unclaimed: int = 8
     """A station lists no more parcels while this many of its own have no claimant."""
-    large_backlog: int = 12
+    large_backlog: int = 15
     pace_s: float = 0.8
     """A station with more parcels than the first still to list may list only one in each such period."""
     hold_down_s: float = 1.0
