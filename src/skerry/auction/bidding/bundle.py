@@ -79,7 +79,7 @@ class Bundle:
             elif claim.robot == NOBODY and claim.eject != NOBODY:
                 opened.add(claim.induct)
         if X['CALM'] and self._claims and self._damping.is_storm(logical_now_s):
-            opened.clear()
+            opened = {c.induct for c in changes if c.induct in opened and c.rank > 10 * (logical_now_s - X['FRESH'])} if X['FRESH'] else set()
         for induct in opened.difference(self._chances):
             if (wait_s := self._wait_to_bid_s(induct)) < inf:
                 self._chances[induct] = logical_now_s + wait_s
@@ -113,12 +113,15 @@ class Bundle:
         while len(self._claims) < self._config.bundle:
             mine = held.pop(0) if held else None
             tradable = mine is None or logical_now_s >= selection.tradable_from_s(mine)
-            if mine is None and self._claims and self._damping.is_storm(logical_now_s):
+            stormy = mine is None and self._claims and self._damping.is_storm(logical_now_s)
+            if stormy and not X['FRESH']:
                 break  # a later parcel can wait until the first claims have reached everyone
             if mine and tradable and self._has_fallen_behind(mine, trips, logical_now_s):
                 self._withdraw(mine, logical_now_s)  # the robot's plans have changed, so others get a fair go
                 continue
             if tradable and (choice := selection.choose(trips, mine, is_barred, first=not self._claims)):
+                if stormy and choice.claim.rank < 10 * (logical_now_s - X['FRESH']):
+                    break
                 if choice.due_s > logical_now_s:
                     again_s = min(again_s, choice.due_s)
                 else:

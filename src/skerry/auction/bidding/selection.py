@@ -75,6 +75,7 @@ class Selection:
         return max(self._config.least_margin_s(halted=self._halted), self._config.margin_share * cost_s)
 
     def backoff_s(self, cost_s: float) -> float:
+        cost_s = min(cost_s, X['CAP'] or inf)
         return min(self._config.backoff * self._publisher.round_trip_s * cost_s * (cost_s / X['QUAD'] if X['QUAD'] else 1), self._longest_backoff_s)
 
     def choose(
@@ -124,7 +125,7 @@ class Selection:
             claim, wait_s = unclaimed[ahead], self.backoff_s(0.0)
         else:
             claim, wait_s = self._random.choice(unclaimed[ahead:]), self.backoff_s(cost_s)
-        return Choice(claim, max(self._table.named_s(claim), self._lost_s) + wait_s)
+        return Choice(claim, max(self._table.named_s(claim), 0 if X['NOLOST'] else self._lost_s) + wait_s)
 
     def _outbid(self, parcels: list[Claim], cost_s: float) -> Choice | None:
         """The weakest of the other robots' claims, if this robot beats it by the margin."""
