@@ -132,3 +132,10 @@ One of its 39 checks, "overdue before given up", had nothing to judge. Nothing w
 | A robot's second bid in a storm | **It passes with its rule deleted,** because it looks after 0.1 s. After 0.4 s there are 30 claims with the rule, and 36 to 38 without. |
 | Naps | Nothing checks that a node tells `Naps` whether it is quiet or has a weak link, and a relay's nap can be doubled. |
 | The codec | Its random messages missed a bug that drops the peer 0. Their peers are drawn as before. |
+
+## The repeat at 222c66b
+Three more runs on real sites recorded 26,252 answers about 996 tasks, with 618 pickups, 691 refusals and 335 late copies. None was wrong, and each record failed 11 or 12 checks when it was falsified.
+Two runs of `python -m audit scenarios/small.toml` had no finding in 10,257 requests. No changed test had lost strictness.
+
+An attack on founding reproduced the limit that the README names, and with only one lost disk. A site grows from one station to three while an eject station is off. The first station then restarts with an empty disk and the first plan, and only that eject station answers.
+A cancelled task reads 404, and its repeat is delivered. The auditor also noted that a site on one host asks only its first 32 eject stations before it founds a ledger, and that the checker's excuse for a robot without its station has no bound in time. These three are left.

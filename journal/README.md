@@ -19,6 +19,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [09a](09a-storms.md) Storms: admission control, and a stall that was not the protocol's.
 - [09b](09b-bursts.md) Bursts: 300 parcels at one instant.
 - [09c](09c-allocation-within-a-second.md) Allocation within a second, on a moving fleet and shared air.
+- [09d](09d-a-flood.md) A flood on a machine that is short of processors, and how to tell it from a burst.
 
 **Rebalancing and charging**
 - [64](64-intents.md) Intents that stand until they are due.
