@@ -43,7 +43,7 @@ The cost is that a lone station that gets dozens of parcels at once lists them s
 | Naps grow from a delay of 8 ms instead of 16, and more slowly | Naps of 20 ms gave 0.85 to 0.97 s in the burst, against 0.82 to 1.13. Simulated, they cost 0.2 s, so they too depend on lateness. |
 | The round trip is six delays instead of three | A third fewer summaries in the flood. |
 | A station's naps never grow | 1.4 and 1.6 s in the flood, against 1.8 and 1.9. A station is late because it is saving, and it is often the only relay along a wall. |
-| In a storm, a robot that has a claim does not review each new listing, and none gives up a new claim because its station is out of touch | 15% fewer steps in a simulated moving storm, and 92% of claims kept instead of 91% (24 seeds). Reviews in the flood fell from 19 a second to 7. |
+| In a storm, a robot that has a claim does not review each new listing, and none gives up a new claim because its station is out of touch | 15% fewer steps in a simulated moving storm, and 92% of claims kept instead of 91% (24 seeds). Reviews in the flood fell from 19 a second to 7. Both figures include an early form of pacing. |
 | A station begins to watch five more eject stations a second at most | The eject stations took 0.2 cores in the flood instead of 1.0. |
 
 ## Tried, and dropped
