@@ -73,7 +73,7 @@ class DropReporter:
 
     @property
     def keeps_the_robot(self) -> bool:
-        return self.staying_for is not None or self.trip is not None
+        return self.staying_for is not None or (self.trip is not None and not self.trip.is_put_off)
 
     def step(self, state: VehicleState, now: float) -> None:
         """Ends a stay or a trip that is over. Had the robot driven on at once, it could be lost too."""

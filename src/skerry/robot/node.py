@@ -150,10 +150,10 @@ class RobotNode:
     def _act(self, state: VehicleState, now: float) -> bool:
         """Does what is due and sets the timer. True if the bidder was called, and so needs a step."""
         self._drop_reporter.step(state, now)
+        station = self._destination(state, now)
         if self._was_kept and not self._drop_reporter.keeps_the_robot:
             self._tell_availability(now)  # it has been unavailable; the timer brings the bidder's next step
             self._due = now
-        station = self._destination(state, now)
         stays = state.charge > 0 and self._steer(state, station, now)
         linked = state.goal is None and state.docking is not Docking.WAITING_FOR_BERTH
         here = self._station_at(state.cell) if linked else None

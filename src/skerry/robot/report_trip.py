@@ -23,6 +23,8 @@ class ReportTrip:
         self._context = context
         self.label = label
         self.ends_at = ends_at
+        self.is_put_off = False
+        """The robot can't make the trip as things stand, so it works and charges as usual meanwhile."""
         floor = context.floor
         steps = floor.field(state.cell)
         others = [station for station in (*floor.eject_ids, *floor.induct_ids) if station != label.eject]
@@ -40,7 +42,8 @@ class ReportTrip:
         if now >= self._leave_at:
             self._stops, self._leave_at = self._stops[1:] + self._stops[:1], inf
         self._stops = [stop for stop in self._stops if floor.has(stop)]
-        if not self._stops or not self._battery_lasts(state, self._stops[0]):
+        self.is_put_off = not self._stops or not self._battery_lasts(state, self._stops[0])
+        if self.is_put_off:
             return None
         if state.goal is None and state.cell == floor.cell_of(self._stops[0]):
             self._leave_at = min(self._leave_at, now + _TURN_S + self._context.equipment.swap_s)
