@@ -65,8 +65,10 @@ class EjectMonitor:
         for watch in self._watches.values():
             watch.unproven_s = watch.silent_s
 
-    def misses_any(self, ejects: Iterable[NodeId]) -> bool:
-        return any(self._watches[eject].missed for eject in ejects if eject in self._watches)
+    @property
+    def is_counting_silence(self) -> bool:
+        """Whether a silence is adding up that may decide an outcome, even if only that of a later task."""
+        return any(watch.missed and not watch.probe_only for watch in self._watches.values())
 
     def watch(self, eject: NodeId, reported_s: float = 0.0) -> None:
         """Asks it at the next step, and from then on until it answers."""

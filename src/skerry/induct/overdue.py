@@ -139,7 +139,7 @@ class OverdueTracker:
         wanted = {row.eject for row in rows}
         urgent = {row.eject for row in rows if self._is_late(row, now)}
         silent, wake = self.eject_monitor.step(now, wanted, urgent, self._ledger.peers)
-        self._test_ledger(now, needed=bool(urgent) or self.eject_monitor.misses_any(wanted))
+        self._test_ledger(now, needed=bool(urgent) or self.eject_monitor.is_counting_silence)
         for eject in silent:
             self._on_silence(eject, rows)
         self._due = min(wake, now + _TICK_S)
