@@ -182,9 +182,10 @@ class UndeliverableCauses:
     def _unheard(self, carrier: NodeId, crash: Outage) -> bool:
         """A carrier that lives is evidence: it vouches for the drop, or it still has the parcel."""
         heard_by = crash.end + _MOMENT_S
-        for since, until in union(o.span for o in self._outages.of(self._submit.eject) if o.kind in STOPS):
-            if crash.end <= since < heard_by:  # the rest of its moment to listen is still to come
-                heard_by += until - since
+        absences = (o.span for o in self._outages.of(self._submit.eject) if o.kind in (*STOPS, "other_site"))
+        for since, until in union(absences):
+            if crash.end < until and since < heard_by:  # the rest of its moment to listen is still to come
+                heard_by += until - max(since, crash.end)
         stops = self._outages.during(carrier, crash.start - _MOMENT_S, min(heard_by, self._by))
         return any(stop.kind in (*STOPS, "flat") for stop in stops)
 
