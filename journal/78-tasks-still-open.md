@@ -7,7 +7,7 @@ We studied 26 such seeds, and kept 21 more unseen until the mends were done. The
 We traced what each robot did every 3 s. In nearly all seeds one or two robots are left, often with a battery of 100 s, and they fetch, carry and charge without a pause until time runs out.
 In two seeds the robots wait behind a dead robot on the only charger that they can reach. Central finishes neither.
 
-So a campaign now replays with central each seed that fails only by "no outcome". If central leaves tasks open too, the seed is printed and counted apart, and does not set the exit status.
+So a campaign now replays with central each seed that fails only by "no outcome". If central leaves tasks open too, the seed is printed and counted apart. It still fails the campaign, since an audit showed that one task left open by central would otherwise excuse any number.
 Three things had to be put right for that comparison to mean anything.
 
 - **Central did not get the same case.** It can't follow an operator who changes the site, so it was run as with `--fixed-site`. But a seed whose site is rebuilt has a longer load, and a seed without an operator may get a split of the wire, which refuses parcels.

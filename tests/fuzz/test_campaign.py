@@ -89,17 +89,17 @@ def test_central_is_fuzzed_without_a_site_operator_since_its_link_carries_no_pla
 
 
 @pytest.mark.parametrize(
-    ("clauses", "central_clauses", "central_settles", "status"),
+    ("clauses", "central_clauses", "central_settles", "apart"),
     [
-        (["no outcome"], ["no outcome"], False, 0),
-        (["no outcome"], [], False, 0),  # central ran every robot flat
-        (["no outcome"], [], True, 1),
-        (["no outcome"], ["exception"], False, 1),
-        (["no outcome", "lost"], ["no outcome"], False, 1),
+        (["no outcome"], ["no outcome"], False, True),
+        (["no outcome"], [], False, True),  # central ran every robot flat
+        (["no outcome"], [], True, False),
+        (["no outcome"], ["exception"], False, False),
+        (["no outcome", "lost"], ["no outcome"], False, False),
     ],
 )
 def test_open_tasks_are_counted_apart_only_if_central_leaves_some_too(
-    monkeypatch, clauses, central_clauses, central_settles, status
+    monkeypatch, clauses, central_clauses, central_settles, apart
 ):
     def trial(seed, strategy, **_):
         found, settled = (clauses, False) if strategy is STRATEGY else (central_clauses, central_settles)
@@ -109,9 +109,9 @@ def test_open_tasks_are_counted_apart_only_if_central_leaves_some_too(
     monkeypatch.setattr(module, "run_trial", trial)
     monkeypatch.setattr(module, "Pool", lambda *_: ThreadPool(1))
     result = CliRunner().invoke(skerry, ["fuzz", "--seeds", "1"])
-    assert result.exit_code == status
+    assert result.exit_code == 1
     assert "seed 0: a story" in result.output and "0 of 1 seeds passed" in result.output
-    assert ("1 more left tasks open" in result.output) == (status == 0)
+    assert ("1 more left tasks open" in result.output) == apart
 
 
 def test_central_gets_the_longer_load_of_a_seed_whose_site_is_rebuilt(monkeypatch):
