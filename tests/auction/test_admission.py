@@ -75,6 +75,14 @@ def test_in_a_storm_a_robot_bids_for_its_second_parcel_only_later() -> None:
     assert len(rig.agreed()) == 60
 
 
+def test_a_halted_robot_fills_its_bundle_even_in_a_storm() -> None:
+    """With long bundles, one parcel between storms kept an island from coming to rest in time."""
+    rig = hall(*range(10, 40), large_backlog=60, most_unclaimed=60)
+    rig.offer(*FLOOD[:60])
+    rig.run(1)
+    assert len(rig.view(INDUCT)) > 50
+
+
 def test_a_parcel_that_is_not_listed_yet_can_be_picked_up() -> None:
     rig = hall(0, halted=False)
     station = rig.members[INDUCT]

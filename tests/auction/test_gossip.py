@@ -34,6 +34,16 @@ def test_a_station_that_is_late_because_it_is_busy_naps_no_longer() -> None:
     assert naps.take(99, quiet=False, weak=False) == nap_s(0.003)
 
 
+@pytest.mark.parametrize(("calm_delay_s", "overloaded"), [(0.003, True), (0.012, False)])
+def test_frames_are_late_only_beside_the_radios_own_delay(calm_delay_s: float, overloaded: bool) -> None:
+    naps = Naps(CONFIG, Random(1))
+    for tick in range(300):
+        naps.on_news(1, tick - calm_delay_s, tick)
+    for tick in range(300, 400):
+        naps.on_news(10, tick - 0.013, tick)
+    assert naps.is_overloaded(399) == overloaded
+
+
 def test_naps_grow_when_frames_are_late_but_not_without_end() -> None:
     assert 3 * nap_s(0.003) < nap_s(0.03) == nap_s(0.03, weak=True) < nap_s(0.1) == nap_s(0.9) < 0.25
 

@@ -114,7 +114,7 @@ class Bundle:
         while len(self._claims) < self._config.bundle:
             mine = held.pop(0) if held else None
             tradable = mine is None or self.may_give_up(mine, logical_now_s)
-            if mine is None and self._claims and self._damping.is_storm(logical_now_s):
+            if mine is None and self._bids_no_further(logical_now_s):
                 break  # a later parcel can wait until the first claims have reached everyone
             if mine and tradable and self._has_fallen_behind(mine, trips, logical_now_s):
                 self._withdraw(mine, logical_now_s)  # the robot's plans have changed, so others get a fair go
@@ -172,9 +172,16 @@ class Bundle:
             self._claims = {claim.key: claim, **self._claims}
         self._claims[claim.key], self._changed = claim, True
 
+    def _bids_no_further(self, logical_now_s: float) -> bool:
+        """In a storm one parcel is enough. But a halted robot fills its bundle, to be at rest in time."""
+        first = next(iter(self._claims.values()), None)
+        if first is None or (first.halted and len(self._claims) < self._config.bundle):
+            return False
+        return self._damping.is_storm(logical_now_s)
+
     def _wait_to_bid_s(self, induct: NodeId, logical_now_s: float) -> float:
         """A new parcel could replace the first in the bundle, or go on its end. A revision sees the rest."""
-        if not self._legs or (self._claims and self._damping.is_storm(logical_now_s)):
+        if not self._legs or self._bids_no_further(logical_now_s):
             return inf
         cost_s = self._legs[0].cost_s(induct)
         if not self._claims:

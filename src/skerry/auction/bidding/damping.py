@@ -2,7 +2,7 @@
 
 A group agrees on a parcel only while one name has reached all its members and no newer one has set out. So
 a claim is left alone when it is new, and all claims are during a *storm*, when many are changing hands. In a
-storm a robot also bids only for the first parcel of its bundle.
+storm a robot that can drive also bids only for the first parcel of its bundle.
 
 A fleet under an emergency stop must come to rest altogether. So a halted robot trades claims only in the
 first seconds after a *calm* has ended, which is two seconds in which no claim changed hands.

@@ -15,7 +15,11 @@ from skerry.model.ports import RADIO_GAP_S
 
 _NEWS_HALF_LIFE_S = 0.1
 _DELAY_GAIN = 0.1
-_USUAL_DELAY_S = 0.008
+_CALM_DELAY_GAIN = 0.02
+_FAST_RADIO_S = 0.004
+_SLOW_RADIO_S = 0.012
+_TOLERANCE_S = 0.004
+"""A frame is *late* by as much as its delay exceeds this, plus the radio's delay outside a rush."""
 _LONGEST_NAP_S = 0.15
 _LEAST_ROUND_TRIP_S = 0.04
 _MOST_ROUND_TRIP_S = 0.12
@@ -30,7 +34,8 @@ class Naps:
         self._longest_s = config.nap_s if is_station else _LONGEST_NAP_S
         self._config = config
         self._random = random
-        self._delay_s = 0.0
+        self._delay_s = self._lateness_s = 0.0
+        self._calm_delay_s = _FAST_RADIO_S
         self._news_s = 0.0
         self._recent_news = 0.0
         """A fading count of the records that this node has learnt, as it stood at `_news_s`."""
@@ -40,23 +45,26 @@ class Naps:
         self._recent_news, self._news_s = self._recent_news_at(logical_now_s) + records, logical_now_s
         delay_s = logical_now_s - max(sent_s, min(self.until_s, logical_now_s))
         self._delay_s += (delay_s - self._delay_s) * _DELAY_GAIN
-        self.round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, 6 * self._delay_s))
+        if not self.in_rush(logical_now_s):
+            calm_s = self._calm_delay_s + (self._delay_s - self._calm_delay_s) * _CALM_DELAY_GAIN
+            self._calm_delay_s = min(_SLOW_RADIO_S, max(_FAST_RADIO_S, calm_s))
+        self._lateness_s = max(0.0, self._delay_s - self._calm_delay_s - _TOLERANCE_S)
+        round_trip_s = 3 * self._delay_s + 6 * self._lateness_s  # late frames mean naps at both ends
+        self.round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, round_trip_s))
 
     def in_rush(self, logical_now_s: float) -> bool:
         return self._recent_news_at(logical_now_s) >= self._config.rush_records
 
     def is_overloaded(self, logical_now_s: float) -> bool:
         """Whether it is a rush in which frames are late."""
-        return self._delay_s > _USUAL_DELAY_S and self.in_rush(logical_now_s)
+        return self._lateness_s > 0 and self.in_rush(logical_now_s)
 
     def take(self, logical_now_s: float, *, quiet: bool, weak: bool) -> float:
         """How long to nap after this step; 0 for not at all."""
         if self._news_s != logical_now_s or not self.in_rush(logical_now_s):
             return 0.0
         config = self._config
-        nap_s = max(
-            RADIO_GAP_S if weak else config.nap_s, config.late_naps * (self._delay_s - _USUAL_DELAY_S)
-        )
+        nap_s = max(RADIO_GAP_S if weak else config.nap_s, config.late_naps * self._lateness_s)
         nap_s = min(self._longest_s, nap_s * config.quiet_naps if quiet else nap_s)
         nap_s *= 0.5 + self._random.random()
         self.until_s = logical_now_s + nap_s + 0.001  # a driver may round a nap up to a whole millisecond
