@@ -9,7 +9,6 @@ import click
 
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.strategies import DEFAULT
-from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
 from skerry_testbed.history.files import FOLDER
@@ -38,7 +37,6 @@ def fuzz(
 ) -> None:
     """Run random small floors, loads and faults on virtual time, and judge each against the promises."""
     chosen, tally = any_strategy(strategy), CampaignTotals()
-    fixed_site |= chosen is CENTRAL  # plans travel by radio, which a dispatcher's fleet doesn't have
     flag = " --fixed-site" * fixed_site + " --no-late-copies" * no_late_copies
     if seed is None:
         if out:
@@ -49,7 +47,8 @@ def fuzz(
         ):
             tally.add(trial)
             if trial.failures:
-                click.echo(f"FAILED seed {trial.seed}: {trial.failures[0].story}")
+                verdict = "OPEN WITH CENTRAL TOO," if trial.beyond_central else "FAILED"
+                click.echo(f"{verdict} seed {trial.seed}: {trial.failures[0].story}")
                 click.echo(f"    replay: skerry fuzz --seed {trial.seed} --strategy {strategy}{flag}")
             if tally.trials % _PROGRESS_EVERY == 0:
                 click.echo(f"{tally.trials:,} of {seeds:,} seeds, {len(tally.failed)} failed", err=True)
@@ -64,4 +63,4 @@ def fuzz(
         for failure in trial.failures:
             click.echo(f"FAILED: {failure.story}")
         click.echo(f"To read what happened: skerry history {out}")
-    sys.exit(1 if tally.failed else 0)
+    sys.exit(1 if tally.failed or tally.beyond_central else 0)

@@ -12,6 +12,7 @@ from msgspec import Struct
 from skerry.model.node_names import kind_of, name_of
 from skerry.model.strategy import Strategy
 from skerry.model.tasks import StatusCode
+from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.checker import Violation, judge
 from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
@@ -46,6 +47,8 @@ class Trial(Struct, frozen=True):
     judged: dict[str, int]  # how much the checker judged, for each promise
     virtual_s: float
     cpu_s: float
+    settled: bool  # every saved task got an outcome; a fleet that ran flat passes without that
+    beyond_central: bool = False  # it failed only by open tasks, and central leaves tasks open too
 
 
 def run_trial(
@@ -58,7 +61,8 @@ def run_trial(
     """With `out`, the history is kept in that folder, and an exception comes with its traceback.
 
     With `site_changes`, half of the seeds also get an operator who changes the site, and some of the
-    others one who rebuilds it and restores backups. The rest are the same.
+    others one who rebuilds it and restores backups. The rest are the same. Central gets the same load and
+    faults but no such operator, since plans travel by radio, which a dispatcher's fleet doesn't have.
     With `late_copies`, in half of the seeds some requests arrive long after their client gave them up.
     """
     started_s = time.process_time()
@@ -74,13 +78,12 @@ def run_trial(
     reuse = BarcodeReuse(simulation, nemesis.counts)
     late = LateCopies(simulation, operator, reuse, nemesis.counts) if late_copies else None
     nemesis.late_copies = late
-    kind = CommandOperator if uses_commands(case) else SiteOperator
-    site_operator = kind(simulation, case, bound) if site_changes and changes_the_site(case) else None
-    if restoring:
-        site_operator = BackupOperator(simulation, case, bound)
-
-    if not site_operator:
+    site_operator = None
+    if not (restoring or (site_changes and changes_the_site(case))):
         plan_wire_split(simulation, case, nemesis.counts)
+    elif strategy is not CENTRAL:
+        kind = BackupOperator if restoring else CommandOperator if uses_commands(case) else SiteOperator
+        site_operator = kind(simulation, case, bound)
 
     def watch(second: int) -> None:
         bound.watch()
@@ -105,10 +108,12 @@ def run_trial(
             reached += site_operator.counts
         failures = [Failure(violation.clause, str(violation)) for violation in violations]
         failures += [Failure(*complaint) for complaint in site_operator.complaints] if site_operator else []
+        still_open = {violation.task for violation in violations if violation.clause == "no outcome"}
+        last_loaded = {handover.robot: handover.task for handover in history.of(events.Handover)}
         failures += [
             Failure("stuck", f"{name_of(robot)} runs, but never got rid of its parcel")
             for robot in simulation.physics.carriers()
-            if not drained
+            if not drained and last_loaded.get(robot) not in still_open  # which has failed the seed already
         ]
         failures += [
             Failure("priority undone", f"{task}: a late copy replaced a priority that was acknowledged since")
@@ -121,7 +126,9 @@ def run_trial(
             for what, count in finding.judged.items()
         }
     cpu_s = time.process_time() - started_s
-    return Trial(seed, failures, dict(reached), judged, simulation.timeline.now, cpu_s)
+    return Trial(
+        seed, failures, dict(reached), judged, simulation.timeline.now, cpu_s, simulation.client.settled
+    )
 
 
 def _through_changes(
