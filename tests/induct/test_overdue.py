@@ -548,3 +548,20 @@ class TestSplitWire:
         assert site.outcome("p") == "waiting"
         site.run(30)
         assert site.outcome("p") == "eject_down"
+
+    def test_a_silence_during_a_split_with_no_open_task_does_not_count_against_a_later_parcel(self) -> None:
+        """Found by the fuzzer: the ledger was tested only while the silent eject station had open tasks."""
+        site = FakeSite(6, robots=0, late=[EJECT])
+        site.submit("earlier")
+        site.run(10)
+        site.ask(HOME, "cancel", "earlier")
+        site.run(1)
+        self.split(site, 3, eject_is_near=False)
+        site.run(200)
+        site.parted.clear()
+        site.run(5)
+        site.submit("p")
+        site.run(260)
+        assert site.outcome("p") == "waiting"
+        site.run(30)
+        assert site.outcome("p") == "eject_down"

@@ -10,6 +10,7 @@ from msgspec import msgpack
 from skerry.model.ports import Label
 from skerry.model.tasks import StatusCode
 from skerry.robot import RobotNode
+from skerry.robot.report_trip import ReportTrip
 from skerry.robot.store import RobotStore
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
 from tests.induct.fakes import FakeHardware, PowerCut
@@ -162,6 +163,16 @@ def test_a_word_that_nobody_hears_does_not_keep_it_from_work_for_ever() -> None:
     assert not site.bidders[0].availability.available
     site.run(500)
     assert (site.vehicles[0].cell, site.bidders[0].availability.available) == (site.bidders[0].charger, True)
+
+
+def test_it_is_available_while_its_battery_cannot_afford_the_trip_with_its_word() -> None:
+    site = outwaited_witness(unloaded=True)
+    with patch.object(ReportTrip, "_battery_lasts", return_value=False):
+        site.run(420)
+        assert site.nodes[0]._drop_reporter.trip and site.bidders[0].availability.available
+    site.vehicles[0].report()
+    site.run(1)
+    assert not site.bidders[0].availability.available
 
 
 def test_it_does_not_vouch_for_a_reject_that_the_chute_forestalled() -> None:
