@@ -14,7 +14,7 @@ from skerry.model.tasks import StatusCode
 from skerry.net.authenticated_channel import Channel
 from skerry.net.wire import replication as wired
 from skerry.net.wire.messages import Wire
-from tests.induct.fake_site import HOME, FakeSite
+from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.fakes import DiskFate
 
 A, B = HOME + 1, HOME + 2
@@ -85,6 +85,20 @@ def test_a_site_starts_within_two_seconds_on_a_lossy_wire(
             site.crash(station, disk, for_s=0.1)
         site.run(2.1)
         assert {site.get(station, "health").phase for station in site.inducts} == {"serving"}
+
+
+def test_a_new_plan_does_not_restart_the_wait_for_an_eject_station(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(StaticPlan, "can_change", True)
+    site = FakeSite(3, robots=0, hosts="aba")
+    site.run(1)
+    site.crash(EJECT)
+    site.restart(HOME)
+    site.run(3)
+    site.call(HOME, lambda station, _: station._ledgers.on_plan(site.config.hosts, 60))
+    site.run(1.3)
+    assert site.get(HOME, "health").phase != "serving"
+    site.run(1)
+    assert site.get(HOME, "health").phase == "serving"
 
 
 def test_a_replica_that_is_offered_its_generation_again_says_again_that_it_has_it(lose: Lose) -> None:

@@ -28,6 +28,7 @@ _GREETINGS_AT_ONCE = 32
 _GREET_AGAIN_S = 0.05
 _GREET_WHILE_WORKING_S = 0.5  # once its own ledger no longer waits for the answers
 _PLAN_CHECK_S = 5.0  # such a station waits this long for eject stations that are silent
+_PLAN_RECHECK_S = 1.0  # at least, after a new plan, which may give them other addresses
 
 
 class LocalReplicas:
@@ -52,6 +53,7 @@ class LocalReplicas:
         for owner in sorted(owners_in(stored) | self._planned_here() | {context.me}):
             self._open(owner, stored)
         self.own = self._replicas[context.me]
+        self._silent_since: dict[NodeId, float] = {}  # of eject stations; a new plan does not reset it
         self._begin_greeting()
 
     def on_plan(self, hosts: Hosts, replace_after_s: float) -> None:
@@ -73,7 +75,7 @@ class LocalReplicas:
         self._awaited = dict.fromkeys(node for node in others if node not in self._env.retired)
         self._plan_witnesses: set[NodeId] = set()
         self._founding_witnesses: set[NodeId] = set()  # one of these has to answer before a founding
-        self._plan_check_ends = inf
+        self._recheck_ends = inf
         self._greeted_back: set[NodeId] = set()
         self._greet_at = -inf
         self._consider_checking_plan()
@@ -119,6 +121,7 @@ class LocalReplicas:
 
     def on_heard(self, station: NodeId) -> None:
         """Whoever is heard on the wire holds the same plan."""
+        self._silent_since.pop(station, None)
         if station in self._plan_witnesses or station in self._founding_witnesses:
             self._plan_witnesses.discard(station)
             self._founding_witnesses.clear()
@@ -170,10 +173,11 @@ class LocalReplicas:
             wire.send(sender, Hello())
 
     def _greet(self, now: float) -> None:
-        self._plan_check_ends = min(self._plan_check_ends, now + _PLAN_CHECK_S)
+        self._recheck_ends = min(self._recheck_ends, now + _PLAN_RECHECK_S)
+        since = max((self._silent_since.setdefault(node, now) for node in self._plan_witnesses), default=inf)
         if self.own.generation:
             self._founding_witnesses.clear()
-        if self._plan_witnesses and now >= self._plan_check_ends:
+        if now >= max(since + _PLAN_CHECK_S, self._recheck_ends):
             self._plan_witnesses.clear()
             self._consider_founding()
         for eject in sorted(self._plan_witnesses | self._founding_witnesses):
@@ -191,7 +195,7 @@ class LocalReplicas:
         if not self.own.recovered and context.plan_port.can_change and len(hosts) <= LOST_DISKS_BORNE:
             self._plan_witnesses = set(context.floor.eject_ids[:_GREETINGS_AT_ONCE])
             self._founding_witnesses = set(self._plan_witnesses)
-            self._plan_check_ends, self._greet_at = inf, -inf
+            self._recheck_ends, self._greet_at = inf, -inf
 
     def _consider_founding(self) -> None:
         if self.own.generation or self._plan_witnesses or self._founding_witnesses:
