@@ -174,6 +174,14 @@ class TestCrashInTheActOfTaking:
         assert not self.story(*crashed(EJECT, 35.1, 50), Down(0, "crash", t=51.8))
         assert self.story(*crashed(EJECT, 35.1, 50), Down(0, "crash", t=52.1)) == UNCONFIRMED
 
+    @pytest.mark.parametrize("since", [30, 35, 36])
+    def test_nor_has_one_in_whose_place_another_sites_machine_stands(self, since: float) -> None:
+        misplaced = Fault(1, "other_site", [EJECT], t=since), FaultEnd(1, t=46)
+        heard_by = 48 - max(since - 35, 0)
+        assert not self.story(*misplaced, Down(0, "crash", t=heard_by - 0.1))
+        assert self.story(*misplaced, Down(0, "crash", t=heard_by + 0.1)) == UNCONFIRMED
+        assert self.story(*misplaced) == UNCONFIRMED
+
     def test_the_carrier_must_have_been_there_before_the_crash(self) -> None:
         assert self.story(seen_at=31.9) == UNCONFIRMED
         assert self.story(Down(0, "crash", t=32), seen_at=31.9) == UNCONFIRMED
@@ -290,6 +298,22 @@ class TestCannotSave:
 
         assert not losing(INDUCT, MIRRORS[0])
         assert losing(INDUCT, STRANGER) == losing(*MIRRORS) == NEEDLESS
+
+
+def test_a_retirement_that_has_to_be_refused_does_not_spare_a_restart_that_mirror() -> None:
+    mirror = MIRRORS[0]
+    asked = *paused(mirror, 50, 900), *crashed(INDUCT, 60, 61), Retire(mirror, t=70)
+
+    def moving(t: float, *groups: tuple[NodeId, ...]) -> Note:
+        names = [list(map(name_of, group)) for group in groups]
+        return Note(mirror, "replicas", {"induct": name_of(mirror), "groups": names}, t=t)
+
+    half_moved = moving(40, (*MIRRORS, INDUCT), (mirror, INDUCT))
+    assert refused(*asked) == NEEDLESS
+    assert not refused(*asked, half_moved)
+    assert refused(*asked, half_moved, moving(45, (*MIRRORS, INDUCT))) == NEEDLESS
+    assert refused(*asked, half_moved, Retired(mirror, t=80)) == NEEDLESS
+    assert refused(*asked, half_moved, Retire(mirror, accept_loss=True, t=80)) == NEEDLESS
 
 
 class TestFiveReplicas:

@@ -51,6 +51,7 @@ class Quorums:
         self._retired_s = {node: event.t + _RETIRING_S for node, event in evidence.retired.items()}
         write_offs = (event for event in evidence.history.of(events.Retire) if event.accept_loss)
         self._written_off_s = {event.node: event.t + _RETIRING_S for event in write_offs}
+        self._all_moves = evidence.replicas.values()
         moves = evidence.replicas.get(induct, ())
         self._generations: list[Generation] = [(-math.inf, [self._planned]), *moves]
         if not evidence.replanned:
@@ -156,11 +157,18 @@ class Quorums:
                 return False
             missed = {node for node in retired if self._written_off_s.get(node, math.inf) > t}
             stranded = any(len(set(group) - missed) < TO_COMMIT[len(group)] for group in groups)
-            return stranded or bool(gone - retired)
+            refused = (missed - self._granted(t)) & self._indispensable(t)
+            return stranded or bool(gone - (retired - refused))
 
-        moves_s = [t for t, _ in self._generations]
-        changes = [*moves_s, *self._retired_s.values(), *self._written_off_s.values()]
+        changes = [t for moves in (self._generations, *self._all_moves) for t, _ in moves]
+        changes += [*self._retired_s.values(), *self._written_off_s.values(), *self._granted_s.values()]
         return _when(short, {node: out(node) for node in {*self.nodes, *self._stations}}, changes)
+
+    def _indispensable(self, t: float) -> set[NodeId]:
+        """Some ledger can't commit without them, so their retirement is refused unless a loss is accepted."""
+        latest = (next((to for since, to in reversed(moves) if since <= t), []) for moves in self._all_moves)
+        groups = (group for generation in latest for group in generation)
+        return {node for group in groups if TO_COMMIT[len(group)] == len(group) for node in group}
 
     def _outgrown(self, replicas: tuple[NodeId, ...], gone: set[NodeId]) -> bool:
         """They bear fewer lost disks than the plan's ledgers do, or are scattered over those."""
