@@ -174,3 +174,20 @@ The history records each plan's mirrors, so a silent station that is not one of 
 
 **Two known gaps remain.** A witness that has to charge or breaks down on its way to a dock can still be too late. The ledger can't tell it from one that stopped at the chute, whose parcel is owed an outcome.
 And a start on a wire that is both slow and lossy can still take more than the checker's 3 s.
+
+## The seeds from 35000000
+A later change of the radio's timing gives some of these seeds other histories. So each was replayed at a82983d, where it fails, and passes with the mends but without that change. Each has a test that fails without its mend.
+
+**35001091, `unconfirmed`: the checker was wrong.** An eject station crashed while it held an unload permit. Another site's machine then stood in its place for 11 s, and the carrier crashed meanwhile.
+So the station never had the chance to hear the only witness, which is the case that promise 1 names. The checker took the other machine's start for the station's return. It now counts that time as an absence.
+
+**35008000, `eject_down` too soon: mended.** A silence counts against an eject station only while the ledger can commit, but the ledger was tested only while the silent station had open tasks.
+So 25 s of a split, in which it had none, counted towards a later parcel's patience. The ledger is now tested during every silence that may decide an outcome.
+
+**35011890, a needless 503: mended.** A station on a site of two hosts restarted while the only eject station was down, and so had to wait 5 s for a newer plan. Two new plans came, and each began that wait again.
+It would have ended at 31.9 s instead of 25.5 s. But a mirror crashed at 31.5 s, and a ledger of three needs every member to restart.
+The 5 s now run from the first question that an eject station left unanswered. After a new plan the station still asks for at least 1 s, since the plan may give the eject station another address.
+
+**35044189, a 503 that was needed: the checker was wrong.** A site grew from two stations to three, and one was paused while its ledger was still moving from the two. Another restarted, and so needed the paused one.
+An operator asked for that one's retirement without accepting a loss, and was rightly refused, since its ledger could not commit without it. The checker took the request for the deed.
+It still does, except while the retirement is not granted, no loss is accepted, and some ledger can't commit without that station.
