@@ -95,7 +95,7 @@ The emulator's own lag, 5 to 14 ms at p99 in a burst, counted as lateness and le
 We took 4, 3 and 16 ms (d230fcb), since a storm needs the naps to grow.
 
 ## The flood is not mended
-[09d](09d-a-flood.md) came later, and mends it.
+[09d](09d-a-flood.md) came later, and mends most of it.
 In other/flood.toml, 2,200 tasks arrive at once. On two machines of 8 cores, the longest disagreement is 2.2 to 2.9 s, and promise 3 is broken. Simulated, it is under 1 s.
 Most violations name one robot, or a few, that missed some records and got them only when the flood was over. Our reading is that while every bucket of a summary is changing, anti-entropy can't tell an old loss from news on its way.
 So a disagreement lasts as long as the flood does, and the flood lasts as long as the stations need to save it, with the processors full. Each row is four or six seeds of the first 14 s.

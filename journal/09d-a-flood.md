@@ -40,7 +40,7 @@ The cost is that a lone station that gets dozens of parcels at once lists them s
 | change | result |
 | --- | --- |
 | No second ride for a record, in a rush with late frames | Without any rides the burst's p99 was lower in five pairs of six, by 0.2 s on average. On shared air, simulated, it was 0.09 s higher, so rides stay while frames are on time. |
-| Naps grow from a delay of 8 ms instead of 16, and more slowly | Naps of 20 ms gave 0.85 to 0.97 s in the burst, against 0.82 to 1.13. Simulated, they cost 0.2 s, so they too depend on lateness. |
+| Naps grow from a delay of 8 ms instead of 16, and more slowly | Naps of 20 ms gave 0.85 to 0.97 s in the burst, against 0.82 to 1.13. Simulated, they cost 0.2 s, so they too depend on lateness. A fixed 8 ms was wrong for a slow radio, and it is now 4 ms beyond the delay outside a rush (54f2328). |
 | The round trip is six delays instead of three | A third fewer summaries in the flood. |
 | A station's naps never grow | 1.4 and 1.6 s in the flood, against 1.8 and 1.9. A station is late because it is saving, and it is often the only relay along a wall. |
 | In a storm, a robot that has a claim does not review each new listing, and none gives up a new claim because its station is out of touch | 15% fewer steps in a simulated moving storm, and 92% of claims kept instead of 91% (24 seeds). Reviews in the flood fell from 19 a second to 7. Both figures include an early form of pacing. |
@@ -59,4 +59,4 @@ The cost is that a lone station that gets dozens of parcels at once lists them s
 
 ## What is left
 The flood's worst cases are now a name that is followed by a pickup before it has crossed the floor. A robot at the end of one bad link can still be a second behind; numbering each sender's frames is still untried.
-Saving a task costs the stations about 6 ms in all, and a quarter of that is the web framework. [98](98-figures-of-the-third-round.md) has the figures on new seeds.
+Saving a task costs the stations about 6 ms in all, and a quarter of that is the web framework. [98](98-figures-of-the-third-round.md) has the figures on new seeds, which are worse than these trials: both bursts miss 1 s, and one flood in five broke promise 3.

@@ -139,3 +139,12 @@ Two runs of `python -m audit scenarios/small.toml` had no finding in 10,257 requ
 
 An attack on founding reproduced the limit that the README names, and with only one lost disk. A site grows from one station to three while an eject station is off. The first station then restarts with an empty disk and the first plan, and only that eject station answers.
 A cancelled task reads 404, and its repeat is delivered. The auditor also noted that a site on one host asks only its first 32 eject stations before it founds a ledger, and that the checker's excuse for a robot without its station has no bound in time. These three are left.
+
+## The repeat at 9e351a4
+Two runs on real sites recorded 649 tasks, 415 pickups, 427 refusals and 222 late copies, and one of `python -m audit` recorded 4,733 requests. No answer was wrong. Nothing ran at full size.
+By reading, the auditor found that a robot with 3 to 10% of its charge neither made its trip with a report, nor charged, nor worked. That is mended (e50b00b), and so is a fuzz campaign that could pass with tasks open.
+These are left: pacing lists 64 parcels at a lone station in 10 s instead of 2; a station's first question to an eject station can be 13 s late in a flood; and two of the checker's excuses are a little wider than they need be.
+
+## The repeat at 0642587
+After the last mends, two runs recorded 168 faults, 723 tasks, 421 pickups, 408 refusals and 275 late copies, and `python -m audit` recorded 5,083 requests. No answer was wrong. Nothing ran at full size.
+Once, `skerry status` said "Nothing is wrong" while retired stations held four open tasks, one of them overdue for six minutes. That is left.
