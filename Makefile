@@ -17,7 +17,6 @@ compile: $(READY)
 	$(BIN)/python -m skerry.compiler src/skerry src/skerry_testbed
 
 demo: compile
-	rm -rf runs/demo
 	$(BIN)/skerry demo --out runs/demo
 
 lint: $(READY)

@@ -199,6 +199,7 @@ def notes(scenario: str, runs: Runs) -> Iterator[str]:
             f"cut short at {record.end_s:.0f} s": not record.drained,
             "the emulator fell behind": record.cost.emulator_fell_behind,
             f"on {record.machines} machines": record.machines > 1,
+            "NOT JUDGED IN FULL": bool(record.flaws),
             "BROKE A PROMISE": not record.judgement.kept,
         }
         if found := [doubt for doubt, applies in doubts.items() if applies]:

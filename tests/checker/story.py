@@ -21,6 +21,7 @@ from skerry_testbed.history.events import (
     Submit,
     TaskKey,
 )
+from skerry_testbed.history.integrity import seal
 
 INDUCT = int(Kind.INDUCT)
 EJECT = int(Kind.EJECT)
@@ -87,6 +88,7 @@ class Story:
     def save(self, run: Path) -> Path:
         with closing(FileWriter(run, "story", lambda: self._now)) as writer:
             self._tell(writer)
+        seal(run)
         return run
 
     def _tell(self, writer: Writer) -> None:

@@ -10,6 +10,7 @@ from skerry_testbed.cluster.event_log import Entry, EventLog, Heartbeat, NodeAss
 from skerry_testbed.cluster.history_merge import gather
 from skerry_testbed.history import FileWriter, History, read_history
 from skerry_testbed.history.events import Ack, Apart, Down, End, Groups, Refuse, Submit, Unwitnessed
+from skerry_testbed.history.integrity import flaws, note_failure, seal
 
 WHOLE = Groups.of([[0, 1, 2, 3]], t=0.0)
 
@@ -86,3 +87,18 @@ def test_folders_of_different_runs_are_refused(tmp_path: Path) -> None:
     (tmp_path / "machine-1" / "run-id").write_text("2")
     with pytest.raises(BadInput, match="different runs"):
         gathered(tmp_path)
+
+
+def test_a_machine_that_failed_or_is_damaged_is_a_flaw_but_a_lost_one_is_not(
+    tmp_path: Path,
+) -> None:
+    incarnation(tmp_path, 0, 10, [End(True, t=10.0)])
+    incarnation(tmp_path, 1, 4)
+    seal(tmp_path / "machine-0")
+    gathered(tmp_path)
+    assert flaws(tmp_path) == []
+    note_failure(tmp_path / "machine-1", "machine-1", "robot-2 failed")
+    (tmp_path / "machine-0/history/robot-0.0.events").touch()
+    gathered(tmp_path)
+    damage = "machine-0: history/robot-0.0.events is not as the run left it"
+    assert set(flaws(tmp_path)) == {"machine-1: robot-2 failed", damage}

@@ -14,6 +14,7 @@ import pytest
 
 from skerry.model.node_names import NodeId, id_of
 from skerry_testbed.history import events, read_history
+from skerry_testbed.history.integrity import flaws
 from skerry_testbed.report import conclude
 from tests.process.tiny_floor import Command, all_gone, eventually, loopback_hosts, scenario_in
 
@@ -125,8 +126,33 @@ def test_a_node_that_dies_by_itself_fails_the_run_with_its_traceback(tmp_path: P
     assert "failed: Traceback" in run.output
 
 
-def machines_in(folder: Path, count: int) -> Callable[[int], Command]:
-    scenario, hosts = scenario_in(folder, "duration_s = 20", LOAD), loopback_hosts(count)
+@pytest.mark.parametrize("limit", ["_HUNG_S", "_SHUTDOWN_S"])
+def test_a_world_server_that_hangs_fails_the_run(tmp_path: Path, limit: str) -> None:
+    """It is noticed while the fleet runs, or else when it is told to end."""
+    modules = "from skerry_testbed.process import coordinator as c, helper_processes as h"
+    sooner = f"{modules}; h._SHUTDOWN_S = 0" + "; c._HUNG_S = 5" * (limit == "_HUNG_S")
+    with Command("up", scenario_in(tmp_path), tmp_path / "out", before=sooner) as up:
+        assert up.endpoints
+        up.family()["world-server"].suspend()
+        if limit == "_SHUTDOWN_S":
+            up.process.send_signal(signal.SIGINT)
+        assert up.finish() == 3
+    assert "the world server" in up.output
+    assert conclude(up.out) == 3
+
+
+def test_a_node_that_dies_by_itself_fails_the_run_on_the_other_machines_too(tmp_path: Path) -> None:
+    machine = machines_in(tmp_path, 2, duration_s=900)
+    with machine(0) as judge, machine(1) as failing:
+        assert judge.endpoints and failing.endpoints
+        robot = min(name for name in failing.family() if name.startswith("robot-"))
+        failing.family()[robot].kill()
+        assert failing.finish() == 3
+        assert f"machine-1: {robot} was ended by SIGKILL" in flaws(judge.out / "machine-0")
+
+
+def machines_in(folder: Path, count: int, duration_s: int = 20) -> Callable[[int], Command]:
+    scenario, hosts = scenario_in(folder, f"duration_s = {duration_s}", LOAD), loopback_hosts(count)
     (folder / "key").write_text("a key for this test only")
     options = ("--machines", hosts, "--key-file", folder / "key", "--place")
     return lambda place: Command("run", scenario, folder / f"out-{place}", *options, place)

@@ -70,11 +70,13 @@ def eventually(probe: Callable[[], T]) -> T:
 
 
 class Command:
-    def __init__(self, verb: str, scenario: Path, out: Path, *options: object) -> None:
+    def __init__(self, verb: str, scenario: Path, out: Path, *options: object, before: str = "") -> None:
+        """`before` is Python that the command's process runs first."""
+        program = ["-c", f"{before}; from skerry.cli import main; main()"] if before else ["-m", "skerry"]
         self.out = out
         (out / "endpoints.json").unlink(missing_ok=True)
         self.process = subprocess.Popen(
-            [sys.executable, "-m", "skerry", verb, str(scenario), "--out", str(out), *map(str, options)],
+            [sys.executable, *program, verb, str(scenario), "--out", str(out), *map(str, options)],
             env=os.environ | {"PYTHONPATH": str(Path(skerry.__file__).parents[1])},
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,

@@ -1,27 +1,29 @@
 """`skerry fuzz`."""
 
 import os
-import shutil
 import sys
 from pathlib import Path
 
 import click
 
-from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.errors import BadInput
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
-from skerry_testbed.history.files import FOLDER
+from skerry_testbed.history.integrity import seal
+from skerry_testbed.machine import run_folder
+from skerry_testbed.world.scenario import LARGEST_SEED
 
 _PROGRESS_EVERY = 100
+_SEED = click.IntRange(-LARGEST_SEED, LARGEST_SEED)
 
 
 @click.command()
 @click.option("--seeds", type=click.IntRange(min=1), default=200, show_default=True, help="How many to run.")
-@click.option("--first", type=int, default=0, show_default=True, help="The first of them.")
+@click.option("--first", type=_SEED, default=0, show_default=True, help="The first of them.")
 @click.option("--jobs", type=click.IntRange(min=1), help="Processes; by default one for each core.")
 @click.option("--strategy", default=DEFAULT, show_default=True, help="Or cbba, central, or a plugin's name.")
-@click.option("--seed", type=int, help="Replay this seed alone, and keep its history.")
+@click.option("--seed", type=_SEED, help="Replay this seed alone, and keep its history.")
 @click.option("--out", type=click.Path(path_type=Path), help="Where to keep it; by default runs/fuzz-SEED.")
 @click.option("--fixed-site", is_flag=True, help="Leave out the operator who changes the site.")
 @click.option("--no-late-copies", is_flag=True, help="Deliver no request after its client gave it up.")
@@ -54,9 +56,10 @@ def fuzz(
                 click.echo(f"{tally.trials:,} of {seeds:,} seeds, {len(tally.failed)} failed", err=True)
     else:
         out = out or Path(f"runs/fuzz-{seed}")
-        shutil.rmtree(out / FOLDER, ignore_errors=True)
-        with as_bad_input(f"--out {out}: expected a folder that can be written", OSError):
+        with run_folder.locked(out):
+            run_folder.clear(out)
             trial = run_trial(seed, chosen, out, not fixed_site, not no_late_copies)
+            seal(out)
         tally.add(trial)
     click.echo("\n".join(tally.lines()))
     if seed is not None:

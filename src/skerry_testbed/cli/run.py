@@ -1,7 +1,8 @@
 """`skerry run`, `skerry up` and `skerry gather`: a fleet of real processes, on one machine or several."""
 
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -10,7 +11,8 @@ import click
 from skerry.model.errors import BadInput
 from skerry.model.strategy import Strategy
 from skerry.strategies import DEFAULT, strategy_named
-from skerry_testbed.machine.addresses import Machines
+from skerry_testbed.machine import run_folder
+from skerry_testbed.machine.addresses import Machines, folder_of
 from skerry_testbed.process.launch import launch
 from skerry_testbed.world.scenario import find_scenario, read_scenario
 
@@ -55,9 +57,10 @@ def run(
     On several machines, give each the same command but for --place. To bring one back, run its command again.
     """
     machines = _machines(**where)
-    spec = read_scenario(find_scenario(scenario), seed)
-    if launch(spec, _strategy(strategy), machines, out, drain_s=drain):
-        _conclude(out)
+    spec, chosen = read_scenario(find_scenario(scenario), seed), _strategy(strategy)
+    with _locked(out, machines):
+        if launch(spec, chosen, machines, out, drain_s=drain):
+            _conclude(out)
 
 
 @click.command()
@@ -68,17 +71,28 @@ def up(scenario: Path, out: Path, seed: int | None, strategy: str, **where: Any)
     Once it is ready, OUT/endpoints.json has its addresses and its token.
     """
     machines = _machines(**where)
-    launch(read_scenario(find_scenario(scenario), seed), _strategy(strategy), machines, out, endless=True)
+    spec, chosen = read_scenario(find_scenario(scenario), seed), _strategy(strategy)
+    with _locked(out, machines):
+        launch(spec, chosen, machines, out, endless=True)
 
 
 @click.command()
-@click.argument("run", type=click.Path(path_type=Path))
+@click.argument("run", type=click.Path(exists=True, path_type=Path))
 def gather(run: Path) -> None:
     """Make one history of the folders RUN/machine-N, copied from several machines; judge it and report."""
     from skerry_testbed.cluster.history_merge import gather
 
-    gather(run, sorted(run.glob("machine-*")))
-    _conclude(run)
+    with run_folder.locked(run):
+        gather(run, sorted(run.glob("machine-*")))
+        _conclude(run)
+
+
+@contextmanager
+def _locked(out: Path, machines: Machines) -> Iterator[None]:
+    several = machines.count > 1
+    own = run_folder.locked(folder_of(out, machines.place)) if several else nullcontext()
+    with run_folder.locked(out, shared=several), own:
+        yield
 
 
 def _machines(listen: str | None, machines: str | None, place: int | None, key_file: Path | None) -> Machines:

@@ -1,7 +1,6 @@
 """`skerry sim`."""
 
 import gc
-import shutil
 import sys
 import time
 from functools import partial
@@ -9,11 +8,11 @@ from pathlib import Path
 
 import click
 
-from skerry.model.errors import as_bad_input
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.history import FileWriter
-from skerry_testbed.history.files import FOLDER
+from skerry_testbed.history.integrity import seal
+from skerry_testbed.machine import run_folder
 from skerry_testbed.report import conclude
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.fleet_setup import FleetSetup
@@ -33,9 +32,6 @@ def sim(scenario: Path, out: Path, seed: int | None, strategy: str, drain: float
     chosen = any_strategy(strategy)
     spec = read_scenario(find_scenario(scenario), seed)
     fleet_setup = FleetSetup(spec, spec.read_floor())
-    with as_bad_input(f"--out {out}: expected a folder that can be written", OSError):
-        shutil.rmtree(out / FOLDER, ignore_errors=True)
-        simulation = Simulation(fleet_setup, chosen, partial(FileWriter, out, "sim"))
     started_s = time.monotonic()
 
     def show_progress(second: int) -> None:
@@ -46,5 +42,8 @@ def sim(scenario: Path, out: Path, seed: int | None, strategy: str, drain: float
 
     # Nodes make millions of short-lived objects and hardly any cycles.
     gc.set_threshold(100_000, 50, 100)
-    simulation.run(drain, show_progress)
-    sys.exit(conclude(out))
+    with run_folder.locked(out):
+        run_folder.clear(out)
+        Simulation(fleet_setup, chosen, partial(FileWriter, out, "sim")).run(drain, show_progress)
+        seal(out)
+        sys.exit(conclude(out))

@@ -26,8 +26,9 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry_testbed.cluster import event_log
 from skerry_testbed.cluster.event_log import SILENT_S, Entry, Heartbeat, NodeAssignment, StreamId, Synced
-from skerry_testbed.history import FileWriter, events, files
+from skerry_testbed.history import FileWriter, events, files, integrity
 from skerry_testbed.link_emulator import connectivity
+from skerry_testbed.machine import run_folder
 from skerry_testbed.machine.shared_memory import PAUSE_S
 
 
@@ -61,9 +62,12 @@ def gather(run: Path, folders: Sequence[Path]) -> None:
         if incarnation.heartbeats[-1] < end_s - PAUSE_S:
             incarnation.lost_at = incarnation.heartbeats[-1] + SILENT_S
 
-    shutil.rmtree(run / files.FOLDER, ignore_errors=True)
+    run_folder.clear(run, (files.FOLDER,))
     for folder in folders:
         _link_records(folder / files.FOLDER, run / files.FOLDER / folder.name)
+        # A machine that was lost has not sealed its history.
+        if (folder / files.FOLDER / integrity.SEAL).exists() and (damage := integrity.damage(folder)):
+            integrity.note_failure(run, folder.name, damage[0])
     for incarnation in incarnations:
         if clocks := [event for event in incarnation.floor or () if isinstance(event, events.Clock)]:
             _write(FileWriter(run, "clock", float, f"machine-{incarnation.machine}"), clocks)
@@ -75,6 +79,7 @@ def gather(run: Path, folders: Sequence[Path]) -> None:
     for entry in itertools.chain(*parts):
         exporter.write(entry)
     writer.close()
+    integrity.seal(run)
 
 
 def _incarnations(run: Path, folders: Sequence[Path]) -> list[_Incarnation]:
@@ -107,7 +112,7 @@ def _incarnations(run: Path, folders: Sequence[Path]) -> list[_Incarnation]:
 def _link_records(source: Path, target: Path) -> None:
     target.mkdir(parents=True)
     for path in source.iterdir():
-        if path.name.startswith((event_log.EXPORT_NAME, connectivity.NAME)):
+        if path.name.startswith((event_log.EXPORT_NAME, connectivity.NAME, integrity.SEAL)):
             continue
         if path.suffix == ".views":
             # A loss of power can leave holes in a mapped file. What follows the first is unwitnessed anyway.

@@ -1,4 +1,7 @@
-"""At the end of a run on several machines, each uploads its folder to one of them, which merges them."""
+"""At the end of a run on several machines, each uploads its folder to one of them, which merges them.
+
+A machine whose part of the run fails tells the others, or they would take it for one that has lost power.
+"""
 
 import asyncio
 import shutil
@@ -7,6 +10,7 @@ import tarfile
 import tempfile
 import time
 from collections.abc import AsyncIterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import IO
 
@@ -15,12 +19,14 @@ import aiohttp
 from skerry.model.errors import RunFailed
 from skerry_testbed.cluster import event_log
 from skerry_testbed.cluster.history_merge import gather
-from skerry_testbed.history import files
+from skerry_testbed.history import files, integrity
 from skerry_testbed.history.packed_views import pack_folder
 from skerry_testbed.machine.addresses import Port, folder_of
 from skerry_testbed.machine.run_context import RunContext
 
 _SILENCE_S = 120.0
+_TELL_S = 10.0
+_REASON_CHARACTERS = 2000
 
 
 class HistoryUpload:
@@ -33,6 +39,7 @@ class HistoryUpload:
         """True if the whole history is now on this machine."""
         machines = self._run_context.machines
         await asyncio.to_thread(pack_folder, self._run_context.folder / files.FOLDER)
+        await asyncio.to_thread(integrity.seal, self._run_context.folder)
         if machines.count == 1:
             return True
         if gatherer != machines.place:
@@ -57,13 +64,34 @@ class HistoryUpload:
             await asyncio.to_thread(_unpack, archive, folder_of(self._run_context.out, machine))
         self._received.add(machine)
 
+    async def report_failure(self, reason: str) -> None:
+        """It is noted in every machine's history, since any of them may come to judge the run."""
+        machines = self._run_context.machines
+        with suppress(OSError):
+            self.note_failure(machines.place, reason)
+        async with self._session(aiohttp.ClientTimeout(total=_TELL_S)) as session:
+            urls = (self._url(peer, "failures") for peer in machines.peers)
+            data = reason[-_REASON_CHARACTERS:].encode(errors="replace")
+            await asyncio.gather(*(session.put(url, data=data) for url in urls), return_exceptions=True)
+
+    def note_failure(self, machine: int, reason: str) -> None:
+        integrity.note_failure(self._run_context.folder, f"machine-{machine}", reason)
+
+    def _session(self, timeout: aiohttp.ClientTimeout) -> aiohttp.ClientSession:
+        headers = {"Authorization": f"Bearer {self._run_context.machines.token}"}
+        return aiohttp.ClientSession(timeout=timeout, headers=headers, raise_for_status=True)
+
+    def _url(self, peer: int, kind: str) -> str:
+        machines = self._run_context.machines
+        host, port = machines.address(peer, Port.CONTROL)
+        return f"http://{host}:{port}/v1/{kind}/{machines.place}"
+
     async def _send(self, gatherer: int, present: Sequence[int]) -> None:
         machines, folder = self._run_context.machines, self._run_context.folder
         # Every machine has a copy of every stream. A stream's author has the longest, and hands it in itself.
         others = set(present) - {machines.place}
         copies = (folder / event_log.FOLDER).glob("*.stream")
         streams = [path for path in copies if event_log.author(int(path.stem, 16)) not in others]
-        url = "http://{}:{}/v1/histories/{}".format(*machines.address(gatherer, Port.CONTROL), machines.place)
         with tempfile.TemporaryFile(dir=folder) as archive:
             with tarfile.open(fileobj=archive, mode="w:gz", compresslevel=1) as tar:
                 for path in (folder / files.FOLDER, folder / "run-id", *streams):
@@ -71,9 +99,8 @@ class HistoryUpload:
             archive.seek(0)
             timeout = aiohttp.ClientTimeout(sock_connect=_SILENCE_S, sock_read=10 * _SILENCE_S)
             try:
-                async with aiohttp.ClientSession(timeout=timeout, raise_for_status=True) as session:
-                    headers = {"Authorization": f"Bearer {machines.token}"}
-                    await session.put(url, data=archive, headers=headers)
+                async with self._session(timeout) as session:
+                    await session.put(self._url(gatherer, "histories"), data=archive)
             except (aiohttp.ClientError, TimeoutError) as error:
                 raise RunFailed(
                     f"can't hand the history to machine {gatherer} ({error}): "

@@ -131,7 +131,9 @@ class FileWriter(Writer):
             self._file(suffix)
 
     def _append(self, event: Event) -> None:
-        self._events.write(pack_event(event))
+        data = pack_event(event)
+        while data:  # a disk that is filling up may take only a part
+            data = data[self._events.write(data) :]
 
     def view(self, node: NodeId, task_key: int, claimant: NodeId) -> None:
         if self._at == self._window_end:

@@ -4,7 +4,6 @@ import hashlib
 import os
 import resource
 import secrets
-import shutil
 import socket
 from contextlib import suppress
 from pathlib import Path
@@ -18,14 +17,13 @@ from skerry.model.node_names import NodeId
 from skerry.model.strategy import Strategy
 from skerry.runtime.drivers.udp_link import Address, bind_udp
 from skerry_testbed.history import FileWriter
+from skerry_testbed.machine import run_folder
 from skerry_testbed.machine.addresses import Machines, Port, assign_machines, folder_of
 from skerry_testbed.machine.peer_transport import with_large_buffers
 from skerry_testbed.machine.shared_memory import SharedMemory
 from skerry_testbed.world.fleet_setup import FleetSetup
 
 LOOPBACK: Address = ("127.0.0.1", 0)
-
-_KEPT_WITHIN_A_RUN = ("history", "disks", "event_log")
 
 
 class RunContext:
@@ -70,21 +68,19 @@ class RunContext:
     def writer(self, name: str) -> FileWriter:
         return FileWriter(self.folder, name, self.shared_memory.true_clock())
 
-    def clear(self, keep_run: int | None = None) -> bool:
+    def clear(self, keep_run: int) -> bool:
         """Removes what an earlier run left in this machine's folder. True if it was that run, and is kept."""
         stamp = self.folder / "run-id"
-        kept = keep_run is not None and stamp.exists() and stamp.read_text() == str(keep_run)
+        kept = stamp.exists() and stamp.read_text() == str(keep_run)
         if not kept:
-            for name in _KEPT_WITHIN_A_RUN:
-                shutil.rmtree(self.folder / name, ignore_errors=True)
-        if keep_run is not None:
-            with stamp.open("w") as file:
-                file.write(str(keep_run))
-                file.flush()
-                os.fsync(file.fileno())
-            # The world server writes this anew from the event log.
-            for path in (self.folder / "history").glob("event_log.*"):
-                path.unlink()
+            run_folder.clear(self.folder, run_folder.RECORDS)
+        with stamp.open("w") as file:
+            file.write(str(keep_run))
+            file.flush()
+            os.fsync(file.fileno())
+        # The world server writes this anew from the event log.
+        for path in (self.folder / "history").glob("event_log.*"):
+            path.unlink()
         return kept
 
     def url(self, induct: NodeId) -> str:

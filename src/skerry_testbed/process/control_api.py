@@ -6,6 +6,7 @@ the token. Bodies are the scenario's own `[[fault]]` and `[[burst]]` tables, as 
     DELETE /v1/faults/{number}  ends a fault now
     POST   /v1/bursts
     PUT    /v1/histories/{machine}   how a machine hands in its history at the end of a run
+    PUT    /v1/failures/{machine}    how it says that its part of the run has failed, and why
 """
 
 import hmac
@@ -41,6 +42,8 @@ class FleetControl(Protocol):
     def submit(self, arrivals: list[Arrival]) -> None: ...
 
     async def receive_history(self, machine: int, archive: AsyncIterator[bytes]) -> None: ...
+
+    def note_failure(self, machine: int, reason: str) -> None: ...
 
 
 def control_app(run_context: RunContext, fleet: FleetControl) -> FastAPI:
@@ -94,6 +97,13 @@ def control_app(run_context: RunContext, fleet: FleetControl) -> FastAPI:
         if machine not in run_context.machines.peers:
             return problem(404, "no such machine")
         await fleet.receive_history(machine, request.stream())
+        return Response(status_code=204)
+
+    @app.put("/v1/failures/{machine}")
+    async def note_failure(machine: int, request: Request) -> Response:
+        if machine not in run_context.machines.peers:
+            return problem(404, "no such machine")
+        fleet.note_failure(machine, (await read_body(request)).decode(errors="replace"))
         return Response(status_code=204)
 
     return app

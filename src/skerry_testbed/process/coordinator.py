@@ -24,7 +24,7 @@ from skerry.model.node_names import name_of
 from skerry_testbed.cluster.event_log import Entry, ShutdownStep, Synced, pack, unpack
 from skerry_testbed.cluster.history_upload import HistoryUpload
 from skerry_testbed.cluster.load_sharding import LoadShards
-from skerry_testbed.history import events
+from skerry_testbed.history import events, integrity
 from skerry_testbed.machine.addresses import Port
 from skerry_testbed.machine.child_process import IpcStream
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
@@ -43,17 +43,12 @@ _TURN_S = 0.1
 _READY_S = 60.0
 _LAST_READING_S = 60.0
 _SYNC_S = 2.0
+_HUNG_S = 30.0  # a world server that works reports twice a second
 _CATCH_UP_S = 2.0  # after a pause, before acting on what seems to be overdue
 
 
 def coordinate(run_context: RunContext, load: Load, supervisor: Supervisor, drain_s: float | None) -> bool:
-    try:
-        return asyncio.run(Coordinator(run_context, load, supervisor, drain_s).coordinate())
-    except BaseExceptionGroup as group:
-        error: BaseException = group
-        while isinstance(error, BaseExceptionGroup):
-            error = error.exceptions[0]
-        raise error from None
+    return asyncio.run(Coordinator(run_context, load, supervisor, drain_s).coordinate())
 
 
 class Coordinator:
@@ -82,6 +77,7 @@ class Coordinator:
         self._last_seen = dict.fromkeys(run_context.machines.peers, 0.0)
         self._interrupted = self._world_server_gone = False
         self._cores = 0.0
+        self._unheard_s = 0.0  # counted in turns, so that a pause of the whole machine adds nothing
 
     async def coordinate(self) -> bool:
         loop = asyncio.get_running_loop()
@@ -96,16 +92,22 @@ class Coordinator:
                 raise RunFailed("interrupted")
             listener.listen()
             self._serving = asyncio.create_task(server.serve_until_cancelled())  # it ends with the event loop
-            gatherer = await self._run(listener.getsockname()[1])
-            loop.remove_reader(self._world_server.fileno())
-            while not self._world_server.flush():
-                await asyncio.sleep(0.01)
-            await asyncio.to_thread(self._supervisor.stop)
+            try:
+                gatherer = await self._run(listener.getsockname()[1])
+                await self._stop()
+            except Exception as error:
+                while isinstance(error, ExceptionGroup):
+                    error = error.exceptions[0]
+                await self._upload.report_failure(str(error) or repr(error))
+                raise error from None
             if gatherer is None and not self._run_context.endless:
                 raise RunFailed("interrupted")
             for number in (signal.SIGINT, signal.SIGTERM):
                 loop.remove_signal_handler(number)
-            return gatherer is not None and await self._upload.gather_at(gatherer, self._present)
+            if gatherer is None:
+                integrity.seal(self._run_context.folder)
+                return False
+            return await self._upload.gather_at(gatherer, self._present)
         finally:
             self._progress.end()
 
@@ -138,6 +140,10 @@ class Coordinator:
     async def receive_history(self, machine: int, archive: AsyncIterator[bytes]) -> None:
         await self._upload.receive(machine, archive)
 
+    def note_failure(self, machine: int, reason: str) -> None:
+        self._progress.say(f"machine {machine} has failed, and with it the run: {reason}")
+        self._upload.note_failure(machine, reason)
+
     # The run.
 
     async def _run(self, control_port: int) -> int | None:
@@ -155,6 +161,13 @@ class Coordinator:
             for task in tasks:
                 task.cancel()
         return None if self._interrupted else gatherer
+
+    async def _stop(self) -> None:
+        asyncio.get_running_loop().remove_reader(self._world_server.fileno())
+        while not self._world_server.flush():
+            await self._wait_a_turn()
+        if failure := await asyncio.to_thread(self._supervisor.stop):
+            raise RunFailed(failure)
 
     @property
     def _leads(self) -> bool:
@@ -202,7 +215,14 @@ class Coordinator:
             self._world_server.flush()
             if self._fleet_status:
                 self._progress.show(self.status())
-            await asyncio.sleep(_TURN_S / 2)
+            await self._wait_a_turn()
+
+    async def _wait_a_turn(self) -> None:
+        await asyncio.sleep(_TURN_S / 2)
+        if self._fleet_status:
+            self._unheard_s += _TURN_S / 2
+        if self._unheard_s > _HUNG_S:
+            raise RunFailed(f"the world server has not answered for {_HUNG_S:g} s")
 
     def _publish(self, entry: Entry) -> None:
         self._world_server.send(world_rpc.Logged(pack(entry)))
@@ -227,7 +247,7 @@ class Coordinator:
                 case world_rpc.Waiting():
                     self._progress.wait(message.what_for)
                 case world_rpc.FleetStatus():
-                    self._fleet_status = message
+                    self._fleet_status, self._unheard_s = message, 0.0
 
     # Tasks that run throughout.
 

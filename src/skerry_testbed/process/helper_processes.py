@@ -69,17 +69,25 @@ class Supervisor:
                 return None
             time.sleep(0.01)
 
-    def stop(self) -> None:
-        """The world server ends when its socket closes, and then the fork servers reap the nodes and end."""
+    def stop(self) -> str | None:
+        """The world server ends when its socket closes, and then the fork servers reap the nodes and end.
+
+        If the world server does not end well, it may not have recorded everything, and this says why.
+        """
         self.world_server.close()
         deadline = time.monotonic() + (_SHUTDOWN_S if self._run_context.shared_memory.serving[0] else 0)
+        exit_codes: dict[str, int] = {}
         while time.monotonic() < deadline and any(self.kinds[pid] in _WAITED_FOR for pid in self._names):
             time.sleep(0.01)
-            self._reap()
+            exit_codes.update(self._reap())
+        hangs = _WORLD_SERVER in self._names.values()
         for pid in self._names:
             os.kill(pid, signal.SIGKILL)
         while self._names:
             os.waitpid(self._names.popitem()[0], 0)
+        if exit_code := exit_codes.get(_WORLD_SERVER):
+            return exit_reason(_WORLD_SERVER, self._run_context.logs, exit_code)
+        return "the world server did not end when it was told to" if hangs else None
 
     def _reap(self) -> list[tuple[str, int]]:
         ends = [os.waitpid(pid, os.WNOHANG) for pid in self._names]

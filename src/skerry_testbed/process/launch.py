@@ -1,12 +1,12 @@
 """`skerry run` and `skerry up`, from the scenario to the folder that is to be judged."""
 
-import shutil
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from skerry.model.errors import BadInput
 from skerry.model.strategy import Strategy
+from skerry_testbed.machine import run_folder
 from skerry_testbed.machine.addresses import Machines
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.process.helper_processes import Supervisor
@@ -24,7 +24,7 @@ def launch(
     endless: bool = False,
     drain_s: float | None = None,
 ) -> bool:
-    """Runs this machine's share. True if the whole run's history is now under `out`."""
+    """Runs this machine's share. True if the whole run's history is now under `out`, which is locked."""
     if endless:
         scenario = replace(scenario, load=(), burst=(), replay=(), fault=(), warmup_s=0)
     fleet_setup = FleetSetup(scenario, scenario.read_floor())
@@ -55,15 +55,10 @@ def launch(
 
 
 def _clear_earlier_run(run_context: RunContext) -> None:
-    try:
-        run_context.logs.mkdir(parents=True, exist_ok=True)
-        for name in ("endpoints.json", "report.json", "report.html", "record.msgpack"):
-            (run_context.out / name).unlink(missing_ok=True)
-        for path in run_context.logs.glob("*.traceback"):
-            path.unlink()
-        if run_context.machines.count == 1:
-            run_context.clear()
-            shutil.rmtree(run_context.logs)
-            run_context.logs.mkdir()
-    except OSError as error:
-        raise BadInput(f"--out: {error.filename}: {error.strerror}") from None
+    if run_context.machines.count == 1:
+        run_folder.clear(run_context.out)
+    else:  # this machine may be rejoining a run, which only `RunContext.clear` can tell
+        run_folder.clear(run_context.out, (*run_folder.REPORTS, "history"))
+    run_context.logs.mkdir(exist_ok=True)
+    for path in run_context.logs.glob("*.traceback"):
+        path.unlink()

@@ -7,10 +7,11 @@ puts it into words, for both the terminal and `html_page`. `compare` lays severa
 import os
 from pathlib import Path
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import RunFailed
 from skerry_testbed.history import read_history
+from skerry_testbed.history.integrity import flaws
 from skerry_testbed.report.html_page import page
-from skerry_testbed.report.run_record import Record, record_of
+from skerry_testbed.report.run_record import Record, exit_status, record_of
 from skerry_testbed.report.tables import summary
 
 __all__ = ["Record", "conclude", "record_of"]
@@ -22,12 +23,12 @@ def conclude(run: Path) -> int:
     """Judges a run's folder, writes its reports, prints the summary, and gives the exit status."""
     history = read_history(run)
     workers = min(1 + sum(map(len, history.packed)) // _VIEWS_A_WORKER, len(os.sched_getaffinity(0)))
-    record = record_of(history, workers)
+    record = record_of(history, workers, flaws(run))
     print(summary(record))
     try:
         record.save(run)
         (run / "report.html").write_text(page(record), encoding="utf-8")
     except OSError as error:
-        raise BadInput(f"{error.filename or run}: can't write the report: {error.strerror}") from None
+        raise RunFailed(f"{error.filename or run}: can't write the report: {error.strerror}") from None
     print(f"\nReport: {(run / 'report.html').resolve()}", flush=True)
-    return 0 if record.judgement.kept else 1
+    return exit_status([record])

@@ -14,7 +14,7 @@ from skerry_testbed.checker.metrics.allocation import ParcelMetrics
 from skerry_testbed.checker.metrics.run_statistics import ServiceFigures, known_mean
 from skerry_testbed.report import plots
 from skerry_testbed.report.html_page import document, grid_html, plot_html, table_html
-from skerry_testbed.report.run_record import Record, load_record, write_json
+from skerry_testbed.report.run_record import Record, exit_status, load_record, write_json
 from skerry_testbed.report.tables import CHOOSERS, Row, Table, number, percent, table_lines
 
 RIVAL = "central"
@@ -50,6 +50,11 @@ def compare(runs: Sequence[Path], out: Path) -> int:
         for run, record in zip(runs, records, strict=True)
         if record.cost.emulator_fell_behind
     ]
+    notes += [
+        f"{run} was not judged in full: {record.flaws[0]}"
+        for run, record in zip(runs, records, strict=True)
+        if record.flaws
+    ]
     lines, parts, pooled = list(notes), [], {}
     scenarios = list(dict.fromkeys(record.setup.name for record in records))
     for index, scenario in enumerate(scenarios):
@@ -65,7 +70,7 @@ def compare(runs: Sequence[Path], out: Path) -> int:
     (out / "compare.html").write_text(document(", ".join(scenarios), notes, parts), encoding="utf-8")
     write_json(out / "compare.json", pooled)
     print("\n".join([*lines, f"Report: {(out / 'compare.html').resolve()}"]))
-    return 0 if all(record.judgement.kept for record in records) else 1
+    return exit_status(records)
 
 
 def _pools(records: Sequence[Record]) -> list[Pool]:
@@ -88,7 +93,7 @@ def _ratio(value: float | None, base: float | None) -> str:
 
 def _broken(records: Sequence[Record]) -> str:
     broken = {f.promise for record in records for f in record.judgement.findings if f.broken}
-    return ", ".join(map(str, sorted(broken))) or "none"
+    return ", ".join(map(str, sorted(broken))) or ("unknown" if any(r.flaws for r in records) else "none")
 
 
 def _pooled(scenario: str, pools: Sequence[Pool]) -> Table:

@@ -72,9 +72,9 @@ def table_html(table: Table) -> str:
 
 def _tiles(record: Record) -> str:
     service, flow = record.figures.service, record.figures.flow
-    kept = record.judgement.kept
+    verdicts = {True: ("none broken", "kept"), False: ("BROKEN", "broken"), None: ("NO VERDICT", "broken")}
     tiles = [
-        ("promises", "none broken" if kept else "BROKEN", "kept" if kept else "broken"),
+        ("promises", *verdicts[record.promises_kept]),
         ("belt wait p99", number(service.belt_wait_s.p99, "s"), ""),
         ("dock bound p99", number(service.dock_bound_s.p99, "s"), ""),
         (f"allocation p99, of {service.allocation_s.count:,}", number(service.allocation_s.p99, "s"), ""),

@@ -6,7 +6,7 @@ for one that was not measured. `record.msgpack` also has each parcel's metrics, 
 
 import json
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +21,7 @@ from skerry_testbed.checker.metrics.allocation import ParcelMetrics, parcel_metr
 from skerry_testbed.checker.metrics.resource_cost import Cost, cost
 from skerry_testbed.checker.metrics.run_statistics import Figures, figures, measured
 from skerry_testbed.history import History
-from skerry_testbed.history.events import Apart, Battery, Fault, FaultEnd, Setup, Start
+from skerry_testbed.history.events import Apart, Battery, End, Fault, FaultEnd, Setup, Start
 
 FILE = "record.msgpack"
 
@@ -59,6 +59,12 @@ class Record(Struct, frozen=True):
     parcel_metrics: list[ParcelMetrics]  # those of the warm-up too
     islands: list[IslandSample]
     batteries: list[Battery] = []
+    flaws: list[str] = []  # why the run can't be judged in full
+
+    @property
+    def promises_kept(self) -> bool | None:
+        """None if no promise broke in what there is to judge, but that is not the whole run."""
+        return None if self.flaws and self.judgement.kept else self.judgement.kept
 
     @property
     def measured_parcels(self) -> list[ParcelMetrics]:
@@ -72,7 +78,8 @@ class Record(Struct, frozen=True):
             "scenario": self.setup.name,
             **{key: getattr(self.setup, key) for key in ("seed", "strategy", "driver", "robots")},
             **{key: getattr(self, key) for key in ("end_s", "drained", "machines", "clock_error_s")},
-            "promises_kept": self.judgement.kept,
+            "promises_kept": self.promises_kept,
+            "flaws": self.flaws,
             **fields(self.cost),
             **fields(figures.service),
             **fields(figures.flow),
@@ -86,6 +93,11 @@ class Record(Struct, frozen=True):
             "counters": self.counters,
         }
         write_json(run / "report.json", report)
+
+
+def exit_status(records: Sequence[Record]) -> int:
+    verdicts = {record.promises_kept for record in records}
+    return 1 if False in verdicts else 3 if None in verdicts else 0
 
 
 def write_json(path: Path, value: object) -> None:
@@ -109,8 +121,11 @@ def load_record(run: Path) -> Record:
         raise BadInput(f"{run / FILE}: {error}: `skerry check {run}` writes it anew") from None
 
 
-def record_of(history: History, workers: int = 1) -> Record:
+def record_of(history: History, workers: int = 1, flaws: Sequence[str] = ()) -> Record:
     evidence = Evidence(history, workers)
+    is_endless = evidence.setup and evidence.setup.driver == "up"
+    if not (history.of(End) or is_endless):
+        flaws = [*flaws, "the history stops before the run's end"]
     all_parcel_metrics = parcel_metrics(evidence)
     return Record(
         setup=evidence.setup
@@ -128,6 +143,7 @@ def record_of(history: History, workers: int = 1) -> Record:
         parcel_metrics=all_parcel_metrics,
         islands=_island_samples(evidence),
         batteries=list(history.of(Battery)[:: 1 + len(history.of(Battery)) // _SAMPLES]),
+        flaws=list(flaws),
     )
 
 

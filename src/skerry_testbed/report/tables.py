@@ -20,6 +20,11 @@ CHOOSERS = {
 }
 
 _EXAMPLES = 3
+_VERDICTS = {
+    True: "No promise was broken.",
+    False: "A PROMISE WAS BROKEN.",
+    None: "NO VERDICT: the run failed, or its history is not whole. The first lines say why.",
+}
 
 
 @dataclass(frozen=True)
@@ -50,7 +55,7 @@ def title(record: Record) -> str:
 
 
 def warnings(record: Record) -> list[str]:
-    found = []
+    found = [f"NOT JUDGED IN FULL: {flaw}" for flaw in record.flaws[:_EXAMPLES]]
     if record.cost.emulator_fell_behind:
         found.append(
             f"THE EMULATOR FELL BEHIND: its lag was {number(record.cost.emulator_lag_p99_ms, 'ms')} at p99"
@@ -224,7 +229,7 @@ def summary(record: Record) -> str:
     for finding in record.judgement.findings:
         lines.append(f"  {finding.promise} {finding.title:<13} {status(finding):<11} {extent(finding)}")
         lines += [f"      {violation}" for violation in finding.violations[:_EXAMPLES]]
-    lines += ["", "No promise was broken." if record.judgement.kept else "A PROMISE WAS BROKEN."]
+    lines += ["", _VERDICTS[record.promises_kept]]
     return "\n".join(lines)
 
 

@@ -32,6 +32,7 @@ DiskFate = Literal["kept", "old", "empty"]
 OLD_DISK_S = 60.0
 """An old disk is as it was this long before the crash."""
 MOST_TASKS = 2_000_000
+LARGEST_SEED = 2**63 - 1
 SHORTEST_PERIOD_S = 0.1
 
 _TARGETS: dict[FaultKind, tuple[Target, ...]] = {
@@ -141,7 +142,7 @@ class FaultSpec(_Table, frozen=True):
 
 class Scenario(_Table, frozen=True):
     name: str = "example"
-    seed: int = 1
+    seed: Annotated[int, Meta(ge=-LARGEST_SEED, le=LARGEST_SEED)] = 1
     duration_s: Positive = 900
     warmup_s: Amount = 0
     drain_s: Amount = 900
@@ -191,6 +192,8 @@ def read_scenario(path: Path, seed: int | None = None) -> Scenario:
     floor = replace(scenario.floor, map=str((path.parent / scenario.floor.map).absolute()))
     replay = tuple(replace(spec, csv=str((path.parent / spec.csv).absolute())) for spec in scenario.replay)
     seed = scenario.seed if seed is None else seed
+    if abs(seed) > LARGEST_SEED:
+        raise BadInput(f"--seed: expected at most {LARGEST_SEED}, of either sign")
     return replace(scenario, floor=floor, replay=replay, seed=seed)
 
 
@@ -211,7 +214,7 @@ def _explain(complaint: str) -> str:
     what, _, where = complaint.partition(" - at `$.")
     key = where.rstrip("`")
     schema: msgspec.inspect.Type = msgspec.inspect.type_info(Scenario)
-    for name in re.findall(r"[a-z_]+", key):
+    for name in re.findall(r"[a-z_]\w*", key):
         assert isinstance(schema, msgspec.inspect.StructType)
         schema = next(field.type for field in schema.fields if field.name == name)
         if isinstance(schema, msgspec.inspect.VarTupleType):
