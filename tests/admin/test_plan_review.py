@@ -4,11 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.admin.plan_review import review
+from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.node_names import id_of
-from skerry.site_plan import transfer
+from skerry.site_plan import SignedPlan, successor, transfer
 from skerry.site_plan.rollout import Rollout
 from skerry.site_plan.succession import draft_of, with_new_radio_key
-from tests.site_plan.sites import signed
+from tests.site_plan.sites import KEY, signed
 
 SIX = {f"induct_{number}": number for number in range(6)}
 PLAN = signed(**SIX)
@@ -82,3 +83,17 @@ def test_rival_plans_are_joined_only_if_the_operator_says_so():
     assert risks(ROTATION, range(6), rival=rival) == ["rival-plans"]
     joined = reviewed(ROTATION, range(6), "rival-plans", rival=rival).proposed
     assert {PLAN.plan.identity(), rival.plan.identity()} == set(joined.replaces)
+
+
+def test_the_last_token_that_may_submit_is_revoked_only_if_that_is_accepted():
+    tokens = {role.value: ApiToken.of(role.value, role) for role in Role}
+    plan = SignedPlan.sign(successor(draft_of(PLAN.plan)._replace(tokens=tokens), []), KEY)
+
+    def risks_of_keeping(*names):
+        draft = draft_of(plan.plan)._replace(tokens={name: tokens[name] for name in names})
+        return [
+            each.risk for each in review(draft, Rollout(plan), lambda *_: "", ["site-stopped"]).objections
+        ]
+
+    assert risks_of_keeping() == risks_of_keeping("read") == ["no-token"]
+    assert risks_of_keeping("submit") == risks_of_keeping("operate") == []

@@ -4,7 +4,9 @@ import json
 
 import httpx
 import pytest
+from click.testing import CliRunner
 
+from skerry.cli import skerry
 from skerry.client import Client, Refused, Unknown
 from skerry.client.outcome_stream import ledger_outcomes
 from skerry.model.errors import BadInput
@@ -112,3 +114,14 @@ def test_a_station_that_is_removed_while_a_stream_waits_at_another_does_not_end_
     assert list(ledger_outcomes(hub.transport, "induct-0", 0, follow=False)) == []
     with pytest.raises(BadInput, match="no such induct station"):
         hub.submit("P", "induct-1", "eject-0")
+
+
+@pytest.mark.parametrize(
+    "answer", [500, 502, 504, 408, 307, 202, httpx.Response(429, json={"message": "a gateway's limit"})]
+)
+def test_only_a_station_s_own_refusal_says_that_nothing_changed(hub, answers, answer, tmp_path):
+    answers["induct-0"] = answer
+    with pytest.raises(Unknown):
+        hub.submit("P", "induct-0", "eject-0")
+    words = ["submit", "P", "--induct", "induct-0", "--eject", "eject-0", "--patience", "0"]
+    assert CliRunner().invoke(skerry, [*words, "--site", str(tmp_path)]).exit_code == 3

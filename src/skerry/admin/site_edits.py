@@ -1,5 +1,6 @@
 """Edits of the operator's `site.toml` and map. They apply nothing. All but `write_draft` keep comments."""
 
+import itertools
 import re
 import secrets
 from collections.abc import Iterable, Iterator
@@ -11,6 +12,7 @@ import numpy as np
 import tomlkit
 from msgspec import to_builtins
 from numpy.typing import NDArray
+from tomlkit.exceptions import TOMLKitError
 
 from skerry.admin.new_site import draw_on_map
 from skerry.admin.plan_draft import LINKS, read_draft
@@ -65,17 +67,27 @@ def add_token(folder: SiteFolder, name: str, role: Role) -> str:
     return token
 
 
-def give_new_key(folder: SiteFolder, name: str) -> None:
+def give_new_key(folder: SiteFolder, name: str, *, without_old_key: bool = False) -> None:
     with editing(folder, unfinished=True) as site:
         table = _table(folder, site, name)
+        if not (without_old_key or folder.has_key_in_use(id_of(name))):
+            raise BadInput(
+                f"{folder.path / name}.key lacks the key that {name} runs on, so copying the new file to its "
+                "machine would stop it. Copy the machine's file here first, or use --without-old-key"
+            )
         table["public_key"] = folder.new_node_key(id_of(name))
 
 
-def forget_robots(folder: SiteFolder, names: Iterable[str]) -> None:
-    """For a revocation, which must not wait until the operator has finished other edits."""
-    with editing(folder, unfinished=True) as site:
+def forget_robots(folder: SiteFolder, names: Iterable[str]) -> bool:
+    """For a revocation, which no mistake in `site.toml` may hold up. False if the file can't be edited."""
+    try:
+        site: Any = tomlkit.parse(folder.draft_file.read_text(encoding="utf-8"))
         for name in names:
             site["nodes"].pop(name, None)
+    except (TOMLKitError, ValueError, LookupError, TypeError, AttributeError):
+        return False
+    write_file(folder.draft_file, tomlkit.dumps(site).encode())
+    return True
 
 
 @contextmanager
@@ -123,15 +135,22 @@ def write_draft(folder: SiteFolder, signed: SignedPlan) -> list[Path]:
         "tokens": to_builtins(plan.tokens),
         "nodes": nodes,
     }
-    kept = []
-    for path in (folder.draft_file, table.map):
-        kept.append(path.with_name(f"{path.name}.before-{plan.version}"))
-        if not kept[-1].exists():
-            write_file(kept[-1], path.read_bytes())
+    folder.check_can_save(signed)
+    kept = [_keep_copy(path, f"before-{plan.version}") for path in (folder.draft_file, table.map)]
     write_file(table.map, map_text(floor.rows()).encode())
     write_toml(folder.draft_file, document)
     folder.save(signed)
     return kept
+
+
+def _keep_copy(path: Path, suffix: str) -> Path:
+    """Under the first name that holds nothing else."""
+    data, numbers = path.read_bytes(), itertools.count(2)
+    copy = path.with_name(f"{path.name}.{suffix}")
+    while copy.exists() and copy.read_bytes() != data:
+        copy = path.with_name(f"{path.name}.{suffix}.{next(numbers)}")
+    write_file(copy, data)
+    return copy
 
 
 def _rectangles(cells: NDArray[np.bool_]) -> list[Aisle]:

@@ -10,6 +10,7 @@ endpoints.json          where clients find the induct stations
 """
 
 import json
+import os
 import re
 import secrets
 from collections.abc import Mapping, Sequence
@@ -21,10 +22,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.admin.plan_draft import read_draft
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
-from skerry.runtime.config_files import SiteFile, blaming, read_file, read_keys, read_plan
+from skerry.runtime.config_files import blaming, read_keys, read_plan
 from skerry.site_plan import SignedPlan, SitePlan, successor
 from skerry.site_plan.link_keys import KEY_BYTES, public_key_of, with_radio_key
 from skerry.site_plan.signed_plan import site_of
+
+# Found without parsing the file, so that a mistake elsewhere in it can't hold up a revocation.
+_EDITED_FROM = re.compile(rb"""(?m)^[ \t]*edited_from[ \t]*=[ \t"']*([0-9A-Za-z]*).*$""")
 
 
 class SiteFolder:
@@ -48,7 +52,8 @@ class SiteFolder:
 
     def edited_from(self) -> str:
         """The `draft_id` of the plan that `site.toml` last agreed with."""
-        return read_file(self.draft_file, SiteFile).edited_from or self.plan().plan.draft_id
+        found = _EDITED_FROM.search(self._draft_bytes())
+        return found[1].decode() if found and found[1] else self.plan().plan.draft_id
 
     def signing_key(self, site: str | None) -> Ed25519PrivateKey:
         key = Ed25519PrivateKey.from_private_bytes(read_keys(self.key_file)[-1])
@@ -67,20 +72,45 @@ class SiteFolder:
 
         `site.toml` is marked as agreeing with this plan, unless `edited_from` names an older one.
         """
+        endpoints, line = (
+            self._endpoints_for(signed),
+            f'edited_from = "{edited_from or signed.plan.draft_id}"',
+        )
+        text, found = _EDITED_FROM.subn(line.encode(), self._draft_bytes(), count=1)
+        write_file(self.plan_file, signed.data)
+        write_file(self.draft_file, text if found else f"{line}\n".encode() + text)
+        write_file(self.endpoints_file, endpoints, secret=True)
+
+    def check_can_save(self, signed: SignedPlan) -> None:
+        """Raises what `save` would, as far as that can be known beforehand."""
+        self._endpoints_for(signed), self._draft_bytes()
+        if not os.access(self.path, os.W_OK):
+            raise BadInput(f"{self.path}: expected a folder that can be written")
+
+    def _draft_bytes(self) -> bytes:
+        with as_bad_input(f"{self.draft_file}: can't read it", OSError, briefly=True):
+            return self.draft_file.read_bytes()
+
+    def _endpoints_for(self, signed: SignedPlan) -> bytes:
+        """Each station keeps its scheme. A new one gets https if any has it, so that no token goes bare."""
         try:
             endpoints = json.loads(self.endpoints_file.read_bytes())
-            scheme = next(iter(endpoints["inducts"].values()), "http").partition(":")[0]
+            schemes = {name: url.partition(":")[0].lower() for name, url in endpoints["inducts"].items()}
         except (OSError, ValueError, LookupError, TypeError, AttributeError) as error:
             expected = "the file that `skerry init` wrote"
             raise BadInput(f"{self.endpoints_file}: expected {expected}: {error}") from None
-        inducts = signed.plan.existing(Kind.INDUCT)
-        endpoints["inducts"] = {name_of(node): f"{scheme}://{own.http}" for node, own in inducts.items()}
-        text = self.draft_file.read_text(encoding="utf-8")
-        line = f'edited_from = "{edited_from or signed.plan.draft_id}"'
-        text, found = re.subn(r"(?m)^[ \t]*edited_from[ \t]*=.*$", line, text, count=1)
-        write_file(self.plan_file, signed.data)
-        write_file(self.draft_file, (text if found else f"{line}\n{text}").encode())
-        write_file(self.endpoints_file, json.dumps(endpoints, indent=2).encode(), secret=True)
+        default = "https" if "https" in schemes.values() else "http"
+        endpoints["inducts"] = {
+            name_of(node): f"{schemes.get(name_of(node), default)}://{own.http}"
+            for node, own in signed.plan.existing(Kind.INDUCT).items()
+        }
+        return json.dumps(endpoints, indent=2).encode()
+
+    def has_key_in_use(self, node: NodeId) -> bool:
+        """Whether the node's key file here has the key that the plan lists for it, if the plan lists one."""
+        plan, path = self.plan().plan, self.path / f"{name_of(node)}.key"
+        held = map(public_key_of, read_keys(path) if path.exists() else ())
+        return not plan.has(node) or plan.nodes[node].public_key in held
 
     def new_node_key(self, node: NodeId) -> str:
         """Returns its public half. The file keeps the keys that the node may still be running on."""

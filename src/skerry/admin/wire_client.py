@@ -1,5 +1,6 @@
 """Runs the steps of a `Rollout` (`site_plan/rollout.py`) over the stations' wire."""
 
+import secrets
 import socket
 import time
 from contextlib import suppress
@@ -10,13 +11,20 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind
 from skerry.runtime.drivers.udp_link import DATAGRAM_BYTES, RECEIVE_BUFFER_BYTES, Address
 from skerry.runtime.resolved_config import resolve
+from skerry.site_plan.challenge import Challenger
 from skerry.site_plan.rollout import REPEAT_S, Exchanges, Rollout
 
 T = TypeVar("T")
 
 
-def over_the_wire(rollout: Rollout, step: Exchanges[T], head_start_s: float = 0.0) -> T:
-    """For `head_start_s`, only the induct stations are spoken to."""
+def over_the_wire(
+    rollout: Rollout, step: Exchanges[T], head_start_s: float = 0.0, *, bare_too: bool = False
+) -> T:
+    """For `head_start_s`, only the induct stations are spoken to.
+
+    `bare_too` sends each datagram without its challenge too, for stations whose release can't answer one.
+    """
+    challenger = Challenger(rollout, secrets.token_bytes(32))
     ejects_from = time.monotonic() + head_start_s
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sock:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
@@ -26,6 +34,7 @@ def over_the_wire(rollout: Rollout, step: Exchanges[T], head_start_s: float = 0.
             except StopIteration as end:
                 result: T = end.value
                 return result
+            datagrams = [*map(challenger.challenge, datagrams), *(datagrams if bare_too else ())]
             kinds = (Kind.INDUCT, Kind.EJECT) if time.monotonic() >= ejects_from else (Kind.INDUCT,)
             for address in _addresses(rollout, kinds):
                 for datagram in datagrams:
@@ -35,7 +44,7 @@ def over_the_wire(rollout: Rollout, step: Exchanges[T], head_start_s: float = 0.
                 sock.settimeout(left_s)
                 with suppress(OSError):
                     datagram, source = sock.recvfrom(DATAGRAM_BYTES)
-                    rollout.answer(datagram, partial(_send, sock, source))
+                    challenger.answer(datagram, partial(_send, sock, source))
 
 
 def _addresses(rollout: Rollout, kinds: tuple[Kind, ...]) -> set[Address]:

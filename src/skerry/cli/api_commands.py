@@ -1,6 +1,6 @@
 """`skerry submit`, `status`, `cancel`, `redirect`, `drain` and `retire`: the HTTP API from a terminal.
 
-Exit status: 0 done, 1 the station refused, 2 bad input, 3 unknown (no answer, or 503): repeat the command.
+Exit status: 0 done, 1 the station refused, 2 bad input, 3 unknown (no answer, or 5xx): repeat the command.
 The token is that of endpoints.json, unless SKERRY_TOKEN holds another.
 """
 
@@ -16,8 +16,8 @@ import click
 from msgspec import to_builtins
 
 from skerry.cli.site_status import hub_in_words, read_hub
-from skerry.client import Client, Found, Refused, Reply, Task
-from skerry.client.transport import task_path
+from skerry.client import Client, Found, Refused, Reply, Task, Unknown
+from skerry.client.transport import NO_ANSWER, task_path
 from skerry.model.task_id import NEWEST
 from skerry.model.tasks import State
 
@@ -48,6 +48,8 @@ def _client_command(command: Callable[..., Reply]) -> click.Command:
             reply = command(Client(site, ca, patience, os.environ.get("SKERRY_TOKEN")), **arguments)
         except Refused as refusal:
             reply = Reply.problem(refusal.status, refusal.detail)
+        except Unknown as doubt:
+            reply = Reply.problem(NO_ANSWER, str(doubt))
         if as_json:
             click.echo(json.dumps(reply.body))
         elif reply.ok:

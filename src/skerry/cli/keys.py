@@ -41,10 +41,13 @@ def rotate(change: SiteChange) -> None:
 @keys.command()
 @click.argument("node")
 @site_option
-def new(node: str, folder: SiteFolder) -> None:
+@click.option("--without-old-key", is_flag=True, help="The key in use is lost, or stays on its machine.")
+def new(node: str, folder: SiteFolder, without_old_key: bool) -> None:
     """Make a new key for one node, and write its public half into site.toml."""
-    give_new_key(folder, node)
-    click.echo(f"Next: copy {folder.path / node}.key to its machine, and then run `skerry plan apply`")
+    give_new_key(folder, node, without_old_key=without_old_key)
+    file = f"{folder.path / node}.key"
+    step = f"add the lines of {file} to the key file on" if without_old_key else f"copy {file} to"
+    click.echo(f"Next: {step} its machine, and then run `skerry plan apply`")
 
 
 @click.group()
@@ -69,5 +72,6 @@ def _change_radio_key(change: SiteChange, revoked: list[NodeId], question: str |
         if robot not in old.nodes:
             raise BadInput(f"{name_of(robot)}: plan version {old.version} has no such robot")
     signed = change.decide(with_new_radio_key(old, revoked), question)
-    forget_robots(change.folder, map(name_of, revoked))
+    if revoked and not forget_robots(change.folder, map(name_of, revoked)):
+        click.echo(f"{change.folder.draft_file} has a mistake. Mend it, and delete those robots' tables.")
     change.publish(signed, "" if edited_from == old.draft_id else edited_from)  # a stale draft stays stale

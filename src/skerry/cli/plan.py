@@ -57,16 +57,18 @@ def pull(folder: SiteFolder) -> None:
 def status(folder: SiteFolder) -> None:
     """Show which plan and which release of Skerry each station runs."""
     rollout = Rollout(local := folder.plan())
-    over_the_wire(rollout, rollout.survey())
+    over_the_wire(rollout, rollout.survey(), bare_too=True)
     click.echo(f"site {local.site}: {folder.plan_file} is version {local.version}")
     for node in sorted({*local.plan.existing(Kind.INDUCT, Kind.EJECT), *rollout.stamps}):
-        if (stamp := rollout.stamps.get(node)) is None:
+        if (stamp := rollout.stamps.get(node) or rollout.unproven.get(node)) is None:
             state = "no answer"
         elif stamp.site != local.site:
             state = f"belongs to site {stamp.site}"
         else:
             rival = stamp.version == local.version and stamp.digest != local.digest
             state = f"{'another ' if rival else ''}version {stamp.version}, Skerry {stamp.release}"
+        if stamp and node not in rollout.stamps:  # the words may be a stranger's
+            state = f"no authentic answer; unproven: {state[:80]!a}"
         click.echo(f"{name_of(node)}: {state}")
     sys.exit(0 if rollout.stamps else REFUSED)
 

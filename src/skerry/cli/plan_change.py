@@ -7,12 +7,12 @@
     agree     have a majority of the induct stations choose the plan           `site_plan/plan_vote.py`
     publish   write it into the folder, and give it to every station
 
-The folder is not written to before the last step.
+The folder is not written to before the last step. From `retire` on, a failure can't say that nothing changed.
 """
 
 import sys
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, wraps
 from pathlib import Path
 from random import SystemRandom
@@ -26,6 +26,7 @@ from skerry.admin.plan_review import Objection, Review, objections_to_completing
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.client.transport import Transport
+from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, name_of
 from skerry.runtime.config_files import blaming
 from skerry.site_plan import Draft, SignedPlan, SitePlan, describe
@@ -61,7 +62,13 @@ def change_options(command: Callable[..., None]) -> Callable[..., None]:
     @click.option("--accept", multiple=True, metavar="RISK", help="Accept one risk, as a refusal named it.")
     @wraps(command)
     def run(folder: SiteFolder, ca: Path | None, patience: float, accept: Sequence[str], **rest: Any) -> None:
-        command(SiteChange(folder, ca, patience, accept), **rest)
+        change = SiteChange(folder, ca, patience, accept)
+        try:
+            command(change, **rest)
+        except BadInput as error:
+            if not change.has_begun:
+                raise
+            _fail(UNFINISHED, f"{error}. The change may yet take effect: mend that, and repeat the command")
 
     return run
 
@@ -74,6 +81,7 @@ class SiteChange:
     ca: Path | None = None
     patience_s: float = 0.0
     accepted: Sequence[str] = ()
+    has_begun: bool = field(default=False, init=False)  # the stations may have been asked to change something
 
     @cached_property
     def running(self) -> SignedPlan:
@@ -103,6 +111,8 @@ class SiteChange:
             _refuse_if_any(found.objections)
             if found.proposed != confirmed.proposed:
                 _fail(REFUSED, "another command came first. Your change was not made: repeat it")
+        self.folder.check_can_save(own)
+        self.has_begun = True
         for station in found.to_retire:
             self._retire(name_of(station))
         step = self._rollout.agree(

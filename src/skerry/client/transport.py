@@ -42,7 +42,8 @@ _NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 _TURNED_AWAY = (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN, HTTPStatus.MISDIRECTED_REQUEST)
 # A 412 or a 421 changes nothing, but an earlier try of the same request may have.
 _NOTHING_CHANGED = (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.MISDIRECTED_REQUEST)
-_UNKNOWN = (NO_ANSWER, HTTPStatus.SERVICE_UNAVAILABLE, *_NOTHING_CHANGED)
+# Only these say that a request was refused. After any other, such as a gateway's 504, it may have been done.
+_REFUSALS = frozenset(range(400, 500)) - {HTTPStatus.REQUEST_TIMEOUT, *_NOTHING_CHANGED}
 
 
 class Refused(Exception):
@@ -82,7 +83,7 @@ class Reply(NamedTuple):
 
     @property
     def unknown(self) -> bool:
-        return self.status in _UNKNOWN
+        return not self.ok and self.status not in _REFUSALS
 
     @property
     def detail(self) -> str:
@@ -196,7 +197,7 @@ class Transport:
                 self._stamps[induct] = answer.headers.get(STAMP_HEADER, NO_STAMP)
                 if answer.status_code != HTTPStatus.PRECONDITION_FAILED:
                     break
-            reply = Reply(answer.status_code, msgspec.json.decode(answer.content))
+            reply = _reply_of(answer.status_code, answer.content)
         except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
             reply, sent = _no_answer(induct, error), not isinstance(error, _NEVER_SENT)
         if method != "GET" and sent and reply.status not in (*_TURNED_AWAY, HTTPStatus.PRECONDITION_FAILED):
@@ -248,7 +249,7 @@ class Transport:
         try:
             with pool.stream("GET", url, headers=headers, timeout=timeout) as answer:
                 if not answer.is_success:
-                    Reply(answer.status_code, msgspec.json.decode(answer.read())).as_type(object)
+                    _reply_of(answer.status_code, answer.read()).as_type(object)
                 fields: dict[str, str] = {}
                 for line in answer.iter_lines():
                     if line:
@@ -308,6 +309,14 @@ def _checked_token(token: str, source: str) -> str:
     if not re.fullmatch("[!-~]+", token):
         raise BadInput(f"{source}: expected printable ASCII characters, and no spaces")
     return token
+
+
+def _reply_of(status: int, content: bytes) -> Reply:
+    """A station explains each error. Whatever else has answered can't speak for it."""
+    reply = Reply(status, body := msgspec.json.decode(content))
+    if reply.ok or (isinstance(body, dict) and "detail" in body):
+        return reply
+    return Reply.problem(NO_ANSWER, f"an answer with status {status} is not a Skerry station's")
 
 
 def _no_answer(induct: str, error: Exception) -> Reply:

@@ -93,6 +93,7 @@ class ResolvedConfig:
         context.handling_s, context.equipment = plan.settings.handling_s, plan.settings.equipment
         context.robots = plan.existing(Kind.ROBOT).keys()
         context.keyring, context.site_key = keyring, keyring.radio_key()
+        self.exchange.use_keyring(keyring)
         context.floor.keep_fields(_FIELDS_KEPT)
         if kind_of(context.me) is Kind.ROBOT:  # a station needs fewer of the floor's tables, or none
             context.travel.prepare()

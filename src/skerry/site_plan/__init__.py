@@ -6,7 +6,7 @@ whose disk it is (`labelled_disk`). Two nodes talk over a dock link or the wire 
 plan; the one that is behind first fetches the other's (`exchange`), writes it to its disk, and adopts it
 while it runs. The plan also lists each node's public key, from which the keys of all links follow
 (`link_keys`). The induct stations agree on one plan for each version (`plan_vote`), at the request of a
-command (`rollout`).
+command (`rollout`), which believes only answers that are proven to be theirs (`challenge`).
 """
 
 from skerry.site_plan.exchange import PlanExchange

@@ -9,7 +9,7 @@ Each node has one secret, an X25519 key, and the plan lists its public half.
 
 The radio's key is derived from the key that signs plans and from the plan's `radio_key_id`. So the operator
 keeps one secret, and the radio's key stays the same from plan to plan until that id changes (`succession`).
-Public-key work is done once for each peer, never for a message.
+Public-key work is done once for each peer, never for a message, but for the answers to an operator's command.
 """
 
 from collections.abc import Sequence
@@ -60,6 +60,14 @@ class NodeKeyring:
             ends = b"".join(node.to_bytes(2) for node in sorted((self._me, peer)))
             key = self._keys[link, peer] = _derive(shared, b"link " + ends + link.encode())
         return key
+
+    def answer_key(self, public_key: bytes) -> bytes:
+        return answer_key(self._secret.private_bytes_raw(), public_key)
+
+
+def answer_key(secret: bytes, public_key: bytes) -> bytes:
+    """For a station's answers to a command (see `challenge`). Each end gives the other's public key."""
+    return _derive(_agree(X25519PrivateKey.from_private_bytes(secret), public_key), b"answer")
 
 
 def with_radio_key(plan: SitePlan, signing_secret: bytes) -> SitePlan:

@@ -106,7 +106,7 @@ class PlanAcceptor:
     def step(self, now: float, running: SignedPlan) -> None:
         if now >= self._ask_at and self.catching_up(running):
             self._ask_at = now + _ASK_EVERY_S
-            request = transfer.encode(transfer.RequestBallots(running.site, self._incarnation))
+            request = transfer.encode(transfer.RequestBallots(running.site, self._incarnation, self._me))
             for station in sorted(running.plan.existing(Kind.INDUCT).keys() - self._heard - {self._me}):
                 self._wire.send(station, request)
 

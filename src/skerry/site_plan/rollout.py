@@ -3,7 +3,8 @@ stations agree on the next (`plan_vote.py`), and gives it to them.
 
 It speaks on the wire as a peer would (`exchange.py`), so it reaches eject stations too, and needs no token.
 It has no socket or clock. Each of its steps is a generator, which yields the datagrams that every station is
-to get. Its driver sends them, passes the replies to `answer` for `REPEAT_S`, and resumes it.
+to get. Its driver sends them, passes the replies to `answer` for `REPEAT_S`, and resumes it. On a real wire
+both go through a `Challenger` (`challenge.py`), which keeps forged replies out.
 """
 
 from collections.abc import Callable, Collection, Generator, Iterator, Sequence
@@ -60,6 +61,8 @@ class Rollout:
         """The operator's own plan, and every one of this site's that a station has been found to hold."""
         self.stamps: dict[NodeId, PlanStamp] = {}
         """Each station's last answer."""
+        self.unproven: dict[NodeId, PlanStamp] = {}
+        """What was said in a station's name with no proof. It may be shown, and is never acted on."""
         self._site = local.site
         self._downloads = Downloads()
         self._ballots: dict[bytes, SignedBallot] = {}
@@ -83,8 +86,7 @@ class Rollout:
         question = transfer.encode(PlanStamp(self._site, NOBODY, 0, b"", "", is_reply=False))
         for _ in _repeats(SURVEY_S):
             yield [question]
-            stamps = map(self.stamps.get, self.heads()[0].plan.existing(Kind.INDUCT, Kind.EJECT))
-            if all(stamp and (stamp.digest in self.plans or stamp.site != self._site) for stamp in stamps):
+            if self.answering() >= self.heads()[0].plan.existing(Kind.INDUCT, Kind.EJECT).keys():
                 return
 
     def agree(
@@ -157,6 +159,13 @@ class Rollout:
     def answer(self, datagram: bytes, reply: Callable[[bytes], object]) -> None:
         if message := self._answer(transfer.decode(datagram)):
             reply(transfer.encode(message))
+
+    def hear_unproven(self, stamp: PlanStamp, reply: Callable[[bytes], object]) -> None:
+        """The plan that it names is fetched all the same, since only that plan may have the station's key."""
+        if Kind.INDUCT <= stamp.node < NOBODY:
+            self.unproven[stamp.node] = stamp
+            if stamp.site == self._site and stamp.digest not in self.plans:
+                reply(transfer.encode(self._downloads.resume(stamp.digest)))
 
     def _answer(self, message: transfer.Message | None) -> transfer.Message | None:
         match message:

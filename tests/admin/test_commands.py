@@ -1,0 +1,229 @@
+"""The operator's commands on a site's folder. The stations are their own plan exchanges, with their own keys,
+on a wire that is a function call. So a stranger can be put on it."""
+
+import itertools
+import json
+import shutil
+from functools import partial
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+from click.testing import CliRunner
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from msgspec.structs import replace
+
+from skerry.admin import wire_client
+from skerry.admin.new_site import write_site
+from skerry.admin.site_folder import SiteFolder
+from skerry.cli import skerry
+from skerry.model.errors import BadInput, RunFailed
+from skerry.model.node_names import Kind, id_of, name_of
+from skerry.model.ports import Datagram
+from skerry.runtime.config_files import read_keys
+from skerry.site_plan import LabelledDisk, NodeKeyring, PlanAcceptor, PlanExchange, transfer
+from skerry.site_plan.challenge import Challenger, respond
+from skerry.site_plan.rollout import Rollout
+from tests.runtime.bench import MAP
+from tests.site_plan.test_labelled_disk import Table
+
+
+class Station:
+    def __init__(self, folder, node, peers, secrets=None):
+        """With `secrets` it is a stranger, who runs the same code and has all but the station's key."""
+        self.folder, self.node, self.peers, self.secrets = folder, node, peers, secrets
+        self.exchange = PlanExchange(node, folder.plan(), Mock(), Random(node), self.install)
+        self.install(folder.plan())
+        self.acceptor = PlanAcceptor(node, LabelledDisk(Table(), self.signed.site, node), self, Random(node))
+        if node < Kind.EJECT:
+            self.exchange.use_acceptor(self.acceptor)
+
+    def install(self, signed):
+        self.signed, plan = signed, signed.plan
+        secrets = read_keys(self.folder.path / f"{name_of(self.node)}.key")
+        self.keyring = NodeKeyring(self.node, secrets, plan)
+        if self.secrets:
+            self.keyring._secret = X25519PrivateKey.from_private_bytes(self.secrets)
+        self.exchange.use_keyring(self.keyring)
+
+    def hear(self, data, reply):
+        datagram = Datagram(data)
+        datagram.reply = reply
+        self.exchange.on_unauthentic(datagram)
+        self.exchange.adopt(None)
+
+    def send(self, to, data):
+        self.peers[to].hear(data, lambda answer: self.hear(answer, partial(self.send, to)))
+
+
+class Site:
+    """It also stands in for the command's socket and clock."""
+
+    def __init__(self, path):
+        write_site(MAP, path, 2, 3, 1, "127.0.0.1", itertools.count(7400))
+        (path / "state").mkdir()
+        (path / "state/induct-0.db").touch()  # the site has run
+        self.folder, self.stations, self.inbox, self.now = SiteFolder(path), {}, [], 0.0
+        self.members = self.folder.plan().plan.existing(Kind.INDUCT, Kind.EJECT)
+        self.start()
+
+    def start(self, secrets=None):
+        self.stations.update({n: Station(self.folder, n, self.stations, secrets) for n in self.members})
+        for station in self.stations.values():
+            station.exchange.step(0.0, [])
+
+    def run(self, *words, folder=None):
+        """The exit status, as `main` gives it, and what was printed."""
+        done = CliRunner().invoke(skerry, [*words, "--site", str(folder or self.folder.path)])
+        status = {BadInput: 2, RunFailed: 3}.get(type(done.exception), done.exit_code)
+        return status, f"{done.output}{done.exception}"
+
+    def revoke(self):
+        return self.run("keys", "revoke", "robot-1", "--yes", "--accept", "stranded:robot-1")
+
+    def versions(self):
+        return {station.signed.version for station in self.stations.values()}
+
+    def edit(self, name, old, new):
+        text = (self.folder.path / name).read_text()
+        assert old in text
+        (self.folder.path / name).write_text(text.replace(old, new, 1))
+
+    def sendto(self, data, address):
+        (node,) = (node for node, member in self.members.items() if member.wire.endswith(f":{address[1]}"))
+        self.stations[node].hear(data, lambda answer: self.inbox.append((answer, address)))
+
+    def recvfrom(self, _):
+        if not self.inbox:
+            self.now += 1
+            raise TimeoutError
+        return self.inbox.pop(0)
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    site = Site(tmp_path / "site")
+    sock = Mock(sendto=site.sendto, recvfrom=site.recvfrom, __exit__=Mock(return_value=False))
+    sock.__enter__ = Mock(return_value=sock)
+    monkeypatch.setattr(wire_client, "socket", Mock(socket=Mock(return_value=sock)))
+    monkeypatch.setattr(wire_client, "time", SimpleNamespace(monotonic=lambda: site.now))
+    monkeypatch.setattr("skerry.cli.plan_change.SiteChange._find_task", lambda *_: "")
+    return site
+
+
+STRANGER = bytes(range(32))
+
+
+def test_a_stranger_who_answers_for_the_stations_can_t_have_a_revocation_reported(site):
+    site.start(STRANGER)
+    status, said = site.revoke()
+    assert (status, "no station answers" in said, site.folder.plan().version) == (1, True, 1)
+    assert "induct-0: no authentic answer" in site.run("plan", "status")[1]
+
+
+@pytest.mark.parametrize(("step", "ending"), [("agree", 1), ("spread", 3)])
+def test_nor_can_one_who_takes_over_halfway(site, monkeypatch, step, ending):
+    real = getattr(Rollout, step)
+
+    def taken_over(*arguments):
+        for station in site.stations.values():
+            station.secrets = STRANGER
+            station.install(station.signed)
+        return real(*arguments)
+
+    monkeypatch.setattr(Rollout, step, taken_over)
+    assert site.revoke()[0] == ending
+
+
+def test_an_answer_counts_only_for_its_own_station_request_and_step(site):
+    rollout, station = Rollout(site.folder.plan()), site.stations[id_of("induct-0")]
+    (question,) = next(rollout.survey())
+    challenger = Challenger(rollout, b"now")
+    challenge = transfer.decode(challenger.challenge(question))
+    earlier = transfer.decode(Challenger(rollout, b"earlier").challenge(question))
+    own, others = (
+        transfer.encode(transfer.stamp_of(station.signed, id_of(name), is_reply=True))
+        for name in ("induct-0", "induct-1")
+    )
+    recorded = transfer.decode(respond(station.keyring, earlier, own))
+    for forged in (
+        own,
+        transfer.encode(recorded),
+        transfer.encode(replace(recorded, public_key=challenge.public_key)),
+        respond(station.keyring, replace(challenge, request=b"a stranger's"), own),
+        respond(station.keyring, replace(challenge, public_key=b"no key"), own),
+        respond(station.keyring, challenge, others),
+    ):
+        challenger.answer(forged, print)
+    assert not rollout.stamps
+    challenger.answer(respond(station.keyring, challenge, own), print)
+    assert rollout.answering() == {station.node}
+
+
+def test_a_restarted_station_does_not_catch_up_on_a_stranger_s_votes(site):
+    strangers = {node: Station(site.folder, node, {}, STRANGER) for node in site.members}
+    restarted = Station(site.folder, id_of("induct-0"), strangers)
+    restarted.exchange.step(0.0, [])
+    assert restarted.acceptor.catching_up(restarted.signed)
+    restarted.peers = site.stations
+    restarted.exchange.step(1.0, [])
+    assert not restarted.acceptor.catching_up(restarted.signed)
+
+
+def test_an_old_copy_of_the_folder_believes_a_station_whose_key_has_changed(site, tmp_path):
+    old = shutil.copytree(site.folder.path, tmp_path / "old")
+    assert site.run("keys", "new", "induct-0")[0] == site.run("plan", "apply", "--yes")[0] == 0
+    assert "induct-0: version 2" in site.run("plan", "status", folder=old)[1]
+    assert (site.run("keys", "rotate", folder=old)[0], site.versions()) == (0, {3})
+
+
+@pytest.mark.parametrize("typo", ["handling_secs =", "handling_s", "nodes = 1\nhandling_s ="])
+def test_no_mistake_in_the_draft_holds_up_a_revocation(site, typo):
+    site.edit("site.toml", "handling_s =", typo)
+    assert (site.revoke()[0], site.versions()) == (0, {2})
+    site.edit("site.toml", typo, "handling_s =")
+    assert "add robot-1" not in site.run("plan", "diff")[1]
+
+
+@pytest.mark.parametrize("secure", ["induct-0", "induct-2"])
+def test_a_change_of_plan_keeps_each_station_s_scheme_and_a_new_one_gets_https(site, secure):
+    def addresses():
+        return json.loads(site.folder.endpoints_file.read_text())["inducts"]
+
+    site.edit("endpoints.json", f'"{secure}": "http:', f'"{secure}": "https:')
+    before = addresses()
+    assert (site.run("keys", "rotate")[0], addresses()) == (0, before)
+    assert site.run("plan", "add", "induct", "--at", "1", "1")[0] == 0
+    site.folder.save(site.folder.sign(site.folder.next_plan([site.folder.plan()]), None))
+    assert addresses()["induct-3"].startswith("https:")
+
+
+def test_every_pull_keeps_the_edits_that_it_overwrites(site):
+    for name in ("first", "second"):
+        assert site.run("token", "add", name, "--role", "read")[0] == site.run("plan", "pull")[0] == 0
+    kept = "".join(path.read_text() for path in site.folder.path.glob("site.toml.before-*"))
+    assert "tokens.first" in kept and "tokens.second" in kept
+
+
+def test_a_new_key_file_lacks_the_key_in_use_only_if_the_operator_says_so(site):
+    (site.folder.path / "induct-1.key").unlink()
+    assert site.run("keys", "new", "induct-1")[0] == 2
+    assert not (site.folder.path / "induct-1.key").exists()
+    status, said = site.run("keys", "new", "induct-1", "--without-old-key")
+    assert (status, "add the lines" in said) == (0, True)
+    assert site.run("keys", "new", "induct-1")[0] == 2
+
+
+def test_a_bad_file_is_found_before_the_vote_so_no_later_command_enacts_the_plan(site):
+    assert site.run("plan", "close", "eject-0")[0] == 0
+    site.edit("endpoints.json", "}", ",}")
+    assert site.run("plan", "apply", "--yes")[0] == 2
+    site.edit("endpoints.json", ",}", "}")
+    assert (site.revoke()[0], site.versions()) == (0, {2})
+
+
+@pytest.mark.parametrize("error", [BadInput("can't write it"), KeyboardInterrupt()])
+def test_a_failure_after_the_vote_is_unknown(site, monkeypatch, error):
+    monkeypatch.setattr(SiteFolder, "save", Mock(side_effect=error))
+    assert site.run("keys", "rotate")[0] == 3
