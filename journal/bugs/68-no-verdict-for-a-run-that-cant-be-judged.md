@@ -11,7 +11,7 @@ torn, a missing `End` counted as `--drain`, a failed machine looked to its peers
 ## Fix
 A run that comes to its end seals its history with a checksum of each file (`history/integrity.py`). A history with no seal, a wrong seal, no `End` or a
 note of a failure is still judged, but gives exit status 3 unless a promise broke. A machine that fails leaves such a note in its own history and in
-each peer's. A world server that is silent for 30 s, or does not end well, fails the run. A run locks its folder (`machine/run_folder.py`).
+each peer's, and the peers cut the run short. A world server that is silent for 30 s, or does not end well, fails the run. A run locks its folder (`machine/run_folder.py`).
 
 ## Test
 `tests/cli/test_exit_status.py`; in `tests/process/test_fleet.py`, the world server that hangs and the node that dies on another machine; and the last
@@ -22,4 +22,5 @@ Each history is read twice more, to seal it and to check the seal. Histories fro
 A machine that fails while it is cut off still counts as lost, unless its folder is gathered.
 
 ## What was tried and failed
-Nothing. Making the reader stricter was not tried, since it could not notice a file that is cut between two events, or missing.
+At first the peers ran on to the scenario's end. On three machines the run then ended with a broken promise, and so with exit status 1.
+Making the reader stricter was not tried, since it could not notice a file that is cut between two events, or missing.

@@ -14,7 +14,6 @@ import pytest
 
 from skerry.model.node_names import NodeId, id_of
 from skerry_testbed.history import events, read_history
-from skerry_testbed.history.integrity import flaws
 from skerry_testbed.report import conclude
 from tests.process.tiny_floor import Command, all_gone, eventually, loopback_hosts, scenario_in
 
@@ -142,17 +141,18 @@ def test_a_world_server_that_hangs_fails_the_run(tmp_path: Path, limit: str) -> 
 
 
 def test_a_node_that_dies_by_itself_fails_the_run_on_the_other_machines_too(tmp_path: Path) -> None:
-    machine = machines_in(tmp_path, 2, duration_s=900)
+    machine = machines_in(tmp_path, 2, duration_s=900, load="")
     with machine(0) as judge, machine(1) as failing:
         assert judge.endpoints and failing.endpoints
         robot = min(name for name in failing.family() if name.startswith("robot-"))
         failing.family()[robot].kill()
         assert failing.finish() == 3
-        assert f"machine-1: {robot} was ended by SIGKILL" in flaws(judge.out / "machine-0")
+        assert judge.finish() == 3
+    assert f"NOT JUDGED IN FULL: machine-1: {robot} was ended by SIGKILL" in judge.output
 
 
-def machines_in(folder: Path, count: int, duration_s: int = 20) -> Callable[[int], Command]:
-    scenario, hosts = scenario_in(folder, f"duration_s = {duration_s}", LOAD), loopback_hosts(count)
+def machines_in(folder: Path, count: int, duration_s: int = 20, load: str = LOAD) -> Callable[[int], Command]:
+    scenario, hosts = scenario_in(folder, f"duration_s = {duration_s}", load), loopback_hosts(count)
     (folder / "key").write_text("a key for this test only")
     options = ("--machines", hosts, "--key-file", folder / "key", "--place")
     return lambda place: Command("run", scenario, folder / f"out-{place}", *options, place)

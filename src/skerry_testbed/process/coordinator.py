@@ -143,6 +143,8 @@ class Coordinator:
     def note_failure(self, machine: int, reason: str) -> None:
         self._progress.say(f"machine {machine} has failed, and with it the run: {reason}")
         self._upload.note_failure(machine, reason)
+        if not self._run_context.endless:  # what follows would be blamed on the fleet
+            self._cut_short, self._deadline_s = True, self._now()
 
     # The run.
 
