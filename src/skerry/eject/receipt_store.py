@@ -4,9 +4,12 @@ A receipt is sent to the ledger's replicas until one says that it is committed, 
 Everything else stays for the retention time, or for an hour at least if the parcel has no outcome yet. The
 store only ever states what did happen, and nothing is concluded from what it lacks, so an old or empty disk
 can make an outcome `unconfirmed` but never untrue.
+
+A robot's *report* of a drop is kept like a receipt, but may be false. So reports have a bound of their own,
+are forgotten once the ledger has seen them or their robot is revoked, and never displace anything else.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from math import inf
 
@@ -19,6 +22,7 @@ from skerry.model.ports import Disk, DiskError, Label, Recorder
 from skerry.net.backoff import Backoff
 
 ENTRIES_MAX = 4096
+REPORTS_A_ROBOT = 4  # a robot remembers no more drops than this
 _UNDECIDED_KEPT_S = 3600.0  # longer than a ledger waits for a carrier, even through an emergency stop
 _FIRST_RETRY_S = 0.15
 _LAST_RETRY_S = 5.0
@@ -35,6 +39,10 @@ class ReceiptEntry(Struct, frozen=True, array_like=True):
     void: bool = False
     unused: UnloadPermits = ()
     outlasted: tuple[int, ...] = ()  # incarnations that had ended when the parcel was seen on its robot
+
+    def is_taken_for(self, robot: NodeId) -> bool:
+        """Whether this robot has nothing left to unload. Another robot's report is no proof of that."""
+        return self.taken_from is not None and (self.taken_from == robot or not self.reported_by_robot)
 
     @property
     def accounted(self) -> UnloadPermits:
@@ -58,6 +66,7 @@ class ReceiptStore:
         self._incarnation = incarnation
         self._earlier_incarnations: tuple[int, ...] = ()
         self._recorded = False
+        self._unwritten: dict[str, bytes | None] = {}
         self._entries = {entry.label: entry for entry in self._load()}
         self.uncommitted = {
             label: _Uncommitted(entry.taken_from)
@@ -66,7 +75,6 @@ class ReceiptStore:
         }
         self._expiry: dict[Label, float] = {}  # of all the others, soonest first
         self._undecided_until: dict[Label, float] = {}  # of those that are kept past the retention time
-        self._unwritten: dict[str, bytes | None] = {}
         if self.uncommitted:
             recorder.count("receipt_recovered", len(self.uncommitted))
 
@@ -78,7 +86,15 @@ class ReceiptStore:
 
     @property
     def full(self) -> bool:
-        return len(self.uncommitted) >= ENTRIES_MAX
+        return len(self.uncommitted) - len(self._reports()) >= ENTRIES_MAX
+
+    def has_room_for_report(self, robot: NodeId) -> bool:
+        return list(self._reports().values()).count(robot) < REPORTS_A_ROBOT
+
+    def keep_reports_of(self, robots: Collection[NodeId], now: float) -> None:
+        for label, robot in self._reports().items():
+            if robot not in robots:
+                self._forget_report(label, now)
 
     def record_incarnation(self) -> None:
         """Called before it asks for a permit, so that later incarnations can account for this one."""
@@ -94,19 +110,21 @@ class ReceiptStore:
         self._put(taken, now)
         self._write()
 
-    def on_committed(self, label: Label, now: float) -> None:
+    def on_committed(self, label: Label, robot: NodeId, now: float) -> None:
         """It goes with the next write: if it is forgotten, the receipt is only sent once more."""
-        if self.uncommitted.pop(label, None):
-            entry = self[label]  # a robot's report is only passed on: the ledger may not have believed it
-            taken_from = None if entry.reported_by_robot else entry.taken_from
-            self._put(replace(entry, committed=True, taken_from=taken_from), now)
+        if label in self.uncommitted and (entry := self[label]).taken_from == robot:
+            if entry.reported_by_robot:  # it was only passed on: the ledger may not have believed it
+                self._forget_report(label, now)
+            else:
+                del self.uncommitted[label]
+                self._put(replace(entry, committed=True), now)
 
     def void(self, label: Label, now: float) -> None:
         self._put(replace(self[label], void=True), now)
         self._write()
 
     def leave_unused(self, label: Label, number: int, now: float, *, aboard: bool) -> None:
-        if (entry := self[label]).taken_from is None:
+        if (entry := self[label]).taken_from is None or entry.reported_by_robot:
             unused = join_permits(entry.unused, ((self._incarnation, number),))
             outlasted = self._earlier_incarnations if aboard else entry.outlasted
             self._put(replace(entry, unused=unused, outlasted=outlasted), now)
@@ -144,6 +162,19 @@ class ReceiptStore:
             self._write()
         return min([prune_at, *(uncommitted.due for uncommitted in self.uncommitted.values())])
 
+    def _reports(self) -> dict[Label, NodeId]:
+        return {label: one.robot for label, one in self.uncommitted.items() if self[label].reported_by_robot}
+
+    def _forget_report(self, label: Label, now: float) -> None:
+        del self.uncommitted[label]
+        entry = replace(self[label], taken_from=None, reported_by_robot=False)
+        if entry == ReceiptEntry(label):
+            del self._entries[label]
+            self._undecided_until.pop(label, None)
+            self._unwritten[_key(label)] = None
+        else:
+            self._put(entry, now)
+
     def _put(self, entry: ReceiptEntry, now: float) -> None:
         self._entries[entry.label] = entry
         self._unwritten[_key(entry.label)] = msgpack.encode(entry)
@@ -163,13 +194,19 @@ class ReceiptStore:
 
     def _load(self) -> Iterator[ReceiptEntry]:
         try:
-            for key, value in self._disk.load().items():
+            stored = self._disk.load()
+        except DiskError:
+            self._recorder.count("disk_unreadable")
+            return
+        for key, value in stored.items():
+            try:
                 if key == _INCARNATIONS_KEY:
                     self._earlier_incarnations = msgpack.decode(value, type=tuple[int, ...])
                 else:
                     yield msgpack.decode(value, type=ReceiptEntry)
-        except (DiskError, DecodeError, UnicodeDecodeError):
-            self._recorder.count("disk_unreadable")
+            except (DecodeError, UnicodeDecodeError):
+                self._recorder.count("disk_unreadable")
+                self._unwritten[key] = None
 
 
 def _key(label: Label) -> str:

@@ -11,6 +11,12 @@ from msgspec import Meta, Struct
 PUSH_CLEAR_S = 10.0
 """A vehicle that has broken down in a berth is pushed clear after this long."""
 
+_DETOUR_S = 20.0
+"""The drive from a charger that turns out to be taken to another."""
+_LONGEST_STAND_S = 400.0
+"""At an eject station that has stopped answering, or in the queue for a charger."""
+_MOST_ALLOWANCE = 0.15
+
 _Amount = Annotated[float, Meta(ge=0, le=1e7)]
 _Positive = Annotated[float, Meta(gt=0, le=1e7)]
 
@@ -26,6 +32,16 @@ class BatteryModel(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     def used(self, working_s: float, standing_s: float = 0.0) -> float:
         """The charge that so much work and so much standing take."""
         return (working_s + self.idle_share * standing_s) / self.run_s
+
+    @property
+    def allowance(self) -> float:
+        """What a robot has in hand for mishaps when it is loaded: enough for a long stand and a detour."""
+        return min(_MOST_ALLOWANCE, self.used(_DETOUR_S, _LONGEST_STAND_S))
+
+    @property
+    def reserve(self) -> float:
+        """The part of the allowance that is kept for the detour, whatever else goes wrong."""
+        return min(_MOST_ALLOWANCE, self.used(_DETOUR_S))
 
 
 class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -28,6 +28,7 @@ class DockSession:
         self._backoff = Backoff(_FIRST_REPEAT_S, REPEAT_S)
         # Summed from the waits between its own messages, so that the robot's own pause doesn't count.
         self.silent_s = 0.0
+        self._assumed_s = 0.0  # the part of that which it spent in the line, where it could hear nothing
 
     @property
     def outlasted(self) -> int:
@@ -50,7 +51,11 @@ class DockSession:
 
     def hurry(self, now: float) -> None:
         """A packet has come that was no answer, such as a challenge. A handshake takes six packets in a row,
-        so on a bad link one try a second could use up the robot's patience with a station that is running."""
+        so on a bad link one try a second could use up the robot's patience with a station that is running.
+
+        Such a station may have been serving others while the robot was in the line, so that time no longer
+        counts as silence."""
+        self.silent_s, self._assumed_s = self.silent_s - self._assumed_s, 0.0
         if self.silent_s > REPEAT_S and (early_s := self.due - now - _FIRST_REPEAT_S) > 0:
             self.due, self.silent_s = self.due - early_s, self.silent_s - early_s
             self._backoff.reset()
@@ -68,13 +73,14 @@ class DockSession:
         between counts as silence too, up to `most_s`. Otherwise each robot in the queue of a dead station
         would have to use up all its patience alone in the berth."""
         if self.silent_s >= SILENT_S:
-            self.silent_s += max(min(now - self.due, most_s), 0.0)
+            away_s = max(min(now - self.due, most_s), 0.0)
+            self.silent_s, self._assumed_s = self.silent_s + away_s, self._assumed_s + away_s
         self.interrupted, self.due = False, now
 
     def answered(self) -> None:
         self.due += REPEAT_S - self._backoff.wait_s
         self._backoff.skip_to_longest()
-        self.silent_s, self.was_answered = 0.0, True
+        self.silent_s, self._assumed_s, self.was_answered = 0.0, 0.0, True
 
     def turn_away(self, now: float) -> None:
         if not self.turned_away:

@@ -14,16 +14,6 @@ from skerry.model.equipment import BatteryModel, Equipment
 from skerry.model.floor import Floor
 from skerry.model.node_names import Kind, NodeId
 
-_DETOUR_S = 20.0
-"""The drive from a charger that turns out to be taken to another."""
-_LONGEST_STAND_S = 400.0
-"""At an eject station that has stopped answering, or in the queue for a charger."""
-_MOST_ALLOWANCE = 0.15
-
-
-def allowance(battery: BatteryModel) -> float:
-    return min(_MOST_ALLOWANCE, battery.used(_DETOUR_S, _LONGEST_STAND_S))
-
 
 def margin(battery: BatteryModel) -> float:
     """How far above the guard a robot that had to stop work charges before it makes way for the next.
@@ -31,7 +21,7 @@ def margin(battery: BatteryModel) -> float:
     A second allowance keeps it from falling below the guard again while it waits for a parcel. It then stays
     for as long as plugging in took, so that no charger spends most of its time on that.
     """
-    return allowance(battery) + battery.plug_s / battery.charge_s
+    return battery.allowance + battery.plug_s / battery.charge_s
 
 
 def longest_errand_s(

@@ -63,7 +63,7 @@ class ChargingPolicy:
     def needed(self, drive_s: Floats, speeds_m_s: Floats) -> Floats:
         """The charge with which each robot (rows) may set out for each station (columns)."""
         errands_s = np.array([self._longest_errands_s(speed_m_s) for speed_m_s in speeds_m_s.tolist()])
-        needed = self._battery.used(1.0) * (drive_s + errands_s) + guard.allowance(self._battery)
+        needed = self._battery.used(1.0) * (drive_s + errands_s) + self._battery.allowance
         return np.minimum(needed, _MOST_NEEDED)
 
     def worth_a_second(self, charges: Floats) -> Floats:

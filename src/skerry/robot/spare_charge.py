@@ -1,0 +1,49 @@
+"""What is left of a robot's battery beyond the way to a charger, and what the robot may spend that on.
+
+The guard loads a robot only if it will reach the eject station with the battery's *allowance* to spare. That
+pays for standing there, and a part of it, the *reserve*, is kept for a detour to another charger.
+"""
+
+from math import inf
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Docking, NodeContext, VehicleState
+
+_LOW = 0.03  # of a battery, for the queues at the berth and at a charger
+
+
+def is_low(context: NodeContext, state: VehicleState) -> bool:
+    """Too little to wait for a ledger that can't commit."""
+    return _spare(context, state) <= _LOW
+
+
+def must_stand(context: NodeContext, state: VehicleState) -> bool:
+    """Too little to keep stepping aside and queueing again, which takes far more than standing."""
+    battery = context.equipment.battery
+    return battery is not None and _spare(context, state) <= battery.allowance
+
+
+def is_spent(context: NodeContext, state: VehicleState) -> bool:
+    """Too little even to stand any longer."""
+    battery = context.equipment.battery
+    return battery is not None and _spare(context, state) <= min(_LOW, battery.reserve)
+
+
+def lasts_by_way_of(context: NodeContext, state: VehicleState, station: NodeId, stay_s: float) -> bool:
+    """To that station and on to a charger. It takes more to leave a charger, or the robot would turn back."""
+    if (battery := context.equipment.battery) is None:
+        return True
+    floor = context.floor
+    cell = floor.cell_of(station)
+    there_s = int(floor.field(cell)[state.cell]) * floor.cell_m / state.speed_m_s
+    kept = battery.reserve + (battery.allowance if state.docking is Docking.ON_CHARGER else 0.0)
+    return _spare(context, state, cell) > battery.used(there_s, stay_s) + kept
+
+
+def _spare(context: NodeContext, state: VehicleState, cell: Cell | None = None) -> float:
+    """The charge beyond what it takes to plug in at the charger nearest to that cell, or to the robot."""
+    if (battery := context.equipment.battery) is None:
+        return inf
+    drives_s = context.travel.to_chargers_s(state.cell if cell is None else cell, state.speed_m_s)
+    return state.charge - battery.used(min(drives_s.tolist(), default=0.0), battery.plug_s)
