@@ -1,0 +1,135 @@
+"""Requests that reach a real station, or a console, long after they were meant. No robot runs."""
+
+import http.client
+import json
+from contextlib import closing, suppress
+
+import httpx
+import pytest
+from click.testing import CliRunner
+
+from skerry.cli import skerry as command_line
+from skerry.client import Client, Full, Refused, Unknown
+from tests.console.test_site_server import start_console
+from tests.known_issues import expect, known_issue
+from tests.runtime.bench import bench, eventually
+
+HOME = "induct-0"
+
+
+@pytest.fixture
+def site(tmp_path):
+    with bench(tmp_path, inducts=1, ejects=2) as site:
+        with site.editing("site") as config:
+            config["induct"] |= {"queue": 1}
+        site.start(HOME, "eject-0", "eject-1")
+        site.await_ready()
+        yield site
+
+
+@pytest.fixture
+def hub(site):
+    with Client(site.folder, patience_s=90) as hub:
+        yield hub
+
+
+def send_bare(site, method, path, body=None):
+    """With a token and no other header, as the README's `curl`. Whoever sent it has long stopped waiting."""
+    url = httpx.URL(site.urls[HOME])
+    with closing(http.client.HTTPConnection(url.host, url.port, timeout=30)) as connection:
+        connection.request(method, path, body and json.dumps(body), {"Authorization": f"Bearer {site.token}"})
+        assert connection.getresponse().status not in (401, 422, 500)
+
+
+@known_issue(25, "a late copy of a request with no stamp is taken as new")
+def test_a_late_copy_of_a_bare_request_undoes_no_answer(site, hub):
+    """A proxy has held a copy of each request back. The client's repeats, and later requests, went first."""
+    undone = []
+    hub.submit("a", HOME, "eject-0")
+    hub.redirect("a", HOME, "eject-1")
+    hub.redirect("a", HOME, "eject-0")
+    send_bare(site, "POST", "/v1/tasks/a/redirect", {"eject": "eject-1"})
+    undone += ["a redirect"] * (hub.task("a", HOME).eject != "eject-0")
+
+    hub.prioritise("a", HOME, 9)
+    hub.prioritise("a", HOME, 1)
+    send_bare(site, "PATCH", "/v1/tasks/a", {"priority": 9})
+    undone += ["a priority"] * (hub.task("a", HOME).priority != 1)
+
+    hub.cancel("a", HOME)
+    hub.submit("a", HOME, "eject-0", attempt=2)
+    with pytest.raises(Full):
+        hub.submit("refused", HOME, "eject-0")
+    send_bare(site, "POST", "/v1/tasks/a/cancel")
+    undone += ["a later attempt"] * (hub.task("a", HOME).state == "cancelled")
+
+    hub.cancel("a", HOME)
+    send_bare(site, "POST", "/v1/tasks", {"id": "refused", "eject": "eject-0"})
+    undone += ["a 429"] * len(hub.find("refused").tasks)
+    expect(not undone, undone)
+
+
+@known_issue(27, "`skerry cancel` makes its 404 up from a read of another attempt")
+def test_a_task_of_which_cancel_says_that_there_is_none_is_not_saved_later(site, hub, monkeypatch):
+    hub.submit("tote", HOME, "eject-0")
+    hub.cancel("tote", HOME)
+    send, late = httpx.Client.send, []
+
+    def hold_back(self, request, **more):
+        late.append(request)
+        raise httpx.ReadTimeout("it is held up on the way")
+
+    with monkeypatch.context() as patch, pytest.raises(Unknown):
+        patch.setattr(httpx.Client, "send", hold_back)
+        patch.setattr(hub.transport, "patience_s", 0)
+        hub.submit("tote", HOME, "eject-0", attempt=2)
+    words = ["cancel", "tote", "--induct", HOME, "--attempt", "2", "--site", str(site.folder)]
+    done = CliRunner().invoke(command_line, [*words, "--patience", "90"])
+    assert done.exit_code == 1 and "404" in done.output, done.output
+    send(site.http, late[0])
+    expect(hub.task("tote", HOME).attempt == 1, "attempt 2 is saved, and will be delivered")
+
+
+@known_issue(27, "the commands of the console's page have no stamp")
+def test_a_late_copy_of_a_redirect_from_the_console_leaves_a_later_one_in_force(site, hub):
+    hub.submit("a", HOME, "eject-0")
+    console, token = start_console(site), {"Authorization": f"Bearer {site.token}"}
+
+    def redirect(eject):
+        """What `static/page.js` sends."""
+        command = {"command": "redirect", "barcode": "a", "induct": HOME, "attempt": 1, "eject": eject}
+        return console.build_request("POST", "commands", json=command, headers=token)
+
+    late = redirect("eject-1")
+    eventually(lambda: console.send(redirect("eject-0")).is_success)
+    eventually(lambda: console.send(late).status_code != 503)
+    expect(hub.task("a", HOME).eject == "eject-0", "the parcel goes where the first request said")
+
+
+@known_issue(34, "the client repeats a submission whose task the station has forgotten")
+def test_a_repeat_after_the_retention_time_does_not_save_the_parcel_again(tmp_path, monkeypatch):
+    with bench(tmp_path, inducts=1) as site:
+        with site.editing("site") as config:
+            config["induct"]["retention_s"] = 1.0
+        site.start(HOME, "eject-0")
+        site.await_ready()
+        hub, send = Client(site.folder, patience_s=0), httpx.Client.send
+
+        def lose_the_answer(self, request, **more):
+            if (answer := send(self, request, **more)).is_success:
+                raise httpx.ReadTimeout("the answer was lost")
+            return answer
+
+        def is_saved_unawares():
+            with monkeypatch.context() as patch, pytest.raises(Unknown):
+                patch.setattr(httpx.Client, "send", lose_the_answer)
+                hub.submit("a", HOME, "eject-0")
+            return site.insist("GET", "/v1/tasks/a").is_success
+
+        eventually(is_saved_unawares)
+        assert site.insist("POST", "/v1/tasks/a/cancel").is_success
+        eventually(lambda: site.insist("GET", "/v1/tasks/a").status_code == 404)
+        hub.transport.patience_s = 30
+        with suppress(Refused, Unknown):
+            hub.submit("a", HOME, "eject-0")
+        expect(site.insist("GET", "/v1/tasks/a").status_code == 404, "the ended task is saved anew")

@@ -1,0 +1,85 @@
+"""Every saved task gets a true outcome in the end, whatever has become of its chute, belt or robot."""
+
+from skerry.model.tasks import OUTCOMES, StatusCode
+from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
+from tests.known_issues import expect, known_issue
+
+HOUR_S = 3600.0
+
+
+def has_ended(site: FakeSite, barcode: str) -> bool:
+    return site.status(barcode).state in OUTCOMES
+
+
+def ends_within(site: FakeSite, barcode: str, limit_s: float) -> bool:
+    until = site.now + limit_s
+    while not has_ended(site, barcode) and site.now < until:
+        site.run(60)
+    return has_ended(site, barcode)
+
+
+@known_issue(20, "a chute counts as gone when only the parcel's own station can't reach it")
+def test_no_parcel_ends_eject_down_while_the_mirrors_reach_its_chute() -> None:
+    site = FakeSite(6, late=[0])
+    site.parted.add(frozenset((HOME, EJECT)))
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(2 * site.config.withhold_s)
+    site.start(0)
+    assert ends_within(site, "p", HOUR_S)
+    expect(site.outcome("p") == "delivered", site.outcome("p"))
+
+
+@known_issue(46, "an eject station that is cut from the wire holds every robot that comes")
+def test_a_robot_leaves_an_unplugged_chute_and_serves_the_others() -> None:
+    site = FakeSite()
+    site.cut.add(EJECT)
+    assert site.submit("held") is StatusCode.SAVED
+    site.run(30)
+    assert site.outcome("held") == "picked_up"
+    assert site.submit("next", OTHER_EJECT) is StatusCode.SAVED
+    assert ends_within(site, "held", HOUR_S)
+    site.run(HOUR_S / 2, until=lambda: site.delivered)
+    expect(site.delivered == ["next"], "the only robot still stands at the chute")
+
+
+@known_issue(46, "a chute that keeps refusing holds its robot, and the parcel is never overdue")
+def test_a_parcel_at_a_jammed_chute_gets_an_outcome() -> None:
+    site = FakeSite()
+    site.hardware[EJECT].take = lambda *_: False
+    assert site.submit("p") is StatusCode.SAVED
+    expect(ends_within(site, "p", 1.5 * site.config.standstill_max_s), site.status("p"))
+
+
+@known_issue(47, "each failure of the wire starts the wait for a lost parcel again")
+def test_a_lost_parcel_gets_an_outcome_though_the_wire_fails_every_few_minutes() -> None:
+    site = FakeSite()
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(5)
+    assert site.outcome("p") == "picked_up"
+    site.crash(0)
+    for _ in range(10):
+        site.cut.add(HOME)
+        site.run(10)
+        site.cut.clear()
+        site.run(170)
+    expect(has_ended(site, "p"), site.status("p"))
+
+
+@known_issue(54, "no timer ends a task that no robot fetches")
+def test_a_task_ends_though_no_robot_ever_comes() -> None:
+    site = FakeSite(robots=0)
+    assert site.submit("p") is StatusCode.SAVED
+    expect(ends_within(site, "p", 1.5 * HOUR_S), site.status("p"))
+
+
+@known_issue(54, "a belt is not scanned again when it refuses a handover")
+def test_a_parcel_that_is_taken_off_by_hand_does_not_block_its_belt() -> None:
+    site = FakeSite(late=[0])
+    belt = site.hardware[HOME]
+    hand_over = belt.hand_over
+    belt.hand_over = lambda task, *more: task in belt.parcels and hand_over(task, *more)
+    assert (site.submit("taken"), site.submit("next")) == (StatusCode.SAVED, StatusCode.SAVED)
+    del belt.parcels[belt.belt["taken"].task]
+    site.start(0)
+    site.run(600, until=lambda: site.delivered)
+    expect(site.delivered == ["next"], site.status("next"))

@@ -1,0 +1,85 @@
+"""The UDP drivers on real interfaces that fail.
+
+Each story is a function that runs in a new process and network namespace, and returns its verdict.
+"""
+
+import json
+import shutil
+import subprocess
+import sys
+import time
+
+import pytest
+
+from skerry.model.node_names import Kind
+from skerry.runtime.drivers.udp_link import UdpLink, bind_udp
+from skerry.runtime.drivers.udp_radio import UdpRadio
+from tests.known_issues import expect, known_issue
+from tests.runtime.bench import ENV, ROOT
+
+pytestmark = pytest.mark.full
+
+OWN = "10.77.0.1"
+IN_A_NAMESPACE = ["unshare", "--map-root-user", "--net"]
+
+
+def in_a_namespace(story):
+    if not shutil.which("ip") or subprocess.run([*IN_A_NAMESPACE, "true"], check=False).returncode:
+        pytest.skip("needs iproute2, and leave to make a network namespace")
+    code = f"import json, {story.__module__} as stories; print(json.dumps(stories.{story.__name__}()))"
+    command = [*IN_A_NAMESPACE, sys.executable, "-c", code]
+    return json.loads(subprocess.check_output(command, env=ENV, cwd=ROOT, timeout=120))
+
+
+def ip(*commands):
+    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
+
+
+def make_interface():
+    """Nothing at its far end answers ARP."""
+    ip("link set lo up", "link add name near type veth peer name far", f"addr add {OWN}/16 dev near")
+    ip("link set near up", "link set far arp off up")
+
+
+def is_heard(sender, hearer, within_s):
+    """Both keep sending, as nodes do."""
+    deadline = time.monotonic() + within_s
+    hearer.drain()
+    while time.monotonic() < deadline:
+        hearer.send(b"beacon")
+        sender.send(b"hello")
+        time.sleep(0.05)
+        if b"hello" in hearer.drain():
+            return True
+    return False
+
+
+def is_heard_on_a_new_interface():
+    make_interface()
+    radios = [UdpRadio(("239.255.83.75", 7000), OWN, 1200, 6000) for _ in range(2)]
+    assert is_heard(*radios, within_s=60)
+    ip("link del near")
+    make_interface()
+    return is_heard(*radios, within_s=5)
+
+
+def reaches_a_mirror_after_many_dead_hosts():
+    make_interface()
+    mirror = UdpLink(bind_udp((OWN, 9001)), {})
+    dead = {Kind.EJECT + number: (f"10.77.2.{number + 1}", 9000) for number in range(120)}
+    wire = UdpLink(bind_udp((OWN, 9000)), {Kind.INDUCT + 1: (OWN, 9001), **dead})
+    for eject in 5 * list(dead):
+        wire.send(eject, bytes(100))
+    wire.send(Kind.INDUCT + 1, b"row")
+    time.sleep(1)
+    return mirror.drain() == [b"row"]
+
+
+@known_issue(51, "the radio joins its channel once, and swallows errors")
+def test_a_radio_works_again_after_its_interface_is_made_anew():
+    expect(in_a_namespace(is_heard_on_a_new_interface), "no frame gets through")
+
+
+@known_issue(58, "datagrams that wait for ARP fill the wire's one send buffer", strict=False)
+def test_hosts_that_are_switched_off_cost_a_mirror_no_datagram():
+    expect(in_a_namespace(reaches_a_mirror_after_many_dead_hosts), "the mirror's datagram was dropped")

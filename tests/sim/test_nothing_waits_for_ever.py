@@ -1,0 +1,89 @@
+"""No task and no robot is left waiting for ever, on whole sites with bodies, berths and batteries."""
+
+import pytest
+
+from skerry.model.ports import Docking
+from skerry.model.tasks import StatusCode, TaskRequest
+from skerry_testbed.fuzz.random_scenario import HASTY
+from tests.known_issues import expect, known_issue
+from tests.sim.sim_site import EJECT, HOME, SimSite
+from tests.world.floors import fleet_setup_of
+
+BODIES = """
+fleet.speed_m_s = [1.5, 1.5]
+fleet.accel_m_s2 = 2.0
+fleet.turn_s = 0.5
+stations = {berths = 2, swap_s = 1.4}
+"""
+
+
+@known_issue(47, "a chute that is busy, or keeps restarting, never says that a carrier is absent")
+@pytest.mark.parametrize("chute", ["busy", "restarting"])
+def test_a_lost_parcel_gets_an_outcome_whatever_its_chute_is_doing(chute: str) -> None:
+    rows = ["E" + "." * 18 + "S", "." * 20, "." * 20]
+    site = SimSite(fleet_setup_of(rows, "fleet.robots = 4\n" + BODIES), HASTY)
+    site.run(5)
+    site.save("lost")
+    assert site.run(60, site.physics.carriers)
+    site.run(6)
+    site.crash(site.physics.carriers()[0])
+    for number in range(30):  # that is 16 times `give_up_s`
+        if chute == "busy":
+            site.ask(HOME, "submit", TaskRequest(f"P-{number}", EJECT))
+        else:
+            site.crash(EJECT, for_s=1)
+        site.run(15)
+    expect(site.has_ended("lost"), f"it has no outcome at {site.now:.0f} s")
+
+
+@known_issue(48, "a robot begins its next search for an unheard station as it ends the last")
+def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:
+    """Five stations round a hall of 100 m by 100 m, which are out of each other's radio range."""
+    half, empty = "." * 49, "." * 101
+    rows = [f"E{half}E{half}E", empty, empty, f".{half}S{half}.", *[empty] * 96, f"E{half}.{half}E"]
+    for seed in (1, 7, 2, 3):
+        site = SimSite(fleet_setup_of(rows, f"seed = {seed}\nfleet.robots = 1"))
+        site.run(400)
+        site.save("p", at=HOME + 1)
+        is_fetched = site.run(1200, site.physics.carriers)
+        expect(is_fetched, f"seed {seed}: the robot has driven {site.physics.empty_m:.0f} m empty")
+
+
+@known_issue(52, "a drained robot stays at the nearest station, though that is gone")
+def test_a_drained_robot_hears_its_undoing_though_the_station_at_which_it_parked_is_retired() -> None:
+    site, other = SimSite(fleet_setup_of(["E...E...E", "....S...."], robots=[(0, 0)])), HOME + 1
+    site.run(1)
+    assert site.ask(HOME, "drain_robot", 0, True).code is StatusCode.OK
+    site.run(60)
+    assert site.physics.docked(0, HOME, site.now) and site.simulation.hosts[0].node.drained
+    site.crash(HOME)
+    assert site.ask(other, "retire", HOME).code is StatusCode.OK
+    site.run(10)
+    assert site.ask(other, "drain_robot", 0, False).code is StatusCode.OK
+    site.save("p", at=other)
+    expect(site.run(600, site.physics.carriers), "the robot is still parked")
+
+
+@known_issue(55, "each of two robots behind a dead one takes the other for the one that is charging")
+def test_robots_that_wait_behind_a_dead_one_drive_on_to_a_free_charger() -> None:
+    """The loss of an advert can free them by chance, so there are several seeds."""
+    rows = ["E.....C" + "." * 90 + "C", "." * 98, "S" + "." * 97]
+    for seed in range(1, 6):
+        fleet_setup = fleet_setup_of(rows, f"seed = {seed}\n[battery]", [(6, 0), (3, 1), (2, 1)])
+        site = SimSite(fleet_setup, charges=[0.02, 0.021, 0.021])
+        assert site.run(20, lambda site=site: site.physics.docking(0) is Docking.ON_CHARGER)
+        site.run(2)
+        site.crash(0)
+        ran_flat = site.run(900, lambda site=site: {1, 2} <= set(site.physics.flat))
+        expect(not ran_flat, f"seed {seed}: both were flat at {site.now:.0f} s")
+
+
+@known_issue(55, "a carrier does not look at its battery while its chute is silent")
+def test_a_carrier_that_was_fit_to_be_loaded_does_not_run_flat_at_a_dead_chute() -> None:
+    fleet_setup = fleet_setup_of(["E..C......", "..........", "S........S"], BODIES + "[battery]", [(0, 1)])
+    site = SimSite(fleet_setup, charges=[0.03])
+    site.run(0.1)
+    site.save("p", EJECT + 1)
+    assert site.run(20, site.physics.carriers)
+    site.crash(EJECT + 1)
+    expect(not site.run(900, lambda: site.physics.flat), f"it was flat at {site.now:.0f} s")

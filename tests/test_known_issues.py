@@ -1,0 +1,20 @@
+"""The README and the tests name the same open bugs."""
+
+import re
+from pathlib import Path
+
+TESTS = Path(__file__).parent
+SOURCES = [path for path in TESTS.rglob("test_*.py") if path.name != Path(__file__).name]
+
+
+def test_the_known_issues_are_exactly_the_bugs_that_tests_are_marked_with() -> None:
+    section = (
+        (TESTS.parent / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    )
+    described = re.findall(r"^- \*\*(\d+)\. ", section, re.MULTILINE)
+    marked = {number for path in SOURCES for number in re.findall(r"known_issue\(\s*(\d+)", path.read_text())}
+    assert sorted(described, key=int) == sorted(marked, key=int)
+
+
+def test_no_failure_is_expected_in_any_other_way() -> None:
+    assert [path.name for path in SOURCES if "xfail" in path.read_text()] == []
