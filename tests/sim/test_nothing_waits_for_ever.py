@@ -78,7 +78,6 @@ def test_robots_that_wait_behind_a_dead_one_drive_on_to_a_free_charger() -> None
         expect(not ran_flat, f"seed {seed}: both were flat at {site.now:.0f} s")
 
 
-@known_issue(55, "a carrier does not look at its battery while its chute is silent")
 def test_a_carrier_that_was_fit_to_be_loaded_does_not_run_flat_at_a_dead_chute() -> None:
     fleet_setup = fleet_setup_of(["E..C......", "..........", "S........S"], BODIES + "[battery]", [(0, 1)])
     site = SimSite(fleet_setup, charges=[0.03])
@@ -86,4 +85,4 @@ def test_a_carrier_that_was_fit_to_be_loaded_does_not_run_flat_at_a_dead_chute()
     site.save("p", EJECT + 1)
     assert site.run(20, site.physics.carriers)
     site.crash(EJECT + 1)
-    expect(not site.run(900, lambda: site.physics.flat), f"it was flat at {site.now:.0f} s")
+    assert not site.run(900, lambda: site.physics.flat), f"it was flat at {site.now:.0f} s"
