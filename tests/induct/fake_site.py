@@ -231,6 +231,8 @@ class FakeSite:
         return status.reason or status.state.value
 
     def get(self, station: NodeId, verb: str, *arguments: object, **more: object) -> Any:
+        if verb in ("page", "outcomes"):
+            return self.ask(station, verb, *arguments, **more)
         return getattr(self.nodes[station].requests, verb)(
             *arguments, self.now + self._origins[station], **more
         )

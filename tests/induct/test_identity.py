@@ -101,7 +101,7 @@ def test_of_two_rows_for_one_request_only_the_later_one_is_a_task() -> None:
     ghost = Row(str(TaskId("p", 1, HOME, "00")), row.terms, row.serial - 1, row.salt)
     site.call(HOME, lambda station, now: ledger.write(ghost))
     site.run(30)
-    streamed = site.nodes[HOME].requests.outcomes(0, 9, 0.0).outcomes
+    streamed = site.get(HOME, "outcomes", 0, 9).outcomes
     assert (site.delivered, site.outcome("p"), len(streamed)) == (["p"], "delivered", 1)
 
 

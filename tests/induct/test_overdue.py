@@ -205,9 +205,9 @@ def test_a_late_receipt_corrects_unconfirmed_and_is_streamed_again() -> None:
     site = loaded()
     cut_power_once_the_receipt_is_on_disk(site)
     site.run(320)
-    [first] = site.nodes[HOME].requests.outcomes(0, 9, 0.0).outcomes
+    [first] = site.get(HOME, "outcomes", 0, 9).outcomes
     site.run(100)
-    [second] = site.nodes[HOME].requests.outcomes(first.cursor, 9, 0.0).outcomes
+    [second] = site.get(HOME, "outcomes", first.cursor, 9).outcomes
     assert (first.status.reason, second.status.state) == ("unconfirmed", "delivered")
 
 

@@ -154,7 +154,7 @@ def test_the_outcome_stream_resumes_across_a_restart_with_none_missed(disk: Disk
 
     def follow() -> None:
         after = seen[-1].cursor if seen else 0
-        site.call(HOME, lambda station, now: seen.extend(station.requests.outcomes(after, 100, now).outcomes))
+        seen.extend(site.get(HOME, "outcomes", after, 100).outcomes)
 
     site.back_up()
     for task in "abcd":

@@ -173,13 +173,15 @@ class SiteChange:
     def _find_task(self, inducts: Collection[NodeId], states: Sequence[str], only: Mapping[str, str]) -> str:
         for induct in map(name_of, inducts):
             stations = sorted(self._answering(), key=lambda name: name != induct)  # a mirror can answer too
-            for state in states:
-                query = urlencode({"induct": induct, "state": state, "limit": 1, **only})
+            after: str | None = ""
+            while after is not None:  # a list for each state would miss a task that changes between them
+                query = urlencode({"induct": induct, "open": "true", "after": after, **only})
                 reply = self._transport.insist_at_any(stations, "GET", f"/v1/tasks?{query}")
                 if not reply.ok:
                     return f"the tasks of {induct} can't be read"
-                if reply.body["tasks"]:
-                    return f"{reply.body['tasks'][0]['id']} of {induct}"
+                if found := [task for task in reply.body["tasks"] if task["state"] in states]:
+                    return f"{found[0]['id']} of {induct}"
+                after = reply.body["next"]
         return ""
 
     def _retire(self, station: str) -> None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from enum import StrEnum
+from typing import TypeVar
 
 from msgspec import Struct
 
@@ -54,6 +55,9 @@ class OutcomeListing(Struct, frozen=True):
     code: StatusCode
     outcomes: tuple[NumberedOutcome, ...] = ()
     detail: str = ""
+
+
+AnyAnswer = TypeVar("AnyAnswer", TaskResponse, TaskListing, OutcomeListing)
 
 
 class Protection(StrEnum):

@@ -13,12 +13,10 @@ import math
 from collections.abc import Callable, Sequence
 
 from skerry.induct import InductNode
-from skerry.model.requests import Reply
+from skerry.model.requests import AnyAnswer, Reply
 from skerry.model.tasks import StatusCode, TaskResponse
 from skerry.runtime.drivers.interfaces import Clock, RadioInbox
 from skerry.runtime.event_loop import LONGEST_WAIT_S, Feed, by_descriptor
-
-_GONE = TaskResponse(StatusCode.UNAVAILABLE, detail="the station is stopping")
 
 
 class AsyncStation:
@@ -45,11 +43,16 @@ class AsyncStation:
 
     async def ask(self, call: Callable[[float, Reply], None]) -> TaskResponse:
         """Makes one of the station's client calls, given the time and a reply, and waits for the reply."""
-        if self.failure.done():
-            return _GONE
-        answer: asyncio.Future[TaskResponse] = self._loop.create_future()
+        return await self.ask_for(TaskResponse, call)
 
-        def reply(given: TaskResponse) -> None:
+    async def ask_for(
+        self, kind: type[AnyAnswer], call: Callable[[float, Callable[[AnyAnswer], None]], None]
+    ) -> AnyAnswer:
+        if self.failure.done():
+            return kind(StatusCode.UNAVAILABLE, detail="the station is stopping")
+        answer: asyncio.Future[AnyAnswer] = self._loop.create_future()
+
+        def reply(given: AnyAnswer) -> None:
             if not answer.done():
                 answer.set_result(given)
 

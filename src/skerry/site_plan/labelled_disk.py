@@ -11,7 +11,7 @@ from msgspec import DecodeError, Struct, msgpack
 
 from skerry.model.errors import BadInput, MustStop
 from skerry.model.node_names import NodeId, name_of
-from skerry.model.ports import Disk, DiskError
+from skerry.model.ports import DISK_LOST, Disk, DiskError
 from skerry.site_plan.signed_plan import SignedPlan
 from skerry.site_plan.succession import check_acceptable, needs_restart
 
@@ -40,7 +40,8 @@ class _Label(Struct, frozen=True):
 class LabelledDisk:
     """A `Disk` that refuses to open for any other site, node or purpose. Its user sees no extra entries."""
 
-    def __init__(self, disk: Disk, site: str, node: NodeId, holds: str = "state") -> None:
+    def __init__(self, disk: Disk, site: str, node: NodeId, holds: str = "state", lost: bool = False) -> None:
+        """`lost` says that a disk which is still empty takes the place of a corrupt one."""
         self._disk = disk
         self._unwritten: dict[str, bytes] = {}
         label, stored = _Label(FORMAT, site, node, holds), disk.load()
@@ -49,6 +50,7 @@ class LabelledDisk:
         self.plan = SignedPlan.read(stored[_PLAN_KEY], site) if _PLAN_KEY in stored else None
         self.ballots = [stored.get(key, b"") for key in _BALLOT_KEYS]
         if not stored:
+            self._unwritten = {DISK_LOST: b""} if lost else {}
             self._write(_LABEL_KEY, msgpack.encode(label))
 
     def keep(self, plan: SignedPlan) -> None:
@@ -63,7 +65,8 @@ class LabelledDisk:
 
     def load(self) -> Mapping[str, bytes]:
         own = (_LABEL_KEY, _PLAN_KEY, *_BALLOT_KEYS)
-        return {key: value for key, value in self._disk.load().items() if key not in own}
+        stored = {**self._disk.load(), **self._unwritten}
+        return {key: value for key, value in stored.items() if key not in own}
 
     def commit(self, changes: Mapping[str, bytes | None]) -> None:
         self._disk.commit({**changes, **self._unwritten} if self._unwritten else changes)

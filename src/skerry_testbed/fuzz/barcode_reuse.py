@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from skerry.induct import InductNode
 from skerry.model.requests import PAGE_MAX, Query
-from skerry.model.tasks import StatusCode
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.timeline import ms_of
@@ -57,12 +56,13 @@ class BarcodeReuse:
     def _count_again(self, again: Arrival) -> None:
         host = self._simulation.hosts[again.induct]
         if isinstance(host.node, InductNode) and not host.paused:
-            page = host.node.requests.page(Query(limit=PAGE_MAX), host.clock())
-            kept = {(status.task_request.barcode, status.task_request.attempt) for status in page.tasks}
+            tasks = host.node.own_tasks(Query(limit=PAGE_MAX))
+            serving = host.node.requests.health(host.clock()).phase == "serving"
+            kept = {(status.task_request.barcode, status.task_request.attempt) for status in tasks}
             before = replace(again, attempt=again.attempt - 1)
             if (before.barcode, before.attempt) in kept:
                 self._counts["barcode: again, while the last attempt is kept"] += 1
-            elif page.code is StatusCode.OK and self._simulation.client.saved(before):
+            elif serving and self._simulation.client.saved(before):
                 self._counts["barcode: again, after the last attempt was pruned"] += 1
 
     def _redirect(self, arrival: Arrival) -> None:

@@ -13,8 +13,7 @@ from collections.abc import Sequence
 from skerry.induct import InductNode
 from skerry.ledger.placement import ENOUGH_REPLICAS
 from skerry.model.node_names import NodeId
-from skerry.model.requests import Protection, Query
-from skerry.model.tasks import StatusCode
+from skerry.model.requests import Protection
 from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.scenario import DiskFate
@@ -72,5 +71,4 @@ class DiskLossLimit:
         health = station.requests.health(now)
         if not health.ready or health.protection is Protection.DEGRADED:
             return False
-        queries = (Query(induct=owner, limit=1) for owner in station.requests.mirrored())
-        return all(station.requests.page(query, now).code is StatusCode.OK for query in queries)
+        return station.requests.mirrors_have_recovered

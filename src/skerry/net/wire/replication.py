@@ -152,5 +152,19 @@ class Replicate(_About, frozen=True, tag=59):
     seen: dict[NodeId, DiskVersion] = {}  # with commits: how far the other replicas' disks have come
 
 
-ReplicaMessage = Poll | Polled | Prepare | Promise | Install | FetchRows | RowPage | Replicate
+class Compare(_About, frozen=True, tag=68):
+    """Asks a member of the same generation for its present rows, in one round of read repair."""
+
+    round: int
+    fetch: FetchRows
+
+
+class Compared(_About, frozen=True, tag=69):
+    round: int
+    page: RowPage
+
+
+ReplicaMessage = (
+    Poll | Polled | Prepare | Promise | Install | FetchRows | RowPage | Replicate | Compare | Compared
+)
 LedgerMessage = Hello | HelloReply | ReplicaMessage

@@ -1,6 +1,6 @@
 """The metrics of the work itself: outcomes, belt wait, cutoffs, and the robots and eject stations heard.
 
-They are worked out from the station's own answers when the page is asked for, so they cost nothing otherwise.
+They are worked out from the station's own ledger when the page is asked for, so they cost nothing otherwise.
 A station has heard only some of the robots lately. The hub's figure for a robot is the least silence that any
 station reports, as in deploy/alerts.yml.
 """
@@ -43,8 +43,7 @@ class OperationsMetrics:
 
     def page(self) -> bytes:
         for _ in range(_BATCHES_A_PAGE):
-            batch = self._backend.station.requests.outcomes(self._cursor, PAGE_MAX, self._backend.now())
-            for outcome in batch.outcomes:
+            for outcome in self._backend.station.own_outcomes(self._cursor, PAGE_MAX):
                 self._cursor = outcome.cursor
                 self._count(outcome.status)
         return generate_latest(self._registry)
@@ -66,8 +65,7 @@ class OperationsMetrics:
             self._missed.inc(task.state is State.UNDELIVERABLE or (task.ended_at or 0.0) > cutoff)
 
     def _open_tasks(self) -> Iterator[GaugeMetricFamily]:
-        requests, now = self._backend.station.requests, self._backend.now()
-        tasks = requests.page(Query(open=True, limit=PAGE_MAX), now).tasks
+        tasks = self._backend.station.own_tasks(Query(open=True, limit=PAGE_MAX))
         wall = self._context.wall()
         waits = [wall - one.saved_at for one in tasks if one.saved_at and one.state is not State.PICKED_UP]
         late = sum(task.task_request.cutoff is not None and task.task_request.cutoff < wall for task in tasks)

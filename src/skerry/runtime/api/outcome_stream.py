@@ -3,17 +3,22 @@
 A stream keeps nothing but its cursor, which the ledger gives out and which survives a restart, so a client
 that comes back with `Last-Event-ID` misses nothing within the retention time. A slow client only makes its
 own stream wait. If the station can no longer vouch for its ledger, the stream ends and the client asks again.
+With `follow=false` an end says that there are no more outcomes, so such a stream is broken off instead.
 """
 
 import asyncio
 from collections.abc import AsyncIterator
+from contextlib import suppress
+from functools import partial
 from typing import Annotated
 
 import msgspec
 from fastapi import APIRouter, Header, Query
 from fastapi.responses import StreamingResponse
+from starlette.types import Send
 
 from skerry.model.node_names import NodeId
+from skerry.model.requests import OutcomeListing
 from skerry.model.tasks import StatusCode
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import require
@@ -26,21 +31,36 @@ EVENT_CONTENT = {"text/event-stream": {"schema": {"type": "object", "properties"
 
 _BATCH = 50
 _POLL_S = 0.1
+_ASK_AGAIN_S = 4.0  # while there is no news; a lone station also takes it as a sign that its wire works
 _KEEP_ALIVE_S = 15.0
 _CURSOR_MAX = 2**63
 
 router = APIRouter()
 
 
+class _BrokenOff(Exception):
+    pass
+
+
 class _EventStream(StreamingResponse):
     media_type = "text/event-stream"
 
+    async def stream_response(self, send: Send) -> None:
+        with suppress(_BrokenOff):  # the server closes a connection whose answer is left unfinished
+            await super().stream_response(send)
 
-async def _events(backend: Backend, cursor: int, induct: NodeId | None, follow: bool) -> AsyncIterator[str]:
+
+async def _ask(backend: Backend, cursor: int, induct: NodeId | None) -> OutcomeListing:
+    call = partial(backend.station.requests.outcomes, cursor, _BATCH, induct=induct)
+    return await backend.runner.ask_for(OutcomeListing, call)
+
+
+async def _events(
+    backend: Backend, batch: OutcomeListing, cursor: int, induct: NodeId | None, follow: bool
+) -> AsyncIterator[str]:
     yield "retry: 1000\n\n"
     spoke_at = backend.now()
-    outcomes = backend.station.requests.outcomes
-    while (batch := outcomes(cursor, _BATCH, backend.now(), induct)).code is StatusCode.OK:
+    while batch.code is StatusCode.OK:
         for outcome in batch.outcomes:
             cursor = outcome.cursor
             task = msgspec.json.encode(backend.task_of(outcome.status)).decode()
@@ -50,7 +70,13 @@ async def _events(backend: Backend, cursor: int, induct: NodeId | None, follow: 
         if backend.now() - spoke_at > _KEEP_ALIVE_S:
             spoke_at = backend.now()
             yield ": still here\n\n"
-        await asyncio.sleep(0 if batch.outcomes else _POLL_S)
+        await asyncio.sleep(0)
+        until = backend.now() + _ASK_AGAIN_S
+        while follow and backend.now() < until and not backend.station.requests.has_outcomes(cursor, induct):
+            await asyncio.sleep(_POLL_S)
+        batch = await _ask(backend, cursor, induct)
+    if not follow:
+        raise _BrokenOff
 
 
 @router.get("/outcomes", response_class=_EventStream)
@@ -62,6 +88,7 @@ async def stream_outcomes(
 ) -> _EventStream:
     """An `outcome` event, whose data is the task, for each task that ends. Some may come twice."""
     whose = node_or_none(induct)
-    first = backend.station.requests.outcomes(last_event_id, 1, backend.now(), whose)
+    first = await _ask(backend, last_event_id, whose)
     require(first.code, first.detail)
-    return _EventStream(_events(backend, last_event_id, whose, follow), headers={"Cache-Control": "no-store"})
+    events = _events(backend, first, last_event_id, whose, follow)
+    return _EventStream(events, headers={"Cache-Control": "no-store"})

@@ -97,7 +97,7 @@ async def list_tasks(
         after=after,
         limit=limit,
     )
-    page = backend.station.requests.page(query, backend.now())
+    page = await backend.runner.ask_for(requests.TaskListing, partial(backend.station.requests.page, query))
     require(page.code, page.detail)
     return TaskPage(tasks=[backend.task_of(status) for status in page.tasks], next=page.next)
 

@@ -3,6 +3,9 @@
 The file is locked for as long as the node runs, so a second copy of the node can't start on it. A file that
 is corrupt is set aside and the node starts empty: the stations' protocol survives an empty disk, but could
 not survive one that is half believed.
+
+SQLite reports some failed reads as corruption. So a file is set aside only if every byte of it can be read,
+and it then shows the same damage again. Any other failure ends the start, and the node is started again.
 """
 
 import glob
@@ -15,7 +18,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import BadInput, RunFailed
 from skerry.model.ports import DiskError
 
 log = logging.getLogger(__name__)
@@ -30,7 +33,9 @@ _NOT_THE_FILES_FAULT = (
     sqlite3.SQLITE_NOMEM,
     sqlite3.SQLITE_PERM,
 )
+_WRONG_PATH = (FileExistsError, IsADirectoryError, NotADirectoryError, PermissionError)
 _KEPT_ASIDE = 3
+_READ_BYTES = 1 << 20
 _SETUP = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
@@ -54,15 +59,12 @@ class SqliteDisk:
     def __init__(self, path: Path) -> None:
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
-            try:
-                self._db = _open(path)
-            except _Corrupt as damage:
-                aside = _set_aside(path)
-                log.error("disk_corrupt", extra={"why": str(damage), "set_aside": str(aside)})
-                self._db = _open(path)
+            self._db = _open_or_replace(path)
+            self.follows_corrupt_file = bool(_files_set_aside(path))
         except (OSError, sqlite3.Error, _Corrupt) as error:
             hint = " (is this node running already?)" if "locked" in str(error) else ""
-            raise BadInput(f"{path}: can't open the node's disk: {error}{hint}") from None
+            failure = BadInput if isinstance(error, _WRONG_PATH) else RunFailed
+            raise failure(f"{path}: can't open the node's disk: {error}{hint}") from None
 
     def load(self) -> Mapping[str, bytes]:
         try:
@@ -90,6 +92,33 @@ class SqliteDisk:
         self._db.close()
 
 
+def _open_or_replace(path: Path) -> sqlite3.Connection:
+    try:
+        return _open(path)
+    except _Corrupt as damage:
+        why = str(damage)
+    except sqlite3.Error as error:
+        if _code_of(error) in (sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY):
+            os.close(os.open(path, os.O_RDWR | os.O_CREAT))  # unlike SQLite, this says what is wrong
+        raise
+    _read_through(path)
+    try:
+        return _open(path)
+    except _Corrupt as damage:
+        if str(damage) != why:
+            raise
+    log.error("disk_corrupt", extra={"why": why, "set_aside": str(_set_aside(path))})
+    return _open(path)
+
+
+def _read_through(path: Path) -> None:
+    """Raises `OSError` if any part of the file or of its log can't be read."""
+    for part in (path, Path(f"{path}-wal")):
+        with suppress(FileNotFoundError), part.open("rb") as file:
+            for offset in range(0, part.stat().st_size, _READ_BYTES):
+                os.pread(file.fileno(), _READ_BYTES, offset)
+
+
 def _open(path: Path) -> sqlite3.Connection:
     db = sqlite3.connect(path, isolation_level=None, timeout=1.0)
     try:
@@ -97,14 +126,17 @@ def _open(path: Path) -> sqlite3.Connection:
         verdict = _inspect(db)
     except (sqlite3.Error, UnicodeDecodeError, MemoryError) as error:
         db.close()
-        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-        if code in _NOT_THE_FILES_FAULT or not os.access(path, os.W_OK):
+        if _code_of(error) in _NOT_THE_FILES_FAULT or not os.access(path, os.W_OK):
             raise
         raise _Corrupt(str(error)) from error
     if verdict != "ok":
         db.close()
         raise _Corrupt(verdict)
     return db
+
+
+def _code_of(error: Exception) -> int:
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF
 
 
 def _inspect(db: sqlite3.Connection) -> str:
@@ -124,13 +156,16 @@ def _inspect(db: sqlite3.Connection) -> str:
     return "ok"
 
 
+def _files_set_aside(path: Path) -> list[Path]:
+    return sorted(path.parent.glob(f"{glob.escape(path.name)}.corrupt-*[0-9]"))
+
+
 def _set_aside(path: Path) -> Path:
-    earlier = sorted(path.parent.glob(f"{glob.escape(path.name)}.corrupt-*[0-9]"))
-    for old in earlier[: 1 - _KEPT_ASIDE]:
+    for old in _files_set_aside(path)[: 1 - _KEPT_ASIDE]:
         Path(f"{old}-wal").unlink(missing_ok=True)
         old.unlink()
-    aside = path.with_name(f"{path.name}.corrupt-{time.time_ns()}")
-    # The log goes first: left beside a new file, it would be replayed into it.
+    # The log goes last: without it the file might pass for sound. Beside a new file, SQLite ignores it.
+    aside = path.rename(path.with_name(f"{path.name}.corrupt-{time.time_ns()}"))
     with suppress(FileNotFoundError):
         Path(f"{path}-wal").rename(f"{aside}-wal")
-    return path.rename(aside)
+    return aside

@@ -1,0 +1,82 @@
+"""Bringing a whole replica up to date with a read quorum, for an answer that is about more than one task.
+
+A replica may miss a committed row, and if the writer then dies, nobody sends that row again. So it compares
+all its rows with those of enough peers (`state_transfer`), and joins in whatever they have. That is a
+*round*, and takes one question to each of them if nothing differs.
+
+Requests share rounds. Each waits for one that began after it came, which finds all that was committed before.
+"""
+
+from collections.abc import Callable
+from math import inf
+
+from skerry.ledger.environment import ReplicaEnvironment
+from skerry.ledger.quorum import can_read
+from skerry.ledger.state_transfer import Snapshot, Transfer
+from skerry.ledger.storage import LedgerStorage
+from skerry.model.node_names import NodeId
+from skerry.net.wire.replication import Compare, Compared, Generation
+
+_ASK_ALL_S = 0.1
+
+
+class ReadRepair:
+    """Both sides of those rounds. It has no timer: a round goes on only while a request waits for it."""
+
+    def __init__(
+        self, env: ReplicaEnvironment, owner: NodeId, storage: LedgerStorage, join: Callable[[Snapshot], None]
+    ) -> None:
+        self._env = env
+        self._owner = owner
+        self._storage = storage
+        self._join = join
+        self.begun = self.finished = 0  # the numbers of rounds
+        self._generation: Generation | None = None  # of the round that is under way
+        self._transfers: dict[NodeId, Transfer] = {}
+        self._ask_all_at = inf
+        self._cached: tuple[object, Snapshot] | None = None
+
+    def advance(self, generation: Generation, now: float) -> None:
+        """Goes on with the round that is under way in this generation, or begins one."""
+        env = self._env
+        if generation != self._generation:
+            self._generation, self._transfers, self._ask_all_at = generation, {}, now + _ASK_ALL_S
+            self.begun += 1
+        peers = [node for node in generation.members if node != env.me and node not in env.retired]
+        for peer in sorted(peers, key=env.detector.asked_at, reverse=True):
+            enough = now < self._ask_all_at and can_read(generation, {env.me, *self._transfers})
+            if not enough and peer not in self._transfers:
+                base = self._snapshot()
+                self._transfers[peer] = Transfer(self._owner, generation.ballot, peer, base, initial=False)
+        self._step(generation, now)
+
+    def on_compare(self, sender: NodeId, message: Compare) -> None:
+        for page in self._snapshot().answer(message.fetch):
+            self._env.wire.send(sender, Compared(self._owner, message.round, page))
+
+    def on_compared(self, generation: Generation, sender: NodeId, message: Compared, now: float) -> None:
+        transfer = self._transfers.get(sender)
+        if transfer and not transfer.result and (generation, message.round) == (self._generation, self.begun):
+            transfer.on_page(message.page)
+            if transfer.result:
+                self._join(transfer.result)
+            self._step(generation, now)
+
+    def _step(self, generation: Generation, now: float) -> None:
+        env, done = self._env, [peer for peer, transfer in self._transfers.items() if transfer.result]
+        if can_read(generation, {env.me, *done}):
+            self.finished, self._generation, self._transfers = self.begun, None, {}
+        for peer, transfer in self._transfers.items():
+            if peer not in done and peer not in env.retired and now >= transfer.due:
+                env.detector.expect(peer, now)
+                env.wire.send(peer, Compare(self._owner, self.begun, transfer.request(now)))
+
+    def _snapshot(self) -> Snapshot:
+        """Its digests take a pass over all the rows, so it is kept until the disk is next written."""
+        storage = self._storage
+        if not storage.clean:
+            return storage.snapshot()
+        state = storage.metadata.version, storage.header
+        if self._cached is None or self._cached[0] != state:
+            self._cached = state, storage.snapshot()
+        return self._cached[1]
