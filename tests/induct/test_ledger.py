@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from skerry.model.ports import DISK_LOST
 from skerry.model.requests import Protection, Query
 from skerry.model.task_id import barcode_of
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse
@@ -198,6 +199,23 @@ def test_beyond_the_bound_a_station_says_so_until_an_operator_accepts_the_loss()
     assert site.submit("new") is StatusCode.SAVED
 
 
+@pytest.mark.parametrize(("inducts", "phase", "code"), [(1, "lost", 503), (3, "serving", 200)])
+def test_a_corrupt_disk_is_a_loss_only_where_no_mirror_has_the_tasks(
+    inducts: int, phase: str, code: int
+) -> None:
+    site = FakeSite(inducts=inducts)
+    site.submit("p")
+    site.run(2)
+    site.hardware[HOME].backup = {DISK_LOST: b""}
+    for disk in ("old", "kept"):
+        site.restart(HOME, disk)
+        assert site.get(HOME, "health").phase == phase
+        assert {site.ask(HOME, "read", HOME, "p").code, site.get(HOME, "page", Query()).code} == {code}
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    site.restart(HOME)
+    assert site.submit("q") is StatusCode.SAVED
+
+
 def test_a_lone_station_with_an_empty_disk_adopts_the_parcels_on_its_belt() -> None:
     site = FakeSite(inducts=1, late=[0])
     site.submit("p", cutoff=2e9)
@@ -322,7 +340,7 @@ def test_a_mirror_whose_disk_keeps_failing_stops_taking_copies_and_recovers(
     assert [barcode_of(key) for key in site.hardware[SECOND].table if key[-1] != "/"] == [f"{HOME}/last"]
 
 
-def test_idle_stations_send_and_write_nothing() -> None:
+def test_idle_stations_send_only_heartbeats_and_write_nothing() -> None:
     site = FakeSite()
     site.submit("p")
     site.run(60)
@@ -336,6 +354,9 @@ def test_idle_stations_send_and_write_nothing() -> None:
     site.run(600)
     assert {point.what for point in heard} == {"dock", "wire"}
     # Each eject station sends its status once in 10 s, and answers each of its three monitors once in 20 s.
-    expected = dict.fromkeys(site.inducts, 2 * 30) | dict.fromkeys((EJECT, OTHER_EJECT), 60 + 3 * 30)
+    # Once in 5 s an induct station asks its two mirrors, and answers the two stations that it mirrors.
+    expected = dict.fromkeys(site.inducts, 2 * 30 + 4 * 120) | dict.fromkeys(
+        (EJECT, OTHER_EJECT), 60 + 3 * 30
+    )
     assert Counter(point.node for point in heard if point.what == "wire") == expected
     assert sum(hardware.commits for hardware in site.hardware.values()) == commits

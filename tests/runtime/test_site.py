@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from tests.runtime.bench import ENV, ROOT, SKERRY, bench, skerry
+from tests.runtime.bench import ENV, ROOT, SKERRY, bench, eventually, skerry
 
 
 def examples(page):
@@ -68,3 +68,17 @@ def test_the_integration_guide_and_the_runbook_are_true(tmp_path):
         site.start(*site.names)
         assert skerry("drain", "robot-0", "--undo", "--patience", 90, "--site", site.folder).returncode == 0
         site.await_state("P-4", "delivered")
+
+
+def test_a_lone_station_says_that_its_corrupt_file_has_lost_tasks(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        site.start("induct-0", "eject-0")
+        eventually(lambda: site.submit("A").is_success)
+        assert site.insist("POST", "/v1/tasks/A/cancel").is_success
+        site.kill("induct-0")
+        (site.folder / "state/induct-0.db-wal").unlink()
+        (site.folder / "state/induct-0.db").write_bytes(b"\xff" * 5000)
+        site.start("induct-0")
+        eventually(lambda: site.ask("GET", "/v1/station").json()["phase"] != "catching_up")
+        assert site.ask("GET", "/v1/station").json()["phase"] == "lost"
+        assert site.ask("GET", "/v1/tasks/A").status_code == 503

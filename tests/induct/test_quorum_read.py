@@ -1,0 +1,231 @@
+"""No answer goes back on one that a client has had, at a station or at its mirror."""
+
+import math
+from random import Random
+
+import pytest
+
+from skerry.model.node_names import NodeId
+from skerry.model.requests import Query
+from skerry.model.tasks import State, StatusCode, TaskRequest
+from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
+from tests.induct.fakes import FakeHardware
+
+LAST = HOME + 5
+
+
+def part(site: FakeSite, *these: NodeId) -> None:
+    """From the other induct stations. Clients, robots and eject stations still reach them."""
+    site.parted |= {frozenset((one, other)) for one in these for other in site.inducts if other not in these}
+
+
+def listed(site: FakeSite, at: NodeId) -> dict[str, str]:
+    page = site.get(at, "page", Query(induct=HOME, limit=500))
+    assert page.code is StatusCode.OK, page
+    return {status.task_request.barcode: status.state.value for status in page.tasks}
+
+
+def streamed(site: FakeSite) -> list[str]:
+    return [one.status.task_request.barcode for one in site.get(HOME, "outcomes", 0, 9).outcomes]
+
+
+class TestLists:
+    def test_a_mirror_that_lags_lists_what_its_dead_station_had_saved(self) -> None:
+        site = FakeSite(inducts=6, robots=0)
+        site.submit("old")
+        site.run(2)
+        site.parted.add(frozenset((HOME, FIRST)))
+        site.ask(HOME, "cancel", "old")
+        site.submit("new")
+        site.run(2)
+        site.crash(HOME)
+        site.run(30)
+        assert listed(site, FIRST) == {"old": "cancelled", "new": "waiting"}
+
+    def test_it_catches_up_on_many_long_rows_over_a_poor_wire(self) -> None:
+        site, rng = FakeSite(inducts=6, robots=0, queue=200), Random(1)
+        tasks = [f"{number:064}" for number in range(200)]
+        for number, task in enumerate(tasks):
+            if number == 80:
+                site.parted.add(frozenset((HOME, FIRST)))
+            site.submit(task)
+        site.crash(HOME)
+        site.fate = lambda point: math.inf if point.what == "wire" and rng.random() < 0.05 else 0.0
+        assert list(listed(site, FIRST)) == tasks
+
+    def test_a_mirror_lists_a_task_as_soon_as_it_is_saved(self) -> None:
+        site = FakeSite(inducts=6, robots=0)
+        site.submit("p")
+        assert listed(site, LAST) == {"p": "waiting"}
+
+    def test_an_only_mirror_lists_the_tasks_of_its_dead_station(self) -> None:
+        site = FakeSite(inducts=2, robots=0)
+        site.submit("p")
+        site.crash(HOME)
+        assert listed(site, FIRST) == {"p": "waiting"}
+
+
+class TestStream:
+    def test_its_end_waits_for_an_outcome_that_only_the_mirrors_know(self) -> None:
+        site = FakeSite(inducts=6)
+        site.submit("p")
+        site.run(2)
+        site.cut.add(HOME)
+        site.run(40, until=lambda: site.delivered)
+        site.run(5)
+        assert site.outcome("p", FIRST) == "delivered"
+        site.cut.clear()
+        assert streamed(site) == ["p"]
+
+    @pytest.mark.parametrize("fault", ["pause", "cut"])
+    def test_an_outcome_ages_only_while_it_can_be_read(self, fault: str) -> None:
+        site = FakeSite(robots=0, retention_s=20.0)
+        site.submit("p")
+        site.ask(HOME, "cancel", "p")
+        site.run(1)
+        site.pause(HOME) if fault == "pause" else site.cut.add(HOME)
+        site.run(60)
+        site.cut.clear()
+        site.resume(HOME)
+        site.run(5)
+        assert streamed(site) == ["p"]
+        site.run(30)
+        assert streamed(site) == []
+
+    @pytest.mark.parametrize(("verb", "arguments"), [("outcomes", (0, 9)), ("page", (Query(),))])
+    def test_a_reader_shows_a_lone_station_that_its_wire_works(self, verb: str, arguments: tuple) -> None:
+        site = FakeSite(inducts=1, robots=0, late=[EJECT, OTHER_EJECT])
+        site.submit("p")
+        for _ in range(80):
+            site.get(HOME, verb, *arguments)
+            site.run(4)
+        assert streamed(site) == ["p"]
+
+
+@pytest.mark.parametrize(
+    ("verb", "arguments"),
+    [
+        ("submit", (TaskRequest("p", EJECT),)),
+        ("submit", (TaskRequest("p", OTHER_EJECT),)),
+        ("read", (HOME, "p")),
+        ("read", (HOME, "ended")),
+        ("read", (HOME, "unknown")),
+        ("cancel", ("unknown",)),
+        ("prioritise", ("p", 0)),
+        ("redirect", ("p", EJECT)),
+        ("page", (Query(),)),
+        ("accept_loss", ()),
+    ],
+)
+def test_a_station_that_is_cut_from_its_mirrors_answers_503(verb: str, arguments: tuple) -> None:
+    """It can't tell whether it has been retired, or whether a second copy has taken its place."""
+    site = FakeSite(inducts=6, robots=0)
+    site.submit("p")
+    site.submit("ended")
+    site.ask(HOME, "cancel", "ended")
+    part(site, HOME)
+    assert site.ask(HOME, verb, *arguments).code is StatusCode.UNAVAILABLE
+
+
+def test_it_still_tells_final_outcomes_but_not_that_they_are_all() -> None:
+    site = FakeSite(inducts=6, robots=0)
+    site.submit("p")
+    site.ask(HOME, "cancel", "p")
+    part(site, HOME)
+    assert site.ask(HOME, "read", HOME, "p", attempt=1).code is StatusCode.OK
+    [outcome] = site.get(HOME, "outcomes", 0, 9).outcomes
+    assert site.get(HOME, "outcomes", outcome.cursor, 9).code is StatusCode.UNAVAILABLE
+
+
+@pytest.mark.parametrize(
+    ("verb", "arguments"),
+    [("read", (HOME, "p")), ("submit", (TaskRequest("p", EJECT),)), ("cancel", ("p",)), ("page", (Query(),))],
+)
+def test_a_pickup_is_told_only_once_it_is_committed(verb: str, arguments: tuple) -> None:
+    """Three replicas of six are a read quorum, on either side of the split."""
+    site = FakeSite(inducts=6, late=[0])
+    site.submit("p")
+    site.run(2)
+    part(site, *site.inducts[:3])
+    site.start(0)
+    site.run(3)
+    assert site.handovers
+    assert site.ask(HOME, verb, *arguments).code is StatusCode.UNAVAILABLE
+    assert site.outcome("p", LAST) == "waiting"
+
+
+def test_a_mirror_that_lags_shows_no_ended_attempt_as_open() -> None:
+    site = FakeSite(inducts=6, robots=0)
+    site.submit("p")
+    site.run(2)
+    site.parted.add(frozenset((HOME, FIRST)))
+    site.ask(HOME, "cancel", "p")
+    site.submit("p", attempt=2)
+    assert [status.state for status in site.ask(FIRST, "read", HOME, "p").earlier] == [State.CANCELLED]
+
+
+def test_a_mirror_tells_a_later_attempt_at_once_if_all_before_it_have_ended() -> None:
+    site = FakeSite(inducts=6, robots=0)
+    for attempt in (1, 2):
+        site.submit("p", attempt=attempt)
+        site.ask(HOME, "cancel", "p")
+    site.run(2)
+    part(site, FIRST)
+    assert len(site.ask(FIRST, "read", HOME, "p", attempt=2).earlier) == 1
+
+
+def test_a_priority_that_a_pickup_overtakes_is_not_refused() -> None:
+    site = FakeSite(late=[0])
+    site.submit("older")
+    site.submit("p")
+    part(site, HOME)
+    answers = site.send(HOME, "prioritise", "p", 9)
+    site.start(0)
+    site.run(1, until=lambda: site.handovers)
+    site.parted.clear()
+    site.run(2)
+    assert [(one.code, one.status and one.status.state) for one in answers] == [(200, State.PICKED_UP)]
+    assert site.ask(HOME, "prioritise", "p", 9).code is StatusCode.OK
+
+
+def test_an_idle_station_notices_that_it_can_save_nothing() -> None:
+    site = FakeSite(inducts=6, robots=0)
+    site.run(10)
+    part(site, *site.inducts[:3])
+    site.run(7)
+    assert not any(site.get(station, "health").ready for station in site.inducts)
+    site.parted.clear()
+    site.run(2)
+    assert all(site.get(station, "health").ready for station in site.inducts)
+
+
+class TestOldCopy:
+    """A spare has taken over from a station that lost its wire. Clients and robots reach the old copy."""
+
+    @pytest.fixture
+    def site(self) -> FakeSite:
+        site = FakeSite(inducts=6, late=[0])
+        site.submit("cancelled")
+        old = site.nodes.pop(HOME), site.hardware[HOME], site.auctioneers[HOME], site._origins[HOME]
+        site.hardware[HOME] = FakeHardware(site, HOME)
+        site.start(HOME)
+        site.run(1)
+        assert (site.ask(HOME, "cancel", "cancelled").code, site.submit("saved")) == (200, 201)
+        site.parted |= {frozenset((HOME, other)) for other in (*site.inducts, EJECT, OTHER_EJECT)}
+        site.nodes[HOME], site.hardware[HOME], site.auctioneers[HOME], site._origins[HOME] = old
+        return site
+
+    def test_it_denies_no_saved_task(self, site: FakeSite) -> None:
+        assert site.ask(HOME, "read", HOME, "saved").code is StatusCode.UNAVAILABLE
+        assert site.submit("cancelled") is StatusCode.UNAVAILABLE
+
+    @pytest.mark.xfail(
+        reason="bug 11: a handover needs no lease, so an old copy hands out a cancelled parcel",
+        raises=pytest.fail.Exception,
+        strict=True,
+    )
+    def test_it_hands_out_no_cancelled_parcel(self, site: FakeSite) -> None:
+        site.start(0)
+        site.run(10)
+        if site.handovers:
+            pytest.fail("the cancelled parcel was handed over")
