@@ -1,7 +1,7 @@
 """Which induct stations have left this one's requests unanswered, and for how long.
 
-There are no heartbeats: a station is only suspected once something has been asked of it, and is then greeted
-until it answers. No right answer depends on this. It decides whom to ask, and when to replace a replica.
+A station is only suspected once something has been asked of it, if only by a ledger's heartbeat, and is then
+greeted until it answers. No right answer depends on this. It decides whom to ask, and when to move replicas.
 """
 
 from math import inf

@@ -57,6 +57,7 @@ class SqliteDisk:
     """A node's `Disk`, in one SQLite file."""
 
     def __init__(self, path: Path) -> None:
+        self._path = path
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
             self._db = _open_or_replace(path)
@@ -67,10 +68,11 @@ class SqliteDisk:
             raise failure(f"{path}: can't open the node's disk: {error}{hint}") from None
 
     def load(self) -> Mapping[str, bytes]:
+        """A node calls it as it starts, and must not take a read that failed for an empty disk."""
         try:
             return dict(self._db.execute("SELECT key, value FROM entries"))
         except sqlite3.Error as error:
-            raise DiskError(str(error)) from error
+            raise RunFailed(f"{self._path}: can't read the node's disk: {error}") from None
 
     def commit(self, changes: Mapping[str, bytes | None]) -> None:
         db = self._db
