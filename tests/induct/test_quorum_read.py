@@ -10,6 +10,7 @@ from skerry.model.requests import Query
 from skerry.model.tasks import State, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
 from tests.induct.fakes import FakeHardware
+from tests.known_issues import expect, known_issue
 
 LAST = HOME + 5
 
@@ -219,13 +220,8 @@ class TestOldCopy:
         assert site.ask(HOME, "read", HOME, "saved").code is StatusCode.UNAVAILABLE
         assert site.submit("cancelled") is StatusCode.UNAVAILABLE
 
-    @pytest.mark.xfail(
-        reason="bug 11: a handover needs no lease, so an old copy hands out a cancelled parcel",
-        raises=pytest.fail.Exception,
-        strict=True,
-    )
+    @known_issue(11, "a handover needs no lease, so an old copy hands out a cancelled parcel")
     def test_it_hands_out_no_cancelled_parcel(self, site: FakeSite) -> None:
         site.start(0)
         site.run(10)
-        if site.handovers:
-            pytest.fail("the cancelled parcel was handed over")
+        expect(not site.handovers, "the cancelled parcel was handed over")
