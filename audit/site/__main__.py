@@ -1,0 +1,141 @@
+"""Audits Skerry from outside: real nodes, faults under load, and a record of every request and answer.
+
+    python -m audit.site --seed 1 --seconds 120 --size 6      random faults, and all the stories
+    python -m audit.site --story random-faults --seconds 600  only those that are named
+    python -m audit.site --judge RECORD.jsonl ...             judges kept records again
+    python -m audit.site --falsify RECORD.jsonl ...           shows that each check can fail
+
+Exit status: 0 no promise failed, 1 one did, 2 none did but a story could not be set up.
+"""
+
+import argparse
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from pathlib import Path
+from typing import NoReturn
+
+from audit.site import falsify, verdict
+from audit.site.deployment import REAL_TIMERS, SHORT_TIMERS
+from audit.site.record import Record
+from audit.site.stories import STORIES, Stage
+
+SLOW_FIRST = (
+    "random-faults",
+    "eject-away-long",
+    "long-split",
+    "killed-while-unloading",
+    "paused-while-unloading",
+    "killed-while-loading",
+    "eject-cut-from-one",
+    "lost-carrier",
+    "keys",
+    "shrink",
+)
+
+
+def play(name: str, options: argparse.Namespace) -> NoReturn:
+    """One story, as the first process of its own namespaces. When it ends, so does all that it started."""
+    work = options.inside / name
+    work.mkdir()
+    record = Record(options.inside / f"{name}.jsonl")
+    record.add("story", name=name, seed=options.seed, about=STORIES[name].about, began=record.began)
+    timers = REAL_TIMERS if options.real_timers else SHORT_TIMERS
+    stage = Stage(record, work, options.seed, options.seconds, options.size, timers)
+    try:
+        STORIES[name].play(stage)
+        stage.finish()
+    except Exception as error:
+        record.add("audit_failed", why=repr(error), where=traceback.format_exc())
+    if hasattr(stage, "site"):
+        stage.site.close()
+    os._exit(0)
+
+
+def play_all(names: list[str], options: argparse.Namespace) -> list[Path]:
+    for tool in ("unshare", "nsenter", "ip", "nft"):
+        if not shutil.which(tool):
+            print(f"needs `{tool}`")
+            sys.exit(2)
+    out = Path(tempfile.mkdtemp(prefix=f"site-audit-{options.seed}-"))
+    print(f"records and logs: {out}", flush=True)
+    isolate = [
+        "unshare",
+        *["-r"] * (os.getuid() != 0),
+        "--net",
+        "--pid",
+        "--fork",
+        "--kill-child",
+        "--mount-proc",
+    ]
+    settings = [
+        "--inside",
+        out,
+        "--seed",
+        options.seed,
+        "--seconds",
+        options.seconds,
+        "--size",
+        options.size,
+        *["--real-timers"] * options.real_timers,
+    ]
+    waiting = sorted(names, key=lambda name: name not in SLOW_FIRST)
+    running: list[subprocess.Popen[bytes]] = []
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    try:
+        while waiting or running:
+            running = [process for process in running if process.poll() is None]
+            if waiting and len(running) < options.jobs:
+                command = [
+                    *isolate,
+                    sys.executable,
+                    "-m",
+                    "audit.site",
+                    *map(str, settings),
+                    "--story",
+                    waiting.pop(0),
+                ]
+                running.append(subprocess.Popen(command, env={**os.environ, "OPENBLAS_NUM_THREADS": "1"}))
+            time.sleep(2.5 if waiting else 0.5)  # starting nodes is what takes the processors
+    finally:
+        for process in running:
+            process.kill()
+    return [out / f"{name}.jsonl" for name in names]
+
+
+def main(arguments: list[str] | None = None) -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=120, help="of random faults")
+    parser.add_argument(
+        "--size", type=int, default=6, help="induct stations, in the stories that take any number"
+    )
+    parser.add_argument(
+        "--story", action="append", choices=list(STORIES), metavar="NAME", help=", ".join(STORIES)
+    )
+    parser.add_argument("--real-timers", action="store_true", help="give parcels up after 270 s, and not 50")
+    parser.add_argument("--jobs", type=int, default=2 * len(os.sched_getaffinity(0)), help="sites at a time")
+    parser.add_argument("--show", type=int, default=2, help="failures to print, for each promise and story")
+    parser.add_argument("--only", nargs="+", metavar="ID", help="print and count only these promises")
+    parser.add_argument("--judge", nargs="+", type=Path, metavar="RECORD")
+    parser.add_argument("--falsify", nargs="+", type=Path, metavar="RECORD")
+    parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
+    options = parser.parse_args(arguments)
+    if options.inside:
+        play(options.story[0], options)
+    if options.falsify:
+        return falsify.report(options.falsify)
+    return verdict.report(
+        options.judge or play_all(options.story or list(STORIES), options), options.show, options.only
+    )
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+"""The checks. They see only the record."""

@@ -1,0 +1,248 @@
+"""Checks of answers that concern several tasks, or none."""
+
+from itertools import pairwise
+from math import inf
+
+from audit.site.checks.evidence import (
+    SLACK_S,
+    Judge,
+    acknowledged,
+    may_stand,
+    name_of,
+    sent,
+)
+
+
+def check_newest(judge: Judge) -> None:
+    for read in judge.http:
+        if read["op"] == "read" and read["newest"] and read["status"] == 200:
+            task, answer = judge.tasks[read["task"]], read["answer"]
+            if not judge.holds(read, task):
+                continue
+            family = [one for one in judge.family(task) if one.saved_by < read["t0"]]
+            if len(family) > 1 and (read["name_station"] or answer["induct"] == task.induct):
+                newest = max(one.attempt for one in family)
+                judge.case(
+                    "C3",
+                    answer["attempt"] >= newest and answer["induct"] == task.induct,
+                    read["t"],
+                    f"{read['at']} gave attempt {answer['attempt']} after {newest} was saved",
+                    task.name,
+                    read,
+                )
+
+
+def check_belts(judge: Judge) -> None:
+    queue = judge.rules["queue"]
+    for event in judge.http:
+        if event["op"] != "submit" or event["status"] not in (201, 429):
+            continue
+        here = [task for task in judge.tasks.values() if task.induct == event["at"]]
+        if event["status"] == 429:
+            most = sum(
+                bool(task.sightings)
+                and min(map(sent, task.requests), default=0) < event["t"]
+                and min(task.picked_at + SLACK_S, task.ended_by) > event["t0"]
+                for task in here
+            )
+            judge.case(
+                "C5", most >= queue, event["t"], f"429 with at most {most} on the belt", event["task"], event
+            )
+            if not event.get("command"):
+                judge.case(
+                    "B8", event["retry_after"], event["t"], "429 with no Retry-After", event["task"], event
+                )
+        else:
+            least = sum(task.saved_by <= event["t"] < task.picked_at - SLACK_S < inf for task in here)
+            judge.case(
+                "B8", least <= queue, event["t"], f"{least} on a belt for {queue}", event["task"], event
+            )
+    for filled in judge.of["belt_filled"]:
+        tasks = [judge.tasks[name] for name in filled["tasks"]]
+        due = sorted(tasks, key=lambda task: -task.made("submit")[0]["body"]["priority"])
+        for first, second in pairwise(due):
+            judge.case(
+                "C27",
+                first.picked_at < second.picked_at,
+                second.picked_at,
+                f"left before {first.name}",
+                second.name,
+            )
+
+
+def check_late_copies(judge: Judge) -> None:
+    for late in judge.http:
+        if "given_up" not in late or not late["status"] or late["op"] == "drain":
+            continue
+        task, answer = judge.tasks[late["task"]], late["answer"]
+        since = [
+            one
+            for one in task.requests
+            if one["op"] != "read"
+            and "given_up" not in one
+            and one["status"] in (200, 201, 409, 429)
+            and late["given_up"] < one["t0"]
+            and one["t"] < late["t0"]
+        ]
+        if not since:
+            continue
+        undid = late["status"] == 201 and since[-1]["status"] == 429
+        if late["status"] == 200 and late["op"] == "cancel":
+            undid = answer["attempt"] != task.attempt
+        elif late["status"] == 200 and late["op"] in ("redirect", "priority"):
+            others = [one for one in task.made(late["op"]) if "given_up" not in one]
+            standing = may_stand(others, late["t0"], late["t"])
+            undid = any(map(acknowledged, standing)) and late["body"] not in [one["body"] for one in standing]
+        judge.case(
+            "C17" if late["stamp"] else "C18",
+            not undid,
+            late["t"],
+            f"a {late['op']} that was given up at {late['given_up']:.2f} got {late['status']}, "
+            "and undid a later answer",
+            task.name,
+            late,
+        )
+
+
+def check_answers(judge: Judge) -> None:
+    forbidden = {one["forbidden"]: one for one in judge.http if "forbidden" in one}
+    acted = {task.barcode for task in judge.tasks.values() if task.sightings or task.lifts} & set(forbidden)
+    for event in judge.http:
+        status, t = event["status"], event["t"]
+        said = f"{event['method']} {event['path'][:50]} at {event['at']} got {status}"
+        if event.get("command"):
+            judge.case(
+                "C24",
+                event["exit"] in (0, 1, 2, 3) and not event.get("wrong"),
+                t,
+                f"the command exited with {event['exit']}: {event['answer']}",
+                event["task"],
+                event,
+            )
+            continue
+        if status >= 400:
+            judge.case(
+                "C22",
+                status != 500 and "problem+json" in (event["type"] or ""),
+                t,
+                f"{said}, as {event['type']}",
+            )
+        if "expect" in event and status:
+            saved = status == 201 or event.get("forbidden") in acted
+            ok = status in event["expect"] and not saved and not event["answer"].get("barcodes")
+            judge.case(
+                event["promise"],
+                ok,
+                t,
+                f"{said}, and not {event['expect']}" + saved * "; its task exists",
+                None,
+                event,
+            )
+        running = (
+            not judge.out(event["at"], event["t0"] - 3, t + 1, ["dead", "paused"])
+            and event["at"] in judge.outages
+        )
+        if running and not judge.stalled(event["t0"], t) and event.get("promise") != "R1":
+            judge.case(
+                "B9",
+                status and t - event["t0"] < 4.5,
+                t,
+                f"{said} after {t - event['t0']:.1f} s {event['answer'].get('error', '')}",
+            )
+
+
+def check_availability(judge: Judge) -> None:
+    drained = {one["node"] for one in judge.http if one["op"] == "drain"} | set(judge.retired)
+    dead = [
+        one for one in judge.of["episode"] if one["kind"] in ("one station is dead", "two stations are dead")
+    ]
+    hosts = judge.of["site"][0]["hosts"]
+    for event in judge.http:
+        if (
+            event["op"] not in ("submit", "read")
+            or event["at"] in drained
+            or judge.stalled(event["t0"], event["t"])
+        ):
+            continue
+        task, said = (
+            judge.tasks[event["task"]],
+            f"{event['op']} at {event['at']} got {event['status']}: {event['answer'].get('detail')}",
+        )
+        if any(a < event["t0"] and event["t"] < b for a, b in judge.calm):
+            judge.case(
+                "C25", event["status"] != 503, event["t"], f"on a whole site, {said}", task.name, event
+            )
+        for episode in dead if hosts >= 5 else ():
+            if (
+                episode["t0"] + 5 < event["t0"]
+                and event["t"] < episode["t"]
+                and event["at"] not in episode["nodes"]
+            ):
+                if event["op"] == "submit":
+                    judge.case(
+                        "B13",
+                        event["status"] not in (0, 503),
+                        event["t"],
+                        f"with {episode['nodes']} dead, {said}",
+                        task.name,
+                    )
+                elif (
+                    task.induct in episode["nodes"] and event["status"] != 422 and task.saved_by < event["t0"]
+                ):
+                    judge.case(
+                        "C16",
+                        event["status"] not in (0, 503),
+                        event["t"],
+                        f"with {episode['nodes']} dead, {said}",
+                        task.name,
+                    )
+    for settled in judge.of["settled"]:
+        if settled["judged"]:
+            judge.case(
+                "C25",
+                settled["whole"],
+                settled["t"],
+                f"not whole long after the faults ended: {settled['trouble']}",
+            )
+
+
+def check_ends(judge: Judge) -> None:
+    if not judge.complete or judge.story["name"] == "lost-disks":
+        return
+    listed = {one["induct"]: one["uids"] for one in judge.of["listing"]}
+    for task in judge.tasks.values():
+        if task.ends:
+            streamed = [one.outcome for one in task.ends if one.event["ev"] == "outcome"]
+            judge.case(
+                "C20",
+                streamed[-1:] == [task.ends[-1].outcome],
+                judge.end,
+                f"ended {task.state}, and the stream had {streamed}",
+                task.name,
+            )
+        if task.saved and judge.rules["retention_s"] >= 3600:
+            times = [name_of(uid) for uid in listed.get(task.induct, ())].count(task.name)
+            asked = task.requests or any(one.get("forbidden") == task.barcode for one in judge.http)
+            judge.case("C21", times == 1 and asked, judge.end, f"is listed {times} times", task.name)
+
+
+def check_episodes(judge: Judge) -> None:
+    for episode in judge.of["episode"]:
+        for task in judge.tasks.values():
+            if (
+                not task.saved
+                or not judge.complete
+                or task.ended_by < episode["t0"]
+                or task.state == "cancelled"
+            ):
+                continue
+            lasted_s = episode["t"] - episode["t0"]
+            text = f"ended {task.state}/{task.reason} after {episode['kind']} ({lasted_s:.0f} s)"
+            if episode["kind"] == "a long split":
+                judge.case("C26", task.state == "delivered", task.ended_by, text, task.name)
+            elif episode["kind"] == "an eject station is away":
+                brief = episode["t"] - episode["t0"] < judge.rules["give_up_s"] - 5
+                spared = brief or task.eject not in episode["nodes"] or task.saved_by > episode["t"]
+                judge.case(
+                    "C28", task.state == "delivered" if spared else task.ends, task.ended_by, text, task.name
+                )

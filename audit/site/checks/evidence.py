@@ -1,0 +1,286 @@
+"""What a record says happened, and the count of the cases that the checks have judged.
+
+A request lasts from `t0` to `t`. One that got 503 or no answer may or may not have taken effect. So may a
+late copy, which has `given_up`: its client never saw the answer.
+"""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from math import inf
+from typing import Any, NamedTuple
+
+from audit.site.record import Event
+
+IDS = [
+    f"{letter}{n}"
+    for letter, count in zip("BCOSR", (15, 28, 15, 6, 4), strict=True)
+    for n in range(1, count + 1)
+]
+ENDED = ("delivered", "undeliverable", "cancelled")
+ON_BELT = ("waiting", "claimed")
+
+
+SLACK_S = 0.5  # between a station's act and a robot's log line about it
+
+
+class Failure(NamedTuple):
+    promise: str
+    t: float
+    text: str
+    subject: str | None  # a task or a node
+    event: Event | None
+    aside: bool = False  # it was only in the `earlier` of an answer about another attempt
+
+
+class Sighting(NamedTuple):
+    """What one answer, list or event of the stream said about a task."""
+
+    event: Event
+    task: dict[str, Any]
+
+    @property
+    def outcome(self) -> tuple[str, str | None] | None:
+        return (self.task["state"], self.task["reason"]) if self.task["state"] in ENDED else None
+
+    @property
+    def fresh(self) -> bool:
+        """Lists and the stream may lag, and nobody sees the answer to a late copy."""
+        return self.event["ev"] == "http" and self.event["op"] != "list" and "given_up" not in self.event
+
+    @property
+    def aside(self) -> bool:
+        return any(self.task is one for one in self.event["answer"].get("earlier", ()))
+
+    def __str__(self) -> str:
+        state = "/".join(filter(None, (self.task["state"], self.task["reason"])))
+        where = self.aside * " (under `earlier`)"
+        source = self.event.get("op", "the stream")
+        return f"{source} at {self.event['at']} said {state}{where} at {self.event['t']:.2f}"
+
+
+def name_of(uid: str) -> str:
+    return uid.rsplit("/", 1)[0]
+
+
+def acknowledged(event: Event) -> bool:
+    return event["status"] in (200, 201) and "given_up" not in event
+
+
+def in_doubt(event: Event) -> bool:
+    return event["status"] in (0, 503) or "given_up" in event
+
+
+def sent(event: Event) -> float:
+    return float(event["given_up" if "given_up" in event else "t0"])
+
+
+def over(event: Event) -> float:
+    return float(event["given_up" if "given_up" in event else "t"])
+
+
+def may_stand(writes: list[Event], began: float, ended: float) -> list[Event]:
+    """The writes that a read from `began` to `ended` may show: no acknowledged one has replaced them."""
+    replaced_by = max(
+        (write["t0"] for write in writes if acknowledged(write) and write["t"] < began), default=-inf
+    )
+    return [
+        write
+        for write in writes
+        if (acknowledged(write) or in_doubt(write)) and sent(write) < ended and over(write) >= replaced_by
+    ]
+
+
+class Task:
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.requests: list[Event] = []
+        self.sightings: list[Sighting] = []
+        self.lifts: list[Event] = []
+        parts = re.fullmatch(r"(.*)#(\d+)@(\d+)", name)
+        assert parts
+        self.barcode, attempt, station = parts.groups()
+        self.attempt, self.induct = int(attempt), f"induct-{station}"
+
+    def made(self, *ops: str) -> list[Event]:
+        return [request for request in self.requests if request["op"] in ops]
+
+    def sum_up(self) -> None:
+        self.saved_by = min(
+            (one.event["t"] for one in self.sightings if "given_up" not in one.event), default=inf
+        )
+        self.saved = self.saved_by < inf
+        self.ends = [one for one in self.sightings if one.outcome]
+        self.state: str | None = self.ends[-1].task["state"] if self.ends else None
+        self.reason: Any = self.ends[-1].task["reason"] if self.ends else None
+        self.ended_by = self.ends[0].event["t"] if self.ends else inf
+        self.picks = [lift for lift in self.lifts if lift["action"] == "pick"]
+        self.chutes = [lift for lift in self.lifts if lift["action"] == "drop" and lift["at"] != "reject"]
+        self.picked_at = self.picks[0]["t"] if self.picks else inf
+        self.eject: str = self.sightings[-1].task["eject"] if self.sightings else ""
+
+
+class Judge:
+    def __init__(self, events: list[Event]) -> None:
+        self.judged: Counter[str] = Counter()
+        self.failures: list[Failure] = []
+        self.of: defaultdict[str, list[Event]] = defaultdict(list)
+        self.tasks: dict[str, Task] = {}
+        self._families: defaultdict[tuple[str, str], list[Task]] = defaultdict(list)
+        self.end = 0.0
+        self.events = events
+        for event in events:
+            self.of[event["ev"]].append(event)
+        self.story = self.of["story"][0]
+        self.complete = bool(self.of["last_look"] and self.of["end"]) and not self.of["audit_failed"]
+        if not self.of["site"]:
+            return
+        self.rules, self.http = self.of["site"][0]["rules"], self.of["http"]
+        self.end = self.of["last_look"][0]["t"] if self.of["last_look"] else events[-1]["t"]
+        self.retired = {
+            one["node"]: one
+            for one in self.of["command"]
+            if one.get("change") == "retire" and one["exit"] == 0
+        }
+        self._gather_tasks()
+        self._gather_outages()
+
+    def case(
+        self,
+        promise: str,
+        ok: object,
+        t: float,
+        text: str,
+        subject: str | None = None,
+        event: Event | None = None,
+    ) -> None:
+        self.judged[promise] += 1
+        if not ok:
+            self.failures.append(Failure(promise, t, text, subject, event))
+
+    def none_of(self, promise: str, task: Task, wrong: Sequence[Event | Sighting], text: str) -> None:
+        """One case for the task, which fails if there is any wrong event or sighting."""
+        self.judged[promise] += 1
+        for number, one in enumerate(sorted(wrong, key=lambda one: getattr(one, "aside", False))):
+            event = one.event if isinstance(one, Sighting) else one
+            said = (
+                one if isinstance(one, Sighting) else f"{event['op']} at {event['at']} got {event['status']}"
+            )
+            event.setdefault("wrong", set()).update(
+                {promise, "aside" if getattr(one, "aside", False) else promise}
+            )
+            if number == 0:
+                self.failures.append(
+                    Failure(
+                        promise, event["t"], f"{text}: {said}", task.name, event, getattr(one, "aside", False)
+                    )
+                )
+
+    def _gather_tasks(self) -> None:
+        def task(name: str) -> Task:
+            return self.tasks.get(name) or self.tasks.setdefault(name, Task(name))
+
+        for event in self.events:
+            event.pop("wrong", None)
+            if event["ev"] == "lift":
+                task(name_of(event["uid"])).lifts.append(event)
+            elif event["ev"] in ("http", "outcome"):
+                if event.get("task"):
+                    task(event["task"]).requests.append(event)
+                answer = event["answer"]
+                for seen in (answer, *answer.get("earlier", ()), *answer.get("tasks", ())):
+                    if "uid" in seen:
+                        task(name_of(seen["uid"])).sightings.append(Sighting(event, seen))
+        for one in self.tasks.values():
+            one.sum_up()
+            self._families[one.barcode, one.induct].append(one)
+
+    def _gather_outages(self) -> None:
+        """The spans in which each node was dead, paused, cut from some node or most, or had a full disk."""
+        self.outages: defaultdict[str, list[tuple[str, float, float]]] = defaultdict(list)
+        open_: dict[tuple[str, str], float] = {}
+        seen: set[str] = set()
+
+        def begin(node: str, kind: str, t: float) -> None:
+            open_.setdefault((node, kind), t)
+
+        def close(node: str, kind: str, t: float) -> None:
+            if (node, kind) in open_:
+                self.outages[node].append((kind, open_.pop((node, kind)), t))
+
+        for event in self.events:
+            ev, node, t = event["ev"], event.get("node", ""), event["t"]
+            if ev in ("kill", "exit") or (ev == "start" and node not in seen):
+                begin(node, "dead", t if ev != "start" else 0)
+                close(node, "paused", t)
+                seen.add(node)
+            elif ev == "started":
+                close(node, "dead", t)
+            elif ev in ("pause", "resume"):
+                (begin if ev == "pause" else close)(node, "paused", t)
+            elif ev == "disk" and event["kind"] in ("full", "room"):
+                (begin if event["kind"] == "full" else close)(node, "full", t)
+            elif ev == "cut":
+                for name in {name for pair in event["pairs"] for name in pair}:
+                    begin(name, "cut", t)
+                    if (
+                        sum(a == name and b.startswith("induct") for a, b in event["pairs"])
+                        >= self.of["site"][0]["hosts"] / 2
+                    ):
+                        begin(name, "cut off", t)
+            elif ev == "heal":
+                for name, _ in list(open_):
+                    close(name, "cut", t)
+                    close(name, "cut off", t)
+        for node, kind in list(open_):
+            close(node, kind, inf)
+        self.calm: list[tuple[float, float]] = []
+        since = None
+        for event in self.events:
+            if event["ev"] == "settled":
+                since = since or (event["t"] if event["whole"] else None)
+            elif event["ev"] in ("unsettled", "kill", "pause", "cut", "exit", "last_look") and since:
+                self.calm.append((since, event["t"]))
+                since = None
+
+    def out(
+        self,
+        node: str,
+        began: float,
+        ended: float,
+        kinds: Sequence[str] = ("dead", "paused", "cut off", "full"),
+    ) -> float:
+        """For how long, within that span, the node was out."""
+        total, until = 0.0, began
+        for _, a, b in sorted((one for one in self.outages[node] if one[0] in kinds), key=lambda one: one[1]):
+            total += max(0, min(b, ended) - max(a, until))
+            until = max(until, min(b, ended))
+        return total
+
+    def stalled(self, began: float, ended: float) -> bool:
+        """The machine was starved then, so a missed deadline proves nothing."""
+        return any(stall["t0"] < ended and stall["t"] > began for stall in self.of["stall"])
+
+    def settled_after(self, t: float) -> float:
+        return next((one["t"] for one in self.of["settled"] if one["whole"] and one["t0"] >= t), inf)
+
+    def lost_disks(self, kinds: Sequence[str] = ("old", "empty", "corrupt")) -> list[Event]:
+        return [one for one in self.of["disk"] if one["kind"] in kinds]
+
+    def holds(self, request: Event, task: Task) -> bool:
+        """A station that is asked with no `induct=` says 404 of a ledger that it doesn't hold."""
+        if request.get("name_station", True) or request["at"] == task.induct:
+            return True
+        stations = {
+            one["node"]
+            for one in self.of["start"]
+            if one["node"].startswith("induct") and one["t"] < request["t"]
+        }
+        first = self.of["site"][0]
+        return len(stations) <= 6 and stations <= set(first["nodes"]) and first["hosts"] == len(stations)
+
+    def was_removed(self, node: str) -> bool:
+        return any(node in (one.get("revoked"), one.get("removed")) for one in self.of["command"])
+
+    def family(self, task: Task) -> list[Task]:
+        return self._families[task.barcode, task.induct]

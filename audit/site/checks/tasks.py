@@ -1,0 +1,235 @@
+"""Checks of one task: that it stays saved, and that all that is said about it is true."""
+
+from math import inf
+from typing import Any
+
+from audit.site.checks.evidence import (
+    ON_BELT,
+    SLACK_S,
+    Failure,
+    Judge,
+    Task,
+    acknowledged,
+    in_doubt,
+    may_stand,
+)
+from audit.site.record import Event
+
+
+def check_saved(judge: Judge, task: Task) -> None:
+    if task.picks:
+        picks = [(pick["robot"], pick["t"]) for pick in task.picks]
+        judge.case(
+            "B3", len(picks) == 1, task.picks[-1]["t"], f"picked up more than once: {picks}", task.name
+        )
+    if not task.saved:
+        return
+    last_open = max(
+        (one.event["t0"] for one in task.sightings if one.fresh and not one.outcome), default=task.saved_by
+    )
+    kept_until = last_open + judge.rules["retention_s"] if task.ends else inf
+    missing = [
+        one
+        for one in task.requests
+        if one["status"] == 404
+        and task.saved_by < one["t0"]
+        and one["t"] < kept_until
+        and judge.holds(one, task)
+    ]
+    if judge.story["name"] == "lost-disks":
+        accepted = min((one["t0"] for one in judge.http if one["op"] == "accept_loss"), default=inf)
+        judge.none_of("O6", task, [one for one in missing if one["t"] < accepted], "saved, but")
+        return
+    uids = {one.task["uid"] for one in task.sightings}
+    other = [one for one in task.sightings if one.task["uid"] != task.sightings[0].task["uid"]]
+    judge.none_of("B1", task, missing + other, f"saved by {task.saved_by:.2f} ({len(uids)} uids), but")
+    if judge.complete:
+        judge.case("B2", task.ends, judge.end, "has no outcome", task.name)
+    if judge.rules["retention_s"] < 3600 and task.ends:
+        late = [one for one in task.made("read") if task.ended_by + 15 < one["t0"] and one["t"] < kept_until]
+        if late:
+            judge.none_of("R2", task, [one for one in late if one["status"] == 404], "forgotten early")
+
+
+def check_submissions(judge: Judge, task: Task) -> None:
+    submits = task.made("submit")
+    repeats = [one for one in submits if one["t0"] > task.saved_by]
+    if task.saved and len(submits) > 1:
+        created = [one for one in submits if one["status"] == 201]
+        refused = [one for one in repeats if one["status"] in (409, 422, 429)]
+        judge.none_of("C1", task, created[1:] + refused, "a repeat was not taken as one")
+    if conflicts := [one for one in task.made("conflict") if one["t0"] > task.saved_by]:
+        judge.none_of("C2", task, [one for one in conflicts if one["status"] in (200, 201)], "other contents")
+    told = [one for one in submits if "given_up" not in one]
+    if told and told[-1]["status"] == 429 and not task.saved_by < told[-1]["t0"]:
+        judge.none_of(
+            "C4", task, task.sightings, f"got 429 at {told[-1]['t']:.2f}, lifted {len(task.picks)} times"
+        )
+        if task.picks and not task.sightings:
+            judge.failures.append(
+                Failure("C4", task.picked_at, "got 429, and was picked up", task.name, None)
+            )
+    if told and told[-1].get("command") and told[-1]["exit"] in (1, 2):
+        judge.none_of("C24", task, task.sightings, f"the command exited with {told[-1]['exit']}")
+
+
+def check_outcome(judge: Judge, task: Task) -> None:
+    if not task.ends:
+        return
+    first, outcomes = task.ends[0], []
+    for one in task.ends:
+        corrected = {one.outcome, first.outcome} == {("undeliverable", "unconfirmed"), ("delivered", None)}
+        if one.outcome != first.outcome and not corrected:
+            outcomes.append(one)
+    delivered_by = min((one.event["t"] for one in task.ends if one.task["state"] == "delivered"), default=inf)
+    outcomes += [
+        one
+        for one in task.sightings
+        if one.fresh
+        and (
+            (not one.outcome and one.event["t0"] > task.ended_by)
+            or (one.task["reason"] == "unconfirmed" and one.event["t0"] > delivered_by)
+        )
+    ]
+    judge.none_of("C8", task, outcomes, f"{first}, and then")
+    lifts = [(lift["action"], lift["at"], round(lift["t"], 2)) for lift in task.lifts]
+    if task.state == "delivered":
+        paused = task.picks and judge.out(
+            task.picks[0]["robot"], delivered_by - 1, delivered_by + 1, ["paused"]
+        )
+        true = [lift["at"] for lift in task.chutes] == [task.eject] and (
+            task.chutes[0]["t"] < delivered_by + SLACK_S or paused
+        )
+        judge.case(
+            "C6", true, delivered_by, f"delivered to {task.eject}, but the lifts were {lifts}", task.name
+        )
+    elif task.state == "undeliverable" and task.reason != "unconfirmed":
+        true = not task.chutes and {
+            "carrier_lost": bool(task.picks),
+            "eject_down": not task.picks,
+            "induct_retired": True,
+        }.get(task.reason, False)
+        judge.case("C7", true, task.ended_by, f"{task.reason}, but the lifts were {lifts}", task.name)
+
+
+def check_changes(judge: Judge, task: Task) -> None:
+    cancels = [
+        one for one in task.made("cancel") if acknowledged(one) or in_doubt(one) or one["status"] == 409
+    ]
+    done = any(acknowledged(one) for one in cancels)
+    if cancels or task.state == "cancelled":
+        too_late = any(one["status"] == 409 and "given_up" not in one for one in cancels)
+        if task.state == "cancelled" or done:
+            true = cancels and not task.picks and not too_late and task.state == "cancelled"
+        else:
+            true = not too_late or task.picks or task.state != "delivered"
+        got = [one["status"] for one in cancels]
+        text = f"ended {task.state}, lifted {len(task.picks)} times, its cancels got {got}"
+        judge.case("C9", true, min(task.ended_by, judge.end), text, task.name)
+    if not (submits := task.made("submit")):
+        return
+    terms = submits[0]["body"]
+    for promise, op, field in (("C10", "redirect", "eject"), ("C11", "priority", "priority")):
+        writes = task.made(op)
+
+        def allowed(began: float, ended: float, writes: list[Event] = writes, field: str = field) -> set[Any]:
+            values = {write["body"][field] for write in may_stand(writes, began, ended)}
+            replaced = any(acknowledged(write) and write["t"] < began for write in writes)
+            return values if replaced else values | {terms[field]}
+
+        wrong = [
+            one
+            for one in task.sightings
+            if one.fresh and one.task[field] not in allowed(one.event["t0"], one.event["t"])
+        ]
+        if field == "priority":
+            wrong += [one for one in task.sightings if bool(one.task["cutoff"]) != ("cutoff" in terms)]
+        elif not wrong:
+            wrong = [
+                one for one in task.ends[-1:] if task.chutes and task.chutes[0]["at"] not in allowed(inf, inf)
+            ]
+        if writes or wrong:
+            shown = wrong[0].task[field] if wrong else None
+            history = [
+                (w["body"][field], "late" if "given_up" in w else w["status"])
+                for w in writes
+                if w["status"] != 412
+            ]
+            judge.none_of(promise, task, wrong, f"{field} is {shown} after {terms[field]}, {history}")
+
+
+def check_progress(judge: Judge, task: Task) -> None:
+    picked = [
+        one for one in task.sightings if one.task["state"] == "picked_up" and "given_up" not in one.event
+    ]
+    if picked:
+        carriers = {pick["robot"] for pick in task.picks}
+        untrue = [one for one in picked if not carriers or one.task["robot"] not in (None, *carriers)]
+        back = [
+            one
+            for one in task.sightings
+            if one.fresh and one.task["state"] in ON_BELT and one.event["t0"] > picked[0].event["t"]
+        ]
+        judge.none_of("C12", task, untrue + back, f"lifted by {sorted(carriers)}; {picked[0]}, and then")
+
+
+def check_reasons(judge: Judge, task: Task) -> None:
+    reason, t, give_up_s = (
+        task.ends[0].task["reason"] if task.ends else None,
+        task.ended_by,
+        judge.rules["give_up_s"],
+    )
+    if reason == "carrier_lost" and not any(lift["at"] == "reject" and lift["t"] < t for lift in task.lifts):
+        watched = [
+            one for one in task.sightings if one.fresh and not one.outcome and t - 8 < one.event["t0"] < t
+        ]
+        if watched:
+            shown = any(
+                one.task["overdue"] and one.task["robot"] and one.task["last_seen"] for one in task.sightings
+            )
+            judge.case("C13", shown, t, "was given up, and never shown as overdue", task.name)
+    since = min(task.picked_at, task.saved_by)
+    away_s = judge.out(task.eject, max(t - give_up_s - 40, judge.of["settled"][0]["t"]), t)
+    gone = away_s >= give_up_s or judge.was_removed(task.eject)
+    if reason == "unconfirmed":
+        lost = any(one["node"] == task.eject and since < one["t"] < t for one in judge.lost_disks())
+        both = judge.out(task.eject, since, t, ["dead"]) and any(
+            judge.out(p["robot"], since, t) for p in task.picks
+        )
+        out_s = judge.out(task.eject, since, t)
+        text = f"unconfirmed, though {task.eject} kept its disk and was out for {out_s:.0f} s"
+        beyond = judge.story["name"] == "lost-disks" or any(
+            one.get("beyond_bound") for one in judge.of["episode"]
+        )
+        if not beyond:
+            judge.case("C14", gone or lost or both, t, text, task.name)
+    elif reason == "eject_down":
+        judge.case(
+            "C15",
+            gone,
+            t,
+            f"eject_down, but {task.eject} was out for {away_s:.0f} s, and took "
+            f"{sum(one['at'] == task.eject and t - give_up_s < one['t'] < t for one in judge.of['lift'])} "
+            f"parcels in the last {give_up_s} s",
+            task.name,
+        )
+    elif reason == "induct_retired":
+        judge.case(
+            "C15",
+            task.induct in judge.retired or judge.was_removed(task.induct),
+            t,
+            "induct_retired, but no operator retired it",
+            task.name,
+        )
+    elif reason == "carrier_lost" and task.picks:
+        judge.case(
+            "C26",
+            any(
+                judge.out(node, since, t, ["dead", "paused"]) for node in (task.picks[0]["robot"], task.eject)
+            )
+            or gone
+            or judge.was_removed(task.picks[0]["robot"]),
+            t,
+            "carrier_lost, though its carrier and its eject station ran throughout",
+            task.name,
+        )

@@ -1,0 +1,180 @@
+"""Requests to a station, and a client that makes them. Each goes into the record with its answer."""
+
+import http.client
+import json
+import time
+from collections.abc import Callable
+from typing import Any, Protocol
+from urllib.parse import quote, urlparse
+
+from audit.site.deployment import CLIENTS, Site
+
+Request = dict[str, Any]  # the arguments of `send`
+
+
+ENDED = ("delivered", "undeliverable", "cancelled")
+UNKNOWN = (0, 503)
+MARK = "PKG"  # in every barcode, so that a leak can be found
+
+
+def connect(site: Site, station: str, timeout: float) -> http.client.HTTPConnection:
+    url = urlparse(site.urls[station])
+    return http.client.HTTPConnection(
+        str(url.hostname), url.port, timeout=timeout, source_address=(CLIENTS, 0)
+    )
+
+
+def send(
+    site: Site,
+    station: str,
+    method: str,
+    path: str,
+    body: Any = None,
+    headers: dict[str, str] | None = None,
+    token: str | None = None,
+    timeout: float = 6,
+    op: str | None = None,
+    **notes: Any,
+) -> tuple[int, Any, str | None]:
+    """Returns the status (0 if none came), the body and the stamp. It is recorded only if it has an `op`."""
+    began, status = site.now(), 0
+    answer: Any = {}
+    heard: Any = {}
+    auth = {} if token == "" else {"Authorization": f"Bearer {token or site.token}"}
+    connection = connect(site, station, timeout)
+    try:
+        payload = body if body is None or isinstance(body, str) else json.dumps(body)
+        connection.request(method, path, payload, auth | (headers or {}))
+        response = connection.getresponse()
+        text = response.read().decode()
+        status, heard = response.status, response.headers
+        try:
+            answer = json.loads(text)
+        except ValueError:
+            answer = {"text": text}
+        if notes.get("public"):
+            answer = {"bytes": len(text), "barcodes": text.count(MARK)}
+    except (OSError, http.client.HTTPException) as error:
+        answer = {"error": repr(error)}
+    finally:
+        connection.close()
+    if op:
+        site.record.add(
+            "http",
+            t0=began,
+            at=station,
+            op=op,
+            method=method,
+            path=path[:300],
+            body=body[:100] if isinstance(body, str) else body,
+            stamp=(headers or {}).get("Skerry-Stamp"),
+            status=status,
+            answer=answer,
+            type=heard.get("Content-Type"),
+            retry_after=heard.get("Retry-After"),
+            **notes,
+        )
+    return status, answer, heard.get("Skerry-Stamp")
+
+
+class Parcel:
+    """A client's name for a task, and the requests that can be made about it."""
+
+    def __init__(
+        self,
+        barcode: str,
+        induct: str,
+        eject: str = "eject-0",
+        attempt: int = 1,
+        priority: int = 0,
+        cutoff: str | None = None,
+    ) -> None:
+        self.barcode, self.induct, self.attempt = barcode, induct, attempt
+        self.terms: dict[str, Any] = {"id": barcode, "eject": eject, "attempt": attempt, "priority": priority}
+        self.terms |= {"cutoff": cutoff} if cutoff else {}
+        self.name, self.path = f"{barcode}#{attempt}@{induct[7:]}", f"/v1/tasks/{quote(barcode, safe='')}"
+        self.saved = self.ended = False
+
+    def _write(self, op: str, method: str, path: str, body: Any = None, **notes: Any) -> Request:
+        return dict(station=self.induct, method=method, path=path, body=body, op=op, task=self.name, **notes)
+
+    def submit(self) -> Request:
+        return self._write("submit", "POST", "/v1/tasks", self.terms)
+
+    def conflict(self) -> Request:
+        return self._write(
+            "conflict", "POST", "/v1/tasks", self.terms | {"priority": 9 - self.terms["priority"]}
+        )
+
+    def cancel(self, name_attempt: bool = True) -> Request:
+        return self._write(
+            "cancel", "POST", f"{self.path}/cancel" + name_attempt * f"?attempt={self.attempt}"
+        )
+
+    def redirect(self, eject: str) -> Request:
+        return self._write(
+            "redirect", "POST", f"{self.path}/redirect?attempt={self.attempt}", {"eject": eject}
+        )
+
+    def prioritise(self, level: int) -> Request:
+        return self._write("priority", "PATCH", f"{self.path}?attempt={self.attempt}", {"priority": level})
+
+
+def drain(station: str, node: str, on: bool) -> Request:
+    return {
+        "station": station,
+        "method": "PUT" if on else "DELETE",
+        "path": f"/v1/nodes/{node}/drain",
+        "op": "drain",
+        "node": node,
+        "on": on,
+    }
+
+
+class Submitted(Protocol):
+    """Keeps track of the parcels that writers submit."""
+
+    site: Site
+
+    def note(self, parcel: Parcel) -> None: ...
+
+
+class Writer:
+    """One client, which makes one request at a time. A bare one sends neither of the two extra headers."""
+
+    def __init__(self, warehouse: Submitted, stamped: bool = True) -> None:
+        self.warehouse, self.site, self.stamped = warehouse, warehouse.site, stamped
+        self.stamps: dict[str, str] = {}
+
+    def _headers(self, station: str) -> dict[str, str]:
+        return (
+            {"Skerry-Station": station, "Skerry-Stamp": self.stamps.get(station, "none")}
+            if self.stamped
+            else {}
+        )
+
+    def insist(self, request: Request, patience: float = 8) -> int:
+        end, station = self.site.now() + patience, request["station"]
+        while True:
+            status, _, stamp = send(self.site, headers=self._headers(station), **request)
+            self.stamps[station] = stamp or self.stamps.get(station, "none")
+            if status not in (*UNKNOWN, 412) or self.site.now() > end:
+                return status
+            time.sleep(0 if status == 412 else 0.4)
+
+    def submit(self, parcel: Parcel, patience: float = 8) -> int:
+        self.warehouse.note(parcel)
+        status = self.insist(parcel.submit(), patience)
+        parcel.saved |= status in (200, 201)
+        return status
+
+    def lose(self, request: Request) -> Callable[[], int]:
+        """Sends a request that the network holds back, and gives it up. Calling the result delivers it."""
+        if self.stamped and request["station"] not in self.stamps:
+            self.stamps[request["station"]] = (
+                send(self.site, request["station"], "GET", "/healthz")[2] or "none"
+            )
+        headers, sent = self._headers(request["station"]), self.site.now()
+        self.site.record.add("held", op=request["op"], task=request.get("task"), at=request["station"])
+        time.sleep(0.01)
+        return lambda: send(self.site, headers=headers, given_up=sent, **request)[0]

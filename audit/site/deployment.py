@@ -1,0 +1,406 @@
+"""A site as it would be deployed: each node is a process, with a folder and a network namespace of its own.
+
+The namespaces hang on one bridge, whose filter cuts cables and radio links. All that is done to the site, and
+all that its nodes log of interest, goes into the record. Nothing is imported from Skerry.
+"""
+
+import json
+import os
+import re
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+from audit.site.record import Record
+
+Backup = dict[Path, bytes]
+
+
+SKERRY = [sys.executable, "-B", "-m", "skerry"]
+OPERATOR, CLIENTS = "10.77.0.1", "10.77.0.2"
+REAL_TIMERS = {"give_up_s": 270, "grace_s": 120, "overdue_s": 30, "withhold_s": 60}
+SHORT_TIMERS = {"give_up_s": 50, "grace_s": 25, "overdue_s": 10, "withhold_s": 20}
+
+_FILTER = """
+table bridge audit {
+  set cable { type ifname . ifname; }
+  set radio { type ifname . ifname; }
+  chain forward {
+    type filter hook forward priority 0;
+    ip daddr 224.0.0.0/4 iifname . oifname @radio drop
+    ip daddr 10.77.0.0/16 iifname . oifname @cable drop
+  }
+}"""
+
+
+class SetupFailed(Exception):
+    pass
+
+
+def _run(*command: str, text: str | None = None) -> None:
+    subprocess.run(command, input=text, text=True, check=True)
+
+
+class Site:
+    def __init__(
+        self,
+        record: Record,
+        work: Path,
+        inducts: int,
+        robots: int = 4,
+        ejects: int = 3,
+        hosts: Sequence[int] | None = None,
+        **rules: Any,
+    ) -> None:
+        """`hosts` gives the machine of each induct station. Any other node has a machine to itself."""
+        self.record, self.now, self.work = record, record.now, Path(work)
+        self.folder = self.work / "operator"
+        self.rules = {"queue": 16, "retention_s": 3600, **rules}
+        self.processes: dict[str, subprocess.Popen[str]] = {}
+        self.retired: set[str] = set()
+        self.carrying: dict[str, str | None] = {}
+        self.on_lift: Callable[[str, str, str], None] | None = None
+        self.log_lines: Counter[tuple[str, int, str, int]] = Counter()
+        self._pumps: list[threading.Thread] = []
+        self._holders: dict[str, subprocess.Popen[bytes]] = {}
+        self._rules: list[str] = []
+        self._machine = {f"induct-{n}": f"induct-{host}" for n, host in enumerate(hosts or ())}
+        self._lock = threading.RLock()
+        _run(
+            "ip",
+            "-batch",
+            "-",
+            text=(
+                "link set lo up\nlink add name hub type bridge mcast_snooping 0\nlink set hub up\n"
+                f"address add {OPERATOR}/16 dev hub\naddress add {CLIENTS}/16 dev hub\n"
+            ),
+        )
+        _run("nft", "-f", "-", text=_FILTER)
+        width = max(12, 2 * inducts)
+        rows = [("E." * inducts).ljust(width, "."), *["." * width] * 3, ("S..." * ejects).ljust(width, ".")]
+        (self.work / "m.map").write_text(
+            f"type octile\nheight 5\nwidth {width}\nmap\n" + "\n".join(rows) + "\n"
+        )
+        init = [*SKERRY, "init", str(self.work / "m.map"), "--out", str(self.folder), "--robots", str(robots)]
+        subprocess.run(init, check=True, capture_output=True)
+        for node in self.nodes():
+            self.give_address(node)
+        self.edit(
+            "queue = 16\n",
+            "".join(f"{name} = {value}\n" for name, value in self.rules.items())
+            + f"\n[robot]\neject_patience_s = {self.rules['give_up_s']}\n",
+        )
+        self.edit("handling_s = 3.0", "handling_s = 1.0")
+        self.token = (self.folder / "api.token").read_text().strip()
+        self.tokens = {role: self.new_token(role, role) for role in ("read", "submit")}
+        self.urls: dict[str, str] = {}
+        if self.apply("--accept", "site-stopped", change="setup")[0]:
+            raise SetupFailed("the first plan was refused")
+        record.add(
+            "site",
+            nodes=self.nodes(),
+            rules=self.rules,
+            hosts=len({self.machine(node) for node in self.nodes("induct")}),
+        )
+
+    # The operator's folder and commands
+
+    def nodes(self, kind: str = "") -> list[str]:
+        names = re.findall(r"\[nodes\.(.*)\]", (self.folder / "site.toml").read_text())
+        return [name for name in names if name.startswith(kind)]
+
+    def running(self, kind: str = "") -> list[str]:
+        return sorted(name for name in list(self.processes) if name.startswith(kind))
+
+    def in_service(self) -> list[str]:
+        return [name for name in sorted(self.urls) if name not in self.retired]
+
+    def edit(self, pattern: str, replacement: str, folder: Path | None = None) -> None:
+        path = (folder or self.folder) / "site.toml"
+        text, count = re.subn(pattern, replacement, path.read_text(), count=1)
+        if not count:
+            raise SetupFailed(f"site.toml has no {pattern!r}")
+        path.write_text(text)
+
+    def give_address(self, node: str) -> None:
+        path = self.folder / "site.toml"
+        table = re.compile(rf"\[nodes\.{node}\]\n(?:.+\n?)*")
+        path.write_text(
+            table.sub(lambda m: re.sub(r'"[0-9.]+:', f'"{self.address(node)}:', m[0]), path.read_text())
+        )
+
+    def command(
+        self, *arguments: Any, folder: Path | None = None, quiet: bool = False, **notes: Any
+    ) -> tuple[int | None, str]:
+        began, words = self.now(), list(map(str, arguments))
+        try:
+            done = subprocess.run(
+                [*SKERRY, *words],
+                capture_output=True,
+                text=True,
+                timeout=150,
+                env={**os.environ, "SKERRY_SITE": str(folder or self.folder)},
+            )
+            status, text = done.returncode, (done.stdout + done.stderr).strip().replace(str(self.work), "")
+        except subprocess.TimeoutExpired:
+            status, text = None, "the command hung"
+        if not quiet:
+            self.record.add("command", t0=began, arguments=words, exit=status, text=text, **notes)
+        return status, text
+
+    def apply(
+        self, *arguments: Any, change: str, folder: Path | None = None, **notes: Any
+    ) -> tuple[int | None, str]:
+        result = self.command(
+            "plan", "apply", "--yes", "--patience", 6, *arguments, folder=folder, change=change, **notes
+        )
+        self.urls = self.urls | json.loads((self.folder / "endpoints.json").read_text())["inducts"]
+        return result
+
+    def add_node(self, kind: str, x: int, y: int) -> str:
+        text = self.command("plan", "add", kind, "--at", x, y, quiet=True)[1]
+        if not (added := re.search(r"Added (\S+)\.", text)):
+            raise SetupFailed(text)
+        self.give_address(added[1])
+        return added[1]
+
+    def new_token(self, name: str, role: str) -> str:
+        return self.command("token", "add", name, "--role", role, quiet=True)[1].split()[0]
+
+    def retire(self, station: str, *flags: str, **notes: Any) -> int | None:
+        status, _ = self.command("retire", station, *flags, change="retire", node=station, **notes)
+        if status == 0:
+            self.retired.add(station)
+        return status
+
+    # Machines and processes
+
+    def machine(self, node: str) -> str:
+        return self._machine.get(node, node)
+
+    def address(self, node: str) -> str:
+        kind, number = self.machine(node).split("-")
+        return f"10.77.{1 + ('induct', 'eject', 'robot').index(kind)}.{10 + int(number)}"
+
+    def home(self, node: str) -> Path:
+        return self.work / node
+
+    def install(self, node: str, plan: bool = True) -> None:
+        """Copies the node's files from the operator's folder, as docs/hardware.md says."""
+        home = self.home(node)
+        home.mkdir(exist_ok=True)
+        config = (self.folder / f"{node}.toml").read_text().replace("speed_m_s = 1.5", "speed_m_s = 3.0")
+        config = re.sub(r'radio_interface = ".*"', f'radio_interface = "{self.address(node)}"', config)
+        (home / f"{node}.toml").write_text('log_level = "debug"\n' + config)
+        for name in (f"{node}.key", "site.plan")[: 1 + plan]:
+            shutil.copy(self.folder / name, home)
+
+    def _namespace(self, node: str) -> list[str]:
+        if (machine := self.machine(node)) not in self._holders:
+            holder = subprocess.Popen(
+                ["unshare", "-n", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            )
+            assert holder.stdout
+            holder.stdout.readline()
+            _run(
+                "ip",
+                "-batch",
+                "-",
+                text=(
+                    f"link add name {machine} type veth peer name eth0 netns {holder.pid}\n"
+                    f"link set dev {machine} master hub up\n"
+                ),
+            )
+            _run(
+                "nsenter",
+                "-t",
+                str(holder.pid),
+                "-n",
+                "ip",
+                "-batch",
+                "-",
+                text=f"link set lo up\naddress add {self.address(node)}/16 dev eth0\nlink set eth0 up\n",
+            )
+            self._holders[machine] = holder
+        return ["nsenter", "-t", str(self._holders[machine].pid), "-n"]
+
+    def start(self, *nodes: str, may_refuse: bool = False) -> None:
+        with self._lock:
+            for node in nodes:
+                if node in self.processes:
+                    continue
+                if not self.home(node).exists():
+                    self.install(node)
+                command = [*self._namespace(node), *SKERRY, "node", str(self.home(node) / f"{node}.toml")]
+                self.record.add("start", node=node)
+                process = subprocess.Popen(
+                    command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
+                )
+                self.processes[node] = process
+                self._pumps.append(
+                    threading.Thread(target=self._pump, args=(node, process, may_refuse), daemon=True)
+                )
+                self._pumps[-1].start()
+
+    def _pump(self, node: str, process: subprocess.Popen[str], may_refuse: bool) -> None:
+        last = ""
+        assert process.stderr
+        with (self.work / f"{node}.log").open("a", buffering=1) as log:
+            for last in process.stderr:
+                log.write(last)
+                self._note(node, last)
+        status = process.wait()
+        if self.processes.get(node) is process:
+            self.processes.pop(node, None)
+            self.record.add("exit", node=node, status=status, text=last.strip()[-400:], expected=may_refuse)
+
+    def _note(self, node: str, text: str) -> None:
+        try:
+            line = json.loads(text)
+            t, ev = round(datetime.fromisoformat(line["time"]).timestamp() - self.record.began, 4), line["ev"]
+        except (ValueError, KeyError, TypeError):
+            if "Traceback" in text:
+                self.record.add("traceback", node=node, text=text)
+            return
+        if line["level"] != "debug":
+            self.log_lines[node, self._life(node), line["level"], int(t // 60)] += 1
+        if ev in ("pick", "drop"):
+            self.carrying[node] = line["task"] if ev == "pick" else None
+            self.record.add("lift", t=t, robot=node, action=ev, uid=line["task"], at=line["at"])
+            if self.on_lift:
+                self.on_lift(node, ev, line["task"])
+        elif ev == "view":
+            self.record.add("view", t=t, node=node, key=line["task_key"], claimant=line["claimant"])
+        elif ev == "started":
+            self.record.add("started", t=t, node=node, plan=line["plan_version"])
+        elif "traceback" in line:
+            self.record.add("traceback", t=t, node=node, text=line["traceback"][-1500:])
+        elif line["level"] in ("error", "critical"):
+            self.record.add("error", t=t, node=node, what=ev, uid=line.get("task"))
+
+    def _life(self, node: str) -> int:
+        return getattr(self.processes.get(node), "pid", 0)
+
+    def kill(self, *nodes: str, how: signal.Signals = signal.SIGKILL) -> None:
+        gone = {node: process for node in nodes if (process := self.processes.pop(node, None))}
+        began = self.now()
+        for process in gone.values():
+            process.send_signal(how)
+        for node, process in gone.items():
+            try:
+                process.wait(15)
+            except subprocess.TimeoutExpired:
+                self.record.add("exit", node=node, status=None, text=f"ignored signal {how}", expected=False)
+                process.kill()
+                process.wait()
+            self.record.add("kill", t=began, node=node, signal=int(how), dead_by=self.now())
+
+    def _signal(self, ev: str, how: signal.Signals, nodes: Iterable[str]) -> None:
+        for node in nodes:
+            if process := self.processes.get(node):
+                process.send_signal(how)
+                self.record.add(ev, node=node)
+
+    def pause(self, *nodes: str) -> None:
+        self._signal("pause", signal.SIGSTOP, nodes)
+
+    def resume(self, *nodes: str) -> None:
+        self._signal("resume", signal.SIGCONT, nodes)
+
+    def close(self) -> None:
+        sizes = {
+            path.name: sum(
+                part.stat().st_size
+                for part in path.parent.glob(path.name + "*")
+                if "corrupt" not in part.name
+            )
+            for path in self.work.glob("*/state/*.db")
+        }
+        self.kill(*self.running())
+        for pump in self._pumps:
+            pump.join(5)
+        self.record.add("end", disk_bytes=sizes, log_lines=[[*key, n] for key, n in self.log_lines.items()])
+
+    # Disks. The files .belt and .deck stand for parcels, and are left alone.
+
+    def _disk_files(self, node: str) -> list[Path]:
+        return [
+            path
+            for suffix in ("", "-wal", "-shm")
+            if (path := self.home(node) / f"state/{node}.db{suffix}").exists()
+        ]
+
+    def backup(self, node: str) -> Backup:
+        """Of a node that is not running: its disk and its plan file."""
+        return {path: path.read_bytes() for path in (*self._disk_files(node), self.home(node) / "site.plan")}
+
+    def replace_disk(
+        self, node: str, kind: str, backup: Backup | None = None, newest_plan: bool = False
+    ) -> None:
+        """`kind` is old, empty or corrupt. The plan file stays as it was, unless `newest_plan`."""
+        for path in self._disk_files(node):
+            path.write_bytes(os.urandom(path.stat().st_size)) if kind == "corrupt" else path.unlink()
+        for path, contents in (backup or {}).items():
+            path.write_bytes(contents)
+        if newest_plan:
+            self.install(node)
+        is_newest = (self.home(node) / "site.plan").read_bytes() == (self.folder / "site.plan").read_bytes()
+        self.record.add("disk", node=node, kind=kind, plan_file="newest" if is_newest else "old")
+
+    def fill_disk(self, node: str, full: bool) -> None:
+        if process := self.processes.get(node):
+            limit = 0 if full else resource.RLIM_INFINITY
+            resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
+            self.record.add("disk", node=node, kind="full" if full else "room")
+
+    # Links
+
+    def _drop(self, name: str, elements: list[str]) -> None:
+        if elements:
+            _run(
+                "nft",
+                "-f",
+                "-",
+                text=f"add element bridge audit {name} {{ {', '.join(sorted(set(elements)))} }}",
+            )
+
+    def _pairs(self, pairs: Iterable[tuple[str, str]]) -> list[str]:
+        return [
+            f'"{self.machine(a)}" . "{self.machine(b)}"'
+            for a, b in pairs
+            if self.machine(a) != self.machine(b)
+        ]
+
+    def cut_one_way(self, pairs: Sequence[tuple[str, str]]) -> None:
+        self.record.add("cut", pairs=list(pairs))
+        self._drop("cable", self._pairs(pairs))
+
+    def cut(self, some: list[str], others: list[str]) -> None:
+        """The wire between stations, or the dock link between a robot and a station."""
+        self.cut_one_way([pair for a in some for b in others if a != b for pair in ((a, b), (b, a))])
+
+    def cut_operator(self, stations: list[str]) -> None:
+        self.record.add("cut", pairs=[["operator", station] for station in stations])
+        self._rules += [
+            f"pref 10 from {OPERATOR} to {self.address(station)} unreachable" for station in stations
+        ]
+        _run("ip", "-batch", "-", text="".join(f"rule add {rule}\n" for rule in self._rules))
+
+    def split_radio(self, island: list[str]) -> None:
+        others = [node for node in self.nodes() if node not in island]
+        self.record.add("island", nodes=sorted(island))
+        self._drop("radio", self._pairs([pair for a in island for b in others for pair in ((a, b), (b, a))]))
+
+    def heal(self) -> None:
+        _run("nft", "-f", "-", text="".join(f"flush set bridge audit {n}\n" for n in ("cable", "radio")))
+        while self._rules:
+            _run("ip", "rule", "del", *self._rules.pop().split())
+        self.record.add("heal")

@@ -1,0 +1,20 @@
+"""What is done to a site: random faults and changes under load, and stories that aim at one hard case each.
+
+A story only acts. What it shows is for the checks to say, from the record.
+"""
+
+from audit.site.stories import disks, late_copies, operations, outages, random_faults, reads, transfers
+from audit.site.stories.stage import STORIES, Stage
+
+# Importing a module enters its stories in STORIES.
+__all__ = [
+    "STORIES",
+    "Stage",
+    "disks",
+    "late_copies",
+    "operations",
+    "outages",
+    "random_faults",
+    "reads",
+    "transfers",
+]

@@ -1,0 +1,268 @@
+"""An operator's work: retirements, keys, tokens and changes of the plan."""
+
+import hashlib
+import shutil
+import socket
+import sqlite3
+import tempfile
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from audit.site.clients import ENDED, drain, send
+from audit.site.stories.stage import Stage, inducts, need, story
+
+
+@story("O5")
+def accept_loss(stage: Stage) -> None:
+    """Four stations run on behind a failed switch. The operator takes them for dead."""
+    site, warehouse, writer = stage.open(6, robots=2, without=["robot"])
+    far, near = inducts(0, 1, 2, 3), inducts(4, 5)
+    for station in far + near:
+        stage.save(writer, station)
+    with stage.episode("split", beyond_bound=True):
+        site.cut(far, near)
+        site.cut_operator(far)
+        site.retire("induct-0", expect=[1])
+        for station in far:
+            site.retire(station, "--accept-loss")
+        stage.ready(near, 15)
+        for station in far + near:
+            parcel = warehouse.parcel(station)
+            if writer.submit(parcel, 3) == 201 and station == "induct-1":
+                writer.insist(parcel.cancel())
+        site.heal()
+        time.sleep(15)
+        for station in near:
+            send(site, station, "POST", "/v1/station/accept-loss", op="accept_loss")
+    stage.settle()
+
+
+@story("O4")
+def retire(stage: Stage) -> None:
+    """Under load, a station dies with parcels on its belt and under way. It is retired, and later starts."""
+    site, warehouse, writer = stage.open(6, robots=3)
+    warehouse.start_load(writers=3, extras=False)
+    site.retire("induct-1", expect=[1])
+    send(site, "induct-2", "POST", "/v1/nodes/induct-1/retire", op="probe", promise="O3", expect=[409])
+    parcels = [stage.save(writer, "induct-1", "eject-2") for _ in range(6)]
+    need(warehouse.wait_for(parcels[0], ["picked_up", *ENDED]), "no pickup")
+    with stage.episode("too few are left"):
+        site.kill(*inducts(1, 2, 3))
+        site.retire("induct-1", expect=[1])
+        site.start(*inducts(2, 3))
+        stage.ready(inducts(0, 2, 3, 4, 5), 30)
+        need(site.retire("induct-1") == 0, "a dead station could not be retired")
+    stage.settle()
+    with stage.episode("the retired station starts"):
+        site.start("induct-1", may_refuse=True)
+        writer.submit(warehouse.parcel("induct-1"), 8)
+        site.kill("induct-1")
+    stage.power_cut()
+
+
+@story("O11")
+def keys(stage: Stage) -> None:
+    """Every kind of key changes under load, while three nodes are away. Then a station loses its disk."""
+    site, warehouse, _ = stage.open(6, robots=5)
+    with stage.episode("a new token"):
+        token = site.new_token("former", "operate")
+        site.apply(change="token")
+        for node in site.nodes():
+            site.install(node)
+    warehouse.start_load(writers=4, pause_s=5, extras=False)
+    time.sleep(4)
+    away = ["robot-0", "eject-1", "induct-5"]
+    with stage.episode("keys change while nodes are away", away):
+        site.kill(*away)
+        site.command("keys", "rotate", change="keys")
+        site.command(
+            "keys",
+            "revoke",
+            "robot-4",
+            "--yes",
+            "--accept",
+            "stranded:robot-4",
+            change="keys",
+            revoked="robot-4",
+        )
+        for node in ("induct-2", "eject-0", "robot-1"):
+            site.command("keys", "new", node, quiet=True)
+            site.install(node, plan=False)
+        site.edit(r"\[tokens\.former\][^\[]*", "")
+        need(site.apply(change="keys")[0] == 0, "the keys were not changed")
+        site.start(*away)
+    stage.settle()
+    warehouse.keep_trying(token)
+    for _ in range(3):
+        with stage.episode("the radio's key changes"):
+            site.command("keys", "rotate", change="keys")
+            for station in site.in_service():
+                began = site.now()
+                ready = stage.ready([station], 5)
+                site.record.add("serves_after_keys", t0=began, node=station, ready=ready)
+        time.sleep(3)
+    with stage.episode("an empty disk"):
+        site.kill("induct-4")
+        site.replace_disk("induct-4", "empty", newest_plan=True)
+        site.start("induct-4")
+    stage.settle()
+
+
+@story()
+def revoked_token(stage: Stage) -> None:
+    """A token is revoked at every station. One then gets a new disk, and keeps its old plan file."""
+    site, warehouse, writer = stage.open(6, robots=1, without=["robot"])
+    with stage.episode("a token is added, and revoked"):
+        token = site.new_token("former", "operate")
+        need(site.apply(change="token")[0] == 0, "no token was added")
+        site.install("induct-3")
+        site.edit(r"\[tokens\.former\][^\[]*", "")
+        need(site.apply(change="token")[0] == 0, "the token was not revoked")
+    stage.settle()
+    stage.save(writer, "induct-0")
+
+    def intrude(method: str, path: str, body: Any = None, **notes: Any) -> int:
+        return send(
+            site,
+            "induct-3",
+            method,
+            path,
+            body,
+            token=token,
+            op="probe",
+            promise="S3",
+            expect=[401, 503],
+            **notes,
+        )[0]
+
+    intrude("GET", "/v1/floor")
+    for cut_off in (False, False, False, False, True):
+        with stage.episode("an empty disk"):
+            site.kill("induct-3")
+            site.replace_disk("induct-3", "empty")
+            if cut_off:
+                site.cut(["induct-3"], site.nodes())
+                site.split_radio(["induct-3"])
+            site.start("induct-3")
+            end, parcel = site.now() + 30, warehouse.parcel("induct-3")
+            while (
+                not intrude("POST", "/v1/tasks", parcel.terms, forbidden=parcel.barcode) and site.now() < end
+            ):
+                time.sleep(0.01)
+            if cut_off:
+                intrude("GET", "/v1/floor")
+        stage.settle()
+
+
+@story("O7")
+def shrink(stage: Stage) -> None:
+    """Under load, a chute, a robot and an induct station are taken out as the runbook says."""
+    site, warehouse, writer = stage.open(6, robots=5)
+    warehouse.start_load(writers=3, pause_s=5, extras=False)
+
+    def remove(node: str) -> None:
+        site.command("plan", "remove", node, quiet=True)
+        for _ in range(12):
+            if site.apply(change="remove", closed="eject-2", removed=node)[0] == 0:
+                return
+            time.sleep(3)
+        need(False, f"{node} could not be removed")
+
+    with stage.episode("a chute is closed"):
+        for station in inducts(1, 1, 2):
+            writer.submit(warehouse.parcel(station, "eject-2"))
+        site.command("plan", "close", "eject-2", quiet=True)
+        site.apply(change="chute", closed="eject-2")
+    stage.settle()
+    for station in site.in_service():
+        writer.submit(warehouse.parcel(station, "eject-2"))
+    with stage.episode("nodes are removed"):
+        writer.insist(drain("induct-0", "robot-4", True))
+        writer.insist(drain("induct-5", "induct-5", True))
+        remove("eject-2")
+        remove("robot-4")
+        end = site.now() + 60
+        while send(site, "induct-5", "GET", "/v1/station")[1].get("waiting") and site.now() < end:
+            time.sleep(0.5)
+        site.kill("induct-5", "eject-2", "robot-4")
+        remove("induct-5")
+        site.retired.add("induct-5")
+    stage.settle()
+    stage.power_cut()
+
+
+@story()
+def housekeeping(stage: Stage) -> None:
+    """The order of a belt, retention, a wrong disk, two operators at once, and a flood of bad requests."""
+    site, warehouse, writer = stage.open(3, robots=1, without=["robot"], retention_s=30)
+    parcels = []
+    for _ in range(6):
+        parcels.append(stage.save(writer, "induct-0", priority=stage.dice.choice([0, 0, 2, 5])))
+        time.sleep(1.3)
+    site.record.add("belt_filled", tasks=[parcel.name for parcel in parcels])
+    site.start("robot-0")
+    address = site.address("induct-1"), int(site.urls["induct-1"].split(":")[2])
+    for _ in range(1500):
+        with suppress(OSError), socket.create_connection(address, 2) as stranger:
+            stranger.sendall(b"nonsense\r\n\r\n")
+            stranger.recv(100)
+    warehouse.wait_for(parcels[0])
+    time.sleep(22)
+    warehouse.read(parcels[0])
+    with stage.episode("another node's disk"):
+        site.kill("eject-1", "eject-2")
+        own, state = site.backup("eject-1"), site.home("eject-1") / "state"
+        other = {
+            state / path.name.replace("eject-2", "eject-1"): contents
+            for path, contents in site.backup("eject-2").items()
+            if ".db" in path.name
+        }
+        site.replace_disk("eject-1", "another's", other)
+        before = _rows(state / "eject-1.db")
+        site.start("eject-1", may_refuse=True)
+        status = None
+        with suppress(Exception):
+            status = site.processes["eject-1"].wait(15)
+        site.kill("eject-1")
+        site.record.add(
+            "wrong_disk", node="eject-1", status=status, unchanged=_rows(state / "eject-1.db") == before
+        )
+        site.replace_disk("eject-1", "old", own)
+        site.start("eject-1", "eject-2")
+    stage.settle()
+    with stage.episode("two operators"):
+        folders = {
+            "eject-1": site.folder,
+            "eject-2": shutil.copytree(site.folder, site.work / "second operator"),
+        }
+        results = {}
+
+        def close(eject: str) -> None:
+            results[eject] = site.apply(change="rival", folder=folders[eject])[0]
+
+        for eject, folder in folders.items():
+            site.command("plan", "close", eject, folder=folder, quiet=True)
+        threads = [threading.Thread(target=close, args=[eject]) for eject in folders]
+        for step in ("start", "join"):
+            for thread in threads:
+                getattr(thread, step)()
+        time.sleep(3)
+        closed = {
+            station: send(site, station, "GET", "/v1/floor")[1].get("closed") for station in site.in_service()
+        }
+        site.record.add("two_operators", exits=results, closed=closed)
+        site.command("plan", "pull", quiet=True)
+
+
+def _rows(path: Path) -> str:
+    """A hash of what a disk holds, read from a copy."""
+    with tempfile.TemporaryDirectory() as folder:
+        for part in path.parent.glob(path.name + "*"):
+            shutil.copy(part, folder)
+        connection = sqlite3.connect(f"{folder}/{path.name}")
+        rows = sorted(connection.execute("SELECT * FROM entries"))
+        connection.close()
+    return hashlib.sha256(repr(rows).encode()).hexdigest()

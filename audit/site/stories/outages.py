@@ -1,0 +1,91 @@
+"""Eject stations, carriers and paths of the wire that are away for long."""
+
+import threading
+import time
+
+from audit.site.stories.stage import Stage, inducts, need, story
+
+
+def _eject_away(stage: Stage, share: float, how: str) -> None:
+    site, warehouse, writer = stage.open(6, robots=5)
+    away_s = share * site.rules["give_up_s"]
+    warehouse.start_load(writers=2, pause_s=max(8, away_s / 6), readers=1, extras=False)
+    parcels = [stage.save(writer, station, "eject-2") for station in inducts(0, 0, 1, 1, 1)]
+    need(warehouse.wait_for(parcels[0], ["picked_up"]), "no pickup")
+    with stage.episode("an eject station is away", ["eject-2"], how=how):
+        if how == "cut":
+            site.cut(["eject-2"], site.nodes("induct"))
+        else:
+            getattr(site, how)("eject-2")
+        for station in inducts(2, 3, 4, 0):
+            time.sleep(away_s / 4)
+            writer.submit(warehouse.parcel(station, "eject-2"))
+        site.heal()
+        site.resume("eject-2")
+        site.start("eject-2")
+    for station in site.in_service():
+        writer.submit(warehouse.parcel(station, "eject-2"))
+    stage.settle()
+
+
+@story()
+def eject_away_briefly(stage: Stage) -> None:
+    _eject_away(stage, stage.dice.uniform(0.6, 0.85), ("kill", "pause", "cut")[stage.seed % 3])
+
+
+@story()
+def eject_away_long(stage: Stage) -> None:
+    _eject_away(stage, stage.dice.uniform(1.05, 1.7), ("kill", "pause", "cut")[stage.seed % 3])
+
+
+@story()
+def eject_cut_from_one(stage: Stage) -> None:
+    """One path of the wire fails: every replica but a ledger's owner hears an eject station."""
+    site, warehouse, writer = stage.open(6, robots=3)
+    with stage.episode("one path fails"):
+        site.cut(["eject-2"], inducts(0))
+        end = site.now() + site.rules["give_up_s"] + 30
+        while site.now() < end:
+            for station in inducts(0, 1):
+                writer.submit(warehouse.parcel(station, "eject-2"))
+            time.sleep(site.rules["give_up_s"] / 5)
+    stage.settle()
+
+
+@story()
+def long_split(stage: Stage) -> None:
+    """Three and three, for longer than any patience, with loaded robots on their way."""
+    site, warehouse, writer = stage.open(6, robots=4)
+    parcels = [
+        stage.save(writer, station, eject) for station in inducts(0, 5) for eject in site.nodes("eject")
+    ]
+    need(warehouse.wait_for(parcels[0], ["picked_up"]), "no pickup")
+    with stage.episode("a long split"):
+        site.cut([*inducts(0, 1, 2), "eject-0"], [*inducts(3, 4, 5), "eject-1", "eject-2"])
+        time.sleep(1.7 * site.rules["give_up_s"])
+    stage.settle()
+
+
+@story()
+def lost_carrier(stage: Stage) -> None:
+    """Loaded robots stop. Two are back only after their parcels' outcomes, and one of those has no disk."""
+    site, warehouse, writer = stage.open(stage.size, robots=4)
+    stopped: list[str] = []
+
+    def stop(robot: str, action: str, _: str) -> None:
+        if action == "pick" and len(stopped) < 3:
+            threading.Timer(1.6, (site.kill, site.pause, site.kill)[len(stopped)], [robot]).start()
+            stopped.append(robot)
+
+    with stage.episode("carriers stop"):
+        site.on_lift = stop
+        parcels = [stage.save(writer, "induct-0", "eject-2") for _ in range(4)]
+        time.sleep(site.rules["overdue_s"] + 20)
+        need(len(stopped) == 3, "too few pickups")
+        site.start(stopped[2])
+        for parcel in parcels:
+            warehouse.wait_for(parcel, seconds=site.rules["give_up_s"] + 40)
+        site.replace_disk(stopped[0], "empty")
+        site.start(stopped[0])
+        site.resume(stopped[1])
+        time.sleep(10)

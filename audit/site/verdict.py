@@ -1,0 +1,86 @@
+"""Holds records against the promises of PROMISES.md, and prints the table. It sees only the records."""
+
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from pathlib import Path
+
+from audit.site.checks import answers, auction, derived, operations, tasks
+from audit.site.checks.evidence import (
+    IDS,
+    Judge,
+)
+from audit.site.record import Event, load
+
+
+def judged_record(events: list[Event]) -> Judge:
+    judge = Judge(events)
+    if not judge.of["site"]:
+        return judge
+    for task in judge.tasks.values():
+        tasks.check_saved(judge, task)
+        tasks.check_submissions(judge, task)
+        if task.sightings:
+            tasks.check_outcome(judge, task)
+            tasks.check_changes(judge, task)
+            tasks.check_progress(judge, task)
+            tasks.check_reasons(judge, task)
+    for check in (
+        answers.check_newest,
+        answers.check_belts,
+        answers.check_late_copies,
+        answers.check_answers,
+        answers.check_availability,
+        answers.check_ends,
+        operations.check_drains,
+        operations.check_commands,
+        operations.check_nodes,
+        auction.check_views,
+        answers.check_episodes,
+        derived.check_derived,
+    ):
+        check(judge)
+    return judge
+
+
+def report(paths: Sequence[Path], show: int = 2, only: Sequence[str] | None = None) -> int:
+    judged: Counter[str] = Counter()
+    failed: Counter[str] = Counter()
+    totals: Counter[str] = Counter()
+    lines: defaultdict[str, list[str]] = defaultdict(list)
+    unfinished = []
+    for path in paths:
+        verdict = judged_record(load(path))
+        label = f"{verdict.story['name']}, seed {verdict.story['seed']}"
+        judged += verdict.judged
+        if not verdict.complete:
+            unfinished.append(
+                f"{label}: {[one['why'] for one in verdict.of['audit_failed']] or 'it did not end'}"
+            )
+        totals.update(
+            requests=len(verdict.of["http"]),
+            kills=len(verdict.of["kill"]),
+            pauses=len(verdict.of["pause"]),
+            cuts=len(verdict.of["cut"]) + len(verdict.of["island"]),
+            lost_disks=len(verdict.lost_disks()),
+            changes=sum("change" in one for one in verdict.of["command"]),
+            stalls=len(verdict.of["stall"]),
+            saved=sum(task.saved for task in verdict.tasks.values()),
+        )
+        totals["kills"] -= sum(one["t"] > verdict.end for one in verdict.of["kill"])
+        here: Counter[str] = Counter()
+        for failure in verdict.failures:
+            failed[failure.promise] += 1
+            here[failure.promise] += 1
+            if here[failure.promise] <= show:
+                lines[failure.promise].append(
+                    f"[{label}] {failure.t:.2f} s, {failure.subject or 'the site'}: {failure.text}"
+                )
+    print(", ".join(f"{count:,} {what.replace('_', ' ')}" for what, count in totals.items()))
+    print(f"{'promise':8}{'judged':>9}{'failed':>8}")
+    for promise in only or IDS:
+        print(f"{promise:8}{judged[promise]:9,}{failed[promise]:8,}" + "  not judged" * (not judged[promise]))
+        for line in lines[promise]:
+            print(f"    {line[:420]}")
+    for line in unfinished:
+        print(f"not set up: {line}")
+    return 1 if any(failed[promise] for promise in only or IDS) else 2 if unfinished else 0

@@ -1,0 +1,91 @@
+"""The site audit's checks pass a small true record, and find lies in it."""
+
+import pytest
+
+from audit.site import falsify
+from audit.site.verdict import judged_record
+
+TASK, UID = "P#1@0", "P#1@0/0"
+RULES = {"queue": 4, "retention_s": 3600, "give_up_s": 50}
+NODES = ["induct-0", "eject-0", "robot-0"]
+
+
+def line(t, ev, **fields):
+    return {"t": t, "ev": ev, **fields}
+
+
+def shown(state, reason=None):
+    return {
+        "uid": UID,
+        "state": state,
+        "reason": reason,
+        "eject": "eject-0",
+        "priority": 0,
+        "cutoff": None,
+        "robot": None,
+    }
+
+
+def request(t, op, status, answer, **fields):
+    how = {
+        "at": "induct-0",
+        "method": "GET",
+        "path": "/v1/tasks",
+        "type": None,
+        "task": TASK,
+        "newest": False,
+    }
+    return line(t + 0.01, "http", t0=t, op=op, status=status, answer=answer, **how | fields)
+
+
+def lift(t, action, at):
+    return line(t, "lift", robot="robot-0", action=action, uid=UID, at=at)
+
+
+def record(middle, *outcome):
+    """One task is saved, `middle` happens, and the task ends with that outcome."""
+    events = [
+        line(0, "story", name="by hand", seed=0, about=[]),
+        line(0, "site", nodes=NODES, rules=dict(RULES), hosts=1),
+        line(1, "settled", t0=0, whole=True, judged=False),
+        request(2, "submit", 201, shown("waiting"), body={"eject": "eject-0", "priority": 0}),
+        *middle,
+        line(80, "outcome", at="induct-0", answer=shown(*outcome)),
+        line(90, "last_look"),
+        request(91, "read", 200, shown(*outcome)),
+        line(92, "listing", induct="induct-0", uids=[UID]),
+        line(93, "end", disk_bytes={}, log_lines=[]),
+    ]
+    return sorted(events, key=lambda event: event["t"])
+
+
+def delivery():
+    return record([lift(3, "pick", "induct-0"), lift(9, "drop", "eject-0")], "delivered")
+
+
+def broken(events):
+    return {failure.promise for failure in judged_record(sorted(events, key=lambda e: e["t"])).failures}
+
+
+def test_a_true_record_breaks_no_promise():
+    assert broken(delivery()) == set()
+
+
+@pytest.mark.parametrize(
+    ("promise", "lie"),
+    [
+        ("B1", falsify.all_mirrors_forget_on_bad_disks),
+        ("B2", falsify.a_task_never_ends),
+        ("B3", falsify.a_second_robot_picks_a_parcel_up),
+        ("C6", falsify.a_parcel_goes_down_another_chute),
+        ("C7", falsify.a_delivered_parcel_is_called_lost),
+        ("C8", falsify.an_ended_task_is_open_again),
+        ("C14", falsify.a_delivered_parcel_is_called_unconfirmed),
+        ("C20", falsify.the_stream_misses_an_outcome),
+        ("C21", falsify.a_page_misses_a_task),
+    ],
+)
+def test_a_lie_is_found(promise, lie):
+    judge = judged_record(delivery())
+    lie(judge)
+    assert promise in broken(judge.events)
