@@ -27,6 +27,13 @@ from audit.site.stories import STORIES, Stage
 
 SLOW_FIRST = (
     "random-faults",
+    "kills-in-loading",
+    "kills-in-unloading",
+    "pauses-in-loading",
+    "pauses-in-unloading",
+    "robot-forgets-loading",
+    "robot-forgets-unloading",
+    "lossy-wire",
     "eject-away-long",
     "long-split",
     "killed-while-unloading",

@@ -13,6 +13,7 @@ import signal
 import subprocess
 import sys
 import threading
+import tomllib
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime
@@ -33,6 +34,9 @@ _FILTER = """
 table bridge audit {
   set cable { type ifname . ifname; }
   set radio { type ifname . ifname; }
+  chain loss {
+    type filter hook forward priority 1;
+  }
   chain forward {
     type filter hook forward priority 0;
     ip daddr 224.0.0.0/4 iifname . oifname @radio drop
@@ -329,7 +333,21 @@ class Site:
             pump.join(5)
         self.record.add("end", disk_bytes=sizes, log_lines=[[*key, n] for key, n in self.log_lines.items()])
 
-    # Disks. The files .belt and .deck stand for parcels, and are left alone.
+    def sample_memory(self, node: str) -> None:
+        if process := self.processes.get(node):
+            kilobytes = re.findall(r"RssAnon:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())
+            self.record.add("memory", node=node, pid=process.pid, bytes=1024 * int(kilobytes[0]))
+
+    def move(self, node: str, machine: str) -> None:
+        """Gives a stopped node another machine, and writes its addresses into site.toml."""
+        self._machine[node] = machine
+        self.give_address(node)
+
+    def endpoint(self, node: str, link: str) -> tuple[str, int]:
+        host, port = tomllib.loads((self.folder / "site.toml").read_text())["nodes"][node][link].split(":")
+        return host, int(port)
+
+    # Disks. The files .belt and .deck stand for parcels, and only `replace_state` touches them.
 
     def _disk_files(self, node: str) -> list[Path]:
         return [
@@ -354,6 +372,17 @@ class Site:
             self.install(node)
         is_newest = (self.home(node) / "site.plan").read_bytes() == (self.folder / "site.plan").read_bytes()
         self.record.add("disk", node=node, kind=kind, plan_file="newest" if is_newest else "old")
+
+    def backup_state(self, node: str) -> Backup:
+        """Of a node that is not running: every file in its `state` folder."""
+        return {path: path.read_bytes() for path in (self.home(node) / "state").iterdir()}
+
+    def replace_state(self, node: str, backup: Backup) -> None:
+        for path in self.backup_state(node):
+            path.unlink()
+        for path, contents in backup.items():
+            path.write_bytes(contents)
+        self.record.add("disk", node=node, kind="old" if backup else "empty", whole_state=True)
 
     def fill_disk(self, node: str, full: bool) -> None:
         if process := self.processes.get(node):
@@ -387,6 +416,12 @@ class Site:
         """The wire between stations, or the dock link between a robot and a station."""
         self.cut_one_way([pair for a in some for b in others if a != b for pair in ((a, b), (b, a))])
 
+    def lose_datagrams(self, percent: int) -> None:
+        """On the wire between induct stations."""
+        self.record.add("loss", percent=percent)
+        wire = "ip saddr 10.77.1.0/24 ip daddr 10.77.1.0/24 ip protocol udp"
+        _run("nft", f"add rule bridge audit loss {wire} numgen random mod 100 < {percent} drop")
+
     def cut_operator(self, stations: list[str]) -> None:
         self.record.add("cut", pairs=[["operator", station] for station in stations])
         self._rules += [
@@ -401,6 +436,7 @@ class Site:
 
     def heal(self) -> None:
         _run("nft", "-f", "-", text="".join(f"flush set bridge audit {n}\n" for n in ("cable", "radio")))
+        _run("nft", "flush chain bridge audit loss")
         while self._rules:
             _run("ip", "rule", "del", *self._rules.pop().split())
         self.record.add("heal")

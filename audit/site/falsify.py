@@ -326,6 +326,45 @@ def a_disk_and_a_log_overflow(j: Judge) -> None:
     end["disk_bytes"]["induct-0.db"], end["log_lines"][0][-1] = 10**8, 5000
 
 
+@lie("C21")
+def a_mirror_lists_nothing(j: Judge) -> None:
+    last(one for one in j.of["whole_list"] if one["uids"])["uids"].clear()
+
+
+@lie("C20")
+def a_stream_ends_before_it_has_caught_up(j: Judge) -> None:
+    last(one for one in j.of["whole_stream"] if one["uids"])["uids"].clear()
+
+
+@lie("C8")
+def a_list_shows_an_ended_task_as_open(j: Judge) -> None:
+    task = last(tasks(j, state="delivered"))
+    last(one for one in task.ends if one.event.get("op") == "list").task["state"] = "waiting"
+
+
+@lie("C12")
+def a_robot_puts_down_another_parcel_than_it_took(j: Judge) -> None:
+    last(last(tasks(j, state="delivered")).chutes)["uid"] = "OTHER#1@0/0"
+
+
+@lie("B13")
+def a_parcel_waits_for_a_robot_that_is_out(j: Judge) -> None:
+    wait = last(j.of["awaited"])
+    wait["t"] = j.tasks[wait["task"]].saved_by
+
+
+@lie("R3")
+def a_flood_takes_a_gigabyte(j: Judge) -> None:
+    sample = last(j.of["memory"])
+    j.events.append(sample | {"bytes": sample["bytes"] + 10**9})
+
+
+@lie("S4")
+def false_pieces_keep_a_plan_from_a_station(j: Judge) -> None:
+    j.events.append({"t": 0, "ev": "false_pieces"})
+    a_station_stays_on_an_old_plan(j)
+
+
 def report(paths: Sequence[Path]) -> int:
     """Exit status 1 if a promise is judged in these records, and no lie about it was found."""
     records = sorted((load(path) for path in paths), key=len)

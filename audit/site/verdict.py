@@ -25,6 +25,9 @@ def judged_record(events: list[Event]) -> Judge:
             tasks.check_progress(judge, task)
             tasks.check_reasons(judge, task)
     for check in (
+        tasks.check_decks,
+        answers.check_surveys,
+        answers.check_awaited,
         answers.check_newest,
         answers.check_belts,
         answers.check_late_copies,

@@ -21,6 +21,7 @@ class Warehouse:
         self.quiet, self.over = threading.Event(), threading.Event()
         self._followed: set[str] = set()
         self._count = 0
+        self.readers_away = False  # those of the stream
         self._spawn(self._follow_all)
         self._spawn(self._watch)
         self._spawn(self._feel_stalls)
@@ -84,6 +85,30 @@ class Warehouse:
             time.sleep(0.1)
         return True
 
+    def _pages(self, owner: str, station: str, limit: int) -> list[str] | None:
+        """The uids on all pages of a list, or None if a page was refused."""
+        after = ""
+        uids: list[str] = []
+        while after is not None:
+            path = f"/v1/tasks?induct={owner}&limit={limit}&after={quote(after, safe='')}"
+            status, page, _ = send(self.site, station, "GET", path, op="list")
+            if status != 200:
+                return None
+            after, uids = page["next"], uids + [task["uid"] for task in page["tasks"]]
+        return uids
+
+    def survey(self, owner: str, station: str) -> None:
+        """Asks one station for all the tasks of a ledger, and then for all its outcomes."""
+        site, began = self.site, self.site.now()
+        if (uids := self._pages(owner, station, 50)) is not None:
+            site.record.add("whole_list", t0=began, induct=owner, at=station, uids=uids)
+        began = site.now()
+        status, answer, _ = send(site, station, "GET", f"/v1/outcomes?induct={owner}&follow=false")
+        if status == 200:
+            lines = answer["text"].splitlines()
+            uids = [json.loads(line[6:])["uid"] for line in lines if line.startswith("data: ")]
+            site.record.add("whole_stream", t0=began, induct=owner, at=station, uids=uids)
+
     # Load
 
     def start_load(
@@ -93,6 +118,7 @@ class Warehouse:
             self._spawn(self._write, Writer(self, stamped=number % 3 > 0), self._fork(), pause_s)
         for _ in range(readers):
             self._spawn(self._read, self._fork())
+        self._spawn(self._survey, self._fork())
         if extras:
             self._spawn(self._misbehave, self._fork())
             self._spawn(self._use_commands, self._fork())
@@ -168,6 +194,12 @@ class Warehouse:
                         self.read(
                             parcel, station, newest=dice.random() < 0.3, name_station=dice.random() < 0.8
                         )
+
+    def _survey(self, dice: random.Random) -> None:
+        while not self.quiet.wait(1):
+            owner, other = (dice.choice(sorted(self.site.urls)) for _ in range(2))
+            if (station := dice.choice([owner, other, other])) in self.site.processes:
+                self.survey(owner, station)
 
     def _watch(self) -> None:
         while not self.over.wait(2):
@@ -314,6 +346,8 @@ class Warehouse:
         """Hangs up now and then, and comes back with the last event's id."""
         cursor = "0"
         while not self.over.wait(0.3):
+            if self.readers_away:
+                continue
             station = dice.choice(self.site.in_service()) if owner in self.site.retired else owner
             connection, id = connect(self.site, station, 2), None
             try:
@@ -365,14 +399,6 @@ class Warehouse:
 
     def _list(self, owner: str) -> None:
         for station in sorted(self.site.in_service(), key=lambda name: name != owner):
-            after = ""
-            uids: list[str] = []
-            while after is not None:
-                path = f"/v1/tasks?induct={owner}&limit=7&after={quote(after, safe='')}"
-                status, page, _ = send(self.site, station, "GET", path, op="list")
-                if status != 200:
-                    break
-                after, uids = page["next"], uids + [task["uid"] for task in page["tasks"]]
-            else:
+            if (uids := self._pages(owner, station, 7)) is not None:
                 self.site.record.add("listing", induct=owner, at=station, uids=uids)
                 return

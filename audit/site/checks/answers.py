@@ -1,5 +1,6 @@
 """Checks of answers that concern several tasks, or none."""
 
+from collections import Counter
 from itertools import pairwise
 from math import inf
 
@@ -246,3 +247,29 @@ def check_episodes(judge: Judge) -> None:
                 judge.case(
                     "C28", task.state == "delivered" if spared else task.ends, task.ended_by, text, task.name
                 )
+
+
+def check_surveys(judge: Judge) -> None:
+    """A whole list has each task that was saved before it began, and a whole stream each outcome."""
+    for promise, kind in (("C21", "whole_list"), ("C20", "whole_stream")):
+        for survey in judge.of[kind]:
+            times = Counter(name_of(uid) for uid in survey["uids"])
+            wrong = [
+                task.name
+                for task in judge.tasks.values()
+                if task.induct == survey["induct"]
+                and (task.saved_by if kind == "whole_list" else task.ended_by) < survey["t0"]
+                and (times[task.name] != 1 if kind == "whole_list" else not times[task.name])
+                and judge.is_retained(task, survey["t"])
+            ]
+            text = f"the {kind.replace('_', ' ')} at {survey['at']} is wrong about {len(wrong)} tasks"
+            judge.case(promise, not wrong, survey["t"], text, wrong[0] if wrong else None)
+
+
+def check_awaited(judge: Judge) -> None:
+    """One node was out, and the others had ample time to deliver a parcel without it."""
+    for wait in judge.of["awaited"]:
+        task = judge.tasks[wait["task"]]
+        delivered = task.state == "delivered" and task.ended_by <= wait["t"]
+        text = f"not delivered in {wait['t'] - wait['t0']:.0f} s, while {wait['why']}"
+        judge.case("B13", delivered, wait["t"], text, task.name)

@@ -45,8 +45,8 @@ class Sighting(NamedTuple):
 
     @property
     def fresh(self) -> bool:
-        """Lists and the stream may lag, and nobody sees the answer to a late copy."""
-        return self.event["ev"] == "http" and self.event["op"] != "list" and "given_up" not in self.event
+        """An event of the stream may be old, and nobody sees the answer to a late copy."""
+        return self.event["ev"] == "http" and "given_up" not in self.event
 
     @property
     def aside(self) -> bool:
@@ -256,6 +256,11 @@ class Judge:
             total += max(0, min(b, ended) - max(a, until))
             until = max(until, min(b, ended))
         return total
+
+    def is_retained(self, task: Task, t: float) -> bool:
+        """Its station must still hold it at that time."""
+        seen_open = (one.event["t0"] for one in task.sightings if one.fresh and not one.outcome)
+        return not task.ends or t < max(seen_open, default=task.saved_by) + self.rules["retention_s"]
 
     def stalled(self, began: float, ended: float) -> bool:
         """The machine was starved then, so a missed deadline proves nothing."""

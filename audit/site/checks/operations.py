@@ -13,6 +13,7 @@ from audit.site.checks.evidence import (
 )
 from audit.site.record import Event
 
+GROWTH_BYTES = 32e6 + 512 * 20e3  # all that docs/bounds.md allows an induct station and its connections
 FROM_OUTSIDE = (-1, -2, -15)  # a node that ended so was sent SIGHUP, SIGINT or SIGTERM by somebody else
 
 
@@ -106,6 +107,8 @@ def check_commands(judge: Judge) -> None:
         behind = [node for node in stations if versions(survey).get(node, 0) < newest]
         if newest > 2 and not judge.stalled(survey["t0"], survey["t"]):
             judge.case("O9", not behind, survey["t"], f"{behind} lack version {newest} on a whole site")
+            if any(one["t"] < survey["t0"] for one in judge.of["false_pieces"]):
+                judge.case("S4", not behind, survey["t"], f"false pieces keep a plan from {behind}")
     for number, change in enumerate(changes):
         after = next((one for one in surveys if one["t0"] > change["t"]), None)
         proposed = re.search(r"Version (\d+) would", change["text"])
@@ -218,6 +221,10 @@ def check_nodes(judge: Judge) -> None:
             one["node"] for one in judge.of["exit"] + judge.of["traceback"] if abs(one["t"] - junk["t"]) < 8
         ]
         judge.case("S4", not hurt, junk["t"], f"forged datagrams hurt {hurt}")
+    first: dict[int, Event] = {}
+    for sample in judge.of["memory"]:
+        grown = sample["bytes"] - first.setdefault(sample["pid"], sample)["bytes"]
+        judge.case("R3", grown < GROWTH_BYTES, sample["t"], f"grew by {grown >> 20} MB", sample["node"])
     for end in judge.of["end"]:
         for file, size in end["disk_bytes"].items():
             judge.case(

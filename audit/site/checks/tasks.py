@@ -12,6 +12,7 @@ from audit.site.checks.evidence import (
     acknowledged,
     in_doubt,
     may_stand,
+    name_of,
 )
 from audit.site.record import Event
 
@@ -233,3 +234,18 @@ def check_reasons(judge: Judge, task: Task) -> None:
             "carrier_lost, though its carrier and its eject station ran throughout",
             task.name,
         )
+
+
+def check_decks(judge: Judge) -> None:
+    """A robot that picks a parcel up has put the last one down, or else never had it."""
+    aboard: dict[str, Event] = {}
+    for event in judge.events:
+        if event.get("whole_state"):
+            aboard.pop(event["node"], None)  # the deck's file stands for the parcel
+        elif event["ev"] == "lift":
+            last = aboard.pop(event["robot"], None)
+            if event["action"] == "pick":
+                aboard[event["robot"]] = event
+            if last:
+                text = f"{last['robot']} was said to carry it, but its next lift was of {event['uid']}"
+                judge.case("C12", event["uid"] == last["uid"], event["t"], text, name_of(last["uid"]))

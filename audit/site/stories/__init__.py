@@ -3,7 +3,16 @@
 A story only acts. What it shows is for the checks to say, from the record.
 """
 
-from audit.site.stories import disks, late_copies, operations, outages, random_faults, reads, transfers
+from audit.site.stories import (
+    disks,
+    late_copies,
+    operations,
+    outages,
+    random_faults,
+    reads,
+    strangers,
+    transfers,
+)
 from audit.site.stories.stage import STORIES, Stage
 
 # Importing a module enters its stories in STORIES.
@@ -16,5 +25,6 @@ __all__ = [
     "outages",
     "random_faults",
     "reads",
+    "strangers",
     "transfers",
 ]

@@ -2,8 +2,8 @@
 
 import time
 
-from audit.site.clients import send
-from audit.site.stories.stage import Stage, inducts, need, story
+from audit.site.clients import Parcel, Writer, send
+from audit.site.stories.stage import Stage, carried, inducts, need, story
 
 
 def _grown(stage: Stage, hosts: list[int], disk: str, newest_plan: bool) -> None:
@@ -95,3 +95,110 @@ def lost_disks(stage: Stage) -> None:
         for station in site.in_service():
             send(site, station, "POST", "/v1/station/accept-loss", op="accept_loss")
     stage.settle()
+
+
+def _empty_disk(stage: Stage, station: str) -> None:
+    stage.site.kill(station)
+    stage.site.replace_disk(station, "empty", newest_plan=True)
+    stage.site.start(station)
+
+
+def _ask_again(stage: Stage, writer: Writer, parcel: Parcel) -> None:
+    """A client that is told 404 repeats its submission."""
+    if stage.warehouse.read(parcel)[0] == 404:
+        writer.submit(parcel, 4)
+        stage.warehouse.wait_for(parcel, seconds=15)
+
+
+@story("B11")
+def lossy_wire(stage: Stage) -> None:
+    """The disks of two stations are replaced in turn, as the runbook says, on a wire that loses datagrams."""
+    site, _, writer = stage.open(2, robots=1)
+    parcels = [carried(stage, writer, station) for station in inducts(0, 1)]
+    for station in inducts(0, 1) * 7:
+        with stage.episode("a new disk on a lossy wire"):
+            site.lose_datagrams(stage.dice.choice([20, 30, 40]))
+            _empty_disk(stage, station)
+            stage.ready([station], 20)
+        if not stage.settle():
+            break
+        for parcel in parcels:
+            _ask_again(stage, writer, parcel)
+
+
+@story("B11")
+def new_disks_after_growth(stage: Stage) -> None:
+    """Five stations become ten. Two get new disks in turn, and after a power cut one has an old disk."""
+    site, _, writer = stage.open(5, robots=1, ejects=1)
+    with stage.episode("growth, new disks and a power cut"):
+        site.kill(*site.running())
+        backup = site.backup("induct-4")
+        added = [site.add_node("induct", x, 2) for x in (2, 4, 6, 8, 10)]
+        need(site.apply("--accept", "site-stopped", change="setup")[0] == 0, "the growth was refused")
+        for node in site.nodes():
+            site.install(node)
+        site.start(*added, "eject-0")
+        stage.ready(added, 8)
+        site.start(*inducts(1, 2, 3, 4), "robot-0")
+        need(stage.ready([*added, *inducts(1, 2, 3, 4)], 60), "the grown site did not become ready")
+        time.sleep(5)
+        parcel = carried(stage, writer, "induct-4")
+        for station in inducts(1, 2):
+            _empty_disk(stage, station)
+            need(stage.ready([station], 60), f"{station} did not catch up")
+            time.sleep(4)
+        site.kill(*site.running("induct"))
+        site.replace_disk("induct-4", "old", backup, newest_plan=True)
+        site.start(*inducts(0, 1, 2, 4))
+        stage.ready(["induct-4"], 25)
+        _ask_again(stage, writer, parcel)
+    stage.settle()
+
+
+@story("B11")
+def empty_disk_after_retirements(stage: Stage) -> None:
+    """Three of five are retired and three are added. One has an empty disk while its mirror is paused."""
+    site, _, writer = stage.open(5, robots=1, ejects=1)
+    for station in inducts(4, 3, 2):
+        with stage.episode("a retirement"):
+            site.kill(station)
+            need(site.retire(station) == 0, "a dead station could not be retired")
+            need(stage.ready(site.in_service(), 40), "the ledgers did not move")
+            time.sleep(4)
+    parcel = carried(stage, writer, "induct-0")
+    with stage.episode("growth, and an empty disk"):
+        added = [site.add_node("induct", x, 2) for x in (2, 4, 6)]
+        risks = [f"--accept=off:{station}" for station in site.retired]
+        need(site.apply(*risks, change="grow")[0] == 0, "the growth was refused")
+        site.kill("induct-0")
+        site.replace_disk("induct-0", "empty", newest_plan=True)
+        site.start(*added)
+        stage.ready(added, 30)
+        site.pause("induct-1")
+        site.start("induct-0")
+        stage.ready(["induct-0"], 20)
+        _ask_again(stage, writer, parcel)
+        site.resume("induct-1")
+    stage.settle()
+
+
+@story("B11")
+def restored_state(stage: Stage) -> None:
+    """A station's whole `state` folder is restored, with its belt, while a parcel from it is on its way."""
+    site, warehouse, writer = stage.open(max(stage.size, 3), robots=2, without=["robot"])
+    parcel = stage.save(writer, "induct-0", "eject-2")
+    with stage.episode("backup"):
+        site.kill("induct-0")
+        backup = site.backup_state("induct-0")
+    stage.settle()
+    with stage.episode("the folder is restored"):
+        site.start("robot-0")
+        need(warehouse.wait_for(parcel, ["picked_up"], station="induct-1"), "no pickup")
+        site.pause("robot-0")
+        site.kill("induct-0")
+        site.replace_state("induct-0", backup)
+        site.start("induct-0", "robot-1")
+        time.sleep(20)
+        site.resume("robot-0")
+    stage.settle()
+    stage.save(writer, "induct-0")

@@ -266,3 +266,31 @@ def _rows(path: Path) -> str:
         rows = sorted(connection.execute("SELECT * FROM entries"))
         connection.close()
     return hashlib.sha256(repr(rows).encode()).hexdigest()
+
+
+@story("O7")
+def moves(stage: Stage) -> None:
+    """Under load, nodes move to other machines. Each time, some others are away and miss the new plan."""
+    site, warehouse, _ = stage.open(max(stage.size, 5), robots=4)
+    warehouse.start_load(writers=3, pause_s=5, extras=False)
+    time.sleep(4)
+    for node, machine, away in (
+        ("induct-0", "induct-20", ["induct-2", "eject-1", "robot-0"]),
+        ("eject-0", "eject-20", ["induct-0", "robot-1", "robot-2"]),
+        ("induct-1", "induct-0", ["eject-0", "robot-3"]),  # the machine that induct-0 has left
+        ("robot-0", "robot-20", ["induct-1", "eject-2"]),
+    ):
+        with stage.episode("a node moves", [node]):
+            site.kill(node)
+            (site.kill if stage.dice.random() < 0.5 else site.pause)(*away)
+            site.move(node, machine)
+            need(site.apply(change="move")[0] == 0, f"{node} could not be moved")
+            if node == "induct-1":
+                site.replace_disk(node, "empty")
+            site.install(node)
+            site.start(node)
+            time.sleep(3)
+            site.resume(*away)
+            site.start(*away)
+        stage.settle()
+        time.sleep(5)

@@ -109,3 +109,65 @@ def mirror_reads(stage: Stage) -> None:
                     warehouse.read(parcel, "induct-2", name_station=False)
                 time.sleep(0.03)
         stage.settle()
+
+
+def _survey_everywhere(stage: Stage, owner: str) -> None:
+    for station in stage.site.running("induct"):
+        stage.warehouse.survey(owner, station)
+
+
+@story()
+def lagging_mirror(stage: Stage) -> None:
+    """A mirror misses a cancel and two tasks. It is asked for lists, also once their station is dead."""
+    site, _, writer = stage.open(6, robots=1, without=["robot"])
+    parcel = stage.save(writer, "induct-0")
+    _survey_everywhere(stage, "induct-0")
+    with stage.episode("a mirror lags"):
+        site.cut(inducts(1), inducts(0, 2, 3, 4, 5))
+        need(writer.insist(parcel.cancel()) == 200, "no cancel")
+        for _ in range(2):
+            stage.save(writer, "induct-0")
+        _survey_everywhere(stage, "induct-0")
+        site.kill("induct-0")
+        site.heal()
+        for _ in range(3):
+            time.sleep(3)
+            _survey_everywhere(stage, "induct-0")
+    stage.settle()
+    _survey_everywhere(stage, "induct-0")
+
+
+@story("O4")
+def retired_behind_cut(stage: Stage) -> None:
+    """A station is retired while neither the wire nor the operator reaches it. Its clients still do."""
+    site, warehouse, writer = stage.open(6, robots=1, without=["robot"])
+    parcel = stage.save(writer, "induct-0")
+    with stage.episode("a retired station is cut off"):
+        site.cut(inducts(0), site.nodes())
+        site.cut_operator(inducts(0))
+        time.sleep(3)
+        need(site.retire("induct-0") == 0, "the station was not retired")
+        patience_s = site.rules["give_up_s"] + 60
+        need(warehouse.wait_for(parcel, seconds=patience_s, station="induct-1"), "no outcome")
+        _survey_everywhere(stage, "induct-0")
+        read_everywhere(stage, parcel)
+    stage.settle()
+    _survey_everywhere(stage, "induct-0")
+
+
+@story()
+def pause_beyond_retention(stage: Stage) -> None:
+    """Tasks end while the stream's readers are away. Their stations then stop for over `retention_s`."""
+    site, warehouse, writer = stage.open(6, robots=1, without=["robot"], retention_s=20)
+    warehouse.readers_away = True
+    time.sleep(3)
+    for station in inducts(0, 3):
+        need(writer.insist(stage.save(writer, station).cancel()) == 200, "no cancel")
+    time.sleep(2)
+    with stage.episode("a long pause"):
+        site.pause("induct-0")
+        site.kill("induct-3")
+        warehouse.readers_away = False
+        time.sleep(25)
+        site.resume("induct-0")
+    stage.settle()

@@ -137,3 +137,9 @@ class Stage:
 def read_everywhere(stage: Stage, parcel: Parcel, **how: Any) -> None:
     for station in stage.site.running("induct"):
         stage.warehouse.read(parcel, station, **how)
+
+
+def carried(stage: Stage, writer: Writer, station: str) -> Parcel:
+    parcel = stage.save(writer, station)
+    need(stage.warehouse.wait_for(parcel), "no delivery")
+    return parcel

@@ -4,9 +4,13 @@ import signal
 import socket
 import threading
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from itertools import product
 
-from audit.site.stories.stage import Stage, need, story
+from audit.site.clients import Parcel, Writer
+from audit.site.deployment import SetupFailed, Site
+from audit.site.stories.stage import Stage, carried, need, story
 
 
 def _mid_transfer(stage: Stage, station: str, how: str) -> None:
@@ -59,3 +63,143 @@ def paused_while_unloading(stage: Stage) -> None:
 @story()
 def killed_while_loading(stage: Stage) -> None:
     _mid_transfer(stage, "induct-0", "kill")
+
+
+MOMENTS = ("Ask", "Held", "Go", "lift")  # three signals of the interlock, and the middle of the lift
+
+
+@contextmanager
+def tapped(machine: str) -> Iterator[socket.socket]:
+    """Overhears the IP packets that a machine sends and gets."""
+    with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(3)) as tap:
+        tap.bind((machine, 3))
+        tap.settimeout(0.2)
+        yield tap
+
+
+def overhear(site: Site, tap: socket.socket, station: str, name: str) -> bytes | None:
+    """The next signal of that name to or from the station. A `Held` that ends in nil is a refusal."""
+    address, end = socket.inet_aton(site.address(station)), site.now() + 25
+    while site.now() < end:
+        with suppress(TimeoutError):
+            packet = tap.recv(2048)
+            is_signal = address in (packet[12:16], packet[16:20]) and packet[28:].startswith(b"interlock")
+            if is_signal and name.encode() in packet and not (name == "Held" and packet[-1] == 0xC0):
+                return packet[28:]
+    return None
+
+
+def _stop_at(stage: Stage, writer: Writer, station: str, moment: str, nodes: list[str]) -> Parcel | None:
+    """Submits a parcel, and pauses the nodes at that moment of its transfer. None if it never came."""
+    site, parcel = stage.site, stage.warehouse.parcel("induct-0", "eject-0")
+    processes = [site.processes[node] for node in nodes]
+    with tapped("robot-0") as tap:
+        threading.Thread(target=writer.submit, args=[parcel]).start()
+        heard = overhear(site, tap, station, "Go" if moment == "lift" else moment)
+        if heard and moment == "lift":
+            time.sleep(stage.dice.uniform(0.1, 1.1))
+        for process in processes if heard else ():
+            process.send_signal(signal.SIGSTOP)  # the calls below would be too late
+    if not heard:
+        return None
+    site.record.add("transfer", task=parcel.name, robot="robot-0", station=station, moment=moment)
+    site.pause(*nodes)
+    return parcel
+
+
+def _at_every_moment(stage: Stage, station: str, kill: bool) -> None:
+    """The robot, the station or both stop at each moment of a transfer, and are soon back."""
+    site, warehouse, writer = stage.open(min(stage.size, 3), robots=1, ejects=1)
+    cases = list(product(MOMENTS, (["robot-0"], [station], ["robot-0", station])))
+    hits = 0
+    for moment, nodes in stage.dice.sample(cases, len(cases)):
+        with stage.episode("a fault in a transfer", nodes, moment=moment):
+            if not (parcel := _stop_at(stage, writer, station, moment, nodes)):
+                continue
+            hits += 1
+            if kill:
+                site.kill(*nodes)
+                if stage.dice.random() < 0.5 and "robot-0" in nodes:
+                    site.replace_disk("robot-0", "empty", newest_plan=True)
+            if "induct-0" not in nodes and stage.dice.random() < 0.5:
+                writer.insist(parcel.cancel(), 0)
+            time.sleep(4)
+            (site.start if kill else site.resume)(*nodes)
+            warehouse.wait_for(parcel, seconds=15)
+            stage.ready(["induct-0"], 20)
+    need(hits > len(cases) / 2, "too few transfers began")
+    stage.settle()
+
+
+@story()
+def kills_in_loading(stage: Stage) -> None:
+    _at_every_moment(stage, "induct-0", kill=True)
+
+
+@story()
+def kills_in_unloading(stage: Stage) -> None:
+    _at_every_moment(stage, "eject-0", kill=True)
+
+
+@story()
+def pauses_in_loading(stage: Stage) -> None:
+    _at_every_moment(stage, "induct-0", kill=False)
+
+
+@story()
+def pauses_in_unloading(stage: Stage) -> None:
+    _at_every_moment(stage, "eject-0", kill=False)
+
+
+def _robot_forgets(stage: Stage, station: str) -> None:
+    """A robot dies in a transfer. It is back with an old `state`, with none, or only after the outcome."""
+    site, warehouse, writer = stage.open(min(stage.size, 3), robots=1, ejects=1)
+    carried(stage, writer, "induct-0")
+    time.sleep(4)
+    with stage.episode("backup"):
+        site.kill("robot-0")
+        old = site.backup_state("robot-0")
+        site.start("robot-0")
+    for backup, moment in ((old, "lift"), ({}, "Held"), (None, stage.dice.choice(MOMENTS[1:]))):
+        with stage.episode("a robot dies in a transfer", moment=moment):
+            parcel = _stop_at(stage, writer, station, moment, ["robot-0"])
+            if not parcel:
+                raise SetupFailed("no transfer began")
+            site.kill("robot-0")
+            if backup is not None:
+                site.replace_state("robot-0", backup)
+                site.start("robot-0")
+            warehouse.wait_for(parcel, seconds=site.rules["give_up_s"] + 30)
+            site.start("robot-0")
+    stage.settle()
+    stage.save(writer, "induct-0")
+
+
+@story()
+def robot_forgets_loading(stage: Stage) -> None:
+    _robot_forgets(stage, "induct-0")
+
+
+@story()
+def robot_forgets_unloading(stage: Stage) -> None:
+    _robot_forgets(stage, "eject-0")
+
+
+@story("O14")
+def robot_with_full_disk(stage: Stage) -> None:
+    """The disk of the robot in the berth is full. Another robot has to carry the parcels."""
+    site, warehouse, writer = stage.open(1, robots=2, ejects=1, without=["robot-1"])
+    carried(stage, writer, "induct-0")
+    time.sleep(10)  # it drives back to the dock
+    with stage.episode("a robot's disk is full"):
+        site.fill_disk("robot-0", True)
+        began, parcel = site.now(), stage.save(writer, "induct-0")
+        time.sleep(5)
+        site.start("robot-1")
+        warehouse.wait_for(parcel, seconds=site.rules["give_up_s"] + 30)
+        site.record.add("awaited", t0=began, task=parcel.name, why="another robot's disk was full")
+        site.fill_disk("robot-0", False)
+        site.kill("robot-1")
+        site.start("robot-0")
+        warehouse.wait_for(stage.save(writer, "induct-0"))
+    stage.settle()
