@@ -365,6 +365,12 @@ def false_pieces_keep_a_plan_from_a_station(j: Judge) -> None:
     a_station_stays_on_an_old_plan(j)
 
 
+@lie("C14")
+def a_robot_that_was_soon_back_with_its_deck_leaves_doubt(j: Judge) -> None:
+    transfer = last(one for one in j.of["transfer"] if j.tasks[one["task"]].state == "delivered")
+    rewrite(j.tasks[transfer["task"]], state="undeliverable", reason="unconfirmed")
+
+
 def report(paths: Sequence[Path]) -> int:
     """Exit status 1 if a promise is judged in these records, and no lie about it was found."""
     records = sorted((load(path) for path in paths), key=len)

@@ -89,3 +89,35 @@ def test_a_lie_is_found(promise, lie):
     judge = judged_record(delivery())
     lie(judge)
     assert promise in broken(judge.events)
+
+
+def stop(t, node="robot-0"):
+    return line(t, "pause", node=node)
+
+
+def go_on(t, node="robot-0"):
+    return line(t, "resume", node=node)
+
+
+PICK = lift(3, "pick", "induct-0")
+AGREED = line(3, "transfer", task=TASK, robot="robot-0", station="induct-0")
+NO_DECK = line(6, "disk", node="robot-0", kind="empty", whole_state=True)
+NO_DISK = line(6, "disk", node="robot-0", kind="empty")
+
+
+@pytest.mark.parametrize(
+    ("middle", "excused"),
+    [
+        pytest.param([PICK, stop(3.5)], True, id="it stops in the lift for good"),
+        pytest.param([AGREED, stop(3)], True, id="it agrees, and stops for good"),
+        pytest.param([PICK, stop(3.5), NO_DECK, go_on(7)], True, id="it is back with no record"),
+        pytest.param([PICK, stop(3.5), NO_DISK, go_on(7)], False, id="it is back with its deck's file"),
+        pytest.param([PICK, stop(3.5), go_on(70)], False, id="it is back before the outcome"),
+        pytest.param([PICK, stop(5)], False, id="it stops after the lift"),
+        pytest.param([PICK, stop(5), NO_DECK, go_on(7)], False, id="it loses its record after the lift"),
+        pytest.param([PICK, stop(3.5, "induct-0"), go_on(79.5, "induct-0")], False, id="the station stops"),
+        pytest.param([stop(3)], False, id="it stops in no transfer"),
+    ],
+)
+def test_unconfirmed_is_excused_only_where_nobody_can_know(middle, excused):
+    assert ("C14" not in broken(record(middle, "undeliverable", "unconfirmed"))) == excused

@@ -7,6 +7,7 @@ from math import inf
 from audit.site.checks.evidence import (
     SLACK_S,
     Judge,
+    Task,
     acknowledged,
     may_stand,
     name_of,
@@ -33,6 +34,13 @@ def check_newest(judge: Judge) -> None:
                 )
 
 
+def _known_to_have_left(judge: Judge, task: Task, t: float) -> bool:
+    """Until its station can know that the lift has ended, a parcel may still be on the belt."""
+    if any(one.task["state"] == "picked_up" and one.event["t"] < t - SLACK_S for one in task.sightings):
+        return True
+    return any(judge.could_tell(pick["robot"], task.induct, pick["t"], t) for pick in task.picks)
+
+
 def check_belts(judge: Judge) -> None:
     queue = judge.rules["queue"]
     for event in judge.http:
@@ -43,7 +51,8 @@ def check_belts(judge: Judge) -> None:
             most = sum(
                 bool(task.sightings)
                 and min(map(sent, task.requests), default=0) < event["t"]
-                and min(task.picked_at + SLACK_S, task.ended_by) > event["t0"]
+                and task.ended_by > event["t0"]
+                and not _known_to_have_left(judge, task, event["t0"])
                 for task in here
             )
             judge.case(

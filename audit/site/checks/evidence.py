@@ -21,6 +21,7 @@ ENDED = ("delivered", "undeliverable", "cancelled")
 ON_BELT = ("waiting", "claimed")
 
 
+LIFT_S = 1.0  # the `handling_s` of these sites
 SLACK_S = 0.5  # between a station's act and a robot's log line about it
 
 
@@ -256,6 +257,20 @@ class Judge:
             total += max(0, min(b, ended) - max(a, until))
             until = max(until, min(b, ended))
         return total
+
+    def could_tell(self, robot: str, station: str, began: float, ended: float) -> bool:
+        """Within that span both ran at once for long enough to finish a lift, and to tell its result."""
+        spans = sorted(
+            (a, b)
+            for node in (robot, station)
+            for kind, a, b in self.outages[node]
+            if kind in ("dead", "paused")
+        )
+        together_s, until = 0.0, began
+        for a, b in (*spans, (ended, ended)):
+            together_s += max(0, min(a, ended) - until)
+            until = max(until, b)
+        return together_s > LIFT_S + SLACK_S
 
     def is_retained(self, task: Task, t: float) -> bool:
         """Its station must still hold it at that time."""

@@ -4,6 +4,7 @@ from math import inf
 from typing import Any
 
 from audit.site.checks.evidence import (
+    LIFT_S,
     ON_BELT,
     SLACK_S,
     Failure,
@@ -174,6 +175,27 @@ def check_progress(judge: Judge, task: Task) -> None:
         judge.none_of("C12", task, untrue + back, f"lifted by {sorted(carriers)}; {picked[0]}, and then")
 
 
+def _nobody_can_know(judge: Judge, task: Task) -> bool:
+    """The robot stopped in a transfer of this parcel, and never told the result or came back with no record.
+
+    The vehicles of these sites have no load sensor, so their deck's file is their only record.
+    """
+    t = task.ended_by
+    transfers = [(one["t"], one["robot"], one["at"]) for one in task.lifts if one["at"] != "reject"]
+    transfers += [
+        (one["t"], one["robot"], one["station"]) for one in judge.of["transfer"] if one["task"] == task.name
+    ]
+    if not (transfers := [one for one in transfers if one[0] < t]):
+        return False
+    began, robot, station = max(transfers)
+    for disk in judge.of["disk"]:
+        if disk.get("whole_state") and disk["node"] == robot and began < disk["t"] < t:
+            return not judge.could_tell(robot, station, began, disk["t"])
+    away_s = judge.out(robot, began, t, ["dead", "paused"])
+    is_lasting = away_s >= judge.rules["give_up_s"] - LIFT_S - SLACK_S
+    return is_lasting and not judge.could_tell(robot, station, began, t)
+
+
 def check_reasons(judge: Judge, task: Task) -> None:
     reason, t, give_up_s = (
         task.ends[0].task["reason"] if task.ends else None,
@@ -203,7 +225,7 @@ def check_reasons(judge: Judge, task: Task) -> None:
             one.get("beyond_bound") for one in judge.of["episode"]
         )
         if not beyond:
-            judge.case("C14", gone or lost or both, t, text, task.name)
+            judge.case("C14", gone or lost or both or _nobody_can_know(judge, task), t, text, task.name)
     elif reason == "eject_down":
         judge.case(
             "C15",
