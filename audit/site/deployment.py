@@ -10,15 +10,20 @@ import re
 import resource
 import shutil
 import signal
+import sqlite3
 import subprocess
 import sys
+import tempfile
 import threading
 import tomllib
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import closing, suppress
 from datetime import datetime
 from pathlib import Path
 from typing import Any
+
+from msgspec import msgpack
 
 from audit.site.record import Record
 
@@ -53,6 +58,15 @@ def _run(*command: str, text: str | None = None) -> None:
     subprocess.run(command, input=text, text=True, check=True)
 
 
+def rows_of(path: Path) -> list[Any]:
+    """What a disk holds, read from a copy."""
+    with tempfile.TemporaryDirectory() as folder:
+        for part in path.parent.glob(path.name + "*"):
+            shutil.copy(part, folder)
+        with closing(sqlite3.connect(f"{folder}/{path.name}")) as connection:
+            return sorted(connection.execute("SELECT * FROM entries"))
+
+
 class Site:
     def __init__(
         self,
@@ -73,7 +87,7 @@ class Site:
         self.carrying: dict[str, str | None] = {}
         self.on_lift: Callable[[str, str, str], None] | None = None
         self.log_lines: Counter[tuple[str, int, str, int]] = Counter()
-        self._pumps: list[threading.Thread] = []
+        self._pumps: dict[str, threading.Thread] = {}
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         self._rules: list[str] = []
         self._machine = {f"induct-{n}": f"induct-{host}" for n, host in enumerate(hosts or ())}
@@ -249,10 +263,10 @@ class Site:
                     command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
                 )
                 self.processes[node] = process
-                self._pumps.append(
-                    threading.Thread(target=self._pump, args=(node, process, may_refuse), daemon=True)
+                self._pumps[node] = threading.Thread(
+                    target=self._pump, args=(node, process, may_refuse), daemon=True
                 )
-                self._pumps[-1].start()
+                self._pumps[node].start()
 
     def _pump(self, node: str, process: subprocess.Popen[str], may_refuse: bool) -> None:
         last = ""
@@ -306,6 +320,21 @@ class Site:
                 process.kill()
                 process.wait()
             self.record.add("kill", t=began, node=node, signal=int(how), dead_by=self.now())
+        for node in gone:
+            if node.startswith("robot"):
+                self._look_at_deck(node, began)
+
+    def _look_at_deck(self, robot: str, t: float) -> None:
+        """A robot that is killed as a lift begins may not have logged it. Its deck's file has the truth."""
+        self._pumps[robot].join(5)
+        with suppress(sqlite3.Error, KeyError):  # it was killed before it had written one
+            rows = {key: value for key, value, *_ in rows_of(self.home(robot) / f"state/{robot}.deck")}
+            deck = msgpack.decode(rows["deck"])
+            lift, aboard = deck["lift"], self.carrying.get(robot)
+            if lift and (lift["action"] == "pick") != bool(aboard):
+                uid = aboard or deck["label"]["task"]
+                self.carrying[robot] = None if aboard else uid
+                self.record.add("lift", t=t, robot=robot, action=lift["action"], uid=uid, at=lift["station"])
 
     def _signal(self, ev: str, how: signal.Signals, nodes: Iterable[str]) -> None:
         for node in nodes:
@@ -329,7 +358,7 @@ class Site:
             for path in self.work.glob("*/state/*.db")
         }
         self.kill(*self.running())
-        for pump in self._pumps:
+        for pump in self._pumps.values():
             pump.join(5)
         self.record.add("end", disk_bytes=sizes, log_lines=[[*key, n] for key, n in self.log_lines.items()])
 
@@ -382,6 +411,7 @@ class Site:
             path.unlink()
         for path, contents in backup.items():
             path.write_bytes(contents)
+        self.carrying.pop(node, None)
         self.record.add("disk", node=node, kind="old" if backup else "empty", whole_state=True)
 
     def fill_disk(self, node: str, full: bool) -> None:

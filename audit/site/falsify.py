@@ -371,6 +371,13 @@ def a_robot_that_was_soon_back_with_its_deck_leaves_doubt(j: Judge) -> None:
     rewrite(j.tasks[transfer["task"]], state="undeliverable", reason="unconfirmed")
 
 
+@lie("C12")
+def no_carrier_is_named(j: Judge) -> None:
+    last(one for one in requests(j, op="read", status=200) if one["answer"]["state"] == "picked_up")[
+        "answer"
+    ]["robot"] = None
+
+
 def report(paths: Sequence[Path]) -> int:
     """Exit status 1 if a promise is judged in these records, and no lie about it was found."""
     records = sorted((load(path) for path in paths), key=len)

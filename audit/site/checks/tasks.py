@@ -166,7 +166,7 @@ def check_progress(judge: Judge, task: Task) -> None:
     ]
     if picked:
         carriers = {pick["robot"] for pick in task.picks}
-        untrue = [one for one in picked if not carriers or one.task["robot"] not in (None, *carriers)]
+        untrue = [one for one in picked if one.task["robot"] not in carriers]
         back = [
             one
             for one in task.sightings

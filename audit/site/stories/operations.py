@@ -1,17 +1,14 @@
 """An operator's work: retirements, keys, tokens and changes of the plan."""
 
-import hashlib
 import shutil
 import socket
-import sqlite3
-import tempfile
 import threading
 import time
 from contextlib import suppress
-from pathlib import Path
 from typing import Any
 
 from audit.site.clients import ENDED, drain, send
+from audit.site.deployment import rows_of
 from audit.site.stories.stage import Stage, inducts, need, story
 
 
@@ -221,14 +218,14 @@ def housekeeping(stage: Stage) -> None:
             if ".db" in path.name
         }
         site.replace_disk("eject-1", "another's", other)
-        before = _rows(state / "eject-1.db")
+        before = rows_of(state / "eject-1.db")
         site.start("eject-1", may_refuse=True)
         status = None
         with suppress(Exception):
             status = site.processes["eject-1"].wait(15)
         site.kill("eject-1")
         site.record.add(
-            "wrong_disk", node="eject-1", status=status, unchanged=_rows(state / "eject-1.db") == before
+            "wrong_disk", node="eject-1", status=status, unchanged=rows_of(state / "eject-1.db") == before
         )
         site.replace_disk("eject-1", "old", own)
         site.start("eject-1", "eject-2")
@@ -255,17 +252,6 @@ def housekeeping(stage: Stage) -> None:
         }
         site.record.add("two_operators", exits=results, closed=closed)
         site.command("plan", "pull", quiet=True)
-
-
-def _rows(path: Path) -> str:
-    """A hash of what a disk holds, read from a copy."""
-    with tempfile.TemporaryDirectory() as folder:
-        for part in path.parent.glob(path.name + "*"):
-            shutil.copy(part, folder)
-        connection = sqlite3.connect(f"{folder}/{path.name}")
-        rows = sorted(connection.execute("SELECT * FROM entries"))
-        connection.close()
-    return hashlib.sha256(repr(rows).encode()).hexdigest()
 
 
 @story("O7")
