@@ -252,7 +252,9 @@ def check_episodes(judge: Judge) -> None:
                 judge.case("C26", task.state == "delivered", task.ended_by, text, task.name)
             elif episode["kind"] == "an eject station is away":
                 brief = episode["t"] - episode["t0"] < judge.rules["give_up_s"] - 5
-                spared = brief or task.eject not in episode["nodes"] or task.saved_by > episode["t"]
+                starting_s = judge.out(task.eject, episode["t"], episode["t"] + 10, ["dead"])
+                is_later = task.saved_by > episode["t"] + starting_s  # it is back once it runs
+                spared = brief or task.eject not in episode["nodes"] or is_later
                 judge.case(
                     "C28", task.state == "delivered" if spared else task.ends, task.ended_by, text, task.name
                 )
