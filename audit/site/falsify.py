@@ -378,6 +378,12 @@ def no_carrier_is_named(j: Judge) -> None:
     ]["robot"] = None
 
 
+@lie("O15")
+def a_node_exits_by_itself(j: Judge) -> None:
+    start = last(j.of["start"])
+    j.events.append(start | {"t": start["t"] + 1, "ev": "exit", "status": 3, "text": "crashed"})
+
+
 def report(paths: Sequence[Path]) -> int:
     """Exit status 1 if a promise is judged in these records, and no lie about it was found."""
     records = sorted((load(path) for path in paths), key=len)
