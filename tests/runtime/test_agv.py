@@ -86,6 +86,32 @@ def test_a_parcel_is_carried_by_a_third_partys_agv(tmp_path, version, upset):
         assert "validationError" not in site.log("agv")
 
 
+def test_a_failed_pick_and_a_cancelled_drop_move_no_parcel_until_they_have_been_done_again(tmp_path):
+    with bench(tmp_path, inducts=1, ejects=2) as site:
+        start_agv(site, "2.1.0")
+        with site.editing("robot-0") as robot:
+            robot["vehicle"]["load_type"] = "one that this vehicle can't lift"
+        site.start(*site.names)
+        assert site.submit("P", "eject-0").status_code == 201
+        eventually(lambda: len(deeds(site, "errors")) > 1)
+        assert '"pick"' in site.log("robot-0") and not deeds(site, "picked")
+        assert site.insist("GET", "/v1/tasks/P").json()["state"] == "waiting"
+
+        site.kill("robot-0")
+        with site.editing("robot-0") as robot:
+            robot["vehicle"]["load_type"] = "EPAL"
+        site.start("robot-0")
+        eventually(lambda: '"id":"drop-' in site.log("agv"))
+        site.kill("robot-0")  # its last will cancels the drop, unless that is over
+        time.sleep(3)
+        assert site.insist("GET", "/v1/tasks/P").json()["state"] == "picked_up" or deeds(site, "dropped")
+
+        site.start("robot-0")
+        assert site.await_state("P", "delivered", "undeliverable")["state"] == "delivered"
+        eventually(lambda: deeds(site, "dropped"))
+        assert deeds(site, "picked", "dropped") == [("picked", INDUCT_XY), ("dropped", (10, 16))]
+
+
 def test_an_agv_at_3_percent_charges_before_it_takes_a_parcel(tmp_path):
     """A full battery is good for 400 m, and it stops at 1%. So it has 8 m left, for a trip of 15."""
     rows = MAP.read_text().splitlines()

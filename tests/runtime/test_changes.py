@@ -133,6 +133,26 @@ def test_a_station_that_is_moved_leaves_no_second_copy_behind(tmp_path):
         site.await_state("AFTER", "delivered")
 
 
+def test_a_loading_in_doubt_outlasts_a_plan_that_restarts_its_station(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        with site.editing("site") as config:
+            config["handling_s"] = 3.0
+        site.start(*site.names)
+        site.submit("P")
+        eventually(lambda: '"pick"' in site.log("robot-0"))
+        site.running["robot-0"].send_signal(signal.SIGSTOP)
+        with site.editing("site") as config:
+            config["handling_s"] = 0.3
+            table = config["nodes"]["induct-0"]
+            table["dock"] = table["dock"].replace(site.host, own_address()[0])
+        plan(site, "apply", "--yes", "--accept", "stop:induct-0")
+        eventually(lambda: "restarting_for_plan" in site.log("induct-0"))
+        site.await_ready()
+        site.running["robot-0"].send_signal(signal.SIGCONT)
+        assert site.await_state("P", "delivered", "undeliverable")["state"] == "delivered"
+        assert site.log("robot-0").count('"pick"') == 1
+
+
 def test_a_node_refuses_the_disk_of_another_node_or_site(tmp_path):
     with bench(tmp_path / "a", inducts=1, ejects=2) as site, bench(tmp_path / "b", inducts=1) as other:
         for each in (site, other):
