@@ -20,6 +20,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.replication import Commits
 from skerry.ledger.state_transfer import Snapshot
 from skerry.model.ledger_rows import OutcomeKind, Row
+from skerry.model.ports import Label
 from tests.induct import explorer
 from tests.induct.explorer import STORIES, Story, explore
 
@@ -63,11 +64,9 @@ def trust_the_disk(patch: pytest.MonkeyPatch) -> None:
 
 
 def trust_the_ledger_and_not_the_belt(patch: pytest.MonkeyPatch) -> None:
-    def admit(
-        self: HandoverControl, row: Row, now: float, real: Callable[..., None] = HandoverControl._admit
-    ) -> None:
-        real(self, row, now)
-        self.parcels.setdefault(row.task, _Parcel(now, row.eject))
+    def admit(self: HandoverControl, row: Row, now: float) -> None:
+        self._belt.admit(Label(row.task, self._context.me, row.eject))
+        self.parcels[row.task] = _Parcel(now, row.eject)
 
     patch.setattr(HandoverControl, "_admit", admit)
 
