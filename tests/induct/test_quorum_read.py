@@ -8,8 +8,9 @@ import pytest
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Query
 from skerry.model.tasks import State, StatusCode, TaskRequest
-from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
+from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite, on_time
 from tests.induct.fakes import FakeHardware
+from tests.known_issues import expect, known_issue
 from tests.known_issues import expect, known_issue
 
 LAST = HOME + 5
@@ -28,6 +29,11 @@ def listed(site: FakeSite, at: NodeId) -> dict[str, str]:
 
 def streamed(site: FakeSite) -> list[str]:
     return [one.status.task_request.barcode for one in site.get(HOME, "outcomes", 0, 9).outcomes]
+
+
+def is_ever_ready(site: FakeSite) -> bool:
+    site.run(30, until=lambda: site.get(HOME, "health").ready)
+    return site.get(HOME, "health").ready
 
 
 class TestLists:
@@ -91,6 +97,17 @@ class TestStream:
         site.run(5)
         assert streamed(site) == ["p"]
         site.run(30)
+        assert streamed(site) == []
+
+    def test_an_outcome_does_not_age_at_a_lone_station_whose_cable_is_dead(self) -> None:
+        site = FakeSite(inducts=1, robots=0, retention_s=60.0)
+        site.submit("p")
+        site.ask(HOME, "cancel", "p")
+        site.cut.add(HOME)
+        site.run(120)
+        site.cut.clear()
+        assert streamed(site) == ["p"]
+        site.run(80)
         assert streamed(site) == []
 
     @pytest.mark.parametrize(("verb", "arguments"), [("outcomes", (0, 9)), ("page", (Query(),))])
@@ -198,6 +215,63 @@ def test_an_idle_station_notices_that_it_can_save_nothing() -> None:
     site.parted.clear()
     site.run(2)
     assert all(site.get(station, "health").ready for station in site.inducts)
+
+
+def test_a_station_that_hears_its_mirrors_and_is_not_heard_is_not_ready() -> None:
+    site = FakeSite(inducts=6, robots=0)
+    site.fate = lambda point: math.inf if (point.node, point.what) == (HOME, "wire") else 0.0
+    site.run(7)
+    assert not is_ever_ready(site)
+    site.fate = on_time
+    site.run(2)
+    assert site.submit("p") is StatusCode.SAVED
+
+
+def test_a_station_whose_mirrors_run_but_cannot_rejoin_is_not_ready() -> None:
+    """Two are dead and two have restarted, which leaves too few for a new generation."""
+    site = FakeSite(inducts=6, robots=0)
+    for mirror, for_s in zip(site.inducts[2:], (1, 1, math.inf, math.inf), strict=True):
+        site.crash(mirror, for_s=for_s)
+    site.run(7)
+    assert not is_ever_ready(site)
+    site.start(LAST)
+    site.run(3)
+    assert site.submit("p") is StatusCode.SAVED
+
+
+def test_a_station_is_not_ready_while_too_many_mirrors_have_full_disks() -> None:
+    site = FakeSite(inducts=6, robots=0)
+    for mirror in site.inducts[1:4]:
+        site.hardware[mirror].failing = "unwritten"
+    assert site.submit("p") is StatusCode.UNAVAILABLE
+    site.run(7)
+    assert not is_ever_ready(site)
+
+
+@known_issue(115, "a station learns that its disk is full only when it has something to write")
+def test_an_idle_station_with_a_full_disk_is_not_ready() -> None:
+    site = FakeSite(robots=0)
+    site.hardware[HOME].failing = "unwritten"
+    site.run(600)
+    expect(not is_ever_ready(site), site.get(HOME, "health"))
+
+
+@known_issue(50, "with no client, a lone station can't tell dead chutes from its own dead cable")
+def test_a_lone_station_ends_its_tasks_though_no_client_asks() -> None:
+    site = FakeSite(inducts=1, robots=0, late=[EJECT, OTHER_EJECT])
+    site.submit("p")
+    site.run(600)
+    expect(site.outcome("p") == "eject_down", site.outcome("p"))
+
+
+def test_a_mirror_that_lags_does_not_take_a_carrier_back_to_where_it_was_seen_before() -> None:
+    site = FakeSite(inducts=6)
+    site.hardware[EJECT].take = lambda *_: False
+    site.submit("p")
+    site.run(5)
+    site.parted |= {frozenset((LAST, other)) for other in (HOME, EJECT)}
+    site.run(20, until=lambda: site.nodes[HOME]._own.ledger.committed[site.handovers[0][1]].permits)
+    assert [site.status("p", at).last_seen for at in (HOME, LAST)] == [site.floor.cell_of(EJECT)] * 2
 
 
 class TestOldCopy:
