@@ -81,6 +81,10 @@ class EjectMonitor:
     def wire_works(self, until: float) -> None:
         self._wire_heard_at = max(self._wire_heard_at, until)
 
+    def wire_worked_lately(self, now: float) -> bool:
+        """On a wire that works, even an idle station hears an eject station answer a probe once a round."""
+        return now < self._wire_heard_at + ROUND_S + _URGENT_S
+
     def heard(self, eject: NodeId) -> bool:
         """True if it had been silent."""
         watch = self._watches.get(eject)
