@@ -186,6 +186,11 @@ def test_no_mistake_in_the_draft_holds_up_a_revocation(site, typo):
     assert "add robot-1" not in site.run("plan", "diff")[1]
 
 
+def test_nor_does_a_draft_that_is_gone(site):
+    site.folder.draft_file.unlink()
+    assert (site.revoke()[0], site.versions(), site.folder.draft_file.exists()) == (0, {2}, False)
+
+
 @pytest.mark.parametrize("secure", ["induct-0", "induct-2"])
 def test_a_change_of_plan_keeps_each_station_s_scheme_and_a_new_one_gets_https(site, secure):
     def addresses():

@@ -9,6 +9,7 @@ from unittest.mock import Mock
 import pytest
 
 from skerry.cli import main
+from skerry_testbed.dashboard.promise_status import PromiseMonitor
 from skerry_testbed.history import FileWriter
 from skerry_testbed.history.events import End, Handover, Note
 from skerry_testbed.history.integrity import note_failure
@@ -56,6 +57,27 @@ def test_a_promise_that_broke_in_a_failed_run_is_still_broken(tmp_path):
     Story().delivered().add(Handover("a", 1, "another", t=6)).save(tmp_path)
     note_failure(tmp_path, "machine-1", "robot-7 failed")
     assert skerry("check", tmp_path) == 1
+
+
+def test_a_promise_that_only_looks_broken_for_a_lost_file_is_not_called_broken(tmp_path, capsys):
+    out = tmp_path / "out"
+    scenario = scenario_in(tmp_path, "duration_s = 10", "[[load]]\nper_hour = 3600")
+    assert skerry("sim", scenario, "--out", out) == 0
+    (out / "history/sim.0.views").unlink()
+    assert skerry("check", out) == skerry("compare", out, "--out", tmp_path) == 3
+    assert "A PROMISE WAS BROKEN" not in capsys.readouterr().out
+
+
+def test_the_replay_of_a_damaged_history_shows_no_promise_as_kept(tmp_path):
+    (Story().delivered().save(tmp_path) / "history/checksums.json").write_text('{"lost": 0}')
+    monitor = PromiseMonitor(tmp_path)
+    monitor._judge(None)
+    assert not monitor._report.promises and "NO VERDICT" in monitor._report.note
+
+
+def test_a_node_that_raises_in_a_fuzz_seed_fails_the_run_and_breaks_no_promise(tmp_path, monkeypatch):
+    monkeypatch.setattr("skerry.eject.node.EjectNode.step", Mock(side_effect=KeyError))
+    assert skerry("fuzz", "--seed", 1, "--out", tmp_path) == 3
 
 
 @pytest.mark.parametrize("command", ["run", "up", "sim", "demo", "fuzz", "gather"])

@@ -13,10 +13,11 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.eject.receipt_store import ENTRIES_MAX, REPORTS_A_ROBOT, ReceiptEntry
+from skerry.induct.pending_requests import PENDING_MAX
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import Label, NodeContext
 from skerry.net import dock as said
-from skerry.net.authenticated_channel import BODY_BYTES
+from skerry.net.authenticated_channel import _SUPERSEDED, BODY_BYTES, Channel
 from skerry.net.wire import messages as wired
 from tests.induct.fake_site import EJECT, HOME, KEY, OTHER_EJECT, FakeSite
 from tests.induct.fakes import Point
@@ -24,8 +25,8 @@ from tests.induct.fakes import Point
 THIEF = 1
 
 
-def pose_as(site: FakeSite, node: NodeId, link: str) -> Callable[[NodeId, Any], None]:
-    """Takes the place of a node that is not running, and gives the means to speak in its name."""
+def channel_of(site: FakeSite, node: NodeId, link: str) -> Channel[Any]:
+    """Takes the place of a node that is not running."""
     context = NodeContext(node, site.floor, 3.0, KEY, Random(0), Mock(), Mock())
 
     def send(to: NodeId, packet: bytes) -> None:
@@ -35,11 +36,17 @@ def pose_as(site: FakeSite, node: NodeId, link: str) -> Callable[[NodeId, Any], 
     channel = said.open_dock(context, port, 8) if link == "dock" else wired.open_wire(context, port)
     site.nodes[node] = Mock(step=lambda now, frames: now + 60, **{f"on_{link}": channel.receive})
     site._origins[node] = -site.now
+    return channel
+
+
+def pose_as(site: FakeSite, node: NodeId, link: str, gap_s: float = 0.01) -> Callable[[NodeId, Any], None]:
+    """Gives the means to speak in that node's name."""
+    channel = channel_of(site, node, link)
 
     def tell(to: NodeId, message: Any) -> None:
         channel.advance(site.now)
         channel.send(to, message)
-        site.run(0.01)
+        site.run(gap_s)
 
     return tell
 
@@ -165,6 +172,70 @@ def test_an_eject_station_cannot_drain_a_robot() -> None:
     site.vehicles[0].cell = site.floor.cell_of(OTHER_EJECT)
     pose_as(site, OTHER_EJECT, "dock")(0, said.Welcome(False, b"", 1 << 60, True))
     assert not site.nodes[0].drained
+
+
+@pytest.mark.parametrize(("victim", "link"), [(HOME, "wire"), (HOME, "dock"), (EJECT, "wire"), (0, "dock")])
+def test_an_eject_station_cannot_stop_a_node_by_calling_it_an_old_copy(victim: NodeId, link: str) -> None:
+    """The incarnation that it has to name is in the head of each of the node's packets."""
+    site = FakeSite(late=[OTHER_EJECT])
+    incarnation = getattr(site.nodes[victim], f"_{link}").incarnation
+    channel = channel_of(site, OTHER_EJECT, link)
+    for counter in range(3):
+        channel._emit(victim, _SUPERSEDED, incarnation, 0, counter)
+    site.submit("p")
+    site.run(30)
+    assert site.outcome("p") == "delivered"
+
+
+def carried_to(site: FakeSite, eject: NodeId) -> Label:
+    site.submit("p", eject)
+    site.run(1)
+    return site.vehicles[0].deck
+
+
+def test_a_request_that_was_forged_with_a_high_number_does_not_block_the_true_ones() -> None:
+    """It stays in the row when the key is replaced, and so does the eject station's incarnation."""
+    site = FakeSite()
+    forged = wired.UnloadRequest(carried_to(site, EJECT), 0, "", 1 << 62)
+    site.call(EJECT, lambda node, now: (node._wire.advance(now), node._wire.send(HOME, forged)))
+    site.run(30)
+    assert site.outcome("p") == "delivered"
+
+
+def test_an_eject_station_s_requests_leave_room_for_the_clients() -> None:
+    """Each waits for a commit, and here the mirrors are slow."""
+    site = FakeSite(late=[OTHER_EJECT])
+    label, tell = carried_to(site, OTHER_EJECT), pose_as(site, OTHER_EJECT, "wire", gap_s=0.0001)
+    tell(HOME, wired.Ping())
+    site.run(0.1)
+    site.fate = lambda point: 0.3 if point.what == "wire" and point.node in site.inducts else 0.0
+    for number in range(1, PENDING_MAX + 10):
+        tell(HOME, wired.UnloadRequest(label, 0, "", number))
+    site.run(0.01)
+    assert site.submit("q").value == 201
+
+
+@pytest.mark.xfail(strict=True, reason="bug 102: any robot can pass for the carrier that waits at the chute")
+def test_a_robot_that_claims_to_wait_with_a_lost_parcel_does_not_keep_its_task_open() -> None:
+    site, tell = thief_at(EJECT)
+    label = carried_to(site, EJECT)
+    site.crash(0)
+    for _ in range(600):
+        tell(EJECT, said.Arrived(label, ""))
+        site.run(1)
+    assert site.outcome("p") != "picked_up"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 102: any message shows that an eject station is not gone")
+def test_nor_does_an_eject_station_that_speaks_but_answers_no_question() -> None:
+    site = FakeSite(late=[OTHER_EJECT])
+    tell = pose_as(site, OTHER_EJECT, "wire")
+    carried_to(site, OTHER_EJECT)
+    site.crash(0)
+    for _ in range(600):
+        tell(HOME, wired.Ping())
+        site.run(1)
+    assert site.outcome("p") != "picked_up"
 
 
 numbers = st.integers(-(2**63), 2**63)
