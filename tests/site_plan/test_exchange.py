@@ -196,15 +196,26 @@ def test_a_robot_in_an_aisle_that_is_closed_keeps_its_old_plan_until_it_is_out()
         assert robot.plan.version == version
 
 
-@pytest.mark.parametrize("name", ["induct-0", "eject-1", "robot-0"])
-def test_a_station_stops_a_copy_that_has_been_superseded(name):
-    old, new, station = nodes((name, FIRST), (name, FIRST), ("eject-0", FIRST))
-    old.say(station, "old")
-    new.say(station, "new")
-    with pytest.raises(MustStop, match=f"a second copy of {name} is running, and eject-0 has gone over"):
+@pytest.mark.parametrize(
+    ("name", "names", "plan"),
+    [
+        *((name, ["induct-1"], signed(induct_1=9)) for name in ("induct-0", "eject-1", "robot-0")),
+        *((name, ["eject-2", "eject-0"], SECOND) for name in ("induct-0", "eject-1", "robot-0")),
+        ("induct-0", ["eject-0"], signed(eject_1=False)),
+    ],
+)
+def test_stations_stop_a_copy_that_has_been_superseded(name, names, plan):
+    old, new, *stations = nodes((name, plan), (name, plan), *((other, plan) for other in names))
+    for station in stations:
+        old.say(station, "old")
+        new.say(station, "new")
+    for station in stations[:-1]:
         old.say(station, "old again")
-    new.say(station, "new again")
-    assert station.heard == ["old", "new", "new again"]
+    with pytest.raises(MustStop, match=f"a second copy of {name} is running, and {names[-1]} has gone over"):
+        old.say(stations[-1], "old again")
+    for station in stations:
+        new.say(station, "new again")
+        assert station.heard == ["old", "new", "new again"]
 
 
 def test_a_robot_reports_two_copies_of_a_station_but_stops_neither():

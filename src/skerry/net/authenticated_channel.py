@@ -13,7 +13,8 @@ ever is. The ledger's recovery from a lost disk rests on that.
 An earlier incarnation that is still running is a second copy of the node. A station never goes back to an
 incarnation that it has seen superseded: it tells that copy to stop, and the copy raises `MustStop`. A robot
 only reports a second copy of a station, since it may have met the two in the wrong order, and no robot may
-stop a station.
+stop a station. Nor may one stolen key of an eject station stop any node. So a copy stops at the word of an
+induct station, of two eject stations, or of the only other station that the site has.
 
 On a site each pair of nodes has a key of its own, so no node can speak as another. The key is also derived
 from the plan, so only nodes that hold the same one understand each other.
@@ -79,6 +80,7 @@ class Channel(Generic[M]):
     """`name` keys the tags and prefixes the counters. `peers` bounds the tickets and messages remembered."""
 
     def __init__(self, context: NodeContext, link: Link, name: str, decoder: Decoder[M], peers: int) -> None:
+        self._context = context
         self._me = context.me
         self._random = context.random
         self._recorder = context.recorder
@@ -92,6 +94,7 @@ class Channel(Generic[M]):
         self._room = peers
         self._peers: dict[NodeId, _Peer] = {}
         self._sent: dict[int, _Sent] = {}
+        self._gone_over: set[NodeId] = set()  # the stations that have told this copy to stop
         self._counter = 0
         self._complain_at = -inf
         self.incarnation = self._fresh()
@@ -108,6 +111,7 @@ class Channel(Generic[M]):
         """The keys change. Incarnations and tickets stay, so no peer takes this node for restarted."""
         self._binding = self._plan_port.binding
         self._macs.clear()
+        self._gone_over.clear()
 
     def send(self, to: NodeId, message: M) -> None:
         body = _encode(message)
@@ -179,10 +183,19 @@ class Channel(Generic[M]):
     def _stop_if_superseded(self, sender: NodeId, incarnation: int) -> Received[M] | None:
         if incarnation != self.incarnation or kind_of(sender) is Kind.ROBOT:
             return self._drop("stale")
+        self._gone_over.add(sender)
+        if kind_of(sender) is Kind.EJECT and len(self._gone_over) < 2 and self._has_station_besides(sender):
+            difference = f"{name_of(sender)} has gone over to a second copy of {name_of(self._me)}"
+            self._complain("second_copy", difference, "switch the old one off, or give that station a new key")
+            return self._drop("stale")
         raise MustStop(
             f"a second copy of {name_of(self._me)} is running, and {name_of(sender)} has gone over to it. "
             "Leave this one off; or, if it is the right one, stop the other and start this one again"
         )
+
+    def _has_station_besides(self, other: NodeId) -> bool:
+        floor = self._context.floor
+        return any(station not in (self._me, other) for station in (*floor.induct_ids, *floor.eject_ids))
 
     def _meet_challenge(
         self, sender: NodeId, incarnation: int, offer: int, counter: int
