@@ -18,7 +18,7 @@ Steps = Iterator[None]
 class _PendingRequest(NamedTuple):
     steps: Steps
     until: float
-    give_up: Callable[[], None]
+    give_up: Callable[[], None] | None
 
 
 class PendingRequests:
@@ -30,12 +30,13 @@ class PendingRequests:
     def __len__(self) -> int:
         return len(self._pending)
 
-    def start(self, steps: Steps, until: float, give_up: Callable[[], None] = lambda: None) -> None:
+    def start(self, steps: Steps, until: float, give_up: Callable[[], None] | None = None) -> None:
+        """A request with no `give_up` is a node's, which asks again. Those leave half the room to clients."""
         if next(steps, _ENDED):
             return
-        if len(self._pending) < PENDING_MAX:
+        if len(self._pending) < (PENDING_MAX if give_up else PENDING_MAX // 2):
             self._pending.append(_PendingRequest(steps, until, give_up))
-        else:
+        elif give_up:
             give_up()
 
     def poll(self, now: float) -> float:
@@ -43,7 +44,8 @@ class PendingRequests:
         for request in pending:
             # Time comes first: after a pause, a client that has long gone must not have its task saved.
             if now >= request.until:
-                request.give_up()
+                if request.give_up:
+                    request.give_up()
             elif not next(request.steps, _ENDED):
                 self._pending.append(request)
         return min(now + _POLL_S, *(request.until for request in self._pending)) if self._pending else inf
