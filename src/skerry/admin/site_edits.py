@@ -84,7 +84,7 @@ def forget_robots(folder: SiteFolder, names: Iterable[str]) -> bool:
         site: Any = tomlkit.parse(folder.draft_file.read_text(encoding="utf-8"))
         for name in names:
             site["nodes"].pop(name, None)
-    except (TOMLKitError, ValueError, LookupError, TypeError, AttributeError):
+    except (OSError, TOMLKitError, ValueError, LookupError, TypeError, AttributeError):
         return False
     write_file(folder.draft_file, tomlkit.dumps(site).encode())
     return True

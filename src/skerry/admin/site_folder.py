@@ -78,7 +78,8 @@ class SiteFolder:
         )
         text, found = _EDITED_FROM.subn(line.encode(), self._draft_bytes(), count=1)
         write_file(self.plan_file, signed.data)
-        write_file(self.draft_file, text if found else f"{line}\n".encode() + text)
+        if self.draft_file.exists():
+            write_file(self.draft_file, text if found else f"{line}\n".encode() + text)
         write_file(self.endpoints_file, endpoints, secret=True)
 
     def check_can_save(self, signed: SignedPlan) -> None:
@@ -89,7 +90,7 @@ class SiteFolder:
 
     def _draft_bytes(self) -> bytes:
         with as_bad_input(f"{self.draft_file}: can't read it", OSError, briefly=True):
-            return self.draft_file.read_bytes()
+            return self.draft_file.read_bytes() if self.draft_file.exists() else b""
 
     def _endpoints_for(self, signed: SignedPlan) -> bytes:
         """Each station keeps its scheme. A new one gets https if any has it, so that no token goes bare."""
