@@ -14,6 +14,8 @@ from msgspec.structs import replace
 from skerry.model.errors import BadInput
 from skerry_testbed.checker import judge
 from skerry_testbed.history import read_history
+from skerry_testbed.history.files import FOLDER
+from skerry_testbed.history.integrity import SEAL, flaws
 
 _REST = 10
 _LEAST_REST_S = 3.0
@@ -55,6 +57,9 @@ class PromiseMonitor:
         try:
             if until is not None and self._views_bytes() > _MOST_LIVE_BYTES:
                 self._report = replace(self._report, note="the rest when the run ends")
+                return
+            if (self._run / FOLDER / SEAL).exists() and (found := flaws(self._run)):
+                self._report = PromiseReport(note=f"NO VERDICT: {found[0]}")
                 return
             findings = judge(read_history(self._run, until)).findings
         except (BadInput, OSError) as error:
