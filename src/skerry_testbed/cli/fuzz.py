@@ -66,4 +66,4 @@ def fuzz(
         for failure in trial.failures:
             click.echo(f"FAILED: {failure.story}")
         click.echo(f"To read what happened: skerry history {out}")
-    sys.exit(1 if tally.failed or tally.beyond_central else 0)
+    sys.exit(1 if tally.broken else 3 if tally.failed else 0)

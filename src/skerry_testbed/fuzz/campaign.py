@@ -23,6 +23,7 @@ class CampaignTotals:
     trials: int = 0
     failed: list[int] = field(default_factory=list)
     beyond_central: list[int] = field(default_factory=list)  # these are not among the failed
+    broken: bool = False  # a seed failed by more than a node's exception, which leaves it unjudged
     virtual_s: float = 0.0
     cpu_s: float = 0.0
     reached: Counter[str] = field(default_factory=Counter)
@@ -36,6 +37,7 @@ class CampaignTotals:
         self.reached.update(trial.reached)
         self.reached_by.update(trial.reached.keys())
         self.judged.update(trial.judged)
+        self.broken |= any(failure.clause != "exception" for failure in trial.failures)
         if trial.beyond_central:
             self.beyond_central.append(trial.seed)
         elif trial.failures:
