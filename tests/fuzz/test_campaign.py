@@ -78,7 +78,7 @@ def test_a_failure_prints_the_command_that_replays_it(monkeypatch, tmp_path):
     found = CliRunner().invoke(skerry, ["fuzz", "--first", "3", "--seeds", "1"])
     story, command = re.search(r"FAILED seed 3: (.*)\n +replay: skerry (.*)", found.output).groups()
     replayed = CliRunner().invoke(skerry, [*command.split(), "--out", str(tmp_path)])
-    assert found.exit_code == replayed.exit_code == 1
+    assert found.exit_code == replayed.exit_code == 3
     assert "ZeroDivisionError" in story and story in replayed.output
 
 

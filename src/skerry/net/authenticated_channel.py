@@ -186,7 +186,7 @@ class Channel(Generic[M]):
         self._gone_over.add(sender)
         if kind_of(sender) is Kind.EJECT and len(self._gone_over) < 2 and self._has_station_besides(sender):
             difference = f"{name_of(sender)} has gone over to a second copy of {name_of(self._me)}"
-            self._complain("second_copy", difference, "switch the old one off, or give that station a new key")
+            self._complain("second_copy", difference, "switch the old one off, if there is one")
             return self._drop("stale")
         raise MustStop(
             f"a second copy of {name_of(self._me)} is running, and {name_of(sender)} has gone over to it. "

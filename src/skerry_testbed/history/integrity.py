@@ -40,6 +40,8 @@ def damage(run: Path) -> list[str]:
     except (OSError, ValueError, TypeError):
         return [f"the run has not finished, or {FOLDER}/{SEAL} is lost"]
     found = _checksums(run / FOLDER)
+    # A note of a failure may come after the seal, and is a flaw of its own.
+    found = {name: found[name] for name in found if name in sealed or not name.endswith(".failure")}
     changed = sorted(name for name in sealed.keys() | found.keys() if sealed.get(name) != found.get(name))
     return [f"{FOLDER}/{name} {_CHANGED}" for name in changed]
 
