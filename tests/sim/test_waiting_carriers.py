@@ -58,6 +58,32 @@ def test_a_carrier_that_only_just_passed_the_guard_outlasts_a_dead_eject_station
     assert not simulation.physics.flat
 
 
+def low_carriers_at_a_dead_eject_station(away_s):
+    """Each has only just passed the guard, and all but one must wait in the line."""
+    floor = parse_floor(map_text(["E..C..C..C", "..........", ".........S"]))
+    fleet, stations = FleetSpec(5, (1.5, 1.5), 3.0, 2.0, 0.5), StationsSpec(berths=8, swap_s=1.4)
+    setup = FleetSetup(Scenario(battery=BatterySpec(), fleet=fleet, stations=stations), floor)
+    setup.start_cells, setup.first_charges = [floor.cell_at(0, 1)] * 5, [0.033, 0.03, 0.028, 0.028, 0.029]
+    simulation = Simulation(setup, STRATEGY, MemoryWriter, None, Failpoints())
+    simulation.start()
+    for number in range(5):
+        simulation.client.add(Arrival(0.1, f"P{number}", INDUCT, EJECT, 1800.0))
+    simulation.run_until(7)
+    assert len(simulation.physics.carriers()) == 5
+    simulation.inject(FaultSpec(for_s=away_s), [EJECT])
+    simulation.run_until(800)
+    return simulation
+
+
+def test_low_carriers_share_their_wait_so_the_last_in_the_line_does_not_run_flat():
+    assert not low_carriers_at_a_dead_eject_station(None).physics.flat
+
+
+def test_each_of_them_still_asks_the_station_when_its_turn_comes():
+    drops = low_carriers_at_a_dead_eject_station(300).writer.history().of(events.Drop)
+    assert {drop.at for drop in drops if drop.t > 7 + 300 + 1} == {EJECT}
+
+
 class CrashAfterTheTake(Failpoints):
     touches = 0
 
