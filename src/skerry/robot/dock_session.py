@@ -29,6 +29,7 @@ class DockSession:
         # Summed from the waits between its own messages, so that the robot's own pause doesn't count.
         self.silent_s = 0.0
         self._assumed_s = 0.0  # the part of that which it spent in the line, where it could hear nothing
+        self.silent_in_turn_s = 0.0  # the part since it last got the berth
 
     @property
     def outlasted(self) -> int:
@@ -48,6 +49,7 @@ class DockSession:
             gap_s = _SURE_GAP_S
         self.due = now + gap_s
         self.silent_s += gap_s
+        self.silent_in_turn_s += gap_s
 
     def hurry(self, now: float) -> None:
         """A packet has come that was no answer, such as a challenge. A handshake takes six packets in a row,
@@ -58,6 +60,7 @@ class DockSession:
         self.silent_s, self._assumed_s = self.silent_s - self._assumed_s, 0.0
         if self.silent_s > REPEAT_S and (early_s := self.due - now - _FIRST_REPEAT_S) > 0:
             self.due, self.silent_s = self.due - early_s, self.silent_s - early_s
+            self.silent_in_turn_s -= early_s
             self._backoff.reset()
 
     def begin_visit(self, visit: int) -> bool:
@@ -75,12 +78,13 @@ class DockSession:
         if self.silent_s >= SILENT_S:
             away_s = max(min(now - self.due, most_s), 0.0)
             self.silent_s, self._assumed_s = self.silent_s + away_s, self._assumed_s + away_s
-        self.interrupted, self.due = False, now
+        self.interrupted, self.due, self.silent_in_turn_s = False, now, 0.0
 
     def answered(self) -> None:
         self.due += REPEAT_S - self._backoff.wait_s
         self._backoff.skip_to_longest()
-        self.silent_s, self._assumed_s, self.was_answered = 0.0, 0.0, True
+        self.silent_s = self._assumed_s = self.silent_in_turn_s = 0.0
+        self.was_answered = True
 
     def turn_away(self, now: float) -> None:
         if not self.turned_away:
