@@ -20,3 +20,6 @@ Robots behind such a carrier get no turn until it has left. The station is silen
 
 ## What was tried and failed
 Nothing was tried and undone. Not counting the line at all was ruled out, since each robot at a dead station would then serve its whole wait alone. A battery that lasts only seconds can still run out in a long line, where a robot has no dock link.
+
+## Attempt to break it
+About 100 simulated cases of two to eight low carriers at an eject station that was dead, or came back. None used the reject lane of a station that was back. Some ran flat in the line: bug 104.

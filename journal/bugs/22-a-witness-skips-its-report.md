@@ -17,3 +17,6 @@ A witness may reach its charger with less in hand than before, so a long queue t
 
 ## What was tried and failed
 A reserve of 3% mends the case of 7%, but is still above the guard, so it was not used. A robot that would not reach a charger after the trip still charges first.
+
+## Attempt to break it
+Only read, and run with the cases of bug 104. Nothing was found.

@@ -19,3 +19,6 @@ A 500 or a gateway's error is now repeated for the client's patience, where it f
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+The client and the commands' exits were read, and nothing was run against them. No finding.

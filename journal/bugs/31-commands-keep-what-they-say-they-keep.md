@@ -19,3 +19,6 @@ One more flag, for a node whose key is lost or is not kept in the folder, and on
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+`plan pull` and `keys new` were read, and nothing was run against them. No finding.

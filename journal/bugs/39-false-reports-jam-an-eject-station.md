@@ -20,3 +20,6 @@ A true report that is still uncommitted when its robot is removed from the plan 
 
 ## What was tried and failed
 Bounding the label alone was not enough: reports to a ledger that doesn't answer fill the store just as well.
+
+## Attempt to break it
+A false report about a lost parcel was repeated 20 times a second for 600 s, and its task still ended. A false `Arrived` keeps it open: bug 102.

@@ -18,3 +18,6 @@ A vehicle that is really slower than 0.1 m/s may have its parcel given up on a l
 
 ## What was tried and failed
 Nothing. Refusing to load a robot with such a speed was ruled out, since it leaves saved rows as they are.
+
+## Attempt to break it
+Stated speeds were only read. Other words put an outcome off without end: bug 102.

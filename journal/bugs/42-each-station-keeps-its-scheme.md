@@ -17,3 +17,6 @@ On a site where only some stations have TLS, a new one without it is not reached
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Only read. No finding.

@@ -18,3 +18,6 @@ None known. The messages' format is unchanged.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+1,900 `Ready` messages with random changes to their auction records and status stopped no station. An eject station's key could still stop any node (bug 100), and block permits and clients (bug 101).

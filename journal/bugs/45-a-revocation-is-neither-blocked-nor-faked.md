@@ -24,3 +24,6 @@ Each answer costs the station one key agreement. From an old folder, or with ano
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Replayed, reflected and wrapped answers were thought through, and no way was found. A missing `site.toml` blocked a revocation, with exit status 2. It no longer does (`test_nor_does_a_draft_that_is_gone`).

@@ -24,3 +24,6 @@ A machine that fails while it is cut off still counts as lost, unless its folder
 ## What was tried and failed
 At first the peers ran on to the scenario's end. On three machines the run then ended with a broken promise, and so with exit status 1.
 Making the reader stricter was not tried, since it could not notice a file that is cut between two events, or missing.
+
+## Attempt to break it
+Each file of a sealed history was deleted, and cut in half. Without its views, a sound run read "A PROMISE WAS BROKEN", with exit status 1. And `skerry replay` showed a damaged history's promises as kept. Now a file that doesn't fit the seal gives no verdict in either. Both have tests in `tests/cli/test_exit_status.py`. An unsealed history is still judged for what it holds.

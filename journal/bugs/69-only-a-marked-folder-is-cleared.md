@@ -18,3 +18,6 @@ The folder of a run from before this change has no mark, and must be removed by 
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Every place that deletes was read. A run still clears `logs/`, `history/` and `disks/` of a folder that it has marked, with whatever somebody has put into them since.

@@ -18,3 +18,6 @@ A node that ends with a traceback now exits with 3, where it was 1.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+`skerry fuzz` exited with 1 when a node raised, though that seed was never judged. It now exits with 3, unless a seed failed in another way too. `tests/fuzz/test_campaign.py` expected the 1.

@@ -18,3 +18,6 @@ A field more in each of the two messages. A station can't catch up from stations
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Reflected votes, votes inside a challenge and votes under an eject station's key were thought through. No finding.
