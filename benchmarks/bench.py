@@ -200,7 +200,7 @@ def notes(scenario: str, runs: Runs) -> Iterator[str]:
             "the emulator fell behind": record.cost.emulator_fell_behind,
             f"on {record.machines} machines": record.machines > 1,
             "NOT JUDGED IN FULL": bool(record.flaws),
-            "BROKE A PROMISE": record.promises_kept is False,
+            "BROKE A PROMISE": not record.judgement.kept,
         }
         if found := [doubt for doubt, applies in doubts.items() if applies]:
             yield f"{scenario}, {record.setup.strategy}, seed {record.setup.seed}: {'; '.join(found)}."

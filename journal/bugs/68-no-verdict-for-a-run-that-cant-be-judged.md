@@ -26,4 +26,5 @@ At first the peers ran on to the scenario's end. On three machines the run then 
 Making the reader stricter was not tried, since it could not notice a file that is cut between two events, or missing.
 
 ## Attempt to break it
-Each file of a sealed history was deleted, and cut in half. Without its views, a sound run read "A PROMISE WAS BROKEN", with exit status 1. And `skerry replay` showed a damaged history's promises as kept. Now a file that doesn't fit the seal gives no verdict in either. Both have tests in `tests/cli/test_exit_status.py`. An unsealed history is still judged for what it holds.
+Each file of a sealed history was deleted, and cut in half. Without its views, a sound run read "A PROMISE WAS BROKEN", with exit status 1. And `skerry replay` showed a damaged history's promises as kept. The replay now gives no verdict, which has a test in `tests/cli/test_exit_status.py`.
+Exit status 3 for every damaged history was tried, and undone: it would also hide a promise that really broke. What there is is judged, and the report names the damage first.

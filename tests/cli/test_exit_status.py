@@ -59,15 +59,6 @@ def test_a_promise_that_broke_in_a_failed_run_is_still_broken(tmp_path):
     assert skerry("check", tmp_path) == 1
 
 
-def test_a_promise_that_only_looks_broken_for_a_lost_file_is_not_called_broken(tmp_path, capsys):
-    out = tmp_path / "out"
-    scenario = scenario_in(tmp_path, "duration_s = 10", "[[load]]\nper_hour = 3600")
-    assert skerry("sim", scenario, "--out", out) == 0
-    (out / "history/sim.0.views").unlink()
-    assert skerry("check", out) == skerry("compare", out, "--out", tmp_path) == 3
-    assert "A PROMISE WAS BROKEN" not in capsys.readouterr().out
-
-
 def test_the_replay_of_a_damaged_history_shows_no_promise_as_kept(tmp_path):
     (Story().delivered().save(tmp_path) / "history/checksums.json").write_text('{"lost": 0}')
     monitor = PromiseMonitor(tmp_path)

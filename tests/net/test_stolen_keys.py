@@ -21,6 +21,7 @@ from skerry.net.authenticated_channel import _SUPERSEDED, BODY_BYTES, Channel
 from skerry.net.wire import messages as wired
 from tests.induct.fake_site import EJECT, HOME, KEY, OTHER_EJECT, FakeSite
 from tests.induct.fakes import Point
+from tests.known_issues import expect, known_issue
 
 THIEF = 1
 
@@ -215,7 +216,7 @@ def test_an_eject_station_s_requests_leave_room_for_the_clients() -> None:
     assert site.submit("q").value == 201
 
 
-@pytest.mark.xfail(strict=True, reason="bug 102: any robot can pass for the carrier that waits at the chute")
+@known_issue(102, "any robot can pass for the carrier that waits at the chute")
 def test_a_robot_that_claims_to_wait_with_a_lost_parcel_does_not_keep_its_task_open() -> None:
     site, tell = thief_at(EJECT)
     label = carried_to(site, EJECT)
@@ -223,10 +224,10 @@ def test_a_robot_that_claims_to_wait_with_a_lost_parcel_does_not_keep_its_task_o
     for _ in range(600):
         tell(EJECT, said.Arrived(label, ""))
         site.run(1)
-    assert site.outcome("p") != "picked_up"
+    expect(site.outcome("p") != "picked_up", "the task is still open")
 
 
-@pytest.mark.xfail(strict=True, reason="bug 102: any message shows that an eject station is not gone")
+@known_issue(102, "any message shows that an eject station is not gone")
 def test_nor_does_an_eject_station_that_speaks_but_answers_no_question() -> None:
     site = FakeSite(late=[OTHER_EJECT])
     tell = pose_as(site, OTHER_EJECT, "wire")
@@ -235,7 +236,7 @@ def test_nor_does_an_eject_station_that_speaks_but_answers_no_question() -> None
     for _ in range(600):
         tell(HOME, wired.Ping())
         site.run(1)
-    assert site.outcome("p") != "picked_up"
+    expect(site.outcome("p") != "picked_up", "the task is still open")
 
 
 numbers = st.integers(-(2**63), 2**63)

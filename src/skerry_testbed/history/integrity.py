@@ -12,7 +12,6 @@ from skerry_testbed.history.files import FOLDER
 
 SEAL = "checksums.json"
 
-_CHANGED = "is not as the run left it"
 _CHUNK_BYTES = 1 << 20
 
 
@@ -40,15 +39,8 @@ def damage(run: Path) -> list[str]:
     except (OSError, ValueError, TypeError):
         return [f"the run has not finished, or {FOLDER}/{SEAL} is lost"]
     found = _checksums(run / FOLDER)
-    # A note of a failure may come after the seal, and is a flaw of its own.
-    found = {name: found[name] for name in found if name in sealed or not name.endswith(".failure")}
     changed = sorted(name for name in sealed.keys() | found.keys() if sealed.get(name) != found.get(name))
-    return [f"{FOLDER}/{name} {_CHANGED}" for name in changed]
-
-
-def is_changed_file(flaw: str) -> bool:
-    """What is left of such a history may show a promise as broken that was kept."""
-    return flaw.endswith(_CHANGED)
+    return [f"{FOLDER}/{name} is not as the run left it" for name in changed]
 
 
 def _checksums(folder: Path) -> dict[str, int]:

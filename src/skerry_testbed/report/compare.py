@@ -92,8 +92,7 @@ def _ratio(value: float | None, base: float | None) -> str:
 
 
 def _broken(records: Sequence[Record]) -> str:
-    judged = (record for record in records if record.promises_kept is not None)
-    broken = {f.promise for record in judged for f in record.judgement.findings if f.broken}
+    broken = {f.promise for record in records for f in record.judgement.findings if f.broken}
     return ", ".join(map(str, sorted(broken))) or ("unknown" if any(r.flaws for r in records) else "none")
 
 

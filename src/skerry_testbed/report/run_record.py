@@ -22,7 +22,6 @@ from skerry_testbed.checker.metrics.resource_cost import Cost, cost
 from skerry_testbed.checker.metrics.run_statistics import Figures, figures, measured
 from skerry_testbed.history import History
 from skerry_testbed.history.events import Apart, Battery, End, Fault, FaultEnd, Setup, Start
-from skerry_testbed.history.integrity import is_changed_file
 
 FILE = "record.msgpack"
 
@@ -64,9 +63,7 @@ class Record(Struct, frozen=True):
 
     @property
     def promises_kept(self) -> bool | None:
-        """None if the history was damaged, or if it breaks no promise but is not the whole run."""
-        if any(map(is_changed_file, self.flaws)):
-            return None
+        """None if no promise broke in what there is to judge, but that is not the whole run."""
         return None if self.flaws and self.judgement.kept else self.judgement.kept
 
     @property
