@@ -69,6 +69,12 @@ class Readiness:
             return RETIRED
         if ledger.disk_failing:
             return DISK_FAILING
+        if ejects := self._ledgers.awaited_to_start:
+            return (
+                "on one or two hosts, most of the eject stations must confirm the plan: waiting for "
+                f"{in_words(ejects)}. Start them. If you can't, POST /v1/station/confirm-plan?version=N, "
+                "where N is the version of the site's newest plan"
+            )
         if held is not self._own and not ledger.is_member:
             return f"catching up: the ledger of {name_of(ledger.owner)} is on its way here"
         if ledger.generation is None:
@@ -122,6 +128,9 @@ class Readiness:
         if behind or generation.previous or not ledger.recovered:
             why = f"replicas that are not in step: {in_words(behind)}" if behind else "the ledger is moving"
             return Protection.DEGRADED, "; ".join(filter(None, (why if ledger.recovered else "", lacks)))
+        if ejects := ledger.awaited_to_move:
+            why = f"the ledger can't move until more eject stations have the plan: start {in_words(ejects)}"
+            return Protection.DEGRADED, "; ".join(filter(None, (why, lacks)))
         if len(generation.replicas) == 1:
             return Protection.NONE, lacks
         return Protection.REDUCED if lacks else Protection.FULL, lacks

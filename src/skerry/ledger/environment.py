@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from skerry.ledger.failure_detector import FailureDetector
 from skerry.ledger.placement import Placement
 from skerry.ledger.quorum import can_commit
+from skerry.ledger.witnesses import PlanWitnesses
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.net.wire.messages import Wire
@@ -17,6 +18,7 @@ class ReplicaEnvironment:
     wire: Wire
     placement: Placement
     detector: FailureDetector
+    plan_witnesses: PlanWitnesses
     retired: set[NodeId]  # only `LocalReplicas` adds to it
     written_off: set[NodeId]  # likewise: those of the retired whose loss an operator has accepted
 

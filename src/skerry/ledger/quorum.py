@@ -73,15 +73,18 @@ def is_outgrown(generation: Generation, heard: Set[NodeId], planned: Sequence[tu
 
 
 def can_recover(
-    generation: Generation, statuses: Mapping[NodeId, ReplicaStatus], planned: Sequence[tuple[NodeId, ...]]
+    generation: Generation,
+    statuses: Mapping[NodeId, ReplicaStatus],
+    witnesses: Set[NodeId],
+    planned: Sequence[tuple[NodeId, ...]],
 ) -> bool:
     """Whether these members prove that no generation has followed theirs, and hold all that it committed."""
     lost = lost_disks(generation, statuses)
-    outgrown = is_outgrown(generation, statuses.keys(), planned)
+    outgrown = is_outgrown(generation, witnesses, planned)
     for group in generation.groups:
         size, heard = len(group), [node for node in group if node in statuses]
         good = [node for node in heard if node not in lost]
-        probably_covered = len(heard) >= recovery_size(size) and not outgrown
+        probably_covered = _count(group, witnesses) >= recovery_size(size) and not outgrown
         certainly_covered = sum(statuses[node].recovered for node in heard) >= covering_size(size)
         if len(good) < covering_size(size) or not (probably_covered or certainly_covered):
             return False

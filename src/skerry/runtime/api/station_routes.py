@@ -63,6 +63,13 @@ async def accept_loss(backend: GivenBackend, stamp: Stamp = None) -> Done:
     return _done(answer, "the loss is accepted")
 
 
+@router.post("/station/confirm-plan", responses=documented(409))
+async def confirm_plan(backend: GivenBackend, version: int) -> Done:
+    """On one or two hosts: start without the eject stations, since this version of the plan is the newest."""
+    answer = await backend.runner.ask(partial(backend.station.requests.confirm_plan, version))
+    return _done(answer, "the plan is confirmed")
+
+
 @router.put("/nodes/{name}/drain", responses=documented(412))
 async def drain_node(backend: GivenBackend, name: DrainableName, stamp: Stamp = None) -> Done:
     """Takes this station, or any robot, out of service. It finishes what it has and takes no more."""

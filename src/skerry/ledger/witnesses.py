@@ -1,0 +1,103 @@
+"""Who may count as a witness of a ledger. Founding, recovery and catching up all go by this rule:
+
+    A *witness* is a node that has answered since it last started, and that would know if the ledger had
+    gone further. Silence is no evidence. An empty disk is evidence only while the failure bound counts it
+    among the two that a ledger may have lost, which is while the plan puts that ledger on it.
+
+    to conclude that            it takes
+    a mirror is in step         its acknowledgement, since its last greeting (`Replication.doubt`)
+    a ledger never existed      every station in service, or all but one (`one_may_be_silent`)
+    a generation is the latest  a recovery quorum (`quorum.py`) of its witnesses (`witnesses_among`), or else
+                                every station in service
+    the site has not grown      on one or two hosts, most of the eject stations (`PlanWitnesses`)
+
+A station that lacks the evidence waits for it, however long that takes, and says for whom.
+"""
+
+from collections.abc import Collection, Mapping, Set
+from itertools import islice
+
+from skerry.ledger.placement import ENOUGH_REPLICAS, Hosts, Placement
+from skerry.ledger.quorum import LOST_DISKS_BORNE, lost_disks
+from skerry.model.node_names import NodeId, number_of
+from skerry.model.ports import NodeContext
+from skerry.net.wire.messages import Ping, Wire
+from skerry.net.wire.replication import NO_BALLOT, Generation, ReplicaStatus
+
+_PINGS_AT_ONCE = 32
+
+
+def one_may_be_silent(hosts: Hosts, as_old: Collection[NodeId], retired: Set[NodeId]) -> bool:
+    """Four disks know of a ledger on five or six. If two are lost, one other may still be silent.
+
+    Only the stations that are `as_old` as the owner count, since its ledger may be from before the others
+    came. They have to be enough both before and after the retirements, since it may not have moved yet.
+    """
+    placement = Placement({station: hosts[station] for station in hosts if station in as_old})
+    return min(placement.size(), placement.size(retired)) >= ENOUGH_REPLICAS
+
+
+def witnesses_among(
+    statuses: Mapping[NodeId, ReplicaStatus], generation: Generation, planned: Collection[NodeId]
+) -> set[NodeId]:
+    """Leaves out the members that lack their copy of the ledger, unless it is `planned` on them.
+
+    The ledger may have left such a member long ago. Its note of that went with its disk, and nobody tells it
+    again. So any number of them can be ignorant, though their disks were replaced one at a time.
+    """
+    empty = {
+        node for node in generation.members if node in statuses and statuses[node].installed == NO_BALLOT
+    }
+    return statuses.keys() - (empty | lost_disks(generation, statuses)).difference(planned)
+
+
+class PlanWitnesses:
+    """The eject stations, as witnesses that this station's plan is not from before the site grew.
+
+    On one or two hosts, all the disks and plan files may be from that time, and nothing on them shows it.
+    So such a station starts only once more than half of its plan's eject stations have been heard, and a
+    ledger leaves such hosts only once half of every earlier plan's have. Whoever is heard holds the same
+    plan. The two sets share an eject station, which gives an old station the newer plan instead of an answer.
+    """
+
+    def __init__(self, context: NodeContext, wire: Wire, placement: Placement, retired: Set[NodeId]) -> None:
+        self._context = context
+        self._wire = wire
+        self._placement = placement
+        self._retired = retired
+        self.on_plan()
+
+    def on_plan(self) -> None:
+        self._unheard = dict.fromkeys(self._context.floor.eject_ids)  # the next to be asked first
+        self.confirmed_by_operator = False
+
+    def on_heard(self, node: NodeId) -> bool:
+        """True if that is news."""
+        is_news = node in self._unheard
+        self._unheard.pop(node, None)
+        return is_news
+
+    def ask(self) -> None:
+        for eject in list(islice(self._unheard, _PINGS_AT_ONCE)):
+            self._unheard[eject] = self._unheard.pop(eject)
+            self._wire.send(eject, Ping())
+
+    def awaited_to_start(self) -> list[NodeId]:
+        if self.confirmed_by_operator or not self._on_few_hosts(self._placement.hosts):
+            return []
+        return sorted(self._unheard) if 2 * len(self._unheard) >= len(self._context.floor.eject_ids) else []
+
+    def awaited_to_move(self, current: Collection[NodeId], wanted: Collection[NodeId]) -> list[NodeId]:
+        """Eject stations are numbered in turn, so a plan had those with the lowest numbers."""
+        if set(wanted) <= set(current) or not self._on_few_hosts(current):
+            return []
+        for count in self._context.plan_port.earlier_eject_counts:
+            ejects = [eject for eject in self._context.floor.eject_ids if number_of(eject) < count]
+            if 2 * len(unheard := self._unheard.keys() & ejects) > len(ejects):
+                return sorted(unheard)
+        return []
+
+    def _on_few_hosts(self, stations: Collection[NodeId]) -> bool:
+        hosts = self._placement.hosts
+        in_use = {hosts[station] for station in stations if station in hosts and station not in self._retired}
+        return self._context.plan_port.can_change and len(in_use) <= LOST_DISKS_BORNE
