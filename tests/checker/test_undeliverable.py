@@ -267,28 +267,31 @@ class TestCannotSave:
         retired = Retire(MIRRORS[0], t=80)
         assert refused(*crashed(MIRRORS[0], 50, 900), *crashed(restarted, 60, 61), retired) == NEEDLESS
 
-    def test_on_two_hosts_a_restart_waits_five_seconds_for_an_eject_station_that_is_away(self) -> None:
+    def test_on_two_hosts_a_restart_waits_for_its_eject_station_or_an_operator(self) -> None:
         def dies_after(seconds: float, hosts: str, *more: Event) -> Broken:
             named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}
             plan = Note(INDUCT, "plan_signed", {"hosts": named}, t=0)
             return refused(plan, *crashed(INDUCT, 60, 61), *crashed(MIRRORS[0], 61 + seconds, 900), *more)
 
         away = crashed(EJECT, 50, 900)
-        assert not dies_after(7, "aabb", *away)
-        assert dies_after(9, "aabb", *away) == dies_after(4, "aabb") == NEEDLESS
+        confirmed = Note(INDUCT, "plan_confirmed", {"version": 1}, t=66)
+        assert not dies_after(9, "aabb", *away)
+        assert not dies_after(7, "aabb", *crashed(EJECT, 50, 66))
+        assert dies_after(9, "aabb", *crashed(EJECT, 50, 66)) == dies_after(4, "aabb") == NEEDLESS
+        assert dies_after(9, "aabb", *away, confirmed) == NEEDLESS
         assert dies_after(4, "aabc", *away) == NEEDLESS
 
-    def test_on_two_hosts_a_new_station_waits_while_every_eject_station_of_its_plan_is_away(self) -> None:
+    def test_on_two_hosts_a_new_station_waits_while_half_of_its_plans_eject_stations_are_away(self) -> None:
         def on(hosts: str, *more: Event) -> Broken:
             named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}
             request = Submit("b", INDUCT, EJECT, t=100), Refuse("b", 503, t=130)
             plan = Note(INDUCT, "plan_signed", {"hosts": named}, t=0)
-            setup = replace(FOUR_STATIONS, rows=["EEEESS"])
+            setup = replace(FOUR_STATIONS, rows=["EEEESSS"])
             return Story(end=1000).add(setup, plan, *request, *more).broken()
 
         one, both = crashed(EJECT, 0, 900), (*crashed(EJECT, 0, 900), *crashed(EJECT + 1, 0, 900))
         assert not on("aabb", *both)
-        assert not on("aabb", *one, Note(INDUCT, "plan_held", {"ejects": ["eject-0"]}, t=0))
+        assert not on("aabb", *one, Note(INDUCT, "plan_held", {"ejects": ["eject-0", "eject-1"]}, t=0))
         assert on("aabb", *one) == on("aabc", *both) == NEEDLESS
         assert on("aabb", *one, *crashed(EJECT + 1, 50, 900)) == NEEDLESS
 

@@ -19,7 +19,7 @@ from skerry.eject import EjectConfig, EjectNode
 from skerry.induct import InductConfig, InductNode
 from skerry.model.floor import parse_floor
 from skerry.model.node_names import Kind, NodeId, kind_of
-from skerry.model.ports import NodeContext
+from skerry.model.ports import NodeContext, StaticPlan
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
 from skerry.robot import RobotConfig, RobotNode
 from tests.induct.fakes import (
@@ -39,6 +39,16 @@ FIRST, SECOND = HOME + 1, HOME + 2
 EJECT, OTHER_EJECT = Kind.EJECT + 0, Kind.EJECT + 1
 KEY = b"k" * 32
 UNIX_S = 1.8e9
+
+
+class GrowingPlan(StaticPlan):
+    """It knows which induct stations the site had at each of its growths, if a story tells it."""
+
+    def __init__(self) -> None:
+        self.sizes: list[int] = []
+
+    def inducts_as_old_as(self, station: NodeId) -> range:
+        return range(HOME, min((HOME + size for size in self.sizes if HOME + size > station), default=EJECT))
 
 
 def on_time(point: Point) -> float:
@@ -66,6 +76,7 @@ class FakeSite:
         self.floor = parse_floor(f"type octile\nheight 1\nwidth {len(row)}\nmap\n{row}")
         self.inducts = [Kind.INDUCT + number for number in range(inducts)]
         self.config = InductConfig(hosts=self._hosts(hosts), **config)
+        self.plan = GrowingPlan()
         self.robot_config = robot_config
         self.fate = fate  # returns a message's delay (inf loses it), or raises PowerCut
         self.now = self.wall_error_s = 0.0
@@ -152,6 +163,7 @@ class FakeSite:
             lambda: UNIX_S + self.now + self.wall_error_s,
             hardware,
             robots=self.vehicles.keys(),
+            plan_port=self.plan,
         )
         self._origins[node] = rng.randrange(1000) - self.now
         if kind_of(node) is Kind.INDUCT:

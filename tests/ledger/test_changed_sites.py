@@ -13,8 +13,8 @@ from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.ledger.test_generations import all_take_tasks, code, protections, replicas, restart_all
 
 
-def site_of(stations: int, *, room_for: int) -> FakeSite:
-    site = FakeSite(room_for, robots=0, late=range(HOME, HOME + room_for))
+def site_of(stations: int, *, room_for: int, **config: float) -> FakeSite:
+    site = FakeSite(room_for, robots=0, late=range(HOME, HOME + room_for), **config)
     site.inducts = []
     grow(site, stations)
     return site
@@ -22,6 +22,7 @@ def site_of(stations: int, *, room_for: int) -> FakeSite:
 
 def grow(site: FakeSite, by: int) -> None:
     site.inducts = [HOME + number for number in range(len(site.inducts) + by)]
+    site.plan.sizes.append(len(site.inducts))
     site.config = replace(site.config, hosts={station: str(station) for station in site.inducts})
     restart_all(site, *(station for station in site.inducts[:-by] if not site.running(station)))
     site.run(6)

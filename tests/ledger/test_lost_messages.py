@@ -87,7 +87,7 @@ def test_a_site_starts_within_two_seconds_on_a_lossy_wire(
         assert {site.get(station, "health").phase for station in site.inducts} == {"serving"}
 
 
-def test_a_new_plan_does_not_restart_the_wait_for_an_eject_station(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_new_plan_does_not_end_the_wait_for_an_eject_station(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(StaticPlan, "can_change", True)
     site = FakeSite(3, robots=0, hosts="aba")
     site.run(1)
@@ -95,8 +95,9 @@ def test_a_new_plan_does_not_restart_the_wait_for_an_eject_station(monkeypatch: 
     site.restart(HOME)
     site.run(3)
     site.call(HOME, lambda station, _: station._ledgers.on_plan(site.config.hosts, 60))
-    site.run(1.3)
+    site.run(10)
     assert site.get(HOME, "health").phase != "serving"
+    site.start(EJECT)
     site.run(1)
     assert site.get(HOME, "health").phase == "serving"
 

@@ -260,18 +260,32 @@ def test_a_site_that_grew_from_one_station_does_not_begin_again_while_no_eject_s
     assert (site.submit("P", EJECT), site.submit("Q", EJECT)) == (StatusCode.OK, StatusCode.SAVED)
 
 
-def test_a_station_that_has_its_ledger_gives_outcomes_though_no_eject_station_ever_answers():
+def test_a_station_whose_plan_is_confirmed_gives_outcomes_though_no_eject_station_ever_answers():
     site = Site("EE..S")
     site.simulation.inject(FaultSpec(kind="crash"), [0, EJECT])
     assert site.submit("P", EJECT) is StatusCode.SAVED
     site.simulation.inject(FaultSpec(kind="crash", for_s=0.01), [HOME, HOME + 1])
-    site.run(60)
+    site.run(1)
+    for at in (HOME, HOME + 1):
+        site.ask(lambda station, now, reply: station.requests.confirm_plan(1, now, reply), at)
+    site.run(59)
     assert site.read("P").status.reason == "eject_down"
 
 
-def test_on_two_hosts_a_dead_eject_station_delays_a_restart_by_no_more_than_the_checker_allows():
+def test_on_two_hosts_one_dead_eject_station_of_three_delays_no_restart():
+    site = Site("EE..S.S.S")
+    site.simulation.inject(FaultSpec(kind="crash"), [OTHER_EJECT])
+    site.simulation.inject(FaultSpec(kind="crash", for_s=0.01), [HOME, HOME + 1])
+    site.run(1)
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+
+
+def test_on_two_hosts_a_dead_eject_station_of_two_stops_a_restart_until_it_is_removed():
     site = Site("EE..S.S")
     site.simulation.inject(FaultSpec(kind="crash"), [OTHER_EJECT])
     site.simulation.inject(FaultSpec(kind="crash", for_s=0.01), [HOME, HOME + 1])
-    site.run(5)
+    site.run(10)
+    assert site.submit("P", EJECT) is StatusCode.UNAVAILABLE
+    site.apply("eject-1")
+    site.run(1)
     assert site.submit("P", EJECT) is StatusCode.SAVED

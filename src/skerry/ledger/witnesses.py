@@ -45,9 +45,7 @@ def witnesses_among(
     The ledger may have left such a member long ago. Its note of that went with its disk, and nobody tells it
     again. So any number of them can be ignorant, though their disks were replaced one at a time.
     """
-    empty = {
-        node for node in generation.members if node in statuses and statuses[node].installed == NO_BALLOT
-    }
+    empty = {node for node in statuses.keys() & generation.members if statuses[node].installed == NO_BALLOT}
     return statuses.keys() - (empty | lost_disks(generation, statuses)).difference(planned)
 
 

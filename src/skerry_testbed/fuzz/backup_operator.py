@@ -26,6 +26,7 @@ from skerry_testbed.sim.disk import MemoryDisk
 from skerry_testbed.world.scenario import FaultSpec
 
 _MORE_TIME_S = 70.0
+_OTHERS_LATE_S = 12.0
 _SETTLED_S = 3  # for the others to notice that a replica which they thought in step has restarted
 
 Pauses = Iterator[float]
@@ -114,8 +115,11 @@ class BackupOperator(SiteOperator):
         borne = disks_borne(Placement(self.plans[-1].plan.hosts()).size())
         if not (old := [node for node in inducts if node in backup.disks][:borne]):
             return
-        # If a whole site comes back as it was, plan files and all, none of its stations can tell.
-        old_plan = rng.random() < 0.5 and len(backup.disks) > len(old)
+        old_plan = rng.random() < 0.5
+        if old_plan and len(backup.disks) == len(old):  # only the other kinds of node know better
+            others = [node for node in self._nodes if node not in inducts]
+            simulation.inject(FaultSpec(kind="crash", for_s=_OTHERS_LATE_S), others)
+            self._count("restore a whole small site, with the old plan file")
         simulation.inject(FaultSpec(kind="crash", for_s=rng.uniform(0.01, 1)), old)
         ahead = rng.choice((old, [node for node in inducts if node in backup.disks]))
         for node in inducts:

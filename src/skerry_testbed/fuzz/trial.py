@@ -90,6 +90,7 @@ def run_trial(
         operator.watch()
         if site_operator:
             site_operator.watch(second)
+            site_operator.confirm_plans()
 
     reached, judged = nemesis.counts, {}
     try:

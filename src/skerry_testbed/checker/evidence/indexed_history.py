@@ -98,6 +98,15 @@ class Evidence:
         return held
 
     @cached_property
+    def plan_confirmations(self) -> dict[NodeId, list[float]]:
+        """For each station, when an operator told it that its plan is the newest."""
+        times: dict[NodeId, list[float]] = {}
+        for note in self.history.of(Note):
+            if note.what == "plan_confirmed":
+                times.setdefault(note.node, []).append(note.t)
+        return times
+
+    @cached_property
     def replanned(self) -> bool:
         """An operator has changed the site's stations or hosts, so they are not those of the setup."""
         return any(note.what == "replanned" for note in self.history.of(Note))

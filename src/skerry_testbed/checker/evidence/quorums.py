@@ -24,7 +24,6 @@ Generation = tuple[float, list[tuple[NodeId, ...]]]
 
 _CATCH_UP_S = 3.0
 _GROWING_S = 10.0
-_PLAN_CHECK_S = 5.0
 _RETIRING_S = 5.0  # from an operator's request until the replicas know of it
 _LOSSES_THAT_MAY_STOP_IT = 3
 _ENOUGH_REPLICAS = 5
@@ -58,7 +57,7 @@ class Quorums:
             self._generations = list(self._grown(self._generations))
         self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
         self._signed_plans, self._ejects = evidence.plans, evidence.floor.eject_ids if evidence.floor else ()
-        self._held_ejects = [(-math.inf, list(self._ejects)), *evidence.ejects_in_plan.get(induct, ())]
+        self._ejects_in_plan, self._confirmations = evidence.ejects_in_plan, evidence.plan_confirmations
         self._mirrors_at = partial(evidence.planned_mirrors, induct)
         self._checking_plan = cache(self._find_plan_checks)
         self._catching_up = cache(self._find_catching_up)
@@ -107,47 +106,53 @@ class Quorums:
         return [self._founding, *((start, _first_chance(hindered, start)) for start in restarts)]
 
     def _find_plan_checks(self, station: NodeId) -> list[Span]:
-        """On one or two hosts, a station that restarts first asks every eject station for a newer plan. It
-        waits for those that it can't reach, but not for long (docs/plan.md)."""
-        checks = []
-        for start in (outage.end for outage in self._outages.of(station) if outage.kind == "crash"):
-            hosts = next((hosts for since, hosts in reversed(self._signed_plans) if since <= start), {})
-            if 0 < len({hosts[node] for node in hosts.keys() - self._granted(start)}) < _HOSTS_KEPT_APART:
-                absences = (
-                    span for eject in self._ejects for span in union(self._outages.away(eject, [station]))
-                )
-                checks += [(start, min(b, start + _PLAN_CHECK_S)) for a, b in absences if a <= start < b]
-        return checks
+        """On one or two hosts, a station that starts waits until it has reached most of its plan's eject
+        stations, or an operator has confirmed that plan. A new plan meanwhile makes it ask again."""
+        held = self._ejects_in_plan.get(station) or [(0.0, list(self._ejects))]
+        crashes = (outage for outage in self._outages.of(station) if outage.kind == "crash")
+        starts = [held[0][0], *(crash.end for crash in crashes)] if self._signed_plans else []
+
+        def unconfirmed(t: float, away: set[NodeId]) -> bool:
+            hosts = next((hosts for since, hosts in reversed(self._signed_plans) if since <= t), {})
+            since, ejects = next((plan for plan in reversed(held) if plan[0] <= t), held[0])
+            few_hosts = len({hosts[node] for node in hosts.keys() - self._granted(t)}) < _HOSTS_KEPT_APART
+            confirmed = any(since <= at <= t for at in confirmations)
+            return few_hosts and not confirmed and 2 * len(away.intersection(ejects)) >= len(ejects)
+
+        confirmations = self._confirmations.get(station, [])
+        absences = {eject: self._outages.away(eject, [station]) for eject in self._ejects if starts}
+        changes = [*(t for t, _ in (*held, *self._signed_plans)), *confirmations, *self._granted_s.values()]
+        hindered = _when(unconfirmed, absences, changes)
+        return [(start, end) for start in starts if (end := _first_gap(hindered, start)) > start]
 
     @cached_property
     def _founding(self) -> Span:
         """A station with a new disk can't tell a new ledger from one that it has forgotten, so it waits
         until all the others in the plan have answered. One may be silent if any earlier ledger had five
-        replicas: if the stations of the first plan that had this one are on five hosts. But a ledger
-        that is now planned on fewer than five needs each of those. On one or two hosts, it also waits while
-        every eject station of its own plan is away."""
+        replicas: if the stations of the first plan that had this one are on five hosts, with and without
+        the retired. But a ledger that is now planned on fewer than five needs each of those."""
         own = self._own
         absences = {node: self._outages.away(node, [own]) for _, hosts in self._plans for node in hosts}
-        absences |= {eject: self._outages.away(eject, [own]) for eject in self._ejects if self._signed_plans}
         first = next((hosts for _, hosts in self._plans if own in hosts), {})
 
         def hindered(t: float, away: set[NodeId]) -> bool:
             hosts = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
             as_old = [host for station, host in hosts.items() if station in first]
             granted = self._granted(t) & hosts.keys()
+            left = [host for station, host in hosts.items() if station in first and station not in granted]
             in_service = [host for station, host in hosts.items() if station not in granted]
             silent = (away & hosts.keys()) - self._granted(t - _RETIRING_S)
             cannot_ask = own in away or (bool(first) and own not in hosts)
-            ejects = next(ejects for since, ejects in reversed(self._held_ejects) if since <= t)
-            unanswered = len(set(in_service)) < _HOSTS_KEPT_APART and bool(ejects) and away.issuperset(ejects)
             # Any station may have taken a retired one's place.
             is_mirror = bool(granted) or not silent.isdisjoint(self._mirrors_at(t))
-            one_is_spared = _are_enough(as_old) and (_are_enough(in_service) or not is_mirror)
-            return cannot_ask or unanswered or len(silent) > one_is_spared
+            one_is_spared = all(map(_are_enough, (as_old, left))) and (
+                _are_enough(in_service) or not is_mirror
+            )
+            return cannot_ask or len(silent) > one_is_spared
 
         changes = [*(since for since, _ in self._plans), *(t + _RETIRING_S for t in self._granted_s.values())]
-        changes += [*(since for since, _ in self._held_ejects), *self._granted_s.values()]
-        return 0.0, _first_chance(_when(hindered, absences, changes), 0.0)
+        changes += self._granted_s.values()
+        return 0.0, _first_chance([*_when(hindered, absences, changes), *self._checking_plan(own)], 0.0)
 
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
         def short(t: float, gone: set[NodeId]) -> bool:
@@ -224,7 +229,11 @@ def _are_enough(hosts: list[str]) -> bool:
 
 
 def _first_chance(hindered: list[Span], start: float) -> float:
-    return next((a + _CATCH_UP_S for a, b in gaps(hindered, start) if b - a >= _CATCH_UP_S), math.inf)
+    return _first_gap(hindered, start) + _CATCH_UP_S
+
+
+def _first_gap(hindered: list[Span], start: float) -> float:
+    return next((a for a, b in gaps(hindered, start) if b - a >= _CATCH_UP_S), math.inf)
 
 
 def _when(

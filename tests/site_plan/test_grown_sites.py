@@ -1,0 +1,149 @@
+"""A site grows from one host, and its first station comes back with the plan file from before that."""
+
+import pytest
+
+from skerry.model.requests import Protection
+from skerry.model.tasks import StatusCode
+from skerry_testbed.world.scenario import FaultSpec
+from tests.known_issues import expect, known_issue
+from tests.site_plan.test_on_virtual_time import EJECT, HOME, OTHER_EJECT, Site
+
+ADDED = [HOME + 1, HOME + 2]
+
+
+class GrowingSite(Site):
+    """It has no robot, and its radios reach nobody, so plans travel only by wire."""
+
+    def __init__(self, ejects, *not_yet):
+        super().__init__(
+            "E" + "." * 40 + "EE." + "S" * ejects,
+            "induct-1",
+            "induct-2",
+            *not_yet,
+            toml="radio.range_m = 0.5",
+        )
+        self.ejects = [EJECT + number for number in range(ejects)]
+        self.backups = {node: self.simulation.fleet.disks[node].copy(node) for node in (HOME, EJECT)}
+        self.stop(0)
+
+    def stop(self, *nodes, for_s=None):
+        self.simulation.inject(FaultSpec(kind="crash", for_s=for_s), list(nodes))
+
+    def grow(self, *, unknown_to=()):
+        self.apply()
+        for node in unknown_to:
+            self.machines[node].plan_file = self.plans[0]
+        self.run(10)
+
+    def save_and_cancel(self):
+        assert len(self.health().mirrors) == len(ADDED)
+        assert self.submit("P", self.ejects[-1]) is StatusCode.SAVED
+        assert self.ask(lambda station, now, reply: station.requests.cancel("P", now, reply)).status
+
+    def restore(self, *nodes):
+        self.stop(*nodes, for_s=0.01)
+        for node in nodes:
+            self.simulation.fleet.disks[node] = self.backups[node].copy(node)
+            self.machines[node].plan_file = self.plans[0]
+        self.run(0.011)
+
+    def health(self):
+        host = self.simulation.hosts[HOME]
+        return host.node.requests.health(host.clock())
+
+    def confirm_plan(self, version):
+        return self.ask(lambda station, now, reply: station.requests.confirm_plan(version, now, reply)).code
+
+
+def grown_and_restored(*, ejects_off_s, added_off_s):
+    site = GrowingSite(1)
+    site.grow()
+    site.save_and_cancel()
+    site.stop(EJECT, for_s=ejects_off_s)
+    site.stop(*ADDED, for_s=added_off_s)
+    site.restore(HOME)
+    return site
+
+
+def test_an_old_disk_waits_for_the_eject_stations_however_long_they_are_silent():
+    site = grown_and_restored(ejects_off_s=100, added_off_s=100)
+    site.run(90)
+    answer = site.read("P")
+    assert answer.code is StatusCode.UNAVAILABLE, "it went on alone"
+    assert "waiting for eject-0. Start them" in answer.detail and "confirm-plan" in answer.detail
+    assert site.confirm_plan(site.plans[-1].version) is StatusCode.CONFLICT
+    site.run(20)
+    assert site.read("P").status.state == "cancelled"
+
+
+def test_one_eject_station_of_two_that_has_the_old_plan_too_is_no_proof():
+    site = GrowingSite(2)
+    site.stop(EJECT, for_s=20)
+    site.grow(unknown_to=[EJECT])
+    site.save_and_cancel()
+    site.stop(OTHER_EJECT, *ADDED, for_s=40)
+    site.replace_with_a_spare(HOME)
+    site.run(25)
+    assert site.deployment.plan_of(EJECT) == site.plans[0]
+    assert site.read("P").code is StatusCode.UNAVAILABLE, "it went on alone"
+    site.run(25)
+    assert site.read("P").status.state == "cancelled"
+
+
+def test_eject_stations_beyond_the_32nd_are_asked_and_count():
+    site = GrowingSite(67)
+    site.stop(*site.ejects[:33])
+    site.replace_with_a_spare(HOME)
+    site.run(1)
+    assert site.health().ready, "it asked too few"
+    site.stop(site.ejects[-1])
+    site.stop(HOME, for_s=0.01)
+    site.run(10)
+    assert not site.health().ready
+
+
+@pytest.mark.parametrize("added_with_it", [(), ("eject-1", "eject-2")])
+def test_a_ledger_stays_on_its_host_until_half_of_the_earlier_eject_stations_know_of_the_growth(
+    added_with_it,
+):
+    site = GrowingSite(1 + len(added_with_it), *added_with_it)
+    site.stop(EJECT, for_s=20)
+    site.grow(unknown_to=[EJECT])
+    health = site.health()
+    assert (health.mirrors, health.protection) == ((), Protection.DEGRADED), "it moved"
+    assert health.ready and "start eject-0" in health.detail
+    site.run(15)
+    assert len(site.health().mirrors) == len(ADDED)
+
+
+def test_a_station_that_was_wrongly_let_start_stops_answering_when_the_newer_plan_comes():
+    site = grown_and_restored(ejects_off_s=10, added_off_s=40)
+    assert site.confirm_plan(site.plans[0].version) is StatusCode.OK
+    site.run(1)
+    assert site.health().ready
+    site.run(20)
+    assert site.deployment.plan_of(HOME) == site.plans[-1]
+    assert site.read("P").code is StatusCode.UNAVAILABLE, "it went on alone"
+    site.run(25)
+    assert site.read("P").status.state == "cancelled"
+
+
+def test_a_ledger_that_went_on_under_an_old_plan_never_outranks_the_true_one():
+    site = grown_and_restored(ejects_off_s=60, added_off_s=60)
+    for _ in range(20):
+        assert site.confirm_plan(site.plans[0].version) is StatusCode.OK
+        site.stop(HOME, for_s=0.01)
+        site.run(1)
+    site.run(60)
+    assert site.read("P").code is StatusCode.OK, "the true ledger was deleted"
+
+
+@known_issue(71, "a grown site's first stations and most of its eject stations all go back to an old plan")
+def test_a_whole_site_that_is_restored_to_before_it_grew_gives_no_wrong_answer():
+    site = GrowingSite(1)
+    site.grow()
+    site.save_and_cancel()
+    site.stop(*ADDED)
+    site.restore(HOME, EJECT)
+    site.run(10)
+    expect(site.read("P").code is not StatusCode.NOT_FOUND, "a saved task reads 404")
