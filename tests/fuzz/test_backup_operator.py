@@ -12,10 +12,12 @@ from skerry.ledger.generation_proposer import Proposer
 from skerry_testbed.fuzz.backup_operator import restores_backups
 from skerry_testbed.fuzz.random_scenario import draw_case
 from tests.fuzz.test_site_operator import trial_of
+from tests.site_plan.test_planted_growth_bugs import the_wait_for_eject_stations_times_out
 
 ACTIONS = (
     *(f"restore a backup from before the site {change}" for change in ("grew", "shrank", "was replaced")),
     *(f"restore backups: {n} at once, with the {age} plan file" for n in (1, 2) for age in ("old", "new")),
+    "restore a whole small site, with the old plan file",
 )
 
 
@@ -37,7 +39,7 @@ def retired_members_stop_counting(patch):
     suffices = Proposer._suffices_with_everybody
 
     def those_left_suffice(self, generation, heard):
-        members, retired = set(generation.members), self._context.retired
+        members, retired = set(generation.members), self._env.retired
         return members - retired <= heard if members & retired else suffices(self, generation, heard)
 
     patch.setattr(ReplicaEnvironment, "may_abandon", ReplicaEnvironment.is_stranded)
@@ -50,7 +52,12 @@ def trusting_a_generation_that_the_site_has_outgrown(patch):
 
 @pytest.mark.full
 @pytest.mark.parametrize(
-    "plant", [retired_members_stop_counting, trusting_a_generation_that_the_site_has_outgrown]
+    "plant",
+    [
+        retired_members_stop_counting,
+        trusting_a_generation_that_the_site_has_outgrown,
+        the_wait_for_eject_stations_times_out,
+    ],
 )
 def test_a_planted_bug_is_caught(plant, monkeypatch):
     for seed in restoring_seeds(60):

@@ -14,11 +14,13 @@
  * knows. GROWN further replicas join, and a second disk may be lost once they hold the ledger. Replicas of one
  * kind are alike, so they are kept sorted, which makes the search hundreds of times smaller.
  *
+ * With NEW_DISKS, those that have left get empty disks, which the bound does not count. They are no witnesses.
+ *
  * Because of the confirm round, a generation is formed from what a quorum held at one instant. So by default nothing
  * else happens while a proposer gathers its quorum. STEPWISE drops that shortcut, and checks the round itself.
  *
- * REPLICAS, MOVED, GROWN, BALLOTS, CRASHES, LOST, RETIRE, REMOVE, WRITE_OFF and STEPWISE set the size. The other
- * options each plant one bug.
+ * REPLICAS, MOVED, GROWN, BALLOTS, CRASHES, LOST, RETIRE, REMOVE, WRITE_OFF, NEW_DISKS and STEPWISE set the size.
+ * The other options each plant one bug.
  */
 #ifndef REPLICAS
 #define REPLICAS 6
@@ -92,6 +94,7 @@
 #define MODE 9
 #define IS_LOST 12
 #define RECOVERED 15
+#define IS_EMPTY 18
 #define get(n, field) (node[n] >> field & 7)
 #define set(n, field, value) node[n] = node[n] & ~(7 << field) | (value) << field
 
@@ -115,6 +118,7 @@ byte phase[BALLOTS + 1];
 byte base[BALLOTS + 1];   /* the latest generation that any of those who confirmed had installed */
 short votes[BALLOTS + 1]; /* of those who confirmed; once the generation is formed, of those who installed it */
 short sure[BALLOTS + 1];  /* of those who confirmed and had not restarted since they installed a generation */
+short blank[BALLOTS + 1]; /* of those who confirmed and are no witnesses */
 byte groups[BALLOTS + 1];
 bool initial_has_write[BALLOTS + 1];
 
@@ -161,6 +165,9 @@ inline report(n, b) {
     set(n, MODE, CONFIRMED);
     votes[b] = votes[b] + vote(n);
     sure[b] = sure[b] + (get(n, RECOVERED) && !(GONE && kind(n) == 1) -> vote(n) : 0);
+#ifndef EMPTY_DISKS_ARE_WITNESSES
+    blank[b] = blank[b] + (get(n, IS_EMPTY) -> vote(n) : 0);
+#endif
 #ifdef JOIN_THE_ROWS_OF_ALL_GENERATIONS
     initial_has_write[b] = initial_has_write[b] || get(n, HAS_WRITE);
     base[b] = (get(n, INSTALLED) > base[b] -> get(n, INSTALLED) : base[b])
@@ -174,7 +181,7 @@ inline report(n, b) {
 }
 
 inline form(b, g) {
-    phase[b] = FORMED; groups[b] = g; votes[b] = 0; sure[b] = 0; base[b] = 0; gathering = 0;
+    phase[b] = FORMED; groups[b] = g; votes[b] = 0; sure[b] = 0; blank[b] = 0; base[b] = 0; gathering = 0;
     finish_step()
 }
 
@@ -204,7 +211,7 @@ end:
         get(n, PROMISED) == b && get(n, MODE) == CONFIRMED && is_member(n, groups[b]) ->
         set(n, INSTALLED, b); set(n, HAS_WRITE, initial_has_write[b]); set(n, MODE, ACTIVE);
         set(n, RECOVERED, REPLICAS != 5);
-        lost = lost - get(n, IS_LOST); set(n, IS_LOST, 0);
+        lost = lost - get(n, IS_LOST); set(n, IS_LOST, 0); set(n, IS_EMPTY, 0);
         votes[b] = votes[b] + vote(n);
         finish_step()
        }
@@ -233,6 +240,13 @@ end:
         fi;
         finish_step()
        }
+#ifdef NEW_DISKS
+    :: d_step {
+        !gathering && moved && kind(n) == 1 && !get(n, IS_EMPTY) ->
+        lost = lost - get(n, IS_LOST); node[n] = 1 << IS_EMPTY;
+        finish_step()
+       }
+#endif
     od
 }
 
@@ -242,7 +256,7 @@ end:
 #else
 #define outgrown (!(known & NEW) && (GROWN || known == LEFT))
 #endif
-#define enough(g) ((quorum(g, votes[b], to_recover) && !outgrown) || \
+#define enough(g) ((quorum(g, votes[b] - blank[b], to_recover) && !outgrown) || \
     (quorum(g, votes[b], to_commit) && quorum(g, sure[b], covering)))
 #define proven ((!(known & ~NEW) || enough(known & ~NEW)) && (!(known & NEW) || enough(NEW)))
 #define everybody (among_new(votes[b]) == NEW_SIZE && (removed || GONE || among_old(votes[b]) == REPLICAS))

@@ -155,6 +155,7 @@ def test_the_model_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:
         "REPLICAS=3 LOST=1 MOVED=1 REMOVE BALLOTS=3 CRASHES=1",
         "REPLICAS=2 LOST=1 MOVED=1 REMOVE WRITE_OFF BALLOTS=4 CRASHES=1",
         "REPLICAS=2 GROWN=2 BALLOTS=3",
+        "REPLICAS=2 LOST=1 MOVED=1 NEW_DISKS BALLOTS=3 CRASHES=1",
     ],
 )
 def test_no_generation_loses_a_committed_write_or_revives_a_dropped_one(size: str, tmp_path: Path) -> None:
@@ -177,6 +178,7 @@ def test_no_generation_loses_a_committed_write_or_revives_a_dropped_one(size: st
         "QUORUMS_SHRINK REPLICAS=3 LOST=1 MOVED=2 REMOVE BALLOTS=3 CRASHES=1",
         "ACCEPTANCE_IS_A_STANDING_LICENCE REPLICAS=2 LOST=1 MOVED=1 REMOVE WRITE_OFF BALLOTS=4 CRASHES=1",
         "TRUST_AN_OUTGROWN_GENERATION REPLICAS=2 GROWN=2 BALLOTS=3",
+        "EMPTY_DISKS_ARE_WITNESSES REPLICAS=2 LOST=1 MOVED=1 NEW_DISKS BALLOTS=3 CRASHES=1",
     ],
 )
 def test_the_model_of_generations_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:

@@ -22,10 +22,10 @@ from tests.ledger.test_changed_sites import grow, retire, site_of
 class RandomChanges:
     def __init__(self, seed: int) -> None:
         self.rng = rng = Random(seed)
-        size, self.added = rng.choice((2, 5, 5, 5, 6)), rng.choice((0, 3, 5, 5))
+        size, self.added = rng.choice(((2, 0), (2, 3), (5, 3), (5, 5), (5, 5), (6, 0), (6, 5)))
         self.site = site_of(size, room_for=size + self.added, replace_after_s=2.0)
         self.first = list(self.site.inducts)
-        loss = rng.choice((0, 0.1))
+        loss = rng.choice((0, 0.15))
         self.site.fate = lambda point: math.inf if point.what == "wire" and rng.random() < loss else 0.0
         self.retired: list[NodeId] = []
         self.saved: list[tuple[NodeId, str]] = []
@@ -33,12 +33,12 @@ class RandomChanges:
     def run(self) -> None:
         site, rng = self.site, self.rng
         site.back_up()
-        self._retire(rng.randint(1, len(self.first) - 2) if len(self.first) > 2 and rng.random() < 0.3 else 0)
+        self._retire(rng.choice((0, 0, rng.randint(0, len(self.first) - 2), len(self.first) - 2)))
         self._save("early")
         disk_is_lost = False
         if self.added:
             if rng.random() < 0.8:
-                disk_is_lost = rng.random() < 0.3
+                disk_is_lost = rng.random() < (0.7 if self.retired else 0.1)
                 site.crash(rng.choice(self._running()), "empty" if disk_is_lost else "kept")
             grow(site, self.added)
             self._save("late")
@@ -46,9 +46,9 @@ class RandomChanges:
             self._replace_disks()
         self._cut_the_power(restored=None if disk_is_lost or not self._settle() else self._some_first())
         for owner, barcode in self.saved:
-            assert any(
-                site.ask(owner, "read", owner, barcode).code is StatusCode.OK for _ in range(5)
-            ), f"{barcode} can't be read"
+            assert any(site.ask(owner, "read", owner, barcode).code is StatusCode.OK for _ in range(5)), (
+                f"{barcode} can't be read"
+            )
 
     def _retire(self, many: int) -> None:
         for station in self.rng.sample(self.first, many):
@@ -66,15 +66,15 @@ class RandomChanges:
 
     def _replace_disks(self) -> None:
         stations = [station for station in self._running() if station in self.first]
-        for station in self.rng.sample(stations, self.rng.randint(len(stations) // 2, len(stations))):
+        for station in self.rng.choices(stations, k=self.rng.randint(3, 10)):
             if self._settle():
                 self.site.restart(station, "empty")
 
     def _cut_the_power(self, restored: NodeId | None) -> None:
         """The stations that were added are the likeliest to come back late."""
-        site, late_share = self.site, self.rng.choice((0, 1, 1))
+        site, late_share = self.site, self.rng.choice((0, 1))
         for station in sorted(set(site.inducts) - set(self.retired)):
-            is_late = self.rng.random() < (0.25 if station in self.first else late_share)
+            is_late = self.rng.random() < (0.3 if station in self.first else late_share)
             site.crash(station, "old" if station == restored else "kept", 8 if is_late else 0.1)
         site.run(4)
         for owner, barcode in self.saved:
@@ -101,7 +101,9 @@ class RandomChanges:
         return list(filter(self.site.running, self.site.inducts))
 
     def _some_first(self) -> NodeId:
-        return self.rng.choice([station for station in self.first if station not in self.retired])
+        """Often the last, whose ledger has moved furthest."""
+        stations = [station for station in self.first if station not in self.retired]
+        return self.rng.choice((stations[-1], self.rng.choice(stations)))
 
 
 def _read(owner: NodeId, barcode: str, hear, station, now: float) -> None:

@@ -19,5 +19,7 @@ def former_mirrors_with_empty_disks_count(patch: pytest.MonkeyPatch) -> None:
 
 def retired_stations_count_at_a_founding(patch: pytest.MonkeyPatch) -> None:
     patch.setattr(
-        local_replicas, "one_may_be_silent", lambda hosts, old, _: witnesses.one_may_be_silent(hosts, old, set())
+        local_replicas,
+        "one_may_be_silent",
+        lambda hosts, old, _: witnesses.one_may_be_silent(hosts, old, set()),
     )

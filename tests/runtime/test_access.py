@@ -43,12 +43,14 @@ def test_each_role_may_do_its_own_and_no_more_until_it_is_revoked(site):
         ("POST", "/v1/tasks/R/cancel/redirect", {"eject": "eject-1"}),
         ("PUT", "/v1/nodes/robot-0/drain"),
         ("POST", "/v1/station/accept-loss"),
+        ("POST", "/v1/station/confirm-plan?version=1"),
         ("POST", "/v1/tasks/R/cancel/cancel"),
     ]
-    assert [ask(tokens["read"], *one).status_code for one in requests] == [403, 404, *[403] * 5]
-    assert [ask(tokens["submit"], *one).status_code for one in requests] == [201, 200, 200, *[403] * 3, 200]
+    assert [ask(tokens["read"], *one).status_code for one in requests] == [403, 404, *[403] * 6]
+    assert [ask(tokens["submit"], *one).status_code for one in requests] == [201, 200, 200, *[403] * 4, 200]
     assert "tokens.a-read: its role is read" in ask(tokens["read"], *requests[0]).json()["detail"]
     assert site.insist(*requests[1]).json()["eject"] == "eject-0"
+    assert site.insist(*requests[6]).status_code == 409  # the plan with the tokens is a later one
 
     with site.editing("site") as config:
         del config["tokens"]["a-read"]

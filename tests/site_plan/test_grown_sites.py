@@ -103,7 +103,7 @@ def test_eject_stations_beyond_the_32nd_are_asked_and_count():
 
 
 @pytest.mark.parametrize("added_with_it", [(), ("eject-1", "eject-2")])
-def test_a_ledger_stays_on_its_host_until_half_of_the_earlier_eject_stations_know_of_the_growth(
+def test_a_ledger_stays_until_half_of_the_earlier_eject_stations_know_of_the_growth(
     added_with_it,
 ):
     site = GrowingSite(1 + len(added_with_it), *added_with_it)
@@ -145,5 +145,25 @@ def test_a_whole_site_that_is_restored_to_before_it_grew_gives_no_wrong_answer()
     site.save_and_cancel()
     site.stop(*ADDED)
     site.restore(HOME, EJECT)
+    site.run(10)
+    expect(site.read("P").code is not StatusCode.NOT_FOUND, "a saved task reads 404")
+
+
+@known_issue(72, "of three first stations, one missed the growth and two go back to an old plan")
+def test_two_restored_stations_of_three_and_one_that_missed_the_growth_give_no_wrong_answer():
+    site = Site("EEE" + "." * 40 + "EEE.S", "induct-3", "induct-4", "induct-5", toml="radio.range_m = 0.5")
+    simulation, disks = site.simulation, site.simulation.fleet.disks
+    backups = {node: disks[node].copy(node) for node in (HOME, HOME + 1)}
+    simulation.inject(FaultSpec(kind="crash"), [0])
+    simulation.inject(FaultSpec(kind="crash", for_s=40), [HOME + 2])
+    site.apply()
+    site.machines[HOME + 2].plan_file = site.plans[0]
+    site.run(30)
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+    assert site.ask(lambda station, now, reply: station.requests.cancel("P", now, reply)).status
+    simulation.inject(FaultSpec(kind="crash"), [HOME + 3, HOME + 4, HOME + 5, EJECT])
+    simulation.inject(FaultSpec(kind="crash", for_s=0.01), list(backups))
+    for node, backup in backups.items():
+        disks[node], site.machines[node].plan_file = backup, site.plans[0]
     site.run(10)
     expect(site.read("P").code is not StatusCode.NOT_FOUND, "a saved task reads 404")
