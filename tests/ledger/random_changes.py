@@ -18,6 +18,8 @@ from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse
 from tests.induct.fake_site import EJECT
 from tests.ledger.test_changed_sites import grow, retire, site_of
 
+_NEWS_S = 5.0  # for a retirement to reach a station, which its health does not show
+
 
 class RandomChanges:
     def __init__(self, seed: int) -> None:
@@ -25,8 +27,8 @@ class RandomChanges:
         size, self.added = rng.choice(((2, 0), (2, 3), (5, 3), (5, 5), (5, 5), (6, 0), (6, 5)))
         self.site = site_of(size, room_for=size + self.added, replace_after_s=2.0)
         self.first = list(self.site.inducts)
-        loss = rng.choice((0, 0.15))
-        self.site.fate = lambda point: math.inf if point.what == "wire" and rng.random() < loss else 0.0
+        loss, wire = rng.choice((0, 0.15)), Random(-seed)  # so that a change of protocol changes no story
+        self.site.fate = lambda point: math.inf if point.what == "wire" and wire.random() < loss else 0.0
         self.retired: list[NodeId] = []
         self.saved: list[tuple[NodeId, str]] = []
 
@@ -55,6 +57,7 @@ class RandomChanges:
             self.site.crash(station)
             assert any(retire(self.site, station, self._running()[0]).code is StatusCode.OK for _ in range(3))
             self.retired.append(station)
+            self.site.run(_NEWS_S)
             assert self._settle()
 
     def _save(self, barcode: str) -> None:
@@ -66,9 +69,10 @@ class RandomChanges:
 
     def _replace_disks(self) -> None:
         stations = [station for station in self._running() if station in self.first]
-        for station in self.rng.choices(stations, k=self.rng.randint(3, 10)):
+        for station in self.rng.sample(stations, len(stations)) * self.rng.choice((1, 1, 3)):
             if self._settle():
                 self.site.restart(station, "empty")
+                self.site.run(_NEWS_S if self.retired else 0)
 
     def _cut_the_power(self, restored: NodeId | None) -> None:
         """The stations that were added are the likeliest to come back late."""

@@ -117,7 +117,8 @@ class BackupOperator(SiteOperator):
             return
         old_plan = rng.random() < 0.5
         if old_plan and len(backup.disks) == len(old):  # only the other kinds of node know better
-            others = [node for node in self._nodes if node not in inducts]
+            running = filter(simulation.physics.active_faults.running, self._nodes)
+            others = [node for node in running if node not in inducts]
             simulation.inject(FaultSpec(kind="crash", for_s=_OTHERS_LATE_S), others)
             self._count("restore a whole small site, with the old plan file")
         simulation.inject(FaultSpec(kind="crash", for_s=rng.uniform(0.01, 1)), old)
