@@ -32,4 +32,4 @@ Two cases are left, each with a test that is expected to fail.
 
 - **71.** Most eject stations go back to the old plan too. Every node that answers is then just as it was before the growth, when the site had to serve, so no rule can tell the two apart.
   Changing the API tokens after a growth makes such a site answer 401.
-- **72.** The site had three hosts. One station missed the growth, and both others are restored with old plan files. The same rule on three hosts should close that, at the same cost. It was not tried.
+- **72.** The site had three hosts. One station missed the growth, and both others are restored with old plan files. The same rule on three hosts should close that, at the same cost, and so should a commit on all three replicas. Neither was tried.

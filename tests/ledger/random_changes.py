@@ -1,7 +1,7 @@
 """The real replicas through the slow changes of a site's life, which `random_faults.py` leaves no time for.
 
-On a wire that loses datagrams, with ledgers that are mostly idle, an operator backs the site up, retires
-stations, adds others while one is off, and replaces disks one after another. Then the power fails, and one
+On a wire that loses datagrams, with ledgers that are mostly idle, an operator retires stations, backs the
+site up, adds others while one is off, and replaces disks one after another. Then the power fails, and one
 station may come back from the backup. At most one disk is lost at a time, so no saved task may read 404.
 
     python -m tests.ledger.random_changes FIRST_SEED SEEDS
@@ -34,9 +34,9 @@ class RandomChanges:
 
     def run(self) -> None:
         site, rng = self.site, self.rng
-        site.back_up()
         self._retire(rng.choice((0, 0, rng.randint(0, len(self.first) - 2), len(self.first) - 2)))
         self._save("early")
+        site.back_up()
         disk_is_lost = False
         if self.added:
             if rng.random() < 0.8:
