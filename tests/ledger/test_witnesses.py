@@ -99,6 +99,21 @@ def test_retired_stations_do_not_make_up_for_a_silent_one_at_a_founding() -> Non
     assert site.outcome("p") == "cancelled"
 
 
+def test_a_ledger_whose_replicas_share_a_host_waits_for_the_eject_stations_before_it_moves() -> None:
+    """The plan that spreads the site has also moved one of its six replicas to a third host."""
+    site = FakeSite(9, robots=0, hosts="aaaaaaaaa")
+    site.run(3)
+    before, site.plan.earlier_eject_counts = replicas(site, HOME), [1]
+    site.crash(EJECT)
+    site.replan("aaabbcdef")
+    restart_all(site)
+    site.run(10)
+    assert replicas(site, HOME) == before
+    site.start(EJECT)
+    site.run(5)
+    assert replicas(site, HOME) != before
+
+
 def test_a_retirement_that_gives_a_ledger_more_replicas_spares_no_silent_station() -> None:
     """Without host c it is planned on five stations, but it may still be on three."""
     hosts = hosts_of("aaabbc")

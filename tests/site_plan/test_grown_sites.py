@@ -111,7 +111,7 @@ def test_a_ledger_stays_until_half_of_the_earlier_eject_stations_know_of_the_gro
     site.grow(unknown_to=[EJECT])
     health = site.health()
     assert (health.mirrors, health.protection) == ((), Protection.DEGRADED), "it moved"
-    assert health.ready and "start eject-0" in health.detail
+    assert health.ready and "start or remove eject-0" in health.detail
     site.run(15)
     assert len(site.health().mirrors) == len(ADDED)
 

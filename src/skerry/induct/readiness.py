@@ -129,7 +129,7 @@ class Readiness:
             why = f"replicas that are not in step: {in_words(behind)}" if behind else "the ledger is moving"
             return Protection.DEGRADED, "; ".join(filter(None, (why if ledger.recovered else "", lacks)))
         if ejects := ledger.awaited_to_move:
-            why = f"the ledger can't move until more eject stations have the plan: start {in_words(ejects)}"
+            why = f"the ledger moves once eject stations have the plan: start or remove {in_words(ejects)}"
             return Protection.DEGRADED, "; ".join(filter(None, (why, lacks)))
         if len(generation.replicas) == 1:
             return Protection.NONE, lacks

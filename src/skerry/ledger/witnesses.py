@@ -81,21 +81,24 @@ class PlanWitnesses:
             self._wire.send(eject, Ping())
 
     def awaited_to_start(self) -> list[NodeId]:
-        if self.confirmed_by_operator or not self._on_few_hosts(self._placement.hosts):
+        if self.confirmed_by_operator or not self._context.plan_port.can_change:
             return []
-        return sorted(self._unheard) if 2 * len(self._unheard) >= len(self._context.floor.eject_ids) else []
+        on_few_hosts = len(set(self._hosts_of(self._placement.hosts))) <= LOST_DISKS_BORNE
+        too_few_heard = 2 * len(self._unheard) >= len(self._context.floor.eject_ids)
+        return sorted(self._unheard) if on_few_hosts and too_few_heard else []
 
     def awaited_to_move(self, current: Collection[NodeId], wanted: Collection[NodeId]) -> list[NodeId]:
-        """Eject stations are numbered in turn, so a plan had those with the lowest numbers."""
-        if set(wanted) <= set(current) or not self._on_few_hosts(current):
+        """Replicas that share a host may be from such a site too, if the growth has moved some of them."""
+        hosts = self._hosts_of(current)
+        is_spread = len(hosts) > LOST_DISKS_BORNE and len(set(hosts)) == len(hosts)
+        if is_spread or set(wanted) <= set(current):
             return []
-        for count in self._context.plan_port.earlier_eject_counts:
+        for count in self._context.plan_port.earlier_eject_counts:  # stations are numbered in turn
             ejects = [eject for eject in self._context.floor.eject_ids if number_of(eject) < count]
             if 2 * len(unheard := self._unheard.keys() & ejects) > len(ejects):
                 return sorted(unheard)
         return []
 
-    def _on_few_hosts(self, stations: Collection[NodeId]) -> bool:
+    def _hosts_of(self, stations: Collection[NodeId]) -> list[str]:
         hosts = self._placement.hosts
-        in_use = {hosts[station] for station in stations if station in hosts and station not in self._retired}
-        return self._context.plan_port.can_change and len(in_use) <= LOST_DISKS_BORNE
+        return [hosts[station] for station in stations if station in hosts and station not in self._retired]
