@@ -27,10 +27,11 @@ def retired_stations_count_at_a_founding(patch: pytest.MonkeyPatch) -> None:
     )
 
 
+@pytest.mark.full
 @pytest.mark.parametrize(
     ("plant", "sign", "first"),
     [
-        (a_mirror_stays_in_step_through_its_restart, "an empty mirror", 38),
+        (a_mirror_stays_in_step_through_its_restart, "an empty mirror", 66),
         (former_mirrors_with_empty_disks_count, "was lost", 99),
         (retired_stations_count_at_a_founding, "was lost", 10),
     ],
