@@ -1,11 +1,12 @@
 """What a captured robot has forged by radio does no more harm once the robot is revoked."""
 
-from skerry.auction.consensus.claim import LAST_COUNT, UNBEATABLE
-from skerry.auction.rebalancing.adverts import RobotIntent
+import pytest
+
+from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, UNBEATABLE, Claim
+from skerry.auction.rebalancing.adverts import USUAL_RATE, RobotIntent, StationDemand, Unusable
 from skerry.model.node_names import NOBODY
-from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig
+from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
 from tests.auction.test_stories import hall
-from tests.known_issues import expect, known_issue
 
 HONEST, CAPTURED = 0, 1
 
@@ -17,7 +18,6 @@ def revoke(rig: Rig) -> None:
         member.context.site_key, member.context.robots = b"new key", {HONEST}
 
 
-@known_issue(41, "a forged withdrawal has no lease, and no bid can beat it")
 def test_a_parcel_gets_a_claimant_again_after_a_forged_withdrawal() -> None:
     rig = hall(10, 50, halted=False)
     rig.offer("a")
@@ -31,10 +31,9 @@ def test_a_parcel_gets_a_claimant_again_after_a_forged_withdrawal() -> None:
     rig.run(1)
     revoke(rig)
     rig.run(120)
-    expect(rig.view(INDUCT) == {"a": HONEST}, rig.view(INDUCT))
+    assert rig.view(INDUCT) == {"a": HONEST}, rig.view(INDUCT)
 
 
-@known_issue(41, "forged intents stand until their robots are due, which may be hours")
 def test_robots_return_to_a_station_to_which_made_up_robots_were_on_their_way() -> None:
     rig = hall(10, 50, halted=False)
     rig.station(OTHER_INDUCT)
@@ -48,4 +47,53 @@ def test_robots_return_to_a_station_to_which_made_up_robots_were_on_their_way() 
         rig.run(0.01)
     revoke(rig)
     rig.run(60)
-    expect(honest.goal == INDUCT, "the robot beside it is bound for a station 190 m away")
+    assert honest.goal == INDUCT, "the robot beside it is bound for a station 190 m away"
+
+
+def test_nothing_that_was_forged_for_a_station_that_is_down_draws_a_robot_there() -> None:
+    """Its parcel has a rank that would pass for fresh for a day."""
+    rig = hall(10, 50, halted=False)
+    rig.run(2)
+    honest, captured = rig.members[HONEST].participant, rig.members[CAPTURED]
+    gossip = captured.participant._gossip
+    now_s = gossip.clock.at(captured.now)
+    gossip.advertise(StationDemand(OTHER_INDUCT, now_s, 1.0, -100, 255).pack(), now_s)
+    forged = Claim(OTHER_INDUCT, 0, 1, 1, eject=EJECT, rank=int(now_s + 86_400) * TENTHS)
+    rig.tasks[forged.task_key] = "made up"
+    gossip.publish(forged, now_s)
+    rig.run(5)
+    assert honest.goal == OTHER_INDUCT
+    revoke(rig)
+    rig.run(20)
+    assert honest.goal == INDUCT and rig.agreed() == {}
+    assert honest._adverts.demands[OTHER_INDUCT].rate == USUAL_RATE
+
+
+def test_under_a_new_key_each_node_holds_only_what_was_said_under_it() -> None:
+    rig = hall(90, 50, halted=False)
+    rig.run(2)
+    captured = rig.members[CAPTURED]
+    gossip = captured.participant._gossip
+    now_s = gossip.clock.at(captured.now)
+    gossip.advertise(RobotIntent(CAPTURED, now_s + 0.5, INDUCT, now_s + 7200).pack(), now_s)
+    gossip.advertise(Unusable(OTHER_INDUCT, now_s).pack(), now_s)
+    rig.run(1)
+    assert OTHER_INDUCT in rig.members[HONEST].participant._adverts.unusable
+    revoke(rig)
+    rig.run(2.5)
+    for member in rig.members.values():
+        adverts = member.participant._adverts
+        assert set(adverts.intents) == {HONEST} and not adverts.unusable and adverts.own(INDUCT)
+
+
+@pytest.mark.parametrize("halted", [False, True])
+def test_a_new_key_changes_no_honest_claim(halted: bool) -> None:
+    rig = hall(10, 50, halted=halted)
+    rig.offer("a", "b", "c")
+    rig.run(20)
+    claims, changes = rig.agreed(), rig.view_changes
+    for member in rig.members.values():
+        member.context.site_key = b"new key"
+        rig.run(0.3)
+    rig.run(20)
+    assert claims and rig.agreed() == claims and rig.view_changes == changes

@@ -105,9 +105,11 @@ class Selection:
 
     def _in_touch(self, induct: NodeId) -> bool:
         """Otherwise every island would send its own robots after parcels that left long ago."""
-        since_s = self._now_s - self._config.stale_s
-        if self._halted or self._adverts.heard_s(induct) > since_s:
+        since_s, heard_s = self._now_s - self._config.stale_s, self._adverts.heard_s(induct)
+        if self._halted or heard_s > since_s:
             return True
+        if heard_s < self._adverts.forgotten_s:
+            return False  # its listing may be forged, and a station that is down can't overrule that
         return self._table.listings[induct].in_order()[-1].rank > since_s * TENTHS
 
     def _in_turn(self, parcels: list[Claim], unclaimed: list[Claim], cost_s: float, *, first: bool) -> Choice:

@@ -124,6 +124,12 @@ def rank_of(record: bytes) -> int:
     return _read_32_bits(record, 21)
 
 
+def has_bid(record: bytes) -> bool:
+    """Whether a robot has written anything in it, a withdrawal included. All of that needs a lease."""
+    round_ = record[7] << 8 | record[8]
+    return round_ > 0 or bid_key_in(record) > 0 or robot_of(record) != NOBODY or expiry_of(record) > 0
+
+
 def _read_32_bits(record: bytes, at: int) -> int:
     high = record[at] << 8 | record[at + 1]
     return high << 16 | record[at + 2] << 8 | record[at + 3]

@@ -36,4 +36,7 @@ class AdvertStore(Protocol):
 
     def expire(self, logical_now_s: float) -> None: ...
 
+    def forget(self, logical_now_s: float) -> None:
+        """Stops believing all that has been heard so far."""
+
     def own(self, node: NodeId) -> bytes | None: ...

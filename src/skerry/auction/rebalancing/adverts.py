@@ -35,6 +35,8 @@ SLIP_S = 3.0
 """A robot advertises again if its time of arrival is out by this, plus a tenth of the time to go."""
 UNHEARD_PERIODS = 3
 """A station is *unheard* once it has missed this many of its site-wide adverts."""
+USUAL_RATE = 0.05
+"""Parcels a second, for a station of which nothing is known."""
 
 _HEAD = struct.Struct(">HI")  # the source, and the stamp in tenths of a second of logical time
 _INTENT = struct.Struct(">HIHhB")
@@ -107,7 +109,7 @@ class Adverts:
     def __init__(self, floor: Floor, random: Random) -> None:
         self.current: set[bytes] = set()
         self.demands: dict[NodeId, StationDemand] = {}
-        """Never forgotten, since an old rate is better than none."""
+        """They never expire, since an old rate is better than none."""
         self.intents: dict[NodeId, RobotIntent] = {}
         self.unusable: dict[Target, float] = {}
         """Each with the time at which that was found."""
@@ -115,6 +117,8 @@ class Adverts:
         """One of a station's adverts in each period of this length goes to the whole site."""
         self.listening_since_s = 0.0
         """A robot takes no station for unheard because of a silence before this time."""
+        self.forgotten_s = 0.0
+        """When `forget` was last called."""
         self._inducts = floor.induct_ids
         self._random = random
         self._chargers = chargers_of(floor)
@@ -215,6 +219,15 @@ class Adverts:
             if _unusable_ends_s(target, found_s) < logical_now_s:
                 del self.unusable[target]
                 self.current.remove(self._packed.pop(target))
+
+    def forget(self, logical_now_s: float) -> None:
+        """Keeps only when each station was last heard, so that no robot gives up a claim over this. A node
+        that finds its own advert gone makes a new one."""
+        self.forgotten_s = logical_now_s
+        for table in (self.current, self.intents, self.unusable, self._packed, self._inbound):
+            table.clear()
+        for induct, demand in self.demands.items():
+            self.demands[induct] = StationDemand(induct, demand.stamp_s, USUAL_RATE, 0)
 
     def _hold(self, source: int, packed: bytes) -> None:
         self.current.discard(self._packed.get(source, b""))

@@ -13,10 +13,10 @@ from statistics import fmean
 import numpy as np
 
 from skerry.auction.gossip import Publisher
-from skerry.auction.rebalancing.adverts import RENEW_S, Adverts, RobotIntent, StationDemand
+from skerry.auction.rebalancing.adverts import RENEW_S, USUAL_RATE, Adverts, RobotIntent, StationDemand
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.marginal_value import table_for
-from skerry.auction.rebalancing.supply import USUAL_RATE, SupplyView
+from skerry.auction.rebalancing.supply import SupplyView
 from skerry.auction.trip_times import nearest
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
@@ -96,6 +96,7 @@ class DemandAdvertiser:
             last
             and elapsed_s < (_WAITING_RENEW_S if parcels else RENEW_S)
             and self._me not in adverts.unusable
+            and adverts.own(self._me) is not None
         ):
             inbound = adverts.inbound(self._me).values()
             if surplus == last.surplus + sum(last.stamp_s < i.arrival_s <= logical_now_s for i in inbound):

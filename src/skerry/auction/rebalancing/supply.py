@@ -7,15 +7,12 @@ away.
 
 import math
 
-from skerry.auction.rebalancing.adverts import Adverts, StationDemand, Target
+from skerry.auction.rebalancing.adverts import USUAL_RATE, Adverts, StationDemand, Target
 from skerry.auction.rebalancing.chargers import chargers_of
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.marginal_value import Supply
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
-
-USUAL_RATE = 0.05
-"""Parcels a second, for a station of which nothing is known."""
 
 _OLDEST_S = 100.0
 
