@@ -36,7 +36,6 @@ def test_a_lost_parcel_gets_an_outcome_whatever_its_chute_is_doing(chute: str) -
     expect(site.has_ended("lost"), f"it has no outcome at {site.now:.0f} s")
 
 
-@known_issue(48, "a robot begins its next search for an unheard station as it ends the last")
 def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:
     """Five stations round a hall of 100 m by 100 m, which are out of each other's radio range."""
     half, empty = "." * 49, "." * 101
@@ -46,7 +45,7 @@ def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:
         site.run(400)
         site.save("p", at=HOME + 1)
         is_fetched = site.run(1200, site.physics.carriers)
-        expect(is_fetched, f"seed {seed}: the robot has driven {site.physics.empty_m:.0f} m empty")
+        assert is_fetched, f"seed {seed}: the robot has driven {site.physics.empty_m:.0f} m empty"
 
 
 @known_issue(52, "a drained robot stays at the nearest station, though that is gone")

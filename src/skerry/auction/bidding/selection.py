@@ -103,6 +103,18 @@ class Selection:
                 return choice
         return None
 
+    def unclaimed_for_s(self, is_barred: Callable[[NodeId], bool], logical_now_s: float) -> float:
+        """The longest wait of an unclaimed parcel, at the stations that the robot hears and could serve."""
+        since_s = logical_now_s - self._config.stale_s
+        waits_s = (
+            logical_now_s - claim.rank / TENTHS
+            for induct, listing in self._table.listings.items()
+            if listing.has_unclaimed() and self._adverts.heard_s(induct) > since_s and not is_barred(induct)
+            for claim in listing.in_order()
+            if claim.robot == NOBODY
+        )
+        return max(waits_s, default=0.0)
+
     def _in_touch(self, induct: NodeId) -> bool:
         """Otherwise every island would send its own robots after parcels that left long ago."""
         since_s, heard_s = self._now_s - self._config.stale_s, self._adverts.heard_s(induct)
