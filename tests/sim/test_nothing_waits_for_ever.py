@@ -48,7 +48,6 @@ def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:
         assert is_fetched, f"seed {seed}: the robot has driven {site.physics.empty_m:.0f} m empty"
 
 
-@known_issue(52, "a drained robot stays at the nearest station, though that is gone")
 def test_a_drained_robot_hears_its_undoing_though_the_station_at_which_it_parked_is_retired() -> None:
     site, other = SimSite(fleet_setup_of(["E...E...E", "....S...."], robots=[(0, 0)])), HOME + 1
     site.run(1)
@@ -60,7 +59,25 @@ def test_a_drained_robot_hears_its_undoing_though_the_station_at_which_it_parked
     site.run(10)
     assert site.ask(other, "drain_robot", 0, False).code is StatusCode.OK
     site.save("p", at=other)
-    expect(site.run(600, site.physics.carriers), "the robot is still parked")
+    assert site.run(600, site.physics.carriers), "the robot is still parked"
+
+
+@pytest.mark.parametrize("dead", [0, 1, 2])
+def test_a_drained_robot_that_takes_turns_in_a_berth_parks_at_the_nearest_living_station(dead: int) -> None:
+    site = SimSite(fleet_setup_of(["E...E...E...E...E", "." * 17, "S" + "." * 16], BODIES, [(0, 1)]))
+    site.run(1)
+    assert site.ask(HOME, "drain_robot", 0, True).code is StatusCode.OK
+    site.run(60)
+    for number in range(dead):
+        site.crash(HOME + number)
+    site.run(300)
+    asked = {
+        induct
+        for _ in range(400)
+        for induct in range(HOME, HOME + 5)
+        if site.run(0.05, lambda induct=induct: site.physics.docked(0, induct, site.now))
+    }
+    assert asked == {HOME + dead}
 
 
 @known_issue(55, "each of two robots behind a dead one takes the other for the one that is charging")
