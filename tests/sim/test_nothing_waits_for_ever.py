@@ -80,7 +80,6 @@ def test_a_drained_robot_that_takes_turns_in_a_berth_parks_at_the_nearest_living
     assert asked == {HOME + dead}
 
 
-@known_issue(55, "each of two robots behind a dead one takes the other for the one that is charging")
 def test_robots_that_wait_behind_a_dead_one_drive_on_to_a_free_charger() -> None:
     """The loss of an advert can free them by chance, so there are several seeds."""
     rows = ["E.....C" + "." * 90 + "C", "." * 98, "S" + "." * 97]
@@ -91,7 +90,7 @@ def test_robots_that_wait_behind_a_dead_one_drive_on_to_a_free_charger() -> None
         site.run(2)
         site.crash(0)
         ran_flat = site.run(900, lambda site=site: {1, 2} <= set(site.physics.flat))
-        expect(not ran_flat, f"seed {seed}: both were flat at {site.now:.0f} s")
+        assert not ran_flat, f"seed {seed}: both were flat at {site.now:.0f} s"
 
 
 def test_a_carrier_that_was_fit_to_be_loaded_does_not_run_flat_at_a_dead_chute() -> None:

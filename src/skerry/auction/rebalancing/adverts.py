@@ -44,7 +44,7 @@ _DEMAND = struct.Struct(">HIBbBbb")
 _UNUSABLE = struct.Struct(">HI?")
 _TENTHS = 10
 _ETA_STEPS = 4
-_HALTED, _RECHARGING = 1, 2
+_HALTED, _RECHARGING, _QUEUEING = 1, 2, 4
 _LEAST_RATE = 0.001
 _RATE_STEP = 1.03
 _LOG_STEPS = 24
@@ -67,10 +67,11 @@ class RobotIntent(NamedTuple):
     arrival_s: float  # in logical time; a halted robot gives the time that it would arrive if it set off now
     halted: bool = False
     recharging: bool = False  # it is on its way to a charger, or on one, and can't be called away
+    queueing: bool = False  # it has reached its charger, and found another robot on it
 
     def pack(self) -> bytes:
         steps = max(-0x7FFF, min(0x7FFF, round((self.arrival_s - self.stamp_s) * _ETA_STEPS)))
-        flags = _HALTED * self.halted | _RECHARGING * self.recharging
+        flags = _HALTED * self.halted | _RECHARGING * self.recharging | _QUEUEING * self.queueing
         return _INTENT.pack(self.robot, round(self.stamp_s * _TENTHS), self.target, steps, flags)
 
     def remaining_s(self, logical_now_s: float) -> float:
@@ -240,7 +241,8 @@ class Adverts:
         if target not in station_of:
             target = NOBODY
         arrival_s = stamp_s + steps / _ETA_STEPS
-        intent = RobotIntent(robot, stamp_s, target, arrival_s, flags & _HALTED > 0, flags & _RECHARGING > 0)
+        halted, recharging, queueing = flags & _HALTED > 0, flags & _RECHARGING > 0, flags & _QUEUEING > 0
+        intent = RobotIntent(robot, stamp_s, target, arrival_s, halted, recharging, queueing)
         if not stamp_s - 1 < logical_now_s <= _intent_ends_s(intent):
             return False
         self._hold(robot, packed)
