@@ -3,7 +3,9 @@
 Each story is a function that runs in a new process and network namespace, and returns its verdict.
 """
 
+import io
 import json
+import logging
 import shutil
 import subprocess
 import sys
@@ -63,6 +65,20 @@ def is_heard_on_a_new_interface():
     return is_heard(*radios, within_s=5)
 
 
+def outlives_many_resets():
+    """More than the 20 groups that a socket may join. Gives what was logged."""
+    logging.basicConfig(stream=(logged := io.StringIO()), level=logging.INFO, format="%(message)s")
+    make_interface()
+    radios = [UdpRadio(("239.255.83.75", 7000), OWN, 1200, 6000) for _ in range(2)]
+    for _ in range(22):
+        ip("link del near")
+        for radio in 3 * radios:
+            radio.send(b"lost")
+        make_interface()
+        assert is_heard(*radios, within_s=60)
+    return logged.getvalue().split()
+
+
 def reaches_a_mirror_after_many_dead_hosts():
     make_interface()
     mirror = UdpLink(bind_udp((OWN, 9001)), {})
@@ -75,9 +91,12 @@ def reaches_a_mirror_after_many_dead_hosts():
     return mirror.drain() == [b"row"]
 
 
-@known_issue(51, "the radio joins its channel once, and swallows errors")
 def test_a_radio_works_again_after_its_interface_is_made_anew():
-    expect(in_a_namespace(is_heard_on_a_new_interface), "no frame gets through")
+    assert in_a_namespace(is_heard_on_a_new_interface), "no frame gets through"
+
+
+def test_a_radio_outlives_any_number_of_resets_and_logs_each_once():
+    assert in_a_namespace(outlives_many_resets) == 22 * (2 * ["radio_down"] + 2 * ["radio_up"])
 
 
 @known_issue(58, "datagrams that wait for ARP fill the wire's one send buffer", strict=False)
