@@ -48,7 +48,6 @@ def comes_true(look, within_s):
     return seen
 
 
-@known_issue(53, "a name that could not be looked up at the start is never tried again")
 def test_an_eject_station_is_reached_once_its_name_can_be_looked_up(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         name_the_chute(site)
@@ -63,7 +62,24 @@ def test_an_eject_station_is_reached_once_its_name_can_be_looked_up(tmp_path):
             ejects = site.ask("GET", "/v1/ejects").json().get("ejects", ())
             return any(eject["age_s"] is not None for eject in ejects)
 
-        expect(comes_true(is_heard, 1.5 * EJECT_STATUS_EVERY_S), "induct-0 has never heard eject-0")
+        assert comes_true(is_heard, 1.5 * EJECT_STATUS_EVERY_S), "induct-0 has never heard eject-0"
+
+
+def test_a_robot_is_loaded_at_a_station_whose_name_could_not_be_looked_up_at_its_start(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        with site.editing("site") as config:
+            induct = config["nodes"]["induct-0"]
+            induct["dock"] = induct["dock"].replace(site.host, "chute")
+        (working := tmp_path / "working").write_text(site.host)
+        for name in ("induct-0", "eject-0"):
+            start_with_names(site, name, working)
+        start_with_names(site, "robot-0", late := tmp_path / "late")
+        eventually(lambda: "started" in site.log("robot-0"))
+        assert "peer_unresolved" in site.log("robot-0")
+        late.hardlink_to(working)
+        site.await_ready()
+        assert site.submit("a").is_success
+        site.await_state("a", "picked_up", "delivered")
 
 
 @known_issue(53, "a node whose own name can't be looked up ends with the status that systemd never restarts")

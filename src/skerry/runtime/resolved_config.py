@@ -6,8 +6,10 @@ the tables in place, so whoever was given one of them sees the new values.
 
 import logging
 import socket
+import threading
 import time
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from random import SystemRandom
@@ -31,6 +33,7 @@ from skerry.strategies import strategy_named
 log = logging.getLogger(__name__)
 
 _FIELDS_KEPT = 4
+_LOOK_UP_AGAIN_S = 1.0
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -52,11 +55,10 @@ class ResolvedConfig:
         self.signed = signed
         self._source = source
         self._prepare = prepare
-        self._resolve = cache(resolve)  # a lookup blocks, so a new plan looks up only what is new in it
         self.drivers_on_plan: list[Callable[[], None]] = []
         """Called once a new plan is in force, for the drivers that derive something from it."""
-        self.docks: dict[NodeId, Address] = {}
-        self.wires: dict[NodeId, Address] = {}
+        self._dock_book, self._wire_book = AddressBook(me), AddressBook(me)
+        self.docks, self.wires = self._dock_book.addresses, self._wire_book.addresses
         self.tokens: dict[str, ApiToken] = {}
         with blaming(source, "strategy"):
             self.strategy = strategy_named(settings.strategy)
@@ -87,8 +89,8 @@ class ResolvedConfig:
     def _configure(self, keyring: NodeKeyring) -> None:
         plan, context = self.signed.plan, self.context
         members = plan.existing(*Kind)
-        _refill(self.docks, self._resolved({node: member.dock for node, member in members.items()}))
-        _refill(self.wires, self._resolved({node: member.wire for node, member in members.items()}))
+        self._dock_book.fill({node: member.dock for node, member in members.items()})
+        self._wire_book.fill({node: member.wire for node, member in members.items()})
         _refill(self.tokens, plan.tokens)
         context.handling_s, context.equipment = plan.settings.handling_s, plan.settings.equipment
         context.robots = plan.existing(Kind.ROBOT).keys()
@@ -98,18 +100,55 @@ class ResolvedConfig:
         if kind_of(context.me) is Kind.ROBOT:  # a station needs fewer of the floor's tables, or none
             context.travel.prepare()
 
-    def _resolved(self, written: Mapping[NodeId, str]) -> dict[NodeId, Address]:
-        """Looked up once, since a lookup for each datagram blocks. A bad name stops only its own node."""
-        addresses = {}
+    def close(self) -> None:
+        self._dock_book.close()
+        self._wire_book.close()
+
+
+class AddressBook:
+    """The addresses of the nodes on one link. A lookup blocks, so each name is looked up once. A peer's name
+    that fails is tried again by a thread, which adds it to `addresses` once it works."""
+
+    def __init__(self, me: NodeId) -> None:
+        self.addresses: dict[NodeId, Address] = {}
+        self._me = me
+        self._resolve = cache(resolve)  # a new plan looks up only what is new in it
+        self._lock = threading.Lock()
+        self._superseded = threading.Event()
+
+    def fill(self, written: Mapping[NodeId, str]) -> None:
+        self.close()
+        found, failed = {}, {}
         for node, text in written.items():
             try:
                 if text:
-                    addresses[node] = self._resolve(text)
+                    found[node] = self._resolve(text)
             except BadInput as error:
-                if node == self.context.me:
+                if node == self._me:
                     raise
+                failed[node] = text
                 log.warning("peer_unresolved", extra={"difference": f"{name_of(node)}: {error}"})
-        return addresses
+        _refill(self.addresses, found)
+        if failed:
+            self._superseded = threading.Event()
+            threading.Thread(target=self._retry, args=(failed, self._superseded), daemon=True).start()
+
+    def close(self) -> None:
+        """From now on no lookup that is under way changes `addresses`."""
+        with self._lock:
+            self._superseded.set()
+
+    def _retry(self, failed: dict[NodeId, str], superseded: threading.Event) -> None:
+        while failed and not superseded.wait(_LOOK_UP_AGAIN_S):
+            for node, text in list(failed.items()):
+                with suppress(BadInput):
+                    address = self._resolve(text)
+                    with self._lock:
+                        if superseded.is_set():
+                            return
+                        self.addresses[node] = address
+                    del failed[node]
+                    log.info("peer_resolved", extra={"peer": name_of(node)})
 
 
 def config_of(
