@@ -52,7 +52,7 @@ def test_robots_return_to_a_station_to_which_made_up_robots_were_on_their_way() 
 
 def test_nothing_that_was_forged_for_a_station_that_is_down_draws_a_robot_there() -> None:
     """Its parcel has a rank that would pass for fresh for a day."""
-    rig = hall(10, 50, halted=False)
+    rig = hall(90, 50, halted=False)
     rig.run(2)
     honest, captured = rig.members[HONEST].participant, rig.members[CAPTURED]
     gossip = captured.participant._gossip
