@@ -63,6 +63,9 @@ def test_nothing_that_was_forged_for_a_station_that_is_down_draws_a_robot_there(
     gossip.publish(forged, now_s)
     rig.run(5)
     assert honest.goal == OTHER_INDUCT
+    now_s = gossip.clock.at(captured.now)
+    gossip.advertise(StationDemand(OTHER_INDUCT, now_s + 0.9, 1.0, -100, 255).pack(), now_s)
+    rig.run(0.3)
     revoke(rig)
     rig.run(20)
     assert honest.goal == INDUCT and rig.agreed() == {}

@@ -228,7 +228,8 @@ class Adverts:
         for table in (self.current, self.intents, self.unusable, self._packed, self._inbound):
             table.clear()
         for induct, demand in self.demands.items():
-            self.demands[induct] = StationDemand(induct, demand.stamp_s, USUAL_RATE, 0)
+            heard_s = min(demand.stamp_s, logical_now_s - 1 / _TENTHS)  # a stamp may be a little ahead
+            self.demands[induct] = StationDemand(induct, heard_s, USUAL_RATE, 0)
 
     def _hold(self, source: int, packed: bytes) -> None:
         self.current.discard(self._packed.get(source, b""))
