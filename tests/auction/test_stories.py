@@ -443,3 +443,15 @@ def test_a_station_names_its_winner_while_it_waits_to_begin_a_new_epoch() -> Non
         auctioneer._gossip.merge([stray], auctioneer._gossip.clock.at(station.now), relay=False)
         auctioneer.step(station.now, ())
     assert (auctioneer.claimant("a"), rig.view(INDUCT)) == (1, {"a": 1})
+
+
+def test_a_search_for_an_unheard_station_gives_way_only_to_a_parcel_that_has_waited_longer() -> None:
+    rig = hall(90, halted=False)
+    rig.run(200)
+    robot, station = rig.members[0].participant, rig.members[INDUCT]
+    rig.offer("new")
+    rig.run(10)
+    assert robot.goal == OTHER_INDUCT and rig.agreed() == {}
+    station.participant.offer("old", EJECT, station.now - 200, station.now, fresh=True)
+    rig.run(10)
+    assert robot.goal == INDUCT and rig.agreed()["old"] == 0

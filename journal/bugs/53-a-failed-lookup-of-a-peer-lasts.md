@@ -1,0 +1,19 @@
+# 53. One failed lookup of a peer's name lasts until a restart
+
+## How it showed
+The name service was not up when an induct station started. It never reached an eject station that ran all the while, whose parcels ended `eject_down`.
+
+## Cause
+Names were looked up once for each plan, since a lookup blocks. And a robot's dock link kept a copy of the stations' addresses.
+
+## Fix
+`AddressBook` tries the names that failed again every second, in a thread, until they work or the plan changes. The dock link reads the table itself. This entry is about the names of peers, and not about the name of the node itself.
+
+## Test
+The two tests in `tests/runtime/test_troubled_machines.py` in which a name can be looked up only after the start, one for the wire and one for the dock. Both were seen to fail without the fix.
+
+## Cost
+A thread for each link that has such a name, and a lookup a second for each name. A name that has worked is still not looked up again.
+
+## What was tried and failed
+Nothing.
