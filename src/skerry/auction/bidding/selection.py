@@ -103,11 +103,25 @@ class Selection:
                 return choice
         return None
 
+    def unclaimed_for_s(self, is_barred: Callable[[NodeId], bool], logical_now_s: float) -> float:
+        """The longest wait of an unclaimed parcel, at the stations that the robot hears and could serve."""
+        since_s = logical_now_s - self._config.stale_s
+        waits_s = (
+            logical_now_s - claim.rank / TENTHS
+            for induct, listing in self._table.listings.items()
+            if listing.has_unclaimed() and self._adverts.heard_s(induct) > since_s and not is_barred(induct)
+            for claim in listing.in_order()
+            if claim.robot == NOBODY
+        )
+        return max(waits_s, default=0.0)
+
     def _in_touch(self, induct: NodeId) -> bool:
         """Otherwise every island would send its own robots after parcels that left long ago."""
-        since_s = self._now_s - self._config.stale_s
-        if self._halted or self._adverts.heard_s(induct) > since_s:
+        since_s, heard_s = self._now_s - self._config.stale_s, self._adverts.heard_s(induct)
+        if self._halted or heard_s > since_s:
             return True
+        if heard_s < self._adverts.forgotten_s:
+            return False  # its listing may be forged, and a station that is down can't overrule that
         return self._table.listings[induct].in_order()[-1].rank > since_s * TENTHS
 
     def _in_turn(self, parcels: list[Claim], unclaimed: list[Claim], cost_s: float, *, first: bool) -> Choice:
