@@ -36,7 +36,6 @@ def test_a_lost_parcel_gets_an_outcome_whatever_its_chute_is_doing(chute: str) -
     expect(site.has_ended("lost"), f"it has no outcome at {site.now:.0f} s")
 
 
-@known_issue(48, "a robot begins its next search for an unheard station as it ends the last")
 def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:
     """Five stations round a hall of 100 m by 100 m, which are out of each other's radio range."""
     half, empty = "." * 49, "." * 101
@@ -46,10 +45,9 @@ def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:
         site.run(400)
         site.save("p", at=HOME + 1)
         is_fetched = site.run(1200, site.physics.carriers)
-        expect(is_fetched, f"seed {seed}: the robot has driven {site.physics.empty_m:.0f} m empty")
+        assert is_fetched, f"seed {seed}: the robot has driven {site.physics.empty_m:.0f} m empty"
 
 
-@known_issue(52, "a drained robot stays at the nearest station, though that is gone")
 def test_a_drained_robot_hears_its_undoing_though_the_station_at_which_it_parked_is_retired() -> None:
     site, other = SimSite(fleet_setup_of(["E...E...E", "....S...."], robots=[(0, 0)])), HOME + 1
     site.run(1)
@@ -61,10 +59,27 @@ def test_a_drained_robot_hears_its_undoing_though_the_station_at_which_it_parked
     site.run(10)
     assert site.ask(other, "drain_robot", 0, False).code is StatusCode.OK
     site.save("p", at=other)
-    expect(site.run(600, site.physics.carriers), "the robot is still parked")
+    assert site.run(600, site.physics.carriers), "the robot is still parked"
 
 
-@known_issue(55, "each of two robots behind a dead one takes the other for the one that is charging")
+@pytest.mark.parametrize("dead", [0, 1, 2])
+def test_a_drained_robot_that_takes_turns_in_a_berth_parks_at_the_nearest_living_station(dead: int) -> None:
+    site = SimSite(fleet_setup_of(["E...E...E...E...E", "." * 17, "S" + "." * 16], BODIES, [(0, 1)]))
+    site.run(1)
+    assert site.ask(HOME, "drain_robot", 0, True).code is StatusCode.OK
+    site.run(60)
+    for number in range(dead):
+        site.crash(HOME + number)
+    site.run(300)
+    asked = {
+        induct
+        for _ in range(400)
+        for induct in range(HOME, HOME + 5)
+        if site.run(0.05, lambda induct=induct: site.physics.docked(0, induct, site.now))
+    }
+    assert asked == {HOME + dead}
+
+
 def test_robots_that_wait_behind_a_dead_one_drive_on_to_a_free_charger() -> None:
     """The loss of an advert can free them by chance, so there are several seeds."""
     rows = ["E.....C" + "." * 90 + "C", "." * 98, "S" + "." * 97]
@@ -75,7 +90,7 @@ def test_robots_that_wait_behind_a_dead_one_drive_on_to_a_free_charger() -> None
         site.run(2)
         site.crash(0)
         ran_flat = site.run(900, lambda site=site: {1, 2} <= set(site.physics.flat))
-        expect(not ran_flat, f"seed {seed}: both were flat at {site.now:.0f} s")
+        assert not ran_flat, f"seed {seed}: both were flat at {site.now:.0f} s"
 
 
 def test_a_carrier_that_was_fit_to_be_loaded_does_not_run_flat_at_a_dead_chute() -> None:
