@@ -145,7 +145,18 @@ def test_a_station_that_is_cut_from_its_mirrors_answers_503(verb: str, arguments
     assert site.ask(HOME, verb, *arguments).code is StatusCode.UNAVAILABLE
 
 
-def test_it_still_tells_final_outcomes_but_not_that_they_are_all() -> None:
+def test_an_only_mirror_that_was_written_off_behind_a_cut_denies_no_saved_task() -> None:
+    site = FakeSite(inducts=2, robots=0)
+    site.submit("old")
+    part(site, FIRST)
+    assert site.ask(HOME, "retire", FIRST, accept_loss=True).code is StatusCode.OK
+    site.run(5)
+    assert (site.ask(HOME, "cancel", "old").code, site.submit("new")) == (200, 201)
+    answers = [site.ask(FIRST, "read", HOME, barcode) for barcode in ("old", "new")]
+    assert [one.code for one in (*answers, site.get(FIRST, "page", Query(induct=HOME)))] == [503] * 3
+
+
+def test_a_cut_off_station_still_tells_final_outcomes_but_not_that_they_are_all() -> None:
     site = FakeSite(inducts=6, robots=0)
     site.submit("p")
     site.ask(HOME, "cancel", "p")
