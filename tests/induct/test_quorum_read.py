@@ -65,11 +65,13 @@ class TestLists:
         site.submit("p")
         assert listed(site, LAST) == {"p": "waiting"}
 
-    def test_an_only_mirror_lists_the_tasks_of_its_dead_station(self) -> None:
+    def test_an_only_mirror_lists_the_tasks_of_its_dead_station_once_that_is_written_off(self) -> None:
         site = FakeSite(inducts=2, robots=0)
         site.submit("p")
         site.crash(HOME)
-        assert listed(site, FIRST) == {"p": "waiting"}
+        site.ask(FIRST, "retire", HOME, accept_loss=True)
+        site.run(60)
+        assert listed(site, FIRST) == {"p": "undeliverable"}
 
 
 class TestStream:
