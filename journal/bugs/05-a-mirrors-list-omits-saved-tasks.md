@@ -18,3 +18,7 @@ Two new messages on the wire, `Compare` and `Compared`. A list takes a round tri
 
 ## What was tried and failed
 A sketch refused the list only while the mirror was out of touch with the others. It was not taken: a mirror that lags is in touch.
+
+## Attempt to break it
+The random clients of [28](28-answers-go-back.md) found no list that left out a saved task. With one or two of six dead, paused, deaf or on full disks, and 60 submissions a second, every read, list and stream was answered.
+An only mirror still answered without a quorum: see [112](112-a-written-off-mirror-answers-alone.md).

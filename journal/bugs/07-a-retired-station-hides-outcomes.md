@@ -18,3 +18,6 @@ An idle stream costs a round of read repair every 4 s. With no news and no read 
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+The random clients of [28](28-answers-go-back.md) followed the stream at every station, through retirements. It never ended without an outcome that a client had been told.

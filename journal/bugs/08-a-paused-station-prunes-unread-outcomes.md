@@ -17,3 +17,7 @@ Rows are kept longer by the length of such faults. `rows_max` still bounds them.
 
 ## What was tried and failed
 Nothing failed. A station can't tell when only its clients are cut off, and that time still counts.
+
+## Attempt to break it
+A lone station has no mirrors to miss, so its outcomes aged while its cable was dead, and its reader lost them. They now stop ageing once nobody has been heard on the wire for 24 s
+(`test_an_outcome_does_not_age_at_a_lone_station_whose_cable_is_dead`, which fails without that). An eject station on the same host is still heard, and then the time still counts.

@@ -22,3 +22,6 @@ One new key on the disk. A disk with a sector that can never be read is no longe
 
 ## What was tried and failed
 Nothing failed. A lone station whose file was removed by hand, with no corrupt one beside it, still can't tell that from a first start.
+
+## Attempt to break it
+Single bytes of the log were changed, and the file was cut to nothing. Neither is noticed: see [113](113-a-damaged-log-loses-tasks-unnoticed.md).

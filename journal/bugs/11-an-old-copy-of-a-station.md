@@ -17,3 +17,6 @@ A station without a read quorum answers 503 where it said 404. It tells a final 
 
 ## What was tried and failed
 Nothing was tried for the handover. It needs a lease that a successor waits out, and a station that is merely cut off would then stop loading.
+
+## Attempt to break it
+The random clients of [28](28-answers-go-back.md) got no wrong answer from a station that was retired behind a cut. An only mirror gave some: see [112](112-a-written-off-mirror-answers-alone.md). Two copies at once were not tried again.

@@ -17,3 +17,6 @@ A repeat of such a change after the pickup gets 200, where it got 409.
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+The random clients of [28](28-answers-go-back.md) changed priorities and routes, and none that had been shown went back. Refusals were checked by reading the code only, which found none that follows a lasting change.

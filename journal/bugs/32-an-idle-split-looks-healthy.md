@@ -17,3 +17,6 @@ Ten datagrams in 5 s for a ledger of six, and no write to a disk. A split still 
 
 ## What was tried and failed
 The first heartbeat called `recommit_header`. `OverdueTracker` tests the ledger with that, found it busy, and began its waits anew, so twelve tests got no outcome in time. The heartbeat now leaves no commit pending.
+
+## Attempt to break it
+A station that heard its mirrors and could not commit stayed ready: see [111](111-ready-though-nothing-commits.md). So does an idle one with a full disk: see [114](114-an-idle-full-disk-looks-ready.md).

@@ -17,3 +17,7 @@ A stream counts for as long as the station takes its connection for open. So a l
 
 ## What was tried and failed
 Nothing failed. With no stream open and only rare requests, the silence still adds up slowly, since the station can't tell dead chutes from its own dead cable.
+
+## Attempt to break it
+With no client at all, a task still waited after an hour. `test_a_lone_station_ends_its_tasks_though_no_client_asks` shows it, and is expected to fail.
+It was not mended: dead chutes and a dead cable give the station the same silence, so ending these tasks would also give up the parcels of chutes that work.

@@ -261,7 +261,7 @@ def test_a_station_is_not_ready_while_too_many_mirrors_have_full_disks() -> None
     assert not is_ever_ready(site)
 
 
-@known_issue(115, "a station learns that its disk is full only when it has something to write")
+@known_issue(114, "a station learns that its disk is full only when it has something to write")
 def test_an_idle_station_with_a_full_disk_is_not_ready() -> None:
     site = FakeSite(robots=0)
     site.hardware[HOME].failing = "unwritten"
@@ -285,6 +285,20 @@ def test_a_mirror_that_lags_does_not_take_a_carrier_back_to_where_it_was_seen_be
     site.parted |= {frozenset((LAST, other)) for other in (HOME, EJECT)}
     site.run(20, until=lambda: site.nodes[HOME]._own.ledger.committed[site.handovers[0][1]].permits)
     assert [site.status("p", at).last_seen for at in (HOME, LAST)] == [site.floor.cell_of(EJECT)] * 2
+
+
+@known_issue(115, "each replica that gets a receipt writes its own time into the outcome")
+def test_a_delivery_keeps_the_time_that_a_client_was_told() -> None:
+    site = FakeSite(inducts=6)
+    site.submit("p")
+    site.run(60, until=lambda: site.delivered)
+    part(site, HOME)
+    site.run(30)
+    told = site.status("p", FIRST)
+    assert told.state is State.DELIVERED
+    site.parted.clear()
+    site.run(10)
+    expect(site.status("p", FIRST) == told, site.status("p", FIRST))
 
 
 class TestOldCopy:
