@@ -100,6 +100,16 @@ class TestStream:
         site.run(30)
         assert streamed(site) == []
 
+    def test_a_pause_does_not_count_though_the_wire_was_heard_lately(self) -> None:
+        site = FakeSite(robots=0, retention_s=10.0)
+        site.submit("p")
+        site.ask(HOME, "cancel", "p")
+        site.pause(HOME)
+        site.run(15)
+        site.resume(HOME)
+        site.run(1)
+        assert streamed(site) == ["p"]
+
     def test_an_outcome_does_not_age_at_a_lone_station_whose_cable_is_dead(self) -> None:
         site = FakeSite(inducts=1, robots=0, retention_s=60.0)
         site.submit("p")
