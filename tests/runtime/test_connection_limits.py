@@ -1,36 +1,79 @@
 """What the HTTP server does to connections, whatever application is behind it."""
 
 import asyncio
+import errno
 import socket
+import ssl
 from contextlib import suppress
 
-from starlette.responses import PlainTextResponse
+import pytest
+from starlette.responses import PlainTextResponse, StreamingResponse
 
-from skerry.http_server import HttpServer
-from skerry.runtime.api import connection_limits
+from skerry.http_server import HttpServer, connection_limits, note_token, server
 from skerry_testbed.process.network_cable import UnpluggableServer
 
 REQUEST = b"GET / HTTP/1.1\r\nHost: x\r\n\r\n"
+STRANGERS = REQUEST.replace(b"/ ", b"/open ")
+CHUNKED = b"POST /body HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n"
+
+running = []
+"""The paths of the requests that `app` is at work on."""
 
 
-def talk(story, plugged=None):
-    async def main():
-        listener, app = socket.create_server(("127.0.0.1", 0)), PlainTextResponse("hi")
-        if plugged:
-            http = UnpluggableServer(app, listener, plugged)
+async def app(scope, receive, send):
+    async def endless():
+        while True:
+            yield bytes(4096)
+            await asyncio.sleep(0 if path == "/torrent" else 3600)
+
+    running.append(path := scope["path"])
+    try:
+        if path == "/":
+            note_token(scope)
+        while path == "/body" and (await receive()).get("more_body"):
+            pass
+        if path in ("/stream", "/torrent"):
+            await StreamingResponse(endless())(scope, receive, send)
         else:
-            http = HttpServer(app, listener, http=connection_limits.BoundedConnection)
+            await PlainTextResponse(f"{len(scope['headers'])} headers")(scope, receive, send)
+    finally:
+        running.remove(path)
+
+
+async def until(look):
+    while not look():
+        await asyncio.sleep(0.01)
+
+
+async def rest(reader):
+    """All that comes until the server ends the connection."""
+    with suppress(ConnectionError):
+        return await reader.read()
+    return b""
+
+
+def talk(story, plugged=None, tls=False):
+    async def main():
+        listener = socket.create_server(("127.0.0.1", 0))
+        http = UnpluggableServer(app, listener, plugged) if plugged else HttpServer(app, listener)
+        if tls:  # no test gets as far as the certificate
+            http.config.load()
+            http.config.ssl = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         serving = asyncio.create_task(http.serve_until_cancelled())
 
-        async def say(data):
-            reader, writer = await asyncio.open_connection(*listener.getsockname())
+        async def connect(data=b"", host="127.0.0.1"):
+            reader, writer = await asyncio.open_connection(*listener.getsockname(), local_addr=(host, 0))
             writers.append(writer)
             writer.write(data)
+            return reader, writer
+
+        async def say(data):
+            reader, _ = await connect(data)
             with suppress(ConnectionError):
                 return await reader.read(1000)
             return b""
 
-        writers = []
+        writers, say.connect = [], connect
         await asyncio.wait_for(story(say), 60)
         serving.cancel()
 
@@ -68,7 +111,7 @@ def test_a_client_that_never_finishes_its_request_is_dropped(monkeypatch):
 
 
 def test_connections_are_bounded(monkeypatch):
-    monkeypatch.setattr(connection_limits, "_CONNECTIONS", 2)
+    monkeypatch.setattr(server, "_CONNECTIONS", 2)
 
     async def story(say):
         assert [(await say(data))[9:12] for data in (REQUEST, REQUEST, b"")] == [b"200", b"200", b"503"]
@@ -80,5 +123,118 @@ def test_requests_sent_ahead_of_their_answers_are_bounded():
     async def story(say):
         assert b" 200 " in await say(REQUEST * 10)
         assert await say(REQUEST * 1000) == b""
+
+    talk(story)
+
+
+@pytest.mark.parametrize(
+    ("data", "status"),
+    [
+        (REQUEST[:-2] + b"a: " + b"b" * 20_000, b"431"),
+        (REQUEST[:-2] + b"a:\r\n" * 200 + b"\r\n", b"431"),
+        (CHUNKED + b"1\r\nx\r\n" * 20_000, b"413"),
+        (CHUNKED + b"1;" + b"x" * 100_000, b"413"),
+        (CHUNKED + b"0\r\n" + b"ab:cd\r\n" * 20_000 + b"\r\n", b"413"),
+    ],
+    ids=["head", "fields", "body", "chunk extension", "trailers"],
+)
+def test_each_part_of_a_request_is_bounded(data, status):
+    async def story(say):
+        assert (await say(data))[9:12] == status
+        await until(lambda: not running)
+
+    talk(story)
+
+
+def test_a_trailer_is_no_header():
+    async def story(say):
+        reader, _ = await say.connect(CHUNKED + b"0\r\nAuthorization: x\r\n\r\n")
+        assert (await reader.readuntil(b" headers")).endswith(b"2 headers")
+
+    talk(story)
+
+
+def test_every_request_sent_ahead_within_the_bound_is_answered():
+    async def story(say):
+        reader, _ = await say.connect((REQUEST[:-2] + b"a: " + b"b" * 500 + b"\r\n\r\n") * 32)
+        for _ in range(32):
+            await reader.readuntil(b"2 headers")
+
+    talk(story)
+
+
+def test_a_connection_is_not_kept_for_ever_after_an_early_answer(monkeypatch):
+    monkeypatch.setattr(connection_limits, "_IDLE_S", 0.05)
+
+    async def story(say):
+        reader, writer = await say.connect(CHUNKED.replace(b"/body", b"/open"))
+        await reader.readuntil(b" headers")
+        writer.write(b"0\r\n\r\n")
+        assert await rest(reader) == b""
+
+    talk(story)
+
+
+def test_a_client_that_never_reads_is_dropped_and_a_quiet_stream_is_not(monkeypatch):
+    monkeypatch.setattr(connection_limits, "_IDLE_S", 0.05)
+
+    async def story(say):
+        for path in (b"/stream ", b"/torrent "):
+            await say.connect(REQUEST.replace(b"/ ", path))
+        await until(lambda: len(running) == 2)
+        await until(lambda: running == ["/stream"])
+
+    talk(story)
+
+
+def test_a_closed_connection_ends_every_request_on_it():
+    async def story(say):
+        reader, writer = await say.connect(REQUEST.replace(b"/ ", b"/stream ") + REQUEST * 20)
+        await reader.readuntil(b"\r\n\r\n")
+        writer.close()
+        await until(lambda: not running)
+
+    talk(story)
+
+
+def test_connections_count_before_their_handshake(monkeypatch):
+    monkeypatch.setattr(server, "_CONNECTIONS", 2)
+    monkeypatch.setattr(connection_limits, "_REQUEST_S", 3600)
+
+    async def story(say):
+        (oldest, _), *_ = [await say.connect() for _ in range(3)]
+        assert await rest(oldest) == b""
+
+    talk(story, tls=True)
+
+
+def test_a_flood_pushes_out_only_its_own_connections(monkeypatch):
+    monkeypatch.setattr(server, "_CONNECTIONS", 4)
+    monkeypatch.setattr(connection_limits, "_REQUEST_S", 3600)
+
+    async def story(say):
+        with_token, from_elsewhere = await say.connect(REQUEST), await say.connect(host="127.0.0.2")
+        await with_token[0].readuntil(b" headers")
+        for _ in range(20):
+            assert b" 200 " in await say(STRANGERS)
+        for reader, writer in (with_token, from_elsewhere):
+            writer.write(REQUEST)
+            assert b" 200 " in await reader.read(1000)
+
+    talk(story)
+
+
+def test_the_server_accepts_again_after_it_has_run_out_of_descriptors(monkeypatch):
+    accept, errors = socket.socket.accept, [OSError(errno.EMFILE, "Too many open files")] * 2
+
+    def accept_or_fail(listener):
+        if errors:
+            raise errors.pop()
+        return accept(listener)
+
+    monkeypatch.setattr(socket.socket, "accept", accept_or_fail)
+
+    async def story(say):
+        assert b" 200 " in await say(REQUEST)
 
     talk(story)

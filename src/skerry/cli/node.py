@@ -1,9 +1,13 @@
 """`skerry robot`, `induct` and `eject`: one node, as a site deploys it. `skerry init` writes their files."""
 
+import errno
 import itertools
 import logging
 import signal
-from collections.abc import Callable
+import socket
+import sqlite3
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import click
@@ -23,6 +27,10 @@ log = logging.getLogger("skerry.node")
 
 _config = click.argument("config", type=click.Path(path_type=Path))
 
+_SHORTAGES = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.ENOSPC, errno.EDQUOT)
+_PASSING_FAULTS = (errno.EIO, errno.EAGAIN, errno.EBUSY, errno.ENETDOWN, errno.ESTALE, errno.ETIMEDOUT)
+_PASSING_SQLITE_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_NOMEM)
+
 
 class _Named(Struct):
     name: str
@@ -41,6 +49,32 @@ def _warn_of_unapplied_edits(plan_file: Path, given: SignedPlan) -> None:
         log.warning("edits_not_applied", extra={"difference": difference, "remedy": remedy})
 
 
+def _may_pass(error: BaseException | None) -> bool:
+    """Whether this error, or one that led to it, is the machine's and may be gone at the next start."""
+    match error:
+        case None:
+            return False
+        case socket.gaierror():
+            return error.errno == socket.EAI_AGAIN
+        case OSError():
+            return error.errno in _SHORTAGES + _PASSING_FAULTS
+        case sqlite3.Error():
+            return getattr(error, "sqlite_errorcode", 0) & 0xFF in _PASSING_SQLITE_CODES
+    return _may_pass(error.__context__)
+
+
+@contextmanager
+def _restartable() -> Iterator[None]:
+    """Bad input exits with 2, after which systemd leaves a node off. So a passing error must not."""
+    try:
+        yield
+    except BadInput as error:
+        if _may_pass(error):
+            raise RunFailed(str(error)) from None
+        raise
+
+
+@_restartable()
 def _run(launch: Callable[[Path, OnPlanFile], None], config: Path) -> None:
     # Whatever a node has promised is on its disk already, so being killed is the one way to stop.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
@@ -77,6 +111,7 @@ def eject(config: Path) -> None:
 
 @click.command()
 @_config
+@_restartable()
 def node(config: Path) -> None:
     """Run whichever node a config file names. One service unit can so run any of them."""
     name = read_file(config, _Named).name

@@ -21,7 +21,7 @@ from msgspec import Meta, Struct
 from skerry.client import Client, Refused, Unknown
 from skerry.console.server import as_json, page_application
 from skerry.console.site_view import SiteView
-from skerry.http_server import problem, read_body
+from skerry.http_server import note_token, problem, read_body
 from skerry.model.errors import BadInput
 
 _PATIENCE_S = 4.0
@@ -71,9 +71,10 @@ class _Visitors:
         self._accepted_at: dict[str, float] = {}
 
     async def admit(self, request: Request) -> None:
-        is_open = not request.scope["path"].startswith("/api/") or _is_local(request)
-        if not is_open and not await self._may_look(_token_of(request)):
-            raise HTTPException(401, "enter one of the site's tokens")
+        if request.scope["path"].startswith("/api/"):
+            if not _is_local(request) and not await self._may_look(_token_of(request)):
+                raise HTTPException(401, "enter one of the site's tokens")
+            note_token(request.scope)
 
     async def command(self, request: Request) -> Response:
         if not (token := _token_of(request)):

@@ -38,6 +38,11 @@ class PendingRequests:
         else:
             give_up()
 
+    def give_up(self) -> None:
+        pending, self._pending = self._pending, []
+        for request in pending:
+            request.give_up()
+
     def poll(self, now: float) -> float:
         pending, self._pending = self._pending, []
         for request in pending:

@@ -11,13 +11,14 @@ from skerry.model.api_tokens import ApiToken
 from skerry.model.errors import RunFailed
 from skerry.model.ports import Belt, Disk, NodeContext
 from skerry.model.strategy import Strategy
-from skerry.runtime.api.app import build_app
+from skerry.runtime.api.app import build_app, warm_up
 from skerry.runtime.api.backend import Backend
-from skerry.runtime.api.connection_limits import warm_up
 from skerry.runtime.api.metrics import Metrics
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver
 from skerry.runtime.event_loop import Feed
+
+_ASK_EVERY_S = 0.1
 
 
 class InductProcess:
@@ -35,6 +36,17 @@ class InductProcess:
         context.recorder = metrics = Metrics(context, config)
         self._backend = Backend(AsyncStation(clock), context, strategy, config)
         self.app = build_app(self._backend, metrics, tokens)
+        self._tokens, self._tokens_before = tokens, set(tokens.values())
+
+    @property
+    def plan_confirmed(self) -> bool:
+        return self._backend.station.plan_confirmation.confirmed
+
+    def on_plan(self) -> None:
+        """A request that is waiting may have been let in with a token that the new plan revokes."""
+        before, self._tokens_before = self._tokens_before, set(self._tokens.values())
+        if before - self._tokens_before:
+            self._backend.station.give_up_waiting()
 
     def run(
         self,
@@ -45,16 +57,24 @@ class InductProcess:
         dock: LinkDriver,
         wire: LinkDriver,
         disk: Disk,
+        plan_confirmed: bool = False,
     ) -> NoReturn:
-        """`server` is to serve `app`."""
+        """`server` is to serve `app`. `plan_confirmed` is for a restart within the process."""
         backend, context = self._backend, self._backend.context
+
+        async def confirm_plan() -> None:
+            while not self.plan_confirmed:
+                backend.station.plan_confirmation.ask(backend.now())
+                await asyncio.sleep(_ASK_EVERY_S)
 
         async def main() -> None:
             auctioneer = backend.strategy.auctioneer(context, radio)
             station = InductNode(context, auctioneer, belt, dock, wire, disk, backend.config)
+            if plan_confirmed:
+                station.plan_confirmation.confirm()
             backend.runner.start(station, radio, [Feed(dock, station.on_dock), Feed(wire, station.on_wire)])
             await warm_up(self.app)
-            await asyncio.gather(backend.runner.failure, server.serve_until_cancelled())
+            await asyncio.gather(backend.runner.failure, server.serve_until_cancelled(), confirm_plan())
 
         asyncio.run(main())
         raise RunFailed("the station's HTTP server stopped")

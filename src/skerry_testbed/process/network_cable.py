@@ -8,9 +8,8 @@ from collections.abc import Callable, Sequence
 
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from skerry.http_server import HttpServer
+from skerry.http_server import BoundedConnection, HttpServer
 from skerry.model.node_names import NodeId
-from skerry.runtime.api.connection_limits import BoundedConnection
 from skerry.runtime.drivers.interfaces import LinkDriver
 
 
@@ -51,7 +50,7 @@ class UnpluggableServer(HttpServer):
 
             await app(scope, receive, send_if_plugged)
 
-        super().__init__(app_on_cable, listener, http=Connection)
+        super().__init__(app_on_cable, listener, Connection)
         self._plugged = plugged
 
     async def on_tick(self, counter: int) -> bool:

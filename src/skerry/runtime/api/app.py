@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 from fastapi import FastAPI
+from starlette.types import ASGIApp, Message
 
 from skerry.http_server import new_app
 from skerry.model.api_tokens import ApiToken
@@ -12,7 +13,7 @@ from skerry.runtime.api import fleet_routes, outcome_stream, station_routes, tas
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.errors import ProblemDetails, documented
 from skerry.runtime.api.metrics import Metrics
-from skerry.runtime.api.middleware import OPEN_PATHS, AccessMiddleware, role_for
+from skerry.runtime.api.middleware import OPEN_PATHS, WARM_UP, AccessMiddleware, role_for
 from skerry.runtime.api.operations_metrics import OperationsMetrics
 
 _MEANT_FOR = {
@@ -41,6 +42,7 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
         metrics=metrics,
         name=name_of(backend.context.me),
         stamp=lambda: backend.station.requests.stamps.latest,
+        doubt=lambda: backend.station.plan_confirmation.doubt(),
     )
 
     # Generated now, because later it would stall the station's logic for as long as it takes.
@@ -57,3 +59,18 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
             for answer in operation["responses"].values():
                 answer.setdefault("headers", {})[STAMP_HEADER] = {"schema": {"type": "string"}}
     return app
+
+
+async def warm_up(app: ASGIApp) -> None:
+    """The framework builds much on first use. Two requests that change nothing pay for that now."""
+
+    async def receive() -> Message:
+        return {"type": "http.request", "body": b"{}"}
+
+    async def send(_: Message) -> None:
+        pass
+
+    for method, path in (("POST", "/v1/tasks"), ("GET", "/v1/station")):
+        request = {"method": method, "path": path, "query_string": b"", "headers": []}
+        scope = {"type": "http", WARM_UP: 1, **request}
+        await app(scope, receive, send)

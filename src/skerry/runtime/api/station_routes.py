@@ -63,6 +63,17 @@ async def accept_loss(backend: GivenBackend, stamp: Stamp = None) -> Done:
     return _done(answer, "the loss is accepted")
 
 
+@router.post("/station/confirm-plan", responses=documented(409))
+async def confirm_plan(backend: GivenBackend, version: int) -> Done:
+    """Only from the station's own machine: this version of the plan is the newest, so serve on it."""
+    if version != (held := backend.context.plan_port.version):
+        detail = f"this station has version {held} of the plan: start it with the newest site.plan"
+        require(StatusCode.CONFLICT, detail)
+    backend.station.plan_confirmation.confirm()
+    backend.context.recorder.event("plan_confirmed", version=version)
+    return Done(detail="the plan is confirmed")
+
+
 @router.put("/nodes/{name}/drain", responses=documented(412))
 async def drain_node(backend: GivenBackend, name: DrainableName, stamp: Stamp = None) -> Done:
     """Takes this station, or any robot, out of service. It finishes what it has and takes no more."""
@@ -99,6 +110,8 @@ async def check_readiness(backend: GivenBackend) -> Done:
     """The station can save a task now, if it has room."""
     health = backend.station.requests.health(backend.now())
     require(StatusCode.OK if health.ready else StatusCode.UNAVAILABLE, health.detail)
+    if doubt := backend.station.plan_confirmation.doubt():
+        require(StatusCode.UNAVAILABLE, doubt)
     return Done(detail=health.detail or "ready")
 
 

@@ -1,0 +1,61 @@
+"""A FastAPI application whose errors are RFC 9457 problems."""
+
+import json
+from collections.abc import Mapping
+from http import HTTPStatus
+from typing import Any
+
+from fastapi import FastAPI, Request, Response
+from fastapi.exceptions import RequestValidationError
+from starlette.exceptions import HTTPException
+from starlette.requests import ClientDisconnect
+
+from skerry.model.errors import BadInput
+
+PROBLEM_MEDIA_TYPE = "application/problem+json"
+PROBLEM_HEADERS = {
+    401: {"WWW-Authenticate": "Bearer"},
+    429: {"Retry-After": "3"},  # about the time in which a dock frees one place on the belt
+    503: {"Retry-After": "1"},
+}
+BODY_BYTES = 65_536
+
+_DETAIL_CHARS = 500
+
+
+def problem(status: int, detail: str, headers: Mapping[str, str] | None = None) -> Response:
+    title = HTTPStatus(status).phrase
+    body = {"type": "about:blank", "title": title, "status": status, "detail": detail[:_DETAIL_CHARS]}
+    headers = {**PROBLEM_HEADERS.get(status, {}), **(headers or {})}
+    return Response(json.dumps(body), status, headers, PROBLEM_MEDIA_TYPE)
+
+
+def new_app(**options: Any) -> FastAPI:
+    """An application that turns an `HTTPException` or bad input into a problem. `options` are FastAPI's."""
+    errors = (HTTPException, RequestValidationError, BadInput, ClientDisconnect)
+    return FastAPI(
+        docs_url=None,  # both viewers of the OpenAPI document load from a CDN
+        redoc_url=None,
+        redirect_slashes=False,
+        exception_handlers=dict.fromkeys(errors, _as_problem),
+        **options,
+    )
+
+
+async def read_body(request: Request) -> bytes:
+    """Unlike `request.body()`, this bounds what a client can make the server hold."""
+    body = b""
+    async for chunk in request.stream():
+        if len(body := body + chunk) > BODY_BYTES:
+            raise HTTPException(413, f"a body may have {BODY_BYTES} bytes at most")
+    return body
+
+
+async def _as_problem(_: Request, error: Exception) -> Response:
+    if isinstance(error, HTTPException):
+        # The framework calls a body that isn't UTF-8 a 400. To a client it is bad input like any other.
+        return problem(422 if error.status_code == 400 else error.status_code, error.detail, error.headers)
+    if isinstance(error, RequestValidationError):
+        faults = (f"{'.'.join(map(str, fault['loc']))}: {fault['msg']}" for fault in error.errors())
+        return problem(422, "; ".join(faults))
+    return problem(422, str(error))

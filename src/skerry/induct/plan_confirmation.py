@@ -1,0 +1,73 @@
+"""Whether a station that has just started may believe its plan's API tokens.
+
+Its disk and its plan file may both be from before a revocation, and nothing on them shows it. But a node that
+is heard on the wire holds the same plan, and one with a newer plan gives that instead. So the plan is
+*confirmed* once so many *witnesses* have been heard that one of them would have had a newer plan.
+
+Each other induct station in service is a witness, and a majority of the eject stations is one more. It takes
+as many as a vote on a plan does (`site_plan/plan_vote.py`), and never fewer than two on a site that has two.
+"""
+
+from collections.abc import Set
+
+from skerry.induct.readiness import in_words
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
+from skerry.net.wire.messages import Ping, Wire
+from skerry.site_plan.plan_vote import majority, needed_to_catch_up
+
+_PINGS_AT_ONCE = 64
+
+
+class PlanConfirmation:
+    """Once confirmed, a station stays so: a command that can't give it the next plan says so."""
+
+    def __init__(self, context: NodeContext, wire: Wire, retired: Set[NodeId]) -> None:
+        self._context = context
+        self._wire = wire
+        self._retired = retired
+        self._heard = {context.me}
+        self._pings = 0
+        self._confirmed = not context.plan_port.can_change
+
+    @property
+    def confirmed(self) -> bool:
+        if not self._confirmed:
+            inducts, ejects = self._other_inducts(), self._context.floor.eject_ids
+            ejects_agree = len(self._heard.intersection(ejects)) >= majority(len(ejects))
+            needed = max(needed_to_catch_up(len(inducts) + 1), 2 if inducts else 1)
+            self._confirmed = len(self._heard.intersection(inducts)) + ejects_agree >= needed
+        return self._confirmed
+
+    def confirm(self) -> None:
+        """On an operator's word, in place of the witnesses'."""
+        self._confirmed = True
+
+    def doubt(self) -> str | None:
+        """Why no token can be checked yet, if none can."""
+        if self.confirmed:
+            return None
+        return (
+            f"catching up: waiting for {in_words(self._unheard())} to confirm the plan. "
+            "If they can't be started, see 'Confirm a plan' in the runbook"
+        )
+
+    def on_heard(self, station: NodeId) -> None:
+        if not self._confirmed:
+            self._heard.add(station)
+
+    def ask(self, now: float) -> None:
+        """Pings the stations that have not been heard, in turn."""
+        self._wire.advance(now)
+        unheard = self._unheard()
+        for _ in unheard[:_PINGS_AT_ONCE]:
+            self._pings += 1
+            self._wire.send(unheard[self._pings % len(unheard)], Ping())
+
+    def _other_inducts(self) -> list[NodeId]:
+        inducts = self._context.floor.induct_ids
+        return [node for node in inducts if node != self._context.me and node not in self._retired]
+
+    def _unheard(self) -> list[NodeId]:
+        stations = (*self._other_inducts(), *self._context.floor.eject_ids)
+        return [station for station in stations if station not in self._heard]

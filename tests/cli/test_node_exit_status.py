@@ -1,0 +1,28 @@
+"""systemd never restarts a node that exits with 2, so that status is only for what a restart can't cure."""
+
+import errno
+import os
+from pathlib import Path
+
+import pytest
+
+from skerry import cli
+from skerry.cli import node
+
+
+@pytest.mark.parametrize("command", ["eject", "node"])
+@pytest.mark.parametrize(
+    ("number", "status"),
+    [(errno.EMFILE, 3), (errno.ENOMEM, 3), (errno.EIO, 3), (errno.ENOENT, 2), (errno.EACCES, 2)],
+)
+def test_a_passing_error_is_not_bad_input(monkeypatch, capsys, command, number, status):
+    def fail(*_, **__):
+        raise OSError(number, os.strerror(number))
+
+    monkeypatch.setattr("sys.argv", ["skerry", command, "eject-0.toml"])
+    monkeypatch.setattr(node.signal, "signal", lambda *_: None)
+    with monkeypatch.context() as patch, pytest.raises(SystemExit) as ended:
+        patch.setattr(Path, "read_text", fail)
+        cli.main()
+    assert ended.value.code == status
+    assert f"eject-0.toml: can't read it: {os.strerror(number)}" in capsys.readouterr().err

@@ -1,0 +1,81 @@
+"""A revoked token gets nothing done, at a station with an old plan or with a request that is late."""
+
+import asyncio
+import shutil
+from types import SimpleNamespace
+
+import pytest
+from starlette.responses import Response
+
+from skerry.model.api_tokens import ApiToken, Role
+from skerry.runtime.api.middleware import AccessMiddleware
+from tests.runtime.bench import bench, eventually, skerry
+
+
+def ask(path="/v1/tasks", revoked_during="", doubt=None, host="10.0.0.9"):
+    """The status of a POST, and whether its route ran."""
+    tokens, sent, ran = {"one": ApiToken.of("secret", Role.OPERATE)}, [], []
+
+    async def receive():
+        if revoked_during == "body":
+            tokens.clear()
+        return {"type": "http.request", "body": b"{}"}
+
+    async def route(scope, receive, send):
+        ran.append(True)
+        if revoked_during == "route":
+            tokens.clear()
+        await Response(status_code=201)(scope, receive, send)
+
+    async def send(message):
+        sent.append(message)
+
+    metrics = SimpleNamespace(answered=lambda *_: None)
+    request = {"method": "POST", "path": path, "headers": [(b"authorization", b"Bearer secret")]}
+    scope = {"type": "http", "client": (host, 1), "server": ("10.0.0.1", 80), **request}
+    asyncio.run(
+        AccessMiddleware(route, tokens, metrics, "induct-0", str, lambda: doubt)(scope, receive, send)
+    )
+    return sent[0]["status"], bool(ran)
+
+
+@pytest.mark.parametrize(
+    ("during", "outcome"), [("", (201, True)), ("body", (401, False)), ("route", (503, True))]
+)
+def test_a_token_is_checked_again_before_its_request_acts_and_before_it_is_answered(during, outcome):
+    assert ask(revoked_during=during) == outcome
+
+
+def test_only_somebody_on_the_stations_machine_can_confirm_its_plan():
+    assert ask("/v1/station/confirm-plan", doubt="why") == ask(doubt="why", host="10.0.0.1") == (503, False)
+    assert ask("/v1/station/confirm-plan", doubt="why", host="10.0.0.1") == (201, True)
+
+
+def test_a_station_with_an_old_disk_and_an_equally_old_peer_takes_no_token(tmp_path):
+    with bench(tmp_path, inducts=3) as site:
+        token = skerry("token", "add", "former", "--role", "read", "--site", site.folder).stdout.split()[0]
+        with site.editing("site"):
+            pass
+        shutil.copy(site.folder / "site.plan", site.folder / "old.plan")
+        with site.editing("site") as config:
+            del config["tokens"]["former"]
+        for name in ("induct-0", "eject-0"):
+            with site.editing(name) as config:
+                config["plan"] = "old.plan"
+
+        def status():
+            return site.ask("GET", "/v1/floor", headers={"Authorization": f"Bearer {token}"}).status_code
+
+        site.start("induct-0", "eject-0")
+        eventually(lambda: "for induct-1, induct-2 to confirm" in site.ask("GET", "/v1/floor").text)
+        assert status() == 503
+        site.start("induct-1")
+        assert eventually(lambda: (now := status()) != 503 and now) == 401
+
+        # Alone again, it serves only on the word of an operator who knows the newest version.
+        site.kill("induct-0", "induct-1", "eject-0")
+        site.start("induct-0")
+        assert eventually(status) == 503
+        answers = [site.ask("POST", f"/v1/station/confirm-plan?version={version}") for version in range(6)]
+        assert sorted(answer.status_code for answer in answers) == [200, *[409] * 5]
+        assert (status(), site.ask("GET", "/v1/floor").status_code) == (401, 200)
