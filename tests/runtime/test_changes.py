@@ -40,7 +40,7 @@ def refusal(site, name):
 def test_a_letter_added_to_the_map_readdresses_no_saved_parcel_and_an_old_robot_catches_up(tmp_path):
     with bench(tmp_path, inducts=1, ejects=2) as site:
         keep_on_todays_plan(site, "robot-0")
-        site.start("induct-0", "eject-0")
+        site.start("induct-0", "eject-0", "eject-1")
         site.await_ready()
         assert site.submit("SAVED", "eject-0").status_code == 201
         floor = site.folder / "floor.map"

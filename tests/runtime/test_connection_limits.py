@@ -238,3 +238,16 @@ def test_the_server_accepts_again_after_it_has_run_out_of_descriptors(monkeypatc
         assert b" 200 " in await say(REQUEST)
 
     talk(story)
+
+
+def test_few_strangers_may_leave_their_answers_unread(monkeypatch):
+    monkeypatch.setattr(connection_limits, "_STALLED_STRANGERS", 1)
+    monkeypatch.setattr(connection_limits, "_IDLE_S", 3600)
+
+    async def story(say):
+        for _ in range(3):
+            reader, _ = await say.connect(REQUEST.replace(b"/ ", b"/torrent "))
+            await reader.read(1)
+        await until(lambda: len(running) == 1)
+
+    talk(story)

@@ -1,13 +1,16 @@
 """A revoked token gets nothing done, at a station with an old plan or with a request that is late."""
 
 import asyncio
+import itertools
 import shutil
 from types import SimpleNamespace
 
 import pytest
 from starlette.responses import Response
 
+from skerry.induct.pending_requests import PendingRequests
 from skerry.model.api_tokens import ApiToken, Role
+from skerry.runtime import induct_process
 from skerry.runtime.api.middleware import AccessMiddleware
 from tests.runtime.bench import bench, eventually, skerry
 
@@ -44,6 +47,21 @@ def ask(path="/v1/tasks", revoked_during="", doubt=None, host="10.0.0.9"):
 )
 def test_a_token_is_checked_again_before_its_request_acts_and_before_it_is_answered(during, outcome):
     assert ask(revoked_during=during) == outcome
+
+
+def test_waiting_requests_are_given_up_when_a_plan_revokes_a_token(monkeypatch):
+    for part in ("build_app", "Metrics"):
+        monkeypatch.setattr(induct_process, part, lambda *_: None)
+    tokens, pending, given_up = {"one": ApiToken.of("one", Role.OPERATE)}, PendingRequests(), []
+    process = induct_process.InductProcess(SimpleNamespace(), None, None, tokens)
+    process._backend.runner.station = SimpleNamespace(give_up_waiting=pending.give_up)
+    pending.start(itertools.repeat(None), 2.0, lambda: given_up.append(True))
+    tokens["two"] = ApiToken.of("two", Role.SUBMIT)
+    process.on_plan()
+    assert (len(pending), given_up) == (1, [])
+    del tokens["two"]
+    process.on_plan()
+    assert (len(pending), given_up) == (0, [True])
 
 
 def test_only_somebody_on_the_stations_machine_can_confirm_its_plan():

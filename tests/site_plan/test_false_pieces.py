@@ -10,7 +10,7 @@ from skerry.site_plan import transfer
 from skerry.site_plan.signed_plan import digest_of
 from skerry.site_plan.transfer import Downloads, FetchPiece, Piece
 from tests.site_plan import test_exchange
-from tests.site_plan.sites import FIRST
+from tests.site_plan.sites import FIRST, signed
 from tests.site_plan.test_exchange import SECOND, nodes, on_the_air
 
 DATA = Random(0).randbytes(56_000)
@@ -83,3 +83,10 @@ def test_a_stranger_who_poses_as_an_answering_neighbour_does_not_silence_the_tru
 
     on_the_air([*fleet, Stranger()], lambda place: sorted({0, 1, 2} - {place}), 120, loss=0.0)
     assert robot.plan == SECOND
+
+
+def test_a_plan_that_is_sent_to_a_robots_dock_link_does_not_shut_it_in_an_aisle():
+    robot, sender = nodes(("robot-0", FIRST), ("eject-0", signed(FIRST, rows=("E..@@...S", "........."))))
+    for robot.cell, version in ((3, 1), (5, 2)):
+        sender.say(robot, "hello")
+        assert robot.plan.version == version

@@ -18,7 +18,7 @@ PROBLEM_HEADERS = {
     429: {"Retry-After": "3"},  # about the time in which a dock frees one place on the belt
     503: {"Retry-After": "1"},
 }
-BODY_BYTES = 65_536
+BODY_BYTES = 32_768
 
 _DETAIL_CHARS = 500
 

@@ -24,6 +24,7 @@ _HEADERS = 100
 _PIPELINED = 32
 _PIPELINED_BYTES = 32_768
 _UNSENT_BYTES = 4096  # above this, the next part of an answer waits
+_STALLED_STRANGERS = 32  # connections with no token on which an answer waits to be read
 _PIECE_BYTES = 256
 _REQUEST_S = 10.0  # the first request's time includes the TLS handshake
 _IDLE_S = 75.0  # longer than clients' pools keep a connection, so that it is they who close it
@@ -122,6 +123,14 @@ class BoundedConnection(HttpToolsProtocol):
             if pipelined > _PIPELINED or len(self._unparsed) > _PIPELINED_BYTES:
                 self.drop()
 
+    def pause_writing(self) -> None:
+        super().pause_writing()
+        stalled = [
+            one for one in self.connections if isinstance(one, BoundedConnection) and one._is_stalled()
+        ]
+        if len(stalled) > _STALLED_STRANGERS:
+            min(stalled, key=lambda one: one._progress_at).drop()
+
     def resume_writing(self) -> None:
         self._progress_at = self.loop.time()
         super().resume_writing()
@@ -163,6 +172,9 @@ class BoundedConnection(HttpToolsProtocol):
             if not self._ended:  # so it is the event loop that ends
                 self.tasks.clear()
                 self.drop()
+
+    def _is_stalled(self) -> bool:
+        return not self.caller.has_token and self.flow is not None and self.flow.write_paused
 
     def _parse(self) -> None:
         # In pieces, since the parser doesn't say where in a piece one request ends and the next begins.
