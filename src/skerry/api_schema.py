@@ -82,7 +82,7 @@ class Ledger(_Record):
 
 class Station(_Record):
     """An induct station. For one that is silent, the client makes up a record with no `time`, and with the
-    phase `down`, or `retired` if its replicas say so."""
+    phase `down`, or `retired` if its replicas say so. So it does for one whose plan is not yet confirmed."""
 
     name: str
     ready: Annotated[bool, _doc("It can save a task now, if it has room.")] = False

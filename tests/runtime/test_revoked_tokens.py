@@ -37,7 +37,9 @@ def ask(path="/v1/tasks", revoked_during="", doubt=None, host="10.0.0.9"):
     request = {"method": "POST", "path": path, "headers": [(b"authorization", b"Bearer secret")]}
     scope = {"type": "http", "client": (host, 1), "server": ("10.0.0.1", 80), **request}
     asyncio.run(
-        AccessMiddleware(route, tokens, metrics, "induct-0", str, lambda: doubt)(scope, receive, send)
+        AccessMiddleware(route, tokens, metrics, "induct-0", str, lambda: doubt and Response(doubt, 503))(
+            scope, receive, send
+        )
     )
     return sent[0]["status"], bool(ran)
 
@@ -87,6 +89,8 @@ def test_a_station_with_an_old_disk_and_an_equally_old_peer_takes_no_token(tmp_p
         site.start("induct-0", "eject-0")
         eventually(lambda: "for induct-1, induct-2 to confirm" in site.ask("GET", "/v1/floor").text)
         assert status() == 503
+        assert "induct-0: catching_up" in skerry("status", "--site", site.folder).stdout
+        assert "induct-0 is alive" in skerry("retire", "induct-0", "--site", site.folder).stderr
         site.start("induct-1")
         assert eventually(lambda: (now := status()) != 503 and now) == 401
 

@@ -147,7 +147,7 @@ class Client:
         # The others know only that it is silent on the wire. One that runs would go on handing out parcels.
         own = self.transport.ask(induct, "GET", "/v1/station") if induct in self.inducts else None
         path = f"/v1/nodes/{induct}/retire"
-        if own and own.ok and own.body["name"] == induct and own.body["phase"] != "retired":
+        if own and own.phase not in ("", "retired") and own.body["name"] == induct:
             detail = f"{induct} is alive, for its API answers: drain it, or switch it off"
             return self.transport.unless_in_doubt(Reply.problem(409, detail), others, path)
         query = "?accept_loss=true" if accept_loss else ""

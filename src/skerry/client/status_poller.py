@@ -106,7 +106,10 @@ class StatusPoller:
         is_known = self.answered_at.get(name, -inf) > self._round_began - _RECENT_S / 4
         ask = self._transport.ask
         try:
-            station = ask(name, "GET", "/v1/station", None, _ANSWER_S).as_type(Station)
+            reply = ask(name, "GET", "/v1/station", None, _ANSWER_S)
+            if reply.unknown and reply.phase:
+                return Station(name=name, phase=reply.phase, detail=reply.detail)
+            station = reply.as_type(Station)
             path = f"/v1/robots?within_s={_RECENT_S:g}" if is_known else "/v1/robots"
             robots, robots_at = ask(name, "GET", path, None, _ANSWER_S).as_type(RobotList), self._clock()
             ejects = ask(name, "GET", "/v1/ejects", None, _ANSWER_S).as_type(EjectList)

@@ -88,6 +88,11 @@ class Reply(NamedTuple):
     def detail(self) -> str:
         return str(self.body.get("detail", "")) if isinstance(self.body, dict) else ""
 
+    @property
+    def phase(self) -> str:
+        """Of a station that was asked how it is, even if it can check no token yet. Otherwise empty."""
+        return str(self.body.get("phase", "")) if isinstance(self.body, dict) else ""
+
     def as_type(self, shape: type[T]) -> T:
         """The body of a success. Anything else raises `Refused` or `Unknown`."""
         if self.unknown:

@@ -23,11 +23,11 @@ BODY_BYTES = 32_768
 _DETAIL_CHARS = 500
 
 
-def problem(status: int, detail: str, headers: Mapping[str, str] | None = None) -> Response:
+def problem(status: int, detail: str, headers: Mapping[str, str] | None = None, **more: str) -> Response:
     title = HTTPStatus(status).phrase
     body = {"type": "about:blank", "title": title, "status": status, "detail": detail[:_DETAIL_CHARS]}
     headers = {**PROBLEM_HEADERS.get(status, {}), **(headers or {})}
-    return Response(json.dumps(body), status, headers, PROBLEM_MEDIA_TYPE)
+    return Response(json.dumps(body | more), status, headers, PROBLEM_MEDIA_TYPE)
 
 
 def new_app(**options: Any) -> FastAPI:

@@ -1,11 +1,12 @@
 """Puts the routes together behind the middleware, and completes the generated OpenAPI document."""
 
 from collections.abc import Mapping
+from functools import partial
 
-from fastapi import FastAPI
+from fastapi import FastAPI, Response
 from starlette.types import ASGIApp, Message
 
-from skerry.http_server import new_app
+from skerry.http_server import new_app, problem
 from skerry.model.api_tokens import ApiToken
 from skerry.model.node_names import name_of
 from skerry.model.tasks import STAMP_HEADER, STATION_HEADER
@@ -22,6 +23,14 @@ _MEANT_FOR = {
     "description": "The station that the request is meant for. Any other answers 421.",
     "schema": {"type": "string", "examples": ["induct-0"]},
 }
+
+
+def _unconfirmed(backend: Backend) -> Response | None:
+    """The 503 has the station's name and phase, so that a client does not take it for dead."""
+    if backend.station.plan_confirmation.confirmed:
+        return None
+    health = backend.health()
+    return problem(503, health.detail, name=name_of(backend.context.me), phase=health.phase)
 
 
 def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]) -> FastAPI:
@@ -42,7 +51,7 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
         metrics=metrics,
         name=name_of(backend.context.me),
         stamp=lambda: backend.station.requests.stamps.latest,
-        doubt=lambda: backend.station.plan_confirmation.doubt(),
+        unconfirmed=partial(_unconfirmed, backend),
     )
 
     # Generated now, because later it would stall the station's logic for as long as it takes.

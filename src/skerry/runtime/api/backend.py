@@ -5,12 +5,14 @@ from datetime import UTC, datetime
 from typing import Annotated
 
 from fastapi import Depends, Request
+from msgspec.structs import replace
 
 from skerry.api_schema import Place, Task
 from skerry.induct import InductConfig, InductNode
 from skerry.model.floor import Cell
 from skerry.model.node_names import name_of
 from skerry.model.ports import NodeContext
+from skerry.model.requests import Health
 from skerry.model.strategy import Strategy
 from skerry.model.tasks import TaskStatus
 from skerry.model.telemetry import SILENT_AFTER_S, UNRELAYED_SILENT_AFTER_S
@@ -36,6 +38,13 @@ class Backend:
 
     def now(self) -> float:
         return self.runner.clock()
+
+    def health(self) -> Health:
+        """Whatever its ledger could do, a station is not ready while its plan is unconfirmed."""
+        health = self.station.requests.health(self.now())
+        if health.phase == "retired" or not (doubt := self.station.plan_confirmation.doubt()):
+            return health
+        return replace(health, ready=False, phase="catching_up", detail=doubt)
 
     def place_of(self, cell: Cell) -> Place:
         return Place(*self.context.floor.xy(cell))

@@ -108,10 +108,8 @@ async def check_health() -> Done:
 @probes.get("/readyz", responses=documented(503))
 async def check_readiness(backend: GivenBackend) -> Done:
     """The station can save a task now, if it has room."""
-    health = backend.station.requests.health(backend.now())
+    health = backend.health()
     require(StatusCode.OK if health.ready else StatusCode.UNAVAILABLE, health.detail)
-    if doubt := backend.station.plan_confirmation.doubt():
-        require(StatusCode.UNAVAILABLE, doubt)
     return Done(detail=health.detail or "ready")
 
 
@@ -120,5 +118,5 @@ async def read_metrics(backend: GivenBackend, request: Request) -> Response:
     """In Prometheus's text format."""
     metrics: Metrics = request.app.state.metrics
     operations: OperationsMetrics = request.app.state.operations_metrics
-    page = metrics.page(backend.station.requests.health(backend.now()), backend.station.tables())
+    page = metrics.page(backend.health(), backend.station.tables())
     return Response(page + operations.page(), media_type=MEDIA_TYPE)
