@@ -18,7 +18,7 @@ A node that still hears a peer's older stamp after 15 s broadcasts its plan, who
 
 ## Cost
 A piece has 12 more bytes for each level of the tree: 72 for a plan of 56 kB. With the smallest frames, 256 bytes, a plan may have 262 kB, where it was 850.
-A node of this release takes no plan or ballot of several pieces from an earlier release, so change no plan during an upgrade. Files and disks are as they were.
+Pieces from an earlier release have no paths: they are taken, but not protected. Files and disks are as they were.
 
 ## What was tried and failed
 Nothing was built and dropped. Starting a stalled download again would not stand a stranger who goes on sending. Pieces that the operator signs would stand even a flood, but plans and ballots that are

@@ -90,3 +90,11 @@ def test_a_plan_that_is_sent_to_a_robots_dock_link_does_not_shut_it_in_an_aisle(
     for robot.cell, version in ((3, 1), (5, 2)):
         sender.say(robot, "hello")
         assert robot.plan.version == version
+
+
+def test_pieces_without_paths_from_an_earlier_release_still_come_together():
+    downloads = Downloads()
+    outcome = downloads.resume(DIGEST)
+    while isinstance(outcome, FetchPiece):
+        outcome = downloads.add(replace(transfer.cut(DATA, outcome), path=b""))
+    assert outcome == DATA
