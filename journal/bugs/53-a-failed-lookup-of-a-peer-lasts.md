@@ -7,7 +7,7 @@ The name service was not up when an induct station started. It never reached an 
 Names were looked up once for each plan, since a lookup blocks. And a robot's dock link kept a copy of the stations' addresses.
 
 ## Fix
-`AddressBook` tries the names that failed again every second, in a thread, until they work or the plan changes. The dock link reads the table itself. This entry is about the names of peers, and not about the name of the node itself.
+`AddressBook` tries the names that failed again every second, in a thread, until they work or the plan changes. The dock link reads the table itself. A node whose own name can't be looked up for now exits with 3, and is started again ([bug 36](36-idle-connections-stop-a-station.md)).
 
 ## Test
 The two tests in `tests/runtime/test_troubled_machines.py` in which a name can be looked up only after the start, one for the wire and one for the dock. Both were seen to fail without the fix.
