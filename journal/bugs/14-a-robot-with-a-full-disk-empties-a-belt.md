@@ -20,3 +20,4 @@ One more sync on the vehicle for each transfer. A carrier stops where it is whil
 
 ## What was tried and failed
 Only refusing the hold made every answer true, but the robot kept its berth, and a loaded one waited at the chute with no outcome.
+Stepping one cell aside made it go to and fro between two stations that lie side by side. It now drives to the nearest cell that has none.

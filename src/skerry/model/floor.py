@@ -147,6 +147,11 @@ class Floor:
         ]
         return min(cells, key=lambda other: other in self._station_at or other in self.chargers)
 
+    def off_the_stations(self, cell: Cell) -> Cell:
+        """The nearest cell that has no station, or this one if there is none."""
+        others = (int(one) for one in np.flatnonzero(self.reachable) if one not in self._station_at)
+        return min(others, key=self.field(cell).__getitem__, default=cell)
+
     def _flood(self, goal: Cell) -> Field:
         return count_steps(self.free, [self.xy(goal)]).ravel()
 
