@@ -36,6 +36,10 @@ class ReceiptEntry(Struct, frozen=True, array_like=True):
     unused: UnloadPermits = ()
     outlasted: tuple[int, ...] = ()  # incarnations that had ended when the parcel was seen on its robot
 
+    def is_gone_for(self, robot: NodeId) -> bool:
+        """One robot's word that it was unloaded keeps no other robot from the chute."""
+        return self.taken_from == robot if self.reported_by_robot else self.taken_from is not None
+
     @property
     def accounted(self) -> UnloadPermits:
         return (*self.unused, *((incarnation, _EVERY_REQUEST) for incarnation in self.outlasted))

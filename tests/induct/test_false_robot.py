@@ -1,0 +1,171 @@
+"""A captured robot says whatever it likes at every dock, about labels and tokens that it has overheard."""
+
+import math
+
+import pytest
+
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Label, Transfer
+from skerry.net import dock as said
+from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
+
+THIEF, HONEST = 0, 1
+
+
+class Site(FakeSite):
+    """The thief's own logic is replaced by this script. The honest robot is off until it is started."""
+
+    def __init__(self) -> None:
+        super().__init__(robots=2, late=[HONEST])
+        self.bidders[THIEF].goal = None
+
+    def capture(self) -> None:
+        self.dock, self.visit = self.nodes[THIEF]._dock, 0
+        self.nodes[THIEF] = self
+
+    def step(self, now: float, frames: object) -> float:
+        return math.inf
+
+    def on_vehicle(self, state: object, now: float) -> None: ...
+
+    def on_dock(self, message: bytes, now: float) -> None:
+        if (heard := self.dock.receive(message, now)) and isinstance(heard.message, said.Hold):
+            self.visit = heard.message.visit
+
+    def overhear(self) -> None:
+        [row] = self.nodes[FIRST]._held[HOME].ledger.rows.values()
+        self.label, self.token = Label(row.task, HOME, EJECT), row.token(THIEF)
+
+    def say(self, station: NodeId, message: said.Message, for_s: float = 0.2) -> None:
+        self.vehicles[THIEF].cell = self.floor.cell_of(station)
+        for _ in range(round(for_s / 0.2)):
+            self.call(THIEF, lambda _, now: (self.dock.advance(now), self.dock.send(station, message)))
+            self.run(0.2)
+
+    def arrive(self, token: str = "") -> None:
+        for _ in range(30):
+            self.say(EJECT, said.Arrived(self.label, token, 0, self.visit))
+
+    def take_the_vehicles_word(self) -> None:
+        self.hardware[EJECT].take = lambda task, robot: True
+
+
+def with_a_parcel_on_the_belt() -> Site:
+    site = Site()
+    site.capture()
+    site.run(5)
+    site.submit("p")
+    site.overhear()
+    return site
+
+
+def with_a_parcel_that_the_chute_refuses() -> Site:
+    site = Site()
+    site.submit("p")
+    site.bidders[THIEF].goal = HOME
+    site.run(1)
+    site.capture()
+    site.vehicles[THIEF].stop()
+    site.overhear()
+    site.hardware[EJECT].busy_until = math.inf
+    site.arrive(site.token)
+    assert site.counts["chute_refused"]
+    return site
+
+
+def assert_that_it_is_still_carried_by_the_honest_robot(site: Site) -> None:
+    assert (site.outcome("p"), list(site.hardware[HOME].belt)) == ("waiting", ["p"])
+    site.start(HONEST)
+    site.run(30)
+    assert (site.outcome("p"), site.status("p").robot, site.delivered) == ("delivered", HONEST, ["p"])
+
+
+@pytest.mark.parametrize("overheard_the_salt", [False, True])
+@pytest.mark.parametrize("chute_has_a_sensor", [True, False])
+def test_its_word_moves_no_parcel_that_is_on_the_belt(
+    overheard_the_salt: bool, chute_has_a_sensor: bool
+) -> None:
+    site = with_a_parcel_on_the_belt()
+    if not chute_has_a_sensor:
+        site.take_the_vehicles_word()
+    site.arrive(site.token * overheard_the_salt)
+    for station in (EJECT, HOME, FIRST):
+        site.say(station, said.Dropped(site.label), 3)
+        site.say(station, said.Rejected(site.label), 3)
+    vars(site.hardware[EJECT]).pop("take", None)
+    assert_that_it_is_still_carried_by_the_honest_robot(site)
+
+
+def test_nor_does_it_when_the_first_question_to_the_belts_station_is_lost() -> None:
+    site = with_a_parcel_on_the_belt()
+    site.take_the_vehicles_word()
+    site.cut.add(HOME)
+    site.at(site.now + 0.6, site.cut.clear)
+    site.arrive()
+    assert site.outcome("p") == "waiting"
+
+
+def test_a_permit_that_is_given_while_the_belts_station_is_down_is_no_pickup() -> None:
+    site = with_a_parcel_on_the_belt()
+    site.crash(HOME)
+    site.arrive()
+    assert site.counts["chute_refused"]
+    site.say(FIRST, said.Dropped(site.label), 5)
+    site.start(HOME)
+    site.run(10)
+    assert_that_it_is_still_carried_by_the_honest_robot(site)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 83: with no sensor at the chute, nobody who is running can know")
+def test_a_chute_without_a_sensor_takes_no_parcel_that_is_on_the_belt_of_a_station_that_is_down() -> None:
+    site = with_a_parcel_on_the_belt()
+    site.crash(HOME)
+    site.take_the_vehicles_word()
+    site.arrive()
+    assert site.outcome("p", FIRST) == "waiting"
+
+
+def test_it_settles_no_loading_of_another_robot() -> None:
+    site = with_a_parcel_on_the_belt()
+    site.hardware[HOME].result = lambda task: Transfer.IN_DOUBT
+    site.start(HONEST)
+    site.run(1)
+    site.arrive()
+    assert site.outcome("p") == "waiting"
+    site.run(30)
+    assert (site.outcome("p"), site.status("p").robot) == ("delivered", HONEST)
+
+
+@pytest.mark.parametrize("station", [HOME, FIRST, EJECT])
+@pytest.mark.parametrize("restarted", [False, True])
+def test_its_word_does_not_count_against_an_eject_station_that_knows(
+    station: NodeId, restarted: bool
+) -> None:
+    site = with_a_parcel_that_the_chute_refuses()
+    if restarted:
+        site.run(3)
+        site.restart(EJECT)
+    site.say(station, said.Dropped(site.label), 10)
+    assert site.outcome("p") == "picked_up"
+    site.run(300)
+    assert site.outcome("p") == "carrier_lost"
+
+
+def test_nor_while_the_chute_has_yet_to_say_what_came_of_an_unloading() -> None:
+    site = with_a_parcel_that_the_chute_refuses()
+    site.take_the_vehicles_word()
+    site.hardware[EJECT].result = lambda task: Transfer.IN_DOUBT
+    site.say(HOME, said.Dropped(site.label), 4)
+    site.hardware[EJECT].result = lambda task: Transfer.NOT_MOVED
+    site.say(HOME, said.Dropped(site.label), 10)
+    assert site.outcome("p") == "picked_up"
+
+
+def test_its_word_about_another_robots_parcel_keeps_that_robot_from_no_chute() -> None:
+    site = with_a_parcel_on_the_belt()
+    site.start(HONEST)
+    site.run(1)
+    site.cut |= set(site.inducts)
+    site.say(EJECT, said.Dropped(site.label), 1)
+    site.run(20)
+    assert site.nodes[HONEST]._session.was_answered
