@@ -139,11 +139,14 @@ class Nemesis(Failpoints):
         for_s = min(outage_s(rng), outage_s(rng))
         raise PowerCut(FaultSpec(kind="crash", for_s=for_s, disk=rng.choice(DISK_FATES)))
 
+    def _stops_work(self, node: NodeId) -> bool:
+        """A station that can't write a task or a receipt is out of service. A robot gets no such excuse."""
+        return kind_of(node) is not Kind.ROBOT
+
     def _fail_disk(self, number: int, node: NodeId) -> None:
         write = self._simulation.writer.write
         self._failing[node] = self._rng.choice((0.3, 1.0))
-        # A station that can't write a task or a receipt is out of service. A robot gets no such excuse.
-        write(events.Fault(number, "failing_disk", [] if kind_of(node) is Kind.ROBOT else [node]))
+        write(events.Fault(number, "failing_disk", [node] if self._stops_work(node) else []))
 
         def repair() -> None:
             self._failing.pop(node, None)

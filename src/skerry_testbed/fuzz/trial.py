@@ -23,6 +23,7 @@ from skerry_testbed.fuzz.plan_command_operator import CommandOperator, uses_comm
 from skerry_testbed.fuzz.random_scenario import draw_case
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.task_operator import TaskOperator
+from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED, TransferNemesis
 from skerry_testbed.history import FileWriter, History, MemoryWriter, events, read_history
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.node_process import NodeFailed
@@ -64,12 +65,15 @@ def run_trial(
     others one who rebuilds it and restores backups. The rest are the same. Central gets the same load and
     faults but no such operator, since plans travel by radio, which a dispatcher's fleet doesn't have.
     With `late_copies`, in half of the seeds some requests arrive long after their client gave them up.
+    From `FIRST_SEED` on, the shipped drivers make the transfers, and the site never changes.
     """
     started_s = time.process_time()
     case = draw_case(seed)
+    slow_transfers = seed >= FIRST_SEED
+    site_changes &= not slow_transfers
     if restoring := site_changes and restores_backups(case):
         case = with_time_to_rebuild(case)
-    nemesis = Nemesis(case.scenario.rng("gremlins"))
+    nemesis = (TransferNemesis if slow_transfers else Nemesis)(case.scenario.rng("gremlins"))
     writer = partial(FileWriter, out, "sim") if out else MemoryWriter
     simulation = Simulation(FleetSetup(case.scenario, case.floor), strategy, writer, case.config, nemesis)
     bound = DiskLossLimit(simulation, case)

@@ -222,6 +222,21 @@ class Divert(Event):
     induct: NodeId
 
 
+class Agreed(Event):
+    """A vehicle has agreed to a transfer. Only where transfers take time: `Handover` or `Drop` is then the
+    end of the lift, if that comes."""
+
+    task: str
+    robot: NodeId
+    at: NodeId
+
+
+class Settled(Event):
+    """A belt has ended its doubt about such a loading."""
+
+    task: str
+
+
 class Handover(Event):
     task: str
     robot: NodeId

@@ -5,13 +5,14 @@ from collections.abc import Mapping
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import DiskError
-from skerry_testbed.sim.failpoints import Failpoints
+from skerry_testbed.sim.failpoints import Failpoints, Port
 from skerry_testbed.sim.timeline import Timeline
 from skerry_testbed.world.scenario import OLD_DISK_S, DiskFate
 
 
 class MemoryDisk:
-    def __init__(self, node: NodeId, timeline: Timeline, failpoints: Failpoints) -> None:
+    def __init__(self, node: NodeId, timeline: Timeline, failpoints: Failpoints, port: Port = "disk") -> None:
+        self._port = port
         self._node = node
         self._timeline = timeline
         self._failpoints = failpoints
@@ -23,11 +24,11 @@ class MemoryDisk:
         return dict(sorted(self._table.items()))
 
     def commit(self, changes: Mapping[str, bytes | None]) -> None:
-        self._failpoints.touch(self._node, "disk")
+        self._failpoints.touch(self._node, self._port)
         fate = self._failpoints.commit(self._node)
         if fate != "failed":
             self._write(changes)
-        self._failpoints.touch(self._node, "disk")
+        self._failpoints.touch(self._node, self._port)
         if fate != "written":
             raise DiskError("the disk is failing")
 

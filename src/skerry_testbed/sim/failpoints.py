@@ -8,7 +8,10 @@ from skerry_testbed.world.load_client import Request
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import OLD_DISK_S, DiskFate, FaultSpec
 
-Port = Literal["radio", "dock", "wire", "vehicle", "belt", "chute", "disk", "client"]
+TransferStep = Literal["Ask", "Held", "Go", "Begun", "Ended", "lift", "file"]
+Port = Literal[
+    "radio", "dock", "wire", "vehicle", "belt", "chute", "disk", "client", "interlock", TransferStep
+]
 
 
 class PowerCut(BaseException):
@@ -21,6 +24,9 @@ class PowerCut(BaseException):
 class Failpoints:
     report_lag_ms = 0
     """How much later than the world a robot learns of its vehicle's state."""
+
+    stand_ins = False
+    """Whether the shipped drivers run (`stand_ins.py`). Only then are the last four hooks called."""
 
     def requests_held(self) -> int:
         """A run goes on until they have arrived."""
@@ -46,3 +52,18 @@ class Failpoints:
 
     def disk_after(self, node: NodeId, crash: FaultChange) -> DiskFate:
         return crash.disk
+
+    def signal_delays_ms(self, robot: NodeId) -> Sequence[int]:
+        """As `delays_ms`, for a signal of the interlock to or from this robot."""
+        return (1,)
+
+    def lift_fails(self, robot: NodeId) -> bool:
+        return False
+
+    def has_load_sensor(self) -> bool:
+        """Asked once for each vehicle."""
+        return True
+
+    def loses_deck_file(self, robot: NodeId, fate: DiskFate) -> bool:
+        """Whether it shares the fate of the robot's disk."""
+        return False

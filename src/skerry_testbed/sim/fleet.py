@@ -25,6 +25,7 @@ from skerry_testbed.sim.http import START_UNIX_S
 from skerry_testbed.sim.network import Network
 from skerry_testbed.sim.node_process import Host, Steps
 from skerry_testbed.sim.ports import SimHardware, SimLink, SimRadio, SimRecorder
+from skerry_testbed.sim.stand_ins import StandIns
 from skerry_testbed.sim.timeline import Timeline
 from skerry_testbed.world.load_client import LoadClientConfig
 from skerry_testbed.world.physical_events import FaultChange
@@ -83,6 +84,9 @@ class SimFleet:
         self._memo: Any = cache(lru_cache(maxsize=256))  # one memory for each function, whoever asks
         self._incarnations = dict.fromkeys(fleet_setup.nodes, 0)
         self.install: Callable[[Parts], Parts] | None = None  # set by a `Deployment`
+        self.stand_ins: StandIns | None = None
+        if failpoints.stand_ins:
+            self.stand_ins = StandIns(physics, network.hosts, timeline, writer, failpoints)
         self._hardware_of: dict[NodeId, SimHardware] = {}
         self._recorders: dict[NodeId, SimRecorder] = {}
         self._dispatcher = self._start_dispatcher() if strategy.name == CENTRAL.name else None
@@ -105,6 +109,8 @@ class SimFleet:
                 fate = self._failpoints.disk_after(node, change)
                 host.crash()
                 self.disks[node].suffer(fate)
+                if self.stand_ins:
+                    self.stand_ins.suffer(node, fate)
                 self._writer.write(events.Down(node, "crash", fate))
 
     def start(self, change: FaultChange) -> None:
@@ -140,14 +146,17 @@ class SimFleet:
         if self.install:
             parts = self.install(parts)
         context, disk, dock, wire = parts.context, parts.disk, parts.dock, parts.wire
+        stand_ins = self.stand_ins
         if parts.radio is None:
-            return EjectNode(context, self._hardware(me, "chute"), dock, wire, disk, parts.eject_config)
+            chute = stand_ins.chute(context) if stand_ins else self._hardware(me, "chute")
+            return EjectNode(context, chute, dock, wire, disk, parts.eject_config)
         if kind_of(me) is Kind.INDUCT:
             auctioneer = self._strategy.auctioneer(context, parts.radio)
-            belt = self._hardware(me, "belt")
+            belt = stand_ins.belt(context) if stand_ins else self._hardware(me, "belt")
             return InductNode(context, auctioneer, belt, dock, wire, disk, parts.induct_config)
         bidder = self._strategy.bidder(context, parts.radio)
-        return RobotNode(context, bidder, self._hardware(me, "vehicle"), dock, disk, self._robot_config)
+        vehicle = stand_ins.vehicle(context) if stand_ins else self._hardware(me, "vehicle")
+        return RobotNode(context, bidder, vehicle, dock, disk, self._robot_config)
 
     def _hardware(self, node: NodeId, port: Port) -> SimHardware:
         self._hardware_of[node] = SimHardware(node, port, self._physics, self._timeline, self._failpoints)

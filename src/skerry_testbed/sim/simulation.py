@@ -136,6 +136,8 @@ class Simulation:
 
     def _report(self, robot: NodeId, state: VehicleState) -> None:
         deliver = partial(self.hosts[robot].call, lambda node, now: node.on_vehicle(state, now))
+        if self.fleet.stand_ins:
+            deliver = partial(self.fleet.stand_ins.poll, robot)
         if self._failpoints.report_lag_ms:
             self.timeline.after(self._failpoints.report_lag_ms, deliver)
         else:

@@ -175,6 +175,21 @@ class Physics:
         self._decide(facts.UnloadingBegan(now, label, robot, eject, rejected=False))
         return True
 
+    # For a vehicle that times its own lifts. The parcel moves as a lift ends.
+
+    def end_pick(self, label: Label, robot: NodeId, token: str, now: float) -> None:
+        self._move(facts.LoadingBegan(now, label, robot, token))
+
+    def end_drop(self, robot: NodeId, *, rejected: bool, now: float) -> None:
+        state = self.state(robot, now)
+        if state.deck and (station := self._floor.station_at(state.cell)):
+            charge = state.charge if rejected else 1.0
+            self._move(facts.UnloadingBegan(now, state.deck, robot, station, rejected, charge))
+
+    def _move(self, fact: facts.LoadingBegan | facts.UnloadingBegan) -> None:
+        self._tell(fact)
+        self.parcels.apply(fact)
+
     # For the drivers.
 
     def docked(self, robot: NodeId, station: NodeId, now: float) -> bool:

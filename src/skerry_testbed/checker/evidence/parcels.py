@@ -21,6 +21,8 @@ class Parcel:
     divert: events.Divert | None = None
     label: NodeId | None = None  # the eject station on the parcel's last label
     redirects: list[events.Redirect | events.Redirected] = field(default_factory=list)
+    agreed: list[events.Agreed] = field(default_factory=list)
+    settled: events.Settled | None = None  # the last
     handovers: list[events.Handover] = field(default_factory=list)
     drops: list[events.Drop] = field(default_factory=list)
     reads: list[events.OutcomeRead] = field(default_factory=list)
@@ -87,6 +89,10 @@ class Parcel:
                 self.cancel = self.cancel or event
             case events.Divert():
                 self.divert = self.divert or event
+            case events.Agreed():
+                self.agreed.append(event)
+            case events.Settled():
+                self.settled = event
             case events.Handover():
                 self.handovers.append(event)
             case events.Drop():

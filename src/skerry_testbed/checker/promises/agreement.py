@@ -25,7 +25,7 @@ from skerry_testbed.checker.evidence.islands import NodeIndices, StableGroup, cl
 from skerry_testbed.checker.evidence.view_tracks import Times, Track
 from skerry_testbed.checker.findings import Finding
 from skerry_testbed.checker.intervals import Span
-from skerry_testbed.history.events import Ack, Admit, Cancel, Divert, Drain, Handover, Submit
+from skerry_testbed.history.events import Ack, Admit, Agreed, Cancel, Divert, Drain, Handover, Settled, Submit
 
 STEADY_S = 2.0
 MERGED_S = 5.0
@@ -143,7 +143,7 @@ def calms(evidence: Evidence) -> Iterator[Span]:
     A cancel, a parcel taken off a belt and a drain count like a pickup: each is news that has to travel.
     """
     history = evidence.history
-    kinds = (Submit, Ack, Admit, Handover, Cancel, Divert, Drain)
+    kinds = (Submit, Ack, Admit, Agreed, Settled, Handover, Cancel, Divert, Drain)
     news = np.sort([*evidence.islands.t, *(event.t for event in history.events if isinstance(event, kinds))])
     for frozen_at, frozen_until in evidence.freezes:
         thaw = min(frozen_until, evidence.end)

@@ -29,7 +29,8 @@ def check(evidence: Evidence) -> Finding:
             finding.not_judged = evidence.lost_views
             continue
         finding.judged["held against the station's view"] += 1
-        named = _named(evidence, parcel, t)
+        agreed = [one.t for one in parcel.agreed if one.robot == handover.robot and one.t <= t]
+        named = _named(evidence, parcel, max(agreed, default=t))
         if handover.robot not in named:
             story = f"handed to {robot}; the station named {claimant_name(named[-1])}"
             finding.add("unnamed", t, task, story)

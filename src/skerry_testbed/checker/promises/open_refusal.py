@@ -95,7 +95,11 @@ def _may_hold(evidence: Evidence, parcel: Parcel) -> Span:
         came = submit.t
     else:
         came = parcel.admit.t - PATIENCE_S if parcel.admit else math.inf
-    ends = [event.t for event in (parcel.handover, parcel.divert, *parcel.outcomes) if event]
+    ends = [event.t for event in (parcel.divert, *parcel.outcomes) if event]
+    if parcel.handover and not parcel.agreed:
+        ends.append(parcel.handover.t)
+    elif parcel.handover and parcel.settled and parcel.settled.t >= parcel.handover.t:
+        ends.append(parcel.settled.t)  # until then its station had to keep its place
     if parcel.refuse and parcel.induct is not None and not (parcel.ack or parcel.admit):
         troubled = evidence.outages.during(parcel.induct, came, parcel.refuse.t)
         if parcel.turned_away:

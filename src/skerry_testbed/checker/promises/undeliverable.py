@@ -6,7 +6,8 @@ How long a station has to wait is what the run's `Start` says that it was config
 
     on the belt      its eject station is gone, a station was retired, or no robot runs
     carried          something held it up for longer than its station had to wait, or than its battery lasted
-    unconfirmed      its eject station is gone, or lost what it knew, or died together with the carrier
+    unconfirmed      its eject station is gone, or lost what it knew, or died together with the carrier;
+                     or its vehicle agreed to a transfer, and a fault kept it from telling the result
 
 A ledger that can't commit is no excuse by itself: its parcels have to wait.
 """
@@ -23,12 +24,13 @@ from skerry_testbed.checker.evidence.outages import STOPS, Outage
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.evidence.quorums import TO_COMMIT, Quorums
 from skerry_testbed.checker.intervals import Span, covered_s, gaps, union
-from skerry_testbed.history.events import Handover, OutcomeRead, Positions, Retire, Submit
+from skerry_testbed.history.events import Agreed, Handover, OutcomeRead, Positions, Retire, Submit
 
 _READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
 _NOTICE_S = 5.0  # for a station to hear that another is back
 _MOMENT_S = 2.0  # for a step at a dock, and for a robot to speak to a station that has just started
 _BLINK_S = 1.0  # a station that is back for no longer may not have been heard
+_HOLD_S = 3.0  # for which a vehicle waits for the order to lift
 _RESERVE = 0.03  # of a battery: with more than this beyond the drive to a charger, a robot can wait
 
 
@@ -98,6 +100,29 @@ class UndeliverableCauses:
             for crash in outages
             if crash.kind == "crash" and crash.start >= start
         )
+
+    def left_in_doubt(self) -> bool:
+        """Nobody can know what came of the last transfer that a vehicle agreed to."""
+        agreed = [one for one in self._parcel.agreed if one.t <= self._by]
+        if not agreed:
+            return False
+        last, start = agreed[-1], self._evidence.start
+        needed_s = self._patience_s if last.at == self._submit.induct else start.grace_s
+        if self._by - last.t < needed_s:
+            return False
+        if (told_by := self._told_by(last)) >= self._since:
+            return True
+        # It has no record of the transfer, or has restarted and has no sensor with which to trust its record.
+        faults = self._outages.during(last.robot, last.t, told_by)
+        return any(fault.kind in ("deck_file_lost", "no_sensor") for fault in faults)
+
+    def _told_by(self, agreed: Agreed) -> float:
+        """The end of the first stretch in which no fault kept a transfer from being finished and told."""
+        needs_s = _HOLD_S + self._evidence.start.handling_s + _MOMENT_S
+        outages = (*self._outages.of(agreed.robot), *self._outages.of(agreed.at))
+        faults = [outage.span for outage in outages if outage.kind not in ("drain", "wire_cut")]
+        quiet = gaps([*faults, *self._evidence.freezes], agreed.t, math.inf)
+        return next((since + needs_s for since, until in quiet if until - since >= needs_s), math.inf)
 
     def _without_its_station(self, carrier: NodeId) -> Iterator[Span]:
         """From each restart on an old or empty disk until the carrier's plan has its eject station again."""
