@@ -17,11 +17,14 @@ from skerry.ledger.generation_proposer import Proposer
 from skerry.ledger.replica import Replica
 from skerry.ledger.replication import Commits
 from skerry.ledger.state_transfer import Snapshot
-from skerry.model.ports import Label
+from skerry.model.node_names import Kind, kind_of
+from skerry.model.ports import Label, Transfer
 from skerry.model.tasks import StatusCode, TaskResponse
 from skerry.net.radio.logical_clock import FIRST_TIME_S
 from skerry.robot import RobotNode
+from skerry.runtime.drivers.transfer_stand import TransferStand
 from skerry_testbed.fuzz import run_trial
+from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED
 from skerry_testbed.sim.http import START_UNIX_S
 from skerry_testbed.sim.ports import SimHardware
 
@@ -104,6 +107,28 @@ def turning_away_a_robot_that_could_wait(patch):
     patch.setattr(RobotNode, "_battery_is_low", lambda self: True)
 
 
+def taking_go_for_the_result(patch, kind):
+    result = TransferStand.result
+
+    def hasty(self, task):
+        if kind_of(self._context.me) is not kind or (known := result(self, task)) is Transfer.HELD:
+            return known if kind_of(self._context.me) is kind else result(self, task)
+        self.forget(task)
+        return Transfer.MOVED
+
+    patch.setattr(TransferStand, "result", hasty)
+
+
+def a_receipt_as_soon_as_the_drop_is_ordered(patch):
+    """Bug 12."""
+    taking_go_for_the_result(patch, Kind.EJECT)
+
+
+def a_pickup_as_soon_as_the_loading_is_ordered(patch):
+    """Bug 13."""
+    taking_go_for_the_result(patch, Kind.INDUCT)
+
+
 BUGS = {  # the checker's clauses that give each away, and where to start looking
     acknowledging_before_the_write_is_durable: ({"lost"}, 10),
     a_second_token_after_a_restart: ({"twice"}, 0),
@@ -113,6 +138,8 @@ BUGS = {  # the checker's clauses that give each away, and where to start lookin
     a_silent_drop_on_a_full_queue: ({"silent"}, 2),
     patience_that_runs_through_a_split: ({"fetchable", "unconfirmed"}, 19),
     turning_away_a_robot_that_could_wait: ({"hasty"}, 2),
+    a_receipt_as_soon_as_the_drop_is_ordered: ({"untrue"}, FIRST_SEED),
+    a_pickup_as_soon_as_the_loading_is_ordered: ({"fetchable"}, FIRST_SEED),
 }
 
 

@@ -11,6 +11,7 @@ from skerry.model.errors import BadInput, as_bad_input
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
+from skerry_testbed.fuzz.transfer_nemesis import with_slow_transfers
 from skerry_testbed.history.files import FOLDER
 
 _PROGRESS_EVERY = 100
@@ -35,23 +36,28 @@ def fuzz(
     fixed_site: bool,
     no_late_copies: bool,
 ) -> None:
-    """Run random small floors, loads and faults on virtual time, and judge each against the promises."""
+    """Run random small floors, loads and faults on virtual time, and judge each against the promises.
+
+    Seeds from 100,000,000 on run the shipped drivers, whose transfers take time and can fail half way.
+    For each odd seed below that, the seed 100,000,000 higher is run as well.
+    """
     chosen, tally = any_strategy(strategy), CampaignTotals()
     flag = " --fixed-site" * fixed_site + " --no-late-copies" * no_late_copies
     if seed is None:
         if out:
             raise BadInput("--out: expected only with --seed")
         jobs = jobs or os.cpu_count() or 1
-        for trial in campaign(
-            range(first, first + seeds), strategy, jobs, not fixed_site, not no_late_copies
-        ):
+        chosen_seeds = with_slow_transfers(range(first, first + seeds))
+        for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):
             tally.add(trial)
             if trial.failures:
                 verdict = "OPEN WITH CENTRAL TOO," if trial.beyond_central else "FAILED"
                 click.echo(f"{verdict} seed {trial.seed}: {trial.failures[0].story}")
                 click.echo(f"    replay: skerry fuzz --seed {trial.seed} --strategy {strategy}{flag}")
             if tally.trials % _PROGRESS_EVERY == 0:
-                click.echo(f"{tally.trials:,} of {seeds:,} seeds, {len(tally.failed)} failed", err=True)
+                click.echo(
+                    f"{tally.trials:,} of {len(chosen_seeds):,} seeds, {len(tally.failed)} failed", err=True
+                )
     else:
         out = out or Path(f"runs/fuzz-{seed}")
         shutil.rmtree(out / FOLDER, ignore_errors=True)

@@ -51,6 +51,11 @@ _STRIKES = (
 )
 
 
+def with_slow_transfers(seeds: Sequence[int]) -> list[int]:
+    """These seeds, and one of this nemesis's for every second of those that are not."""
+    return [*seeds, *(FIRST_SEED + seed for seed in seeds if seed % 2 and 0 <= seed < FIRST_SEED)]
+
+
 class TransferNemesis(Nemesis):
     stand_ins = True
 

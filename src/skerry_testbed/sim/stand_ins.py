@@ -194,7 +194,7 @@ class _WatchedStand(TransferStand):
 
 
 class _WatchedBelt(StandBelt):
-    """The belt's file is only a list. This is the person who puts parcels on the stand, and takes them off."""
+    """The belt's file is only a list. This also puts the parcels on the stand, and takes them off."""
 
     def __init__(self, stand_ins: StandIns, me: NodeId, stand: TransferStand) -> None:
         super().__init__(stand, stand_ins.files[me])

@@ -70,7 +70,7 @@ class UndeliverableCauses:
         eject = self._submit.eject
         away = self._outages.away
         delays = [*self._evidence.freezes, *away(handover.robot, [eject]), *away(eject)]
-        delays += self._without_its_station(handover.robot)
+        delays += [*self._without_its_station(handover.robot), *self._without_its_label(handover)]
         if not any(drop.t <= by for drop in self._parcel.drops):
             # To a working ledger, an eject station behind a split is as good as down. But its robots wait.
             working = gaps(self._quorums.split_spans())
@@ -102,19 +102,19 @@ class UndeliverableCauses:
         )
 
     def left_in_doubt(self) -> bool:
-        """Nobody can know what came of the last transfer that a vehicle agreed to."""
-        agreed = [one for one in self._parcel.agreed if one.t <= self._by]
-        if not agreed:
+        """Nobody could know what came of a transfer that was still the latest when this was decided."""
+        parcel = self._parcel
+        steps = [step.t for step in (*parcel.agreed, parcel.settled) if step and step.t <= self._since]
+        return any(self._never_told(agreed) for agreed in parcel.agreed if agreed.t >= max(steps, default=0))
+
+    def _never_told(self, agreed: Agreed) -> bool:
+        start, told_by = self._evidence.start, self._told_by(agreed)
+        if self._by - agreed.t < (self._patience_s if agreed.at == self._submit.induct else start.grace_s):
             return False
-        last, start = agreed[-1], self._evidence.start
-        needed_s = self._patience_s if last.at == self._submit.induct else start.grace_s
-        if self._by - last.t < needed_s:
-            return False
-        if (told_by := self._told_by(last)) >= self._since:
-            return True
+        faults = self._outages.during(agreed.robot, agreed.t, min(told_by, self._by))
+        kinds = {fault.kind for fault in faults} - {"drain"}
         # It has no record of the transfer, or has restarted and has no sensor with which to trust its record.
-        faults = self._outages.during(last.robot, last.t, told_by)
-        return any(fault.kind in ("deck_file_lost", "no_sensor") for fault in faults)
+        return bool(kinds & {"deck_file_lost", "no_sensor"}) or (bool(kinds) and told_by >= self._since)
 
     def _told_by(self, agreed: Agreed) -> float:
         """The end of the first stretch in which no fault kept a transfer from being finished and told."""
@@ -123,6 +123,13 @@ class UndeliverableCauses:
         faults = [outage.span for outage in outages if outage.kind not in ("drain", "wire_cut")]
         quiet = gaps([*faults, *self._evidence.freezes], agreed.t, math.inf)
         return next((since + needs_s for since, until in quiet if until - since >= needs_s), math.inf)
+
+    def _without_its_label(self, handover: Handover) -> Iterator[Span]:
+        """A vehicle that has lost its deck's file since it agreed to load can't say what it carries."""
+        agreed = (one.t for one in self._parcel.agreed if one.t <= handover.t)
+        for fault in self._outages.during(handover.robot, max(agreed, default=handover.t), self._by):
+            if fault.kind == "deck_file_lost":
+                yield fault.start, math.inf
 
     def _without_its_station(self, carrier: NodeId) -> Iterator[Span]:
         """From each restart on an old or empty disk until the carrier's plan has its eject station again."""

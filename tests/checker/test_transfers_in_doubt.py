@@ -1,0 +1,77 @@
+"""Where transfers take time, `unconfirmed` is excused only by a fault that kept the vehicle from telling."""
+
+import pytest
+
+from skerry.model.node_names import NOBODY
+from skerry_testbed.history.events import Agreed, Event, Fault, FaultEnd, Handover, Settled
+from tests.checker.story import EJECT, INDUCT, RADIOS, Story
+from tests.checker.test_undeliverable import FETCHABLE, HASTY, UNCONFIRMED, Broken, crashed, given_up, paused
+
+AGREED_S, READ_S = 20, 60
+
+
+def fault(kind: str, start: float, end: float, robot: int = 0) -> tuple[Event, Event]:
+    return Fault(1, kind, [robot], t=start), FaultEnd(1, t=end)
+
+
+def loading(*events: Event, reason: str = "unconfirmed", read_s: float = READ_S) -> Broken:
+    story = Story().saved().add(Agreed("a", 0, INDUCT, t=AGREED_S))
+    return story.add(given_up(reason, read_s, unseen_s=2), *events).broken()
+
+
+def unloading(*events: Event) -> Broken:
+    story = Story().picked_up().add(Agreed("a", 0, EJECT, t=AGREED_S))
+    return story.add(given_up("unconfirmed", READ_S, unseen_s=2), *events).broken()
+
+
+@pytest.mark.parametrize(
+    "events",
+    [
+        crashed(0, 21, 100),
+        paused(0, 21, 59),
+        fault("lift_fails", 21, 100),
+        fault("signals_lost", 19, 100),
+        (*crashed(0, 21, 22), *fault("no_sensor", 21, 21.001)),
+        (*crashed(0, 21, 22, "empty"), *fault("deck_file_lost", 21, 21.001)),
+    ],
+)
+def test_a_vehicle_that_cannot_tell_excuses_it(events: tuple[Event, ...]) -> None:
+    assert loading(*events) == unloading(*events) == set()
+
+
+@pytest.mark.parametrize(
+    "events",
+    [
+        (),
+        crashed(0, 21, 40),  # it was back in time to tell
+        crashed(0, 21, 22, "empty"),  # its deck's file was kept
+        crashed(0, 35, 100),  # it had had time to tell
+        crashed(1, 21, 100),
+        (*crashed(0, 35, 36), *fault("no_sensor", 35, 35.001)),
+        paused(INDUCT, 21, 57),  # the station has only to ask
+    ],
+)
+def test_nothing_else_does(events: tuple[Event, ...]) -> None:
+    assert loading(*events) == UNCONFIRMED | FETCHABLE
+    assert unloading(*events) == UNCONFIRMED
+
+
+def test_it_excuses_no_other_reason_and_no_haste_and_no_doubt_that_has_ended() -> None:
+    down = crashed(0, 21, 100)
+    assert loading(*down, reason="carrier_lost") == FETCHABLE
+    assert loading(*down, read_s=35) == UNCONFIRMED | FETCHABLE
+    assert loading(*down, Settled("a", t=20.5)) == UNCONFIRMED | FETCHABLE
+
+
+def test_a_carrier_that_has_lost_its_decks_file_is_held_up_for_good() -> None:
+    story = Story().picked_up().add(*crashed(0, 6, 7, "empty"), given_up("carrier_lost", READ_S))
+    assert story.broken() == HASTY
+    assert story.add(*fault("deck_file_lost", 6, 6.001)).broken() == set()
+
+
+@pytest.mark.parametrize(("named", "broken"), [(0, set()), (1, {(2, "unnamed")})])
+def test_a_slow_loading_goes_to_the_robot_that_was_named_when_it_was_agreed(
+    named: int, broken: Broken
+) -> None:
+    story = Story(drained=False).saved().view(2, RADIOS, named).view(5.1, RADIOS, NOBODY)
+    assert story.add(Agreed("a", 0, INDUCT, t=5), Handover("a", 0, "token", t=8)).broken() == broken
