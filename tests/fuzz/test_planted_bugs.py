@@ -111,8 +111,9 @@ def taking_go_for_the_result(patch, kind):
     result = TransferStand.result
 
     def hasty(self, task):
-        if kind_of(self._context.me) is not kind or (known := result(self, task)) is Transfer.HELD:
-            return known if kind_of(self._context.me) is kind else result(self, task)
+        known = result(self, task)  # which sends the `Go`
+        if kind_of(self._context.me) is not kind:
+            return known
         self.forget(task)
         return Transfer.MOVED
 

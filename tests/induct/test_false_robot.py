@@ -8,6 +8,7 @@ from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, Transfer
 from skerry.net import dock as said
 from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
+from tests.known_issues import expect, known_issue
 
 THIEF, HONEST = 0, 1
 
@@ -116,13 +117,13 @@ def test_a_permit_that_is_given_while_the_belts_station_is_down_is_no_pickup() -
     assert_that_it_is_still_carried_by_the_honest_robot(site)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 83: with no sensor at the chute, nobody who is running can know")
+@known_issue(83, "with no sensor at the chute, nobody who is running can know")
 def test_a_chute_without_a_sensor_takes_no_parcel_that_is_on_the_belt_of_a_station_that_is_down() -> None:
     site = with_a_parcel_on_the_belt()
     site.crash(HOME)
     site.take_the_vehicles_word()
     site.arrive()
-    assert site.outcome("p", FIRST) == "waiting"
+    expect(site.outcome("p", FIRST) == "waiting", "it is on the belt")
 
 
 def test_it_settles_no_loading_of_another_robot() -> None:

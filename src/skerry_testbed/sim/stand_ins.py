@@ -218,7 +218,7 @@ class _WatchedBelt(StandBelt):
         return super().hand_over(task, robot, token)
 
     def result(self, task: str) -> Transfer:
-        if (result := super().result(task)) is not Transfer.IN_DOUBT:
+        if (result := super().result(task)) in (Transfer.MOVED, Transfer.NOT_MOVED):
             self._stand_ins.writer.write(events.Settled(task))
         return result
 
@@ -260,7 +260,8 @@ class SimChassis:
             done = not self.lifting and self._drive(aim)
         state = physics.state(robot, self._timeline.now)
         loaded = (state.deck is not None) if self.has_sensor else None
-        return Pose(state.cell, done, state.halted, state.charge, state.docking, loaded)
+        load_id = state.deck.task if state.deck and loaded and robot % 2 else ""  # only some name their loads
+        return Pose(state.cell, done, state.halted, state.charge, state.docking, loaded, load_id)
 
     def _drive(self, goal: Cell | None) -> bool:
         """Whether it stands there. With no goal, it stops."""
