@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.model.node_names import NOBODY
-from skerry_testbed.history.events import Agreed, Event, Fault, FaultEnd, Handover, Settled
+from skerry_testbed.history.events import Agreed, Drop, Event, Fault, FaultEnd, Handover, Settled
 from tests.checker.story import EJECT, INDUCT, RADIOS, Story
 from tests.checker.test_undeliverable import FETCHABLE, HASTY, UNCONFIRMED, Broken, crashed, given_up, paused
 
@@ -33,6 +33,7 @@ def unloading(*events: Event) -> Broken:
         fault("signals_lost", 19, 100),
         (*crashed(0, 21, 22), *fault("no_sensor", 21, 21.001)),
         (*crashed(0, 21, 22, "empty"), *fault("deck_file_lost", 21, 21.001)),
+        (*crashed(0, 21, 35), *fault("moved_in_a_lift", 35, 35.001)),
     ],
 )
 def test_a_vehicle_that_cannot_tell_excuses_it(events: tuple[Event, ...]) -> None:
@@ -47,13 +48,20 @@ def test_a_vehicle_that_cannot_tell_excuses_it(events: tuple[Event, ...]) -> Non
         crashed(0, 21, 22, "empty"),  # its deck's file was kept
         crashed(0, 35, 100),  # it had had time to tell
         crashed(1, 21, 100),
-        (*crashed(0, 35, 36), *fault("no_sensor", 35, 35.001)),
         paused(INDUCT, 21, 57),  # the station has only to ask
     ],
 )
 def test_nothing_else_does(events: tuple[Event, ...]) -> None:
     assert loading(*events) == UNCONFIRMED | FETCHABLE
     assert unloading(*events) == UNCONFIRMED
+
+
+@pytest.mark.parametrize(("crashed_s", "broken"), [(24, set()), (35, UNCONFIRMED)])
+def test_nor_does_a_record_that_was_lost_after_there_had_been_time_to_tell(
+    crashed_s: int, broken: Broken
+) -> None:
+    lost = (*crashed(0, crashed_s, 36, "empty"), *fault("deck_file_lost", crashed_s, crashed_s + 0.001))
+    assert unloading(Drop("a", 0, EJECT, t=23), *lost) == broken
 
 
 def test_it_excuses_no_other_reason_and_no_haste_and_no_doubt_that_has_ended() -> None:

@@ -117,9 +117,16 @@ def test_a_permit_that_is_given_while_the_belts_station_is_down_is_no_pickup() -
     assert_that_it_is_still_carried_by_the_honest_robot(site)
 
 
-@known_issue(83, "with no sensor at the chute, nobody who is running can know")
-def test_a_chute_without_a_sensor_takes_no_parcel_that_is_on_the_belt_of_a_station_that_is_down() -> None:
+@pytest.mark.parametrize(
+    "belts_hold_loadings",
+    [True, pytest.param(False, marks=known_issue(83, "nobody who is running can know where the parcel is"))],
+)
+def test_a_chute_without_a_sensor_takes_no_parcel_that_is_on_the_belt_of_a_station_that_is_down(
+    belts_hold_loadings: bool,
+) -> None:
     site = with_a_parcel_on_the_belt()
+    for station in site.inducts:
+        site.nodes[station]._context.belts_hold_loadings = belts_hold_loadings
     site.crash(HOME)
     site.take_the_vehicles_word()
     site.arrive()

@@ -25,6 +25,7 @@ from skerry_testbed.world.scenario import DiskFate, FaultKind, FaultSpec
 FIRST_SEED = 100_000_000
 """Seeds from here on are this nemesis's. Those below keep the cases that they have always had."""
 
+_REPAIR_AFTER_S = 40.0
 _STEPS: tuple[tuple[Kind, Port], ...] = (
     (Kind.INDUCT, "Ask"),
     (Kind.EJECT, "Ask"),
@@ -94,6 +95,9 @@ class TransferNemesis(Nemesis):
             self._begin("no_sensor", node, 0.0)
         return super().disk_after(node, crash)
 
+    def on_moved_in_a_lift(self, robot: NodeId) -> None:
+        self._begin("moved_in_a_lift", robot, 0.0)
+
     def loses_deck_file(self, robot: NodeId, fate: DiskFate) -> bool:
         """Without a sensor, no driver can tell that the file is wrong about the load (docs/hardware.md)."""
         chassis, loaded = self._stand_ins.chassis[robot], self._simulation.physics.parcels.deck(robot)
@@ -136,7 +140,9 @@ class TransferNemesis(Nemesis):
         elif strike == "the disk fails":
             self._fail_disk(next(self._numbers), node)
         elif strike in ("signals_lost", "lift_fails"):
-            self._begin(strike, min(node, other), outage_s(rng))
+            self._begin(strike, robot := min(node, other), for_s := outage_s(rng))
+            if strike == "lift_fails" and for_s > _REPAIR_AFTER_S:
+                simulation.timeline.after(ms_of(for_s), partial(self._restart, robot))
         return None
 
     def _outage(self, kind: FaultKind) -> FaultSpec:
@@ -151,6 +157,11 @@ class TransferNemesis(Nemesis):
                 self._simulation.inject(self._outage(kind), [node])
 
         self._simulation.timeline.after(1, stop)
+
+    def _restart(self, robot: NodeId) -> None:
+        """Whoever has mended a vehicle's lift restarts its robot, which may have given up lifting."""
+        if self._simulation.physics.active_faults.running(robot):
+            self._simulation.inject(FaultSpec(kind="crash", for_s=0.5), [robot])
 
     def _begin(self, kind: str, robot: NodeId, for_s: float) -> None:
         timeline, write, number = (

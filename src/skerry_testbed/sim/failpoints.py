@@ -26,7 +26,7 @@ class Failpoints:
     """How much later than the world a robot learns of its vehicle's state."""
 
     stand_ins = False
-    """Whether the shipped drivers run (`stand_ins.py`). Only then are the last four hooks called."""
+    """Whether the shipped drivers run (`stand_ins.py`). Only then are the last five hooks called."""
 
     def requests_held(self) -> int:
         """A run goes on until they have arrived."""
@@ -63,6 +63,9 @@ class Failpoints:
     def has_load_sensor(self) -> bool:
         """Asked once for each vehicle."""
         return True
+
+    def on_moved_in_a_lift(self, robot: NodeId) -> None:
+        """A robot starts, and its vehicle has been pushed away from the lift that its deck's file names."""
 
     def loses_deck_file(self, robot: NodeId, fate: DiskFate) -> bool:
         """Whether it shares the fate of the robot's disk."""

@@ -32,6 +32,7 @@ from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.scenario import DiskFate
 
 _TICK_MS = 500  # a real vehicle is asked more often, but this one speaks up when anything changes
+_QUICK_MS = 100
 _BUFFER_SIGNALS = 256
 
 logging.getLogger("skerry.runtime.drivers").addHandler(logging.NullHandler())
@@ -62,6 +63,10 @@ class StandIns:
 
     def vehicle(self, context: NodeContext) -> ChassisVehicle:
         me, sock = context.me, _Socket(self, context, self._docks[context.me])
+        if (lift := read_deck(self.files[me]).lift) and lift.cell != self.physics.motion.cell(
+            me, self.timeline.now
+        ):
+            self.failpoints.on_moved_in_a_lift(me)
         ring = partial(self.timeline.after, 1, partial(self.poll, me))
         wakeup = cast(Wakeup, SimpleNamespace(ring=ring, silence=lambda: None))
         vehicle = ChassisVehicle(context, self.chassis[me], self.files[me], wakeup, self.hosts[me].clock)
@@ -83,6 +88,7 @@ class StandIns:
         return _WatchedStand(self.writer, context, self._docks, open_socket, clock)
 
     def belt(self, context: NodeContext) -> StandBelt:
+        context.belts_hold_loadings = True
         return _WatchedBelt(self, context.me, self.chute(context))
 
     def poll(self, robot: NodeId) -> None:
@@ -101,7 +107,7 @@ class StandIns:
         """A station that waits for an answer takes no virtual time, so a quick signal takes none either."""
         self.partners[source[1]], self.partners[to[1]] = to[1], source[1]
         for delay_ms in self.failpoints.signal_delays_ms(min(source[1], to[1])):
-            if awaited and delay_ms == 1:
+            if awaited and delay_ms <= _QUICK_MS:
                 self._deliver(source, to, signal)
             else:
                 self.timeline.after(delay_ms, partial(self._deliver, source, to, signal))

@@ -33,6 +33,9 @@ _BLINK_S = 1.0  # a station that is back for no longer may not have been heard
 _HOLD_S = 3.0  # for which a vehicle waits for the order to lift
 _RESERVE = 0.03  # of a battery: with more than this beyond the drive to a charger, a robot can wait
 
+_LOSES_ITS_RECORD = ("deck_file_lost", "moved_in_a_lift")  # a vehicle can't tell the second from an old file
+_FORGETS = (*_LOSES_ITS_RECORD, "no_sensor")  # it has restarted, and has no sensor to bear its record out
+
 
 class UndeliverableCauses:
     """For one reading of one parcel as undeliverable."""
@@ -108,27 +111,31 @@ class UndeliverableCauses:
         return any(self._never_told(agreed) for agreed in parcel.agreed if agreed.t >= max(steps, default=0))
 
     def _never_told(self, agreed: Agreed) -> bool:
-        start, told_by = self._evidence.start, self._told_by(agreed)
-        if self._by - agreed.t < (self._patience_s if agreed.at == self._submit.induct else start.grace_s):
+        loading = agreed.at == self._submit.induct
+        if self._by - agreed.t < (self._patience_s if loading else self._evidence.start.grace_s):
             return False
-        faults = self._outages.during(agreed.robot, agreed.t, min(told_by, self._by))
-        kinds = {fault.kind for fault in faults} - {"drain"}
-        # It has no record of the transfer, or has restarted and has no sensor with which to trust its record.
-        return bool(kinds & {"deck_file_lost", "no_sensor"}) or (bool(kinds) and told_by >= self._since)
+        lifts = self._parcel.handovers if loading else self._parcel.drops
+        lifted = min((lift.t for lift in lifts if lift.t >= agreed.t), default=math.inf)
+        faults = [f for f in self._outages.during(agreed.robot, agreed.t, self._by) if f.kind != "drain"]
+        if any(f.kind in _FORGETS and f.start <= self._told_by(agreed, lifted) for f in faults):
+            return True
+        return bool(faults) and self._told_by(agreed, agreed.t) >= self._since
 
-    def _told_by(self, agreed: Agreed) -> float:
+    def _told_by(self, agreed: Agreed, start: float) -> float:
         """The end of the first stretch in which no fault kept a transfer from being finished and told."""
         needs_s = _HOLD_S + self._evidence.start.handling_s + _MOMENT_S
         outages = (*self._outages.of(agreed.robot), *self._outages.of(agreed.at))
         faults = [outage.span for outage in outages if outage.kind not in ("drain", "wire_cut")]
-        quiet = gaps([*faults, *self._evidence.freezes], agreed.t, math.inf)
+        if agreed.at == self._submit.induct:  # a stand orders no loading until its carrier is committed
+            faults += self._quorums.unable_to_save()
+        quiet = gaps([*faults, *self._evidence.freezes], start, math.inf)
         return next((since + needs_s for since, until in quiet if until - since >= needs_s), math.inf)
 
     def _without_its_label(self, handover: Handover) -> Iterator[Span]:
         """A vehicle that has lost its deck's file since it agreed to load can't say what it carries."""
         agreed = (one.t for one in self._parcel.agreed if one.t <= handover.t)
         for fault in self._outages.during(handover.robot, max(agreed, default=handover.t), self._by):
-            if fault.kind == "deck_file_lost":
+            if fault.kind in _LOSES_ITS_RECORD:
                 yield fault.start, math.inf
 
     def _without_its_station(self, carrier: NodeId) -> Iterator[Span]:
