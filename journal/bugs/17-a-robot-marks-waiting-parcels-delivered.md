@@ -12,14 +12,14 @@ between a handover and its record. But nothing asked the belt, even while its st
 A permit no longer makes a pickup (`induct/delivery.py`).
 
 - The station refuses a permit for a parcel that is on its belt, or whose loading onto another robot is in doubt. For the robot of a loading in doubt, the permit settles the loading.
-- A mirror that knows of no pickup waits 1.5 s, in which the station can refuse. Then it grants the permit, and writes neither a pickup nor a carrier.
+- With the stand-in belts, a mirror refuses any robot that the row doesn't name. With others, a mirror that knows of no pickup waits 1.5 s, in which the station can refuse. Then it grants the permit, and writes neither a pickup nor a carrier.
 - At the eject station, one robot's `Dropped` no longer keeps the parcel's true carrier from the chute.
 
 ## Test
 `tests/induct/test_false_robot.py`. The program's case no longer shows: the three parcels stay `waiting`, and on the belt.
 
 ## Cost
-A parcel waits 1.5 s longer at the chute if its station is down and no mirror has heard of its pickup. It reads `waiting` at the mirrors until it is delivered.
+None with the stand-in belts. With others, a parcel waits 1.5 s longer at the chute if its station is down and no mirror has heard of its pickup. It reads `waiting` at the mirrors until it is delivered.
 
 ## What was tried and failed
 A sketch refused only an *empty* token for a row with no pickup. But tokens are made from the row's salt, which the wire carries in the clear, so the test's robot shows a right one.
