@@ -1,6 +1,7 @@
 """Where transfers take time, `unconfirmed` is excused only by a fault that kept the vehicle from telling."""
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.model.node_names import NOBODY
 from skerry_testbed.history.events import Agreed, Drop, Event, Fault, FaultEnd, Handover, Settled
@@ -75,6 +76,17 @@ def test_a_carrier_that_has_lost_its_decks_file_is_held_up_for_good() -> None:
     story = Story().picked_up().add(*crashed(0, 6, 7, "empty"), given_up("carrier_lost", READ_S))
     assert story.broken() == HASTY
     assert story.add(*fault("deck_file_lost", 6, 6.001)).broken() == set()
+
+
+@pytest.mark.parametrize(
+    ("swap_s", "at", "broken"), [(1, EJECT, set()), (0, EJECT, HASTY), (1, INDUCT, HASTY)]
+)
+def test_a_carrier_is_held_up_by_a_drop_that_keeps_failing_in_the_berth(
+    swap_s: float, at: int, broken: Broken
+) -> None:
+    story = Story().picked_up().add(Agreed("b", 1, at, t=6), *fault("lift_fails", 6, 100, robot=1))
+    story.events[0] = replace(story.events[0], swap_s=swap_s)
+    assert story.add(given_up("carrier_lost", READ_S)).broken() == broken
 
 
 @pytest.mark.parametrize(("named", "broken"), [(0, set()), (1, {(2, "unnamed")})])

@@ -74,6 +74,7 @@ class UndeliverableCauses:
         away = self._outages.away
         delays = [*self._evidence.freezes, *away(handover.robot, [eject]), *away(eject)]
         delays += [*self._without_its_station(handover.robot), *self._without_its_label(handover)]
+        delays += self._berth_blocked()
         if not any(drop.t <= by for drop in self._parcel.drops):
             # To a working ledger, an eject station behind a split is as good as down. But its robots wait.
             working = gaps(self._quorums.split_spans())
@@ -130,6 +131,16 @@ class UndeliverableCauses:
             faults += self._quorums.unable_to_save()
         quiet = gaps([*faults, *self._evidence.freezes], start, math.inf)
         return next((since + needs_s for since, until in quiet if until - since >= needs_s), math.inf)
+
+    def _berth_blocked(self) -> Iterator[Span]:
+        """While a drop keeps failing in the eject station's berth, those who queue behind it can't be heard."""
+        evidence = self._evidence
+        for agreed in evidence.history.of(Agreed) if evidence.start.swap_s else ():
+            if agreed.at == self._submit.eject:
+                dropped = min((drop.t for drop in evidence.parcels[agreed.task].drops), default=math.inf)
+                for fault in self._outages.during(agreed.robot, agreed.t, dropped):
+                    if fault.kind == "lift_fails":
+                        yield max(fault.start, agreed.t), min(fault.end, dropped)
 
     def _without_its_label(self, handover: Handover) -> Iterator[Span]:
         """A vehicle that has lost its deck's file since it agreed to load can't say what it carries."""
