@@ -32,7 +32,6 @@ def unloading(*events: Event) -> Broken:
         paused(0, 21, 59),
         fault("lift_fails", 21, 100),
         fault("signals_lost", 19, 100),
-        (*crashed(0, 21, 22), *fault("no_sensor", 21, 21.001)),
         (*crashed(0, 21, 22, "empty"), *fault("deck_file_lost", 21, 21.001)),
         (*crashed(0, 21, 35), *fault("moved_in_a_lift", 35, 35.001)),
     ],
@@ -63,6 +62,13 @@ def test_nor_does_a_record_that_was_lost_after_there_had_been_time_to_tell(
 ) -> None:
     lost = (*crashed(0, crashed_s, 36, "empty"), *fault("deck_file_lost", crashed_s, crashed_s + 0.001))
     assert unloading(Drop("a", 0, EJECT, t=23), *lost) == broken
+
+
+def test_a_restart_without_a_sensor_excuses_only_a_pick_that_was_never_made() -> None:
+    restart = (*crashed(0, 21, 22), *fault("no_sensor", 21, 21.001))
+    assert loading(*restart) == set()
+    assert (1, "unconfirmed") in loading(*restart, Handover("a", 0, "token", t=24))
+    assert unloading(*restart) == UNCONFIRMED
 
 
 def test_it_excuses_no_other_reason_and_no_haste_and_no_doubt_that_has_ended() -> None:

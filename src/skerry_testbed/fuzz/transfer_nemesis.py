@@ -113,10 +113,9 @@ class TransferNemesis(Nemesis):
 
     def _is_at_a_station(self, node: NodeId) -> bool:
         physics, now = self._simulation.physics, self._simulation.timeline.now
-        return (
-            node >= Kind.INDUCT
-            or physics.fleet_setup.floor.station_at(physics.motion.cell(node, now)) is not None
-        )
+        if node >= Kind.INDUCT:
+            return True
+        return physics.fleet_setup.floor.station_at(physics.motion.cell(node, now)) is not None
 
     def _stops_work(self, node: NodeId) -> bool:
         """A vehicle starts no lift that it can't write down."""
@@ -164,11 +163,8 @@ class TransferNemesis(Nemesis):
             self._simulation.inject(FaultSpec(kind="crash", for_s=0.5), [robot])
 
     def _begin(self, kind: str, robot: NodeId, for_s: float) -> None:
-        timeline, write, number = (
-            self._simulation.timeline,
-            self._simulation.writer.write,
-            next(self._numbers),
-        )
+        timeline, write = self._simulation.timeline, self._simulation.writer.write
+        number = next(self._numbers)
         self._until_s[kind, robot] = max(self._until_s.get((kind, robot), 0.0), timeline.now + for_s)
         write(events.Fault(number, kind, [robot]))
         timeline.after(ms_of(for_s), lambda: write(events.FaultEnd(number)))

@@ -34,7 +34,6 @@ _HOLD_S = 3.0  # for which a vehicle waits for the order to lift
 _RESERVE = 0.03  # of a battery: with more than this beyond the drive to a charger, a robot can wait
 
 _LOSES_ITS_RECORD = ("deck_file_lost", "moved_in_a_lift")  # a vehicle can't tell the second from an old file
-_FORGETS = (*_LOSES_ITS_RECORD, "no_sensor")  # it has restarted, and has no sensor to bear its record out
 
 
 class UndeliverableCauses:
@@ -118,8 +117,10 @@ class UndeliverableCauses:
         lifts = self._parcel.handovers if loading else self._parcel.drops
         lifted = min((lift.t for lift in lifts if lift.t >= agreed.t), default=math.inf)
         faults = [f for f in self._outages.during(agreed.robot, agreed.t, self._by) if f.kind != "drain"]
-        if any(f.kind in _FORGETS and f.start <= self._told_by(agreed, lifted) for f in faults):
+        if any(f.kind in _LOSES_ITS_RECORD and f.start <= self._told_by(agreed, lifted) for f in faults):
             return True
+        if loading and lifted == math.inf and any(f.kind == "no_sensor" for f in faults):
+            return True  # it has restarted, and nothing bears out its record that it lifted nothing
         return bool(faults) and self._told_by(agreed, agreed.t) >= self._since
 
     def _told_by(self, agreed: Agreed, start: float) -> float:
@@ -133,7 +134,7 @@ class UndeliverableCauses:
         return next((since + needs_s for since, until in quiet if until - since >= needs_s), math.inf)
 
     def _berth_blocked(self) -> Iterator[Span]:
-        """While a drop keeps failing in the eject station's berth, those who queue behind it can't be heard."""
+        """While a drop keeps failing in the eject station's berth, the queue behind it can't be heard."""
         evidence = self._evidence
         for agreed in evidence.history.of(Agreed) if evidence.start.swap_s else ():
             if agreed.at == self._submit.eject:
