@@ -115,6 +115,8 @@ def _must_hold(evidence: Evidence, parcel: Parcel) -> Span:
     if not parcel.ack or given_up:
         return 0.0, 0.0
     ends = [event.t for event in (parcel.handover, parcel.divert) if event]
+    if parcel.handover and parcel.settled:  # a loading that was given up may yet end in a pickup
+        ends.append(parcel.settled.t)
     if parcel.submit and parcel.submit.outside and not parcel.handover and parcel.divert:
         return 0.0, 0.0  # nothing shows when its client cancelled it
     if parcel.cancel and not parcel.handover:

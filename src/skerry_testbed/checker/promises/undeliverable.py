@@ -106,9 +106,11 @@ class UndeliverableCauses:
 
     def left_in_doubt(self) -> bool:
         """Nobody could know what came of a transfer that was still the latest when this was decided."""
-        parcel = self._parcel
-        steps = [step.t for step in (*parcel.agreed, parcel.settled) if step and step.t <= self._since]
-        return any(self._never_told(agreed) for agreed in parcel.agreed if agreed.t >= max(steps, default=0))
+        agreed, settled = self._parcel.agreed, self._parcel.settled
+        if settled and settled.t <= self._since:
+            agreed = [one for one in agreed if one.at != self._submit.induct]
+        latest = max((one.t for one in agreed if one.t <= self._since), default=0.0)
+        return any(self._never_told(one) for one in agreed if one.t >= latest)
 
     def _never_told(self, agreed: Agreed) -> bool:
         loading = agreed.at == self._submit.induct
