@@ -71,6 +71,11 @@ def test_a_restart_without_a_sensor_excuses_only_a_pick_that_was_never_made() ->
     assert unloading(*restart) == UNCONFIRMED
 
 
+@pytest.mark.parametrize(("until_s", "broken"), [(81, set()), (70, UNCONFIRMED | FETCHABLE)])
+def test_a_vehicle_says_no_more_of_a_lift_that_it_has_given_up(until_s: int, broken: Broken) -> None:
+    assert loading(*fault("lift_fails", 20, until_s), read_s=120) == broken
+
+
 def test_it_excuses_no_other_reason_and_no_haste_and_no_doubt_that_has_ended() -> None:
     down = crashed(0, 21, 100)
     assert loading(*down, reason="carrier_lost") == FETCHABLE

@@ -31,6 +31,7 @@ _NOTICE_S = 5.0  # for a station to hear that another is back
 _MOMENT_S = 2.0  # for a step at a dock, and for a robot to speak to a station that has just started
 _BLINK_S = 1.0  # a station that is back for no longer may not have been heard
 _HOLD_S = 3.0  # for which a vehicle waits for the order to lift
+_LIFT_PATIENCE_S = 60.0  # a vehicle gives up a lift that has failed for so long, and says no more of it
 _RESERVE = 0.03  # of a battery: with more than this beyond the drive to a charger, a robot can wait
 
 _LOSES_ITS_RECORD = ("deck_file_lost", "moved_in_a_lift")  # a vehicle can't tell the second from an old file
@@ -123,6 +124,9 @@ class UndeliverableCauses:
             return True
         if loading and lifted == math.inf and any(f.kind == "no_sensor" for f in faults):
             return True  # it has restarted, and nothing bears out its record that it lifted nothing
+        failing = (f.span for f in faults if f.kind == "lift_fails")
+        if covered_s(failing, agreed.t, min(lifted, self._by)) >= _LIFT_PATIENCE_S:
+            return True
         return bool(faults) and self._told_by(agreed, agreed.t) >= self._since
 
     def _told_by(self, agreed: Agreed, start: float) -> float:
