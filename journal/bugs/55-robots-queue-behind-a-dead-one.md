@@ -1,7 +1,7 @@
 # 55. Two robots wait behind a dead one on a charger until they are flat
 
 ## How it showed
-A robot died on a charger, and two others queued there until they were flat, with a free charger in reach. The other half of this bug, the carrier at a dead chute, is not the subject of this entry.
+A robot died on a charger, and two others queued there until they were flat, with a free charger in reach. The other half of this bug, the carrier at a dead chute, was mended with [bug 21](21-a-carrier-gives-up-or-runs-flat.md).
 
 ## Cause
 A robot in the queue calls a charger blocked only if no other robot's intent has it there. Each of the two took the other for the holder.

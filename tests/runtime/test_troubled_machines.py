@@ -82,7 +82,6 @@ def test_a_robot_is_loaded_at_a_station_whose_name_could_not_be_looked_up_at_its
         site.await_state("a", "picked_up", "delivered")
 
 
-@known_issue(53, "a node whose own name can't be looked up ends with the status that systemd never restarts")
 def test_a_failed_lookup_of_its_own_name_does_not_stop_a_node_for_good(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         name_the_chute(site)
@@ -90,7 +89,7 @@ def test_a_failed_lookup_of_its_own_name_does_not_stop_a_node_for_good(tmp_path)
         eventually(lambda: "chute" in site.log("eject-0"))
         status = comes_true(site.running["eject-0"].poll, 30)
         site.kill("eject-0")
-        expect(status != 2, site.log("eject-0"))
+        assert status != 2, site.log("eject-0")
 
 
 @known_issue(59, "a damaged site.plan stops a node whose disk has a good one")

@@ -39,6 +39,12 @@ class PendingRequests:
         elif give_up:
             give_up()
 
+    def give_up(self) -> None:
+        pending, self._pending = self._pending, []
+        for request in pending:
+            if request.give_up:
+                request.give_up()
+
     def poll(self, now: float) -> float:
         pending, self._pending = self._pending, []
         for request in pending:

@@ -1,10 +1,12 @@
 """Puts the routes together behind the middleware, and completes the generated OpenAPI document."""
 
 from collections.abc import Mapping
+from functools import partial
 
-from fastapi import FastAPI
+from fastapi import FastAPI, Response
+from starlette.types import ASGIApp, Message
 
-from skerry.http_server import new_app
+from skerry.http_server import new_app, problem
 from skerry.model.api_tokens import ApiToken
 from skerry.model.node_names import name_of
 from skerry.model.tasks import STAMP_HEADER, STATION_HEADER
@@ -12,7 +14,7 @@ from skerry.runtime.api import fleet_routes, outcome_stream, station_routes, tas
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.errors import ProblemDetails, documented
 from skerry.runtime.api.metrics import Metrics
-from skerry.runtime.api.middleware import OPEN_PATHS, AccessMiddleware, role_for
+from skerry.runtime.api.middleware import OPEN_PATHS, WARM_UP, AccessMiddleware, role_for
 from skerry.runtime.api.operations_metrics import OperationsMetrics
 
 _MEANT_FOR = {
@@ -21,6 +23,14 @@ _MEANT_FOR = {
     "description": "The station that the request is meant for. Any other answers 421.",
     "schema": {"type": "string", "examples": ["induct-0"]},
 }
+
+
+def _unconfirmed(backend: Backend) -> Response | None:
+    """The 503 has the station's name and phase, so that a client does not take it for dead."""
+    if backend.station.plan_confirmation.confirmed:
+        return None
+    health = backend.health()
+    return problem(503, health.detail, name=name_of(backend.context.me), phase=health.phase)
 
 
 def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]) -> FastAPI:
@@ -41,6 +51,7 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
         metrics=metrics,
         name=name_of(backend.context.me),
         stamp=lambda: backend.station.requests.stamps.latest,
+        unconfirmed=partial(_unconfirmed, backend),
     )
 
     # Generated now, because later it would stall the station's logic for as long as it takes.
@@ -57,3 +68,18 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
             for answer in operation["responses"].values():
                 answer.setdefault("headers", {})[STAMP_HEADER] = {"schema": {"type": "string"}}
     return app
+
+
+async def warm_up(app: ASGIApp) -> None:
+    """The framework builds much on first use. Two requests that change nothing pay for that now."""
+
+    async def receive() -> Message:
+        return {"type": "http.request", "body": b"{}"}
+
+    async def send(_: Message) -> None:
+        pass
+
+    for method, path in (("POST", "/v1/tasks"), ("GET", "/v1/station")):
+        request = {"method": method, "path": path, "query_string": b"", "headers": []}
+        scope = {"type": "http", WARM_UP: 1, **request}
+        await app(scope, receive, send)

@@ -65,8 +65,13 @@ async def accept_loss(backend: GivenBackend, stamp: Stamp = None) -> Done:
 
 @router.post("/station/confirm-plan", responses=documented(409))
 async def confirm_plan(backend: GivenBackend, version: int) -> Done:
-    """On one or two hosts: start without the eject stations, since this version of the plan is the newest."""
+    """This version of the plan is the newest, so serve on it without waiting for witnesses.
+
+    While the station answers no other request, this one has to come from its own machine.
+    """
     answer = await backend.runner.ask(partial(backend.station.requests.confirm_plan, version))
+    if answer.code is StatusCode.OK:
+        backend.station.plan_confirmation.confirm()
     return _done(answer, "the plan is confirmed")
 
 
@@ -104,7 +109,7 @@ async def check_health() -> Done:
 @probes.get("/readyz", responses=documented(503))
 async def check_readiness(backend: GivenBackend) -> Done:
     """The station can save a task now, if it has room."""
-    health = backend.station.requests.health(backend.now())
+    health = backend.health()
     require(StatusCode.OK if health.ready else StatusCode.UNAVAILABLE, health.detail)
     return Done(detail=health.detail or "ready")
 
@@ -114,5 +119,5 @@ async def read_metrics(backend: GivenBackend, request: Request) -> Response:
     """In Prometheus's text format."""
     metrics: Metrics = request.app.state.metrics
     operations: OperationsMetrics = request.app.state.operations_metrics
-    page = metrics.page(backend.station.requests.health(backend.now()), backend.station.tables())
+    page = metrics.page(backend.health(), backend.station.tables())
     return Response(page + operations.page(), media_type=MEDIA_TYPE)

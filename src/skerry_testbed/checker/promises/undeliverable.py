@@ -6,7 +6,8 @@ How long a station has to wait is what the run's `Start` says that it was config
 
     on the belt      its eject station is gone, a station was retired, or no robot runs
     carried          something held it up for longer than its station had to wait, or than its battery lasted
-    unconfirmed      its eject station is gone, or lost what it knew, or died together with the carrier
+    unconfirmed      its eject station is gone, or lost what it knew, or died together with the carrier;
+                     or its vehicle agreed to a transfer, and a fault kept it from telling the result
 
 A ledger that can't commit is no excuse by itself: its parcels have to wait.
 """
@@ -23,13 +24,17 @@ from skerry_testbed.checker.evidence.outages import STOPS, Outage
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.evidence.quorums import TO_COMMIT, Quorums
 from skerry_testbed.checker.intervals import Span, covered_s, gaps, union
-from skerry_testbed.history.events import Handover, OutcomeRead, Positions, Retire, Submit
+from skerry_testbed.history.events import Agreed, Handover, OutcomeRead, Positions, Retire, Submit
 
 _READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
 _NOTICE_S = 5.0  # for a station to hear that another is back
 _MOMENT_S = 2.0  # for a step at a dock, and for a robot to speak to a station that has just started
 _BLINK_S = 1.0  # a station that is back for no longer may not have been heard
+_HOLD_S = 3.0  # for which a vehicle waits for the order to lift
+_LIFT_PATIENCE_S = 60.0  # a vehicle gives up a lift that has failed for so long, and says no more of it
 _RESERVE = 0.03  # of a battery: with more than this beyond the drive to a charger, a robot can wait
+
+_LOSES_ITS_RECORD = ("deck_file_lost", "moved_in_a_lift")  # a vehicle can't tell the second from an old file
 
 
 class UndeliverableCauses:
@@ -68,7 +73,8 @@ class UndeliverableCauses:
         eject = self._submit.eject
         away = self._outages.away
         delays = [*self._evidence.freezes, *away(handover.robot, [eject]), *away(eject)]
-        delays += self._without_its_station(handover.robot)
+        delays += [*self._without_its_station(handover.robot), *self._without_its_label(handover)]
+        delays += self._berth_blocked()
         if not any(drop.t <= by for drop in self._parcel.drops):
             # To a working ledger, an eject station behind a split is as good as down. But its robots wait.
             working = gaps(self._quorums.split_spans())
@@ -98,6 +104,57 @@ class UndeliverableCauses:
             for crash in outages
             if crash.kind == "crash" and crash.start >= start
         )
+
+    def left_in_doubt(self) -> bool:
+        """Nobody could know what came of a transfer that was still the latest when this was decided."""
+        agreed, settled = self._parcel.agreed, self._parcel.settled
+        if settled and settled.t <= self._since:
+            agreed = [one for one in agreed if one.at != self._submit.induct]
+        latest = max((one.t for one in agreed if one.t <= self._since), default=0.0)
+        return any(self._never_told(one) for one in agreed if one.t >= latest)
+
+    def _never_told(self, agreed: Agreed) -> bool:
+        loading = agreed.at == self._submit.induct
+        if self._by - agreed.t < (self._patience_s if loading else self._evidence.start.grace_s):
+            return False
+        lifts = self._parcel.handovers if loading else self._parcel.drops
+        lifted = min((lift.t for lift in lifts if lift.t >= agreed.t), default=math.inf)
+        faults = [f for f in self._outages.during(agreed.robot, agreed.t, self._by) if f.kind != "drain"]
+        if any(f.kind in _LOSES_ITS_RECORD and f.start <= self._told_by(agreed, lifted) for f in faults):
+            return True
+        if loading and lifted == math.inf and any(f.kind == "no_sensor" for f in faults):
+            return True  # it has restarted, and nothing bears out its record that it lifted nothing
+        failing = (f.span for f in faults if f.kind == "lift_fails")
+        if covered_s(failing, agreed.t, min(lifted, self._by)) >= _LIFT_PATIENCE_S:
+            return True
+        return bool(faults) and self._told_by(agreed, agreed.t) >= self._since
+
+    def _told_by(self, agreed: Agreed, start: float) -> float:
+        """The end of the first stretch in which no fault kept a transfer from being finished and told."""
+        needs_s = _HOLD_S + self._evidence.start.handling_s + _MOMENT_S
+        outages = (*self._outages.of(agreed.robot), *self._outages.of(agreed.at))
+        faults = [outage.span for outage in outages if outage.kind not in ("drain", "wire_cut")]
+        if agreed.at == self._submit.induct:  # a stand orders no loading until its carrier is committed
+            faults += self._quorums.unable_to_save()
+        quiet = gaps([*faults, *self._evidence.freezes], start, math.inf)
+        return next((since + needs_s for since, until in quiet if until - since >= needs_s), math.inf)
+
+    def _berth_blocked(self) -> Iterator[Span]:
+        """While a drop keeps failing in the eject station's berth, the queue behind it can't be heard."""
+        evidence = self._evidence
+        for agreed in evidence.history.of(Agreed) if evidence.start.swap_s else ():
+            if agreed.at == self._submit.eject:
+                dropped = min((drop.t for drop in evidence.parcels[agreed.task].drops), default=math.inf)
+                for fault in self._outages.during(agreed.robot, agreed.t, dropped):
+                    if fault.kind == "lift_fails":
+                        yield max(fault.start, agreed.t), min(fault.end, dropped)
+
+    def _without_its_label(self, handover: Handover) -> Iterator[Span]:
+        """A vehicle that has lost its deck's file since it agreed to load can't say what it carries."""
+        agreed = (one.t for one in self._parcel.agreed if one.t <= handover.t)
+        for fault in self._outages.during(handover.robot, max(agreed, default=handover.t), self._by):
+            if fault.kind in _LOSES_ITS_RECORD:
+                yield fault.start, math.inf
 
     def _without_its_station(self, carrier: NodeId) -> Iterator[Span]:
         """From each restart on an old or empty disk until the carrier's plan has its eject station again."""
