@@ -21,7 +21,7 @@ Nothing failed.
 
 ## Attempt to break it
 Random clients read, listed, repeated, changed and streamed at every station of the fake site, and each answer was held against all that had been told before its request.
-About 400 runs of two minutes had 1 to 6 or 10 stations, up to 25% loss and 0.4 s of delay, pauses, splits, one-way cuts, full, old and empty disks, and retirements. No state, route or priority went back, and no saved task was denied.
+367 runs of two minutes had 1 to 6 or 10 stations, up to 25% loss and 0.4 s of delay, pauses, splits, one-way cuts, full, old and empty disks, and retirements. No state, route or priority went back, and no saved task was denied.
 
 In two runs `last_seen` went back from the eject station to the belt, because the evidence left that field out. It is now included
 (`test_a_mirror_that_lags_does_not_take_a_carrier_back_to_where_it_was_seen_before`, which fails without that). And `ended_at` can change: see [115](115-the-time-of-a-delivery-changes.md).
