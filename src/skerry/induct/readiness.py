@@ -43,7 +43,9 @@ class Readiness:
 
     @property
     def drained(self) -> bool:
-        return self._registry.about(self._me).service is ServiceMode.DRAINED
+        if version := self._own.ledger.header.drain_version:
+            return version % 2 == 1
+        return self._registry.about(self._me).service is ServiceMode.DRAINED  # from a disk of an older format
 
     @property
     def serving(self) -> bool:

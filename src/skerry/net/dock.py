@@ -35,6 +35,7 @@ class Ready(_Message, frozen=True, tag=1):
     dock_sync: bytes
     halted: bool
     status: bytes = b""  # the robot's status report, for display only
+    service_version: int = 0  # of the `ServiceState` that it follows
 
 
 class Welcome(_Message, frozen=True, tag=2):
@@ -42,6 +43,7 @@ class Welcome(_Message, frozen=True, tag=2):
     dock_sync: bytes
     service_version: int  # of this robot's `ServiceState`; 0 if there is none
     drained: bool
+    overrules: int = 0  # a version that the robot has named, and that a quorum of the stations doesn't have
 
 
 class Leaving(_Message, frozen=True, tag=3):

@@ -36,12 +36,16 @@ class RobotStore:
     def drained(self) -> bool:
         return self._kept.drained
 
+    @property
+    def service_version(self) -> int:
+        return self._kept.service_version
+
     def set_drained(self, on: bool) -> None:
         self._keep(replace(self._kept, drained=on))
 
-    def heed(self, service_version: int, drained: bool) -> bool:
-        """Takes the robot's service state from a station. True if it was a newer version."""
-        if service_version <= self._kept.service_version:
+    def heed(self, service_version: int, drained: bool, overrules: int = 0) -> bool:
+        """Takes the robot's service state from a station, if that is newer or overrules the one it has."""
+        if service_version <= self.service_version and not 0 < overrules == self.service_version:
             return False
         self._keep(replace(self._kept, service_version=service_version, drained=drained))
         return True

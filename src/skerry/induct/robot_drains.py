@@ -1,0 +1,104 @@
+"""Reads and writes a robot's service state through a quorum of all induct stations in service.
+
+A state is *settled* once a quorum has it on disk, and none of them has a later one. Any two quorums share
+more stations than may have lost their disks, so settling finds every state that was settled before.
+
+A write settles, and then posts the next version and settles that, *twice*. An earlier write that ended with
+503 may have left its word on a few disks, but only one version above a settled one. The first post may tie
+with that, and the second outranks it.
+
+A robot follows the highest version that it has heard. If the stations have lost that version, it would never
+follow them again. So a station that it contradicts settles its state, and then *overrules* it.
+"""
+
+from collections.abc import Iterator
+from itertools import count
+from math import inf
+
+from skerry.induct.pending_requests import PendingRequests, Steps
+from skerry.induct.service_registry import ServiceRegistry
+from skerry.ledger.placement import Placement
+from skerry.ledger.quorum import LOST_DISKS_BORNE
+from skerry.model.ledger_rows import ServiceMode, ServiceState
+from skerry.model.node_names import NodeId
+from skerry.net.dock import REPEAT_S, Ready
+from skerry.net.wire.messages import ShareServiceState, Wire
+
+_ASK_AGAIN_S = 0.2
+
+
+def quorum_size(stations: int) -> int:
+    return min(stations, (stations + LOST_DISKS_BORNE) // 2 + 1)
+
+
+class RobotDrains:
+    def __init__(
+        self,
+        me: NodeId,
+        wire: Wire,
+        registry: ServiceRegistry,
+        placement: Placement,
+        pending: PendingRequests,
+    ) -> None:
+        self._me = me
+        self._wire = wire
+        self._registry = registry
+        self._placement = placement
+        self._pending = pending
+        self._numbers = count()
+        self._replies: dict[int, dict[NodeId, ServiceState]] = {}  # by nonce, while its request waits
+        self._checked_at: dict[NodeId, float] = {}
+        self.overruled: dict[NodeId, int] = {}  # robots, each with its lost version, until it is told
+
+    @property
+    def voters(self) -> set[NodeId]:
+        return self._placement.hosts.keys() - self._registry.retired
+
+    def write(self, robot: NodeId, drained: bool) -> Iterator[None]:
+        yield from self._settle(robot)
+        for _ in range(2):
+            self._registry.post(robot, ServiceMode.DRAINED if drained else ServiceMode.IN_SERVICE)
+            yield from self._settle(robot)
+
+    def on_ready(self, robot: NodeId, ready: Ready, now: float) -> None:
+        def overrule() -> Steps:
+            yield from self._settle(robot)
+            self.overruled[robot] = ready.service_version
+
+        state = self._registry.about(robot)
+        contradicts = (ready.speed_m_s == 0) != (state.service is ServiceMode.DRAINED)
+        is_due = now >= self._checked_at.get(robot, -inf) + REPEAT_S
+        if contradicts and is_due and ready.service_version >= max(state.version, 1):
+            self._checked_at[robot] = now
+            self._pending.start(overrule(), now + REPEAT_S)
+
+    def on_share(self, sender: NodeId, message: ShareServiceState) -> None:
+        registry = self._registry
+        registry.learn(message.state)
+        if message.is_reply:
+            self._replies.get(message.nonce, {})[sender] = message.state
+        elif registry.write():
+            self._wire.send(
+                sender, ShareServiceState(True, message.nonce, registry.about(message.state.node))
+            )
+
+    def _settle(self, robot: NodeId) -> Iterator[None]:
+        nonce = self._wire.incarnation ^ next(self._numbers)
+        replies = self._replies[nonce] = {}
+        asked, ask_at = None, -inf
+        try:
+            while True:
+                state, voters = self._registry.about(robot), self.voters
+                if self._registry.write():
+                    replies[self._me] = state
+                lacking = [voter for voter in sorted(voters) if replies.get(voter) != state]
+                if len(voters) - len(lacking) >= quorum_size(len(voters)):
+                    return
+                if state != asked or self._wire.now >= ask_at:
+                    asked, ask_at = state, self._wire.now + _ASK_AGAIN_S
+                    for voter in lacking:
+                        if voter != self._me:
+                            self._wire.send(voter, ShareServiceState(False, nonce, state))
+                yield
+        finally:
+            del self._replies[nonce]
