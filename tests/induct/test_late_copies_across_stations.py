@@ -3,13 +3,11 @@
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, FakeSite
 from tests.induct.test_late_copies import stamp
-from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut
 
 GIVEN_UP_AFTER_S = 5.0
 
 
-@known_issue(26, "a late copy of a drain undoes a later answer of another station")
 def test_a_late_drain_at_a_station_that_is_cut_off_leaves_a_later_undoing_in_force() -> None:
     site = FakeSite(6)
     sent_with = stamp(site)
@@ -19,10 +17,9 @@ def test_a_late_drain_at_a_station_that_is_cut_off_leaves_a_later_undoing_in_for
     site.ask(HOME, "drain_robot", 0, True, stamp=sent_with)
     site.parted.clear()
     site.run(30)
-    expect(not site.nodes[FIRST].drained_robots(), "the robot is drained")
+    assert not site.nodes[FIRST].drained_robots(), "the robot is drained"
 
 
-@known_issue(26, "a late copy of a retirement takes effect after another station has refused its repeat")
 def test_a_late_retirement_does_not_retire_a_station_that_is_only_restarting() -> None:
     site, station = FakeSite(6, robots=0), HOME + 5
     sent_with = stamp(site)
@@ -32,4 +29,12 @@ def test_a_late_retirement_does_not_retire_a_station_that_is_only_restarting() -
     site.crash(station, for_s=5)
     site.ask(HOME, "retire", station, stamp=sent_with)
     site.run(30)
-    expect(site.get(station, "health").phase != "retired", "it was retired for good")
+    assert site.get(station, "health").phase != "retired", "it was retired for good"
+
+
+def test_a_stamp_serves_a_robots_drain_only_while_its_client_still_waits() -> None:
+    site = FakeSite(6)
+    sent_with = stamp(site)
+    site.run(GIVEN_UP_AFTER_S / 2)
+    assert site.ask(HOME, "drain_robot", 0, True, stamp=sent_with).code is StatusCode.STALE
+    assert site.ask(HOME, "drain_robot", 0, True, stamp=stamp(site)).code is StatusCode.OK

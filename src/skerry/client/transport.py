@@ -4,7 +4,8 @@ Every request names its station, and has the last stamp that this station gave (
 So it acts nowhere else, and a late copy changes nothing once that station has answered a repeat of it.
 
 Until then the write is *in doubt* at that station: it may have acted, or may yet. No other station's refusal
-is reported as final meanwhile, and neither is a mirror's "no such task".
+is reported as final meanwhile, and neither is a mirror's "no such task". A robot's drain or a
+retirement may be taken to another station, but only once the unanswered copy has expired.
 """
 
 import re
@@ -24,7 +25,7 @@ import msgspec
 from skerry.api_schema import Station
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.task_id import NEWEST
-from skerry.model.tasks import NO_STAMP, STAMP_HEADER, STATION_HEADER
+from skerry.model.tasks import NO_STAMP, STAMP_HEADER, STATION_HEADER, WRITE_LIFE_S
 
 T = TypeVar("T")
 
@@ -189,11 +190,14 @@ class Transport:
     ) -> Reply:
         """One attempt. If the station finds its stamp stale, it is sent again at once with the new one."""
         pool, url = self._route(induct, path)
-        write, sent = (induct, _subject(path, body)), True
+        write, sent, expired_at = (induct, _subject(path, body)), True, 0.0
         try:
             for _ in range(_STALE_TRIES):
                 headers = self._headers(induct) | {STAMP_HEADER: self._stamps.get(induct, NO_STAMP)}
+                expired_at = time.monotonic() + WRITE_LIFE_S
                 answer = pool.request(method, url, headers=headers, json=body, timeout=timeout_s)
+                if STAMP_HEADER in answer.headers:  # the station itself has answered, and is done with it
+                    expired_at = 0.0
                 self._stamps[induct] = answer.headers.get(STAMP_HEADER, NO_STAMP)
                 if answer.status_code != HTTPStatus.PRECONDITION_FAILED:
                     break
@@ -202,6 +206,8 @@ class Transport:
             reply, sent = _no_answer(induct, error), not isinstance(error, _NEVER_SENT)
         if method != "GET" and sent and reply.status not in (*_TURNED_AWAY, HTTPStatus.PRECONDITION_FAILED):
             (self._in_doubt.add if reply.unknown else self._in_doubt.discard)(write)
+            if path.startswith("/v1/nodes/"):
+                time.sleep(max(expired_at - time.monotonic(), 0.0))
         return reply
 
     def ask_ledger(self, induct: str, path: str, among: Sequence[str] | None = None) -> Reply:

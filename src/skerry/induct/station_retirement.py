@@ -28,7 +28,6 @@ from skerry.net.wire.replication import NO_BALLOT, Generation
 
 _PING_S = 0.1
 _EJECTS_A_PING = 2
-DECIDED_WITHIN_S = RETIRE_S + 4 * _PING_S
 
 
 class LedgerReport(NamedTuple):

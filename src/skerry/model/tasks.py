@@ -16,6 +16,10 @@ STAMP_HEADER = "Skerry-Stamp"
 NO_STAMP = "none"
 """What a client sends until it has seen a stamp. It is always stale."""
 
+WRITE_LIFE_S = 5.0
+"""A robot's drain or a retirement does nothing later than this after it was sent. So a client that has had no
+answer from one station waits so long before it asks another."""
+
 
 class State(StrEnum):
     WAITING = "waiting"
