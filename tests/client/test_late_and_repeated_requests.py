@@ -10,7 +10,7 @@ from click.testing import CliRunner
 
 from skerry.cli import skerry as command_line
 from skerry.client import Client, Full, Refused, Unknown
-from tests.console.test_site_server import start_console
+from tests.console.test_site_server import stamped, start_console
 from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench, eventually
 
@@ -41,7 +41,6 @@ def send_bare(site, method, path, body=None):
         assert connection.getresponse().status not in (401, 422, 500)
 
 
-@known_issue(25, "a late copy of a request with no stamp is taken as new")
 def test_a_late_copy_of_a_bare_request_undoes_no_answer(site, hub):
     """A proxy has held a copy of each request back. The client's repeats, and later requests, went first."""
     undone = []
@@ -66,10 +65,9 @@ def test_a_late_copy_of_a_bare_request_undoes_no_answer(site, hub):
     hub.cancel("a", HOME)
     send_bare(site, "POST", "/v1/tasks", {"id": "refused", "eject": "eject-0"})
     undone += ["a 429"] * len(hub.find("refused").tasks)
-    expect(not undone, undone)
+    assert not undone, undone
 
 
-@known_issue(27, "`skerry cancel` makes its 404 up from a read of another attempt")
 def test_a_task_of_which_cancel_says_that_there_is_none_is_not_saved_later(site, hub, monkeypatch):
     hub.submit("tote", HOME, "eject-0")
     hub.cancel("tote", HOME)
@@ -87,23 +85,23 @@ def test_a_task_of_which_cancel_says_that_there_is_none_is_not_saved_later(site,
     done = CliRunner().invoke(command_line, [*words, "--patience", "90"])
     assert done.exit_code == 1 and "404" in done.output, done.output
     send(site.http, late[0])
-    expect(hub.task("tote", HOME).attempt == 1, "attempt 2 is saved, and will be delivered")
+    assert hub.task("tote", HOME).attempt == 1, "attempt 2 is saved, and will be delivered"
 
 
-@known_issue(27, "the commands of the console's page have no stamp")
 def test_a_late_copy_of_a_redirect_from_the_console_leaves_a_later_one_in_force(site, hub):
     hub.submit("a", HOME, "eject-0")
     console, token = start_console(site), {"Authorization": f"Bearer {site.token}"}
 
     def redirect(eject):
-        """What `static/page.js` sends."""
         command = {"command": "redirect", "barcode": "a", "induct": HOME, "attempt": 1, "eject": eject}
-        return console.build_request("POST", "commands", json=command, headers=token)
+        return stamped(console, command, token)
 
     late = redirect("eject-1")
     eventually(lambda: console.send(redirect("eject-0")).is_success)
     eventually(lambda: console.send(late).status_code != 503)
-    expect(hub.task("a", HOME).eject == "eject-0", "the parcel goes where the first request said")
+    del late.headers["Skerry-Stamp"]  # the page's first try can be late too
+    assert eventually(lambda: (status := console.send(late).status_code) != 503 and status) == 428
+    assert hub.task("a", HOME).eject == "eject-0", "the parcel goes where the first request said"
 
 
 @known_issue(34, "the client repeats a submission whose task the station has forgotten")

@@ -17,6 +17,14 @@ def start_console(site):
     return httpx.Client(base_url=f"{url}api/", trust_env=False, timeout=30)
 
 
+def stamped(console, command, headers):
+    """What `static/page.js` sends, once its first try has fetched a stamp."""
+    stamp = eventually(
+        lambda: console.post("commands", json=command, headers=headers).headers.get("Skerry-Stamp")
+    )
+    return console.build_request("POST", "commands", json=command, headers=headers | {"Skerry-Stamp": stamp})
+
+
 def test_a_console_that_starts_while_a_station_is_down_finds_its_parcels(tmp_path):
     with bench(tmp_path, inducts=3) as site, Client(site.folder, patience_s=90) as hub:
         reader = skerry("token", "add", "wall", "--role", "read", "--site", site.folder).stdout.strip()
@@ -60,7 +68,7 @@ def test_a_console_that_starts_while_a_station_is_down_finds_its_parcels(tmp_pat
         assert console.post("commands", content=bytes(2**20 + 1), headers=right).status_code == 413
         assert "default-src 'self'" in console.get("../").headers["Content-Security-Policy"]
         assert hub.task("twin", "induct-1").state == "waiting"
-        eventually(lambda: console.post("commands", json=cancel, headers=right).is_success)
+        eventually(lambda: console.send(stamped(console, cancel, right)).is_success)
         assert hub.task("twin", "induct-1").state == "cancelled"
 
         (tmp_path / "stale.json").write_text(json.dumps({"inducts": site.urls, "token": "an-old-token"}))

@@ -16,6 +16,7 @@ import httpx
 import tomlkit
 
 from skerry.admin.site_folder import SiteFolder
+from skerry.model.tasks import STAMP_HEADER
 
 ROOT = Path(__file__).parents[2]
 MAP = ROOT / "scenarios" / "bench.map"
@@ -108,8 +109,15 @@ class Bench:
         return self.http.request(method, self.urls[at] + path, **more)
 
     def insist(self, method: str, path: str, at: str = "induct-0", **more: Any) -> httpx.Response:
-        """As a client must: repeats while the answer is 503."""
-        return eventually(lambda: (r := self.ask(method, path, at, **more)).status_code != 503 and r)
+        """As a client must: repeats while the answer is 503, and with its stamp if it is 428 or 412."""
+
+        def attempt() -> httpx.Response | None:
+            answer = self.ask(method, path, at, **more)
+            if answer.status_code in (412, 428):
+                more["headers"] = {**more.get("headers", {}), STAMP_HEADER: answer.headers[STAMP_HEADER]}
+            return None if answer.status_code in (412, 428, 503) else answer
+
+        return eventually(attempt)
 
     def submit(self, task: str, eject: str = "eject-0", at: str = "induct-0", **more: Any) -> httpx.Response:
         return self.insist("POST", "/v1/tasks", at, json={"id": task, "eject": eject, **more})

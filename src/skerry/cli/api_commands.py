@@ -139,8 +139,8 @@ def retire(client: Client, station: str, accept_loss: bool) -> Reply:
 
 
 def find_tasks(client: Client, barcode: str, induct: str | None, attempt: int) -> Found:
-    """The tasks that were saved last come first."""
-    found = client.find(barcode, None if induct is None else [induct])
+    """The tasks that were saved last come first. It names the attempt, so that a 404 stops a late copy."""
+    found = client.find(barcode, None if induct is None else [induct], attempt=attempt)
     tasks = [task for task in found.tasks if attempt in (NEWEST, task.attempt)]
     saved = {task.uid: task.saved_at.timestamp() if task.saved_at else 0.0 for task in tasks}
     return Found(sorted(tasks, key=lambda task: -saved[task.uid]), found.unanswered)

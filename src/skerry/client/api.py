@@ -78,11 +78,16 @@ class Client:
         """One task as it is now. While its station is down, a replica answers."""
         return self._read(induct, task_path(barcode, attempt), among).as_type(Task)
 
-    def find(self, barcode: str, inducts: Sequence[str] | None = None, among: Among = None) -> Found:
-        """Every task with this barcode, at every station, removed ones too, or at those named."""
+    def find(
+        self, barcode: str, inducts: Sequence[str] | None = None, among: Among = None, attempt: int = NEWEST
+    ) -> Found:
+        """Every task with this barcode, at every station, removed ones too, or at those named.
+
+        With `attempt`, only at stations that have that one, and none that came after it.
+        """
 
         def read(induct: str) -> Reply:
-            return self._read(induct, task_path(barcode), among)
+            return self._read(induct, task_path(barcode, attempt), among)
 
         replies = self.transport.each(read, inducts)
         if inducts is None:  # only now, since those reads have waited for stations that were starting

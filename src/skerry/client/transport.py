@@ -187,19 +187,23 @@ class Transport:
         path: str,
         body: Mapping[str, object] | None = None,
         timeout_s: float = _ATTEMPT_S,
+        stamp: str | None = None,
     ) -> Reply:
-        """One attempt. If the station finds its stamp stale, it is sent again at once with the new one."""
+        """One attempt. If the station finds its stamp stale, it is sent again at once with the new one.
+
+        A request that is passed on for somebody else has their `stamp`, and only they may repeat it.
+        """
         pool, url = self._route(induct, path)
         write, sent, expired_at = (induct, _subject(path, body)), True, 0.0
         try:
             for _ in range(_STALE_TRIES):
-                headers = self._headers(induct) | {STAMP_HEADER: self._stamps.get(induct, NO_STAMP)}
+                headers = self._headers(induct) | {STAMP_HEADER: stamp or self.last_stamp(induct)}
                 expired_at = time.monotonic() + WRITE_LIFE_S
                 answer = pool.request(method, url, headers=headers, json=body, timeout=timeout_s)
                 if STAMP_HEADER in answer.headers:  # the station itself has answered, and is done with it
                     expired_at = 0.0
                 self._stamps[induct] = answer.headers.get(STAMP_HEADER, NO_STAMP)
-                if answer.status_code != HTTPStatus.PRECONDITION_FAILED:
+                if stamp or answer.status_code != HTTPStatus.PRECONDITION_FAILED:
                     break
             reply = _reply_of(answer.status_code, answer.content)
         except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
@@ -209,6 +213,9 @@ class Transport:
             if path.startswith("/v1/nodes/"):
                 time.sleep(max(expired_at - time.monotonic(), 0.0))
         return reply
+
+    def last_stamp(self, induct: str) -> str:
+        return self._stamps.get(induct, NO_STAMP)
 
     def ask_ledger(self, induct: str, path: str, among: Sequence[str] | None = None) -> Reply:
         """One attempt to read from a station's ledger: at the station, or else at one that has a replica."""

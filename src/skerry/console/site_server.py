@@ -3,11 +3,15 @@
 The console's own token is used only to read. A command goes to the stations with the visitor's token, and
 they decide whether it is strong enough. To look, a visitor needs any token that the stations accept, unless
 the browser is on the console's own machine.
+
+The console passes the station's stamp to the page and back, and never repeats a command itself. So a command
+that was held up on either side of it is a late copy to the station (see `induct.request_stamps`).
 """
 
 import asyncio
 import hmac
 import time
+from functools import partial
 from ipaddress import ip_address
 from math import inf
 from pathlib import Path
@@ -18,13 +22,15 @@ import msgspec
 from fastapi import Depends, FastAPI, HTTPException, Request, Response
 from msgspec import Meta, Struct
 
-from skerry.client import Client, Refused, Unknown
+from skerry.client import Client, Refused, Task, Unknown
+from skerry.client.transport import task_path
 from skerry.console.server import as_json, page_application
 from skerry.console.site_view import SiteView
 from skerry.http_server import problem, read_body
 from skerry.model.errors import BadInput
+from skerry.model.node_names import Kind, id_of, kind_of
+from skerry.model.tasks import NO_STAMP, STAMP_HEADER, StatusCode
 
-_PATIENCE_S = 4.0
 _TRUST_S = 60.0  # a token that a station accepted is asked about again after this
 _TOKENS_KEPT = 256
 
@@ -80,7 +86,8 @@ class _Visitors:
             return problem(401, "that needs a token")
         try:
             command = msgspec.json.decode(await read_body(request), type=_Drain | _Cancel | _Redirect)
-            return as_json({"detail": await asyncio.to_thread(self._carry_out, command, token)})
+            stamp = request.headers.get(STAMP_HEADER)
+            return await asyncio.to_thread(self._carry_out, command, token, stamp)
         except msgspec.DecodeError as error:
             return problem(422, str(error))
         except Refused as refusal:
@@ -88,17 +95,33 @@ class _Visitors:
         except Unknown as error:
             return problem(503, f"It may or may not have been done, so try again: {error}")
 
-    def _carry_out(self, command: _Drain | _Cancel, token: str) -> str:
-        with Client(self._site, self._ca_file, _PATIENCE_S, token) as hub:
-            if isinstance(command, _Drain):
-                hub.drain(command.node, command.on)
-                return f"{command.node} is {'drained' if command.on else 'back in service'}."
-            if isinstance(command, _Redirect):
-                task = hub.redirect(command.barcode, command.induct, command.eject, command.attempt)
-            else:
-                task = hub.cancel(command.barcode, command.induct, command.attempt)
+    def _carry_out(self, command: _Drain | _Cancel, token: str, stamp: str | None) -> Response:
+        station, method, path, body = self._request_for(command)
+        with Client(self._site, self._ca_file, token=token) as hub:
+            reply = hub.transport.ask(station, method, path, body, stamp=stamp or NO_STAMP)
+        if reply.status == StatusCode.STALE:
+            detail = f"this may be a late copy: repeat it with this answer's {STAMP_HEADER} header"
+            fresh = {STAMP_HEADER: hub.transport.last_stamp(station)}
+            return problem(int(StatusCode.STALE if stamp else StatusCode.NEEDS_STAMP), detail, fresh)
+        if isinstance(command, _Drain):
+            reply.as_type(object)
+            return as_json({"detail": f"{command.node} is {'drained' if command.on else 'back in service'}."})
+        task = reply.as_type(Task)
         self._view.tasks.add([task], task.induct)
-        return f"{task.id} is cancelled." if task.ended else f"{task.id} now goes to {task.eject}."
+        fate = "is cancelled" if task.ended else f"now goes to {task.eject}"
+        return as_json({"detail": f"{task.id} {fate}."})
+
+    def _request_for(self, command: _Drain | _Cancel) -> tuple[str, str, str, dict[str, str] | None]:
+        """The station, and the method, path and body."""
+        if isinstance(command, _Drain):
+            if (kind := kind_of(id_of(command.node))) is Kind.EJECT:
+                raise BadInput(f"{command.node}: expected a robot or an induct station")
+            station = self._view.fittest if kind is Kind.ROBOT else command.node
+            return station, "PUT" if command.on else "DELETE", f"/v1/nodes/{command.node}/drain", None
+        path = partial(task_path, command.barcode, command.attempt)
+        if isinstance(command, _Redirect):
+            return command.induct, "POST", path("/redirect"), {"eject": command.eject}
+        return command.induct, "POST", path("/cancel"), None
 
     async def _may_look(self, token: str) -> bool:
         if not token:

@@ -58,6 +58,12 @@ class SiteView:
         return [station.name for station in self._status.stations if station.answers]
 
     @property
+    def fittest(self) -> str:
+        """The station to ask for what any can do."""
+        ready = [station.name for station in self._status.stations if station.ready]
+        return (ready or self.answering or self._client.inducts)[0]
+
+    @property
     def _ledgers(self) -> list[str]:
         """The site's stations, and those that were removed but whose tasks the others still hold."""
         held = [ledger.induct for station in self._status.stations for ledger in station.ledgers]

@@ -16,6 +16,9 @@ STAMP_HEADER = "Skerry-Stamp"
 NO_STAMP = "none"
 """What a client sends until it has seen a stamp. It is always stale."""
 
+BARE = "missing"
+"""What the API passes on for a write that has no such header."""
+
 WRITE_LIFE_S = 5.0
 """A robot's drain or a retirement does nothing later than this after it was sent. So a client that has had no
 answer from one station waits so long before it asks another."""
@@ -65,6 +68,7 @@ class StatusCode(IntEnum):
     CONFLICT = 409
     STALE = 412  # it may be a late copy: repeat it with this answer's stamp
     INVALID = 422
+    NEEDS_STAMP = 428  # likewise, for a bare write
     FULL = 429
     UNAVAILABLE = 503
 

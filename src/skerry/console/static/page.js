@@ -9,6 +9,9 @@ export function element(tag, properties, ...children) {
 }
 
 const PATIENCE_MS = 20_000;
+const STAMP = "Skerry-Stamp";
+const STAMP_TRIES = 4;
+const WRITE_LIFE_MS = 5000;
 const SAID_MS = 15_000;
 const shown = new WeakMap();
 
@@ -36,17 +39,18 @@ export function clock(t, decimals = 0) {
   return `${Math.floor(whole / 60)}:${(whole % 60).toFixed(decimals).padStart(decimals ? 3 + decimals : 2, "0")}`;
 }
 
-export async function ask(path, query = {}, options = {}) {
+export async function ask(path, query = {}, { stamp, ...options } = {}) {
   const given = Object.entries(query).filter(([, value]) => value != null);
   const token = $("token").value.replace(/[^!-~]/g, "");
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  if (stamp) headers[STAMP] = stamp;
   const answer = await fetch(`api/${path}?${new URLSearchParams(given)}`, {
     headers,
     signal: AbortSignal.timeout(PATIENCE_MS),
     ...options,
   });
   const body = await answer.json();
-  if (!answer.ok) throw Object.assign(new Error(body.detail), { status: answer.status });
+  if (!answer.ok) throw Object.assign(new Error(body.detail), { status: answer.status, stamp: answer.headers.get(STAMP) });
   return body;
 }
 
@@ -78,7 +82,27 @@ export async function attempt(command) {
 }
 
 export const send = (method, path, body) => ask(path, {}, { method, body: JSON.stringify(body) });
-export const operate = (command) => attempt(async () => (await send("POST", "commands", command)).detail);
+
+/** The first try fetches the station's stamp. A late copy gets the same answer, but nobody repeats that. */
+async function sendStamped(command) {
+  for (let tries = 1, stamp; ; tries++) {
+    try {
+      return (await ask("commands", {}, { method: "POST", body: JSON.stringify(command), stamp })).detail;
+    } catch (error) {
+      if (!error.stamp || tries === STAMP_TRIES) throw error;
+      stamp = error.stamp;
+    }
+  }
+}
+
+let turn = Promise.resolve();
+
+/** Commands go one at a time. After one that may still be on its way, the next waits until it has expired. */
+export function operate(command) {
+  const done = turn.then(() => sendStamped(command));
+  turn = done.catch((error) => error.status < 500 || new Promise((then) => setTimeout(then, WRITE_LIFE_MS)));
+  return attempt(() => done);
+}
 
 /** Does a chore again and again while the page is in sight, whether or not the server answered. */
 export async function keepOn(chore, gapMs) {

@@ -18,6 +18,7 @@ _MEANINGS = {
     413: "The request is too long.",
     421: "This is not the station that `Skerry-Station` names. Nothing was changed.",
     422: "The request is wrong. `detail` says where.",
+    428: "It has no `Skerry-Stamp`, so nothing was changed. Repeat it with that of this answer.",
     429: "The station's queue is full. The task is not saved, and will never be picked up.",
     503: "Unknown: repeat the request.",
 }

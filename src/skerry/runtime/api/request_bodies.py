@@ -43,11 +43,11 @@ DrainableName = Annotated[
     str, Field(pattern="^(robot|induct)" + _NUMBER, examples=["robot-0"]), AfterValidator(_named)
 ]
 Stamp = Annotated[
-    str | None,
+    str,
     Header(
         alias=STAMP_HEADER,
         description="The last stamp that this station gave the client, or `none`. With it, a late copy of the"
-        " request changes nothing. Without it, the request is taken as new whenever it arrives.",
+        " request changes nothing. Without it, a write that could undo an answer gets 428.",
     ),
 ]
 

@@ -10,7 +10,7 @@ from msgspec.structs import asdict
 
 from skerry.api_schema import Done, Ledger, Station
 from skerry.model.node_names import Kind, id_of, kind_of, name_of
-from skerry.model.tasks import StatusCode, TaskResponse
+from skerry.model.tasks import BARE, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.metrics import MEDIA_TYPE, Metrics
@@ -27,7 +27,7 @@ def _done(answer: TaskResponse, what: str) -> Done:
     return Done(detail=answer.detail or what)
 
 
-async def _set_drained(backend: Backend, name: str, on: bool, stamp: str | None) -> TaskResponse:
+async def _set_drained(backend: Backend, name: str, on: bool, stamp: str) -> TaskResponse:
     node = id_of(name)
     if kind_of(node) is Kind.ROBOT:
         return await backend.runner.ask(partial(backend.station.requests.drain_robot, node, on, stamp=stamp))
@@ -56,28 +56,28 @@ async def read_station(backend: GivenBackend) -> Station:
     return Station(name=name_of(backend.context.me), time=time, queue=backend.config.queue, **fields)
 
 
-@router.post("/station/accept-loss", responses=documented(412))
-async def accept_loss(backend: GivenBackend, stamp: Stamp = None) -> Done:
+@router.post("/station/accept-loss", responses=documented(412, 428))
+async def accept_loss(backend: GivenBackend, stamp: Stamp = BARE) -> Done:
     """After too many disks were lost: take tasks again, though some may be missing."""
     answer = await backend.runner.ask(partial(backend.station.requests.accept_loss, stamp=stamp))
     return _done(answer, "the loss is accepted")
 
 
-@router.put("/nodes/{name}/drain", responses=documented(412))
-async def drain_node(backend: GivenBackend, name: DrainableName, stamp: Stamp = None) -> Done:
+@router.put("/nodes/{name}/drain", responses=documented(412, 428))
+async def drain_node(backend: GivenBackend, name: DrainableName, stamp: Stamp = BARE) -> Done:
     """Takes this station, or any robot, out of service. It finishes what it has and takes no more."""
     return _done(await _set_drained(backend, name, True, stamp), f"{name} is drained")
 
 
-@router.delete("/nodes/{name}/drain", responses=documented(412))
-async def put_node_back(backend: GivenBackend, name: DrainableName, stamp: Stamp = None) -> Done:
+@router.delete("/nodes/{name}/drain", responses=documented(412, 428))
+async def put_node_back(backend: GivenBackend, name: DrainableName, stamp: Stamp = BARE) -> Done:
     """Puts a drained robot or station back in service."""
     return _done(await _set_drained(backend, name, False, stamp), f"{name} is back in service")
 
 
-@router.post("/nodes/{name}/retire", responses=documented(409, 412))
+@router.post("/nodes/{name}/retire", responses=documented(409, 412, 428))
 async def retire_station(
-    backend: GivenBackend, name: InductName, accept_loss: bool = False, stamp: Stamp = None
+    backend: GivenBackend, name: InductName, accept_loss: bool = False, stamp: Stamp = BARE
 ) -> Done:
     """Of another station, that will never return. Its tasks get their outcomes.
 

@@ -16,7 +16,7 @@ from skerry.model import requests
 from skerry.model.node_names import NodeId, id_of, name_of
 from skerry.model.requests import PAGE_MAX
 from skerry.model.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
-from skerry.model.tasks import State, StatusCode, TaskResponse
+from skerry.model.tasks import BARE, State, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.request_bodies import (
@@ -62,9 +62,9 @@ def _accepting(*parameters: str) -> list[Any]:
     dependencies=_accepting(),
     status_code=201,
     response_description="Saved.",
-    responses={200: {"model": Task, "description": "Saved earlier."}, **documented(409, 412, 429)},
+    responses={200: {"model": Task, "description": "Saved earlier."}, **documented(409, 412, 428, 429)},
 )
-async def submit_task(backend: GivenBackend, task: NewTask, response: Response, stamp: Stamp = None) -> Task:
+async def submit_task(backend: GivenBackend, task: NewTask, response: Response, stamp: Stamp = BARE) -> Task:
     """Saves a task. It is safe to repeat the request, and after a 503 or no answer you must."""
     call = partial(backend.station.requests.submit, task.task_request(), stamp=stamp)
     answer = await backend.runner.ask(call)
@@ -122,9 +122,11 @@ async def read_task(
     return TaskAndEarlier(**vars(_task_in(backend, answer)), earlier=earlier)
 
 
-@router.patch("/tasks/{id:path}", responses=documented(404, 409, 412), dependencies=_accepting("attempt"))
+@router.patch(
+    "/tasks/{id:path}", responses=documented(404, 409, 412, 428), dependencies=_accepting("attempt")
+)
 async def prioritise_task(
-    backend: GivenBackend, id: TaskId, change: NewPriority, attempt: Attempt = NEWEST, stamp: Stamp = None
+    backend: GivenBackend, id: TaskId, change: NewPriority, attempt: Attempt = NEWEST, stamp: Stamp = BARE
 ) -> Task:
     """Changes the priority of a parcel that is still on the belt."""
     call = partial(backend.station.requests.prioritise, id, change.priority, attempt=attempt, stamp=stamp)
@@ -132,10 +134,10 @@ async def prioritise_task(
 
 
 @router.post(
-    "/tasks/{id:path}/cancel", responses=documented(404, 409, 412), dependencies=_accepting("attempt")
+    "/tasks/{id:path}/cancel", responses=documented(404, 409, 412, 428), dependencies=_accepting("attempt")
 )
 async def cancel_task(
-    backend: GivenBackend, id: TaskId, attempt: Attempt = NEWEST, stamp: Stamp = None
+    backend: GivenBackend, id: TaskId, attempt: Attempt = NEWEST, stamp: Stamp = BARE
 ) -> Task:
     """200: no robot will ever get this parcel. 409: too late."""
     call = partial(backend.station.requests.cancel, id, attempt=attempt, stamp=stamp)
@@ -143,10 +145,10 @@ async def cancel_task(
 
 
 @router.post(
-    "/tasks/{id:path}/redirect", responses=documented(404, 409, 412), dependencies=_accepting("attempt")
+    "/tasks/{id:path}/redirect", responses=documented(404, 409, 412, 428), dependencies=_accepting("attempt")
 )
 async def redirect_task(
-    backend: GivenBackend, id: TaskId, change: NewRoute, attempt: Attempt = NEWEST, stamp: Stamp = None
+    backend: GivenBackend, id: TaskId, change: NewRoute, attempt: Attempt = NEWEST, stamp: Stamp = BARE
 ) -> Task:
     """Sends a parcel that is still on the belt to another eject station. 409: too late."""
     call = partial(backend.station.requests.redirect, id, id_of(change.eject), attempt=attempt, stamp=stamp)
