@@ -14,7 +14,7 @@ REFUSALS_MAX = 4096
 LATE_S = 600.0
 """No copy is taken to be later than this. It matters only when the table overflows."""
 
-_PREFIX = "refused/"
+_PREFIX = "refused:"
 
 
 class Refusals:
