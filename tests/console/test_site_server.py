@@ -19,9 +19,10 @@ def start_console(site):
 
 def stamped(console, command, headers):
     """What `static/page.js` sends, once its first try has fetched a stamp."""
-    stamp = eventually(
-        lambda: console.post("commands", json=command, headers=headers).headers.get("Skerry-Stamp")
+    first = eventually(
+        lambda: (r := console.post("commands", json=command, headers=headers)).status_code != 503 and r
     )
+    stamp = first.headers.get("Skerry-Stamp", "none")  # a command that changes nothing needs none
     return console.build_request("POST", "commands", json=command, headers=headers | {"Skerry-Stamp": stamp})
 
 
