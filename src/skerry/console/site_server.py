@@ -26,7 +26,7 @@ from skerry.client import Client, Refused, Task, Unknown
 from skerry.client.transport import task_path
 from skerry.console.server import as_json, page_application
 from skerry.console.site_view import SiteView
-from skerry.http_server import problem, read_body
+from skerry.http_server import note_token, problem, read_body
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.tasks import NO_STAMP, STAMP_HEADER, StatusCode
@@ -77,9 +77,10 @@ class _Visitors:
         self._accepted_at: dict[str, float] = {}
 
     async def admit(self, request: Request) -> None:
-        is_open = not request.scope["path"].startswith("/api/") or _is_local(request)
-        if not is_open and not await self._may_look(_token_of(request)):
-            raise HTTPException(401, "enter one of the site's tokens")
+        if request.scope["path"].startswith("/api/"):
+            if not _is_local(request) and not await self._may_look(_token_of(request)):
+                raise HTTPException(401, "enter one of the site's tokens")
+            note_token(request.scope)
 
     async def command(self, request: Request) -> Response:
         if not (token := _token_of(request)):

@@ -35,6 +35,8 @@ SLIP_S = 3.0
 """A robot advertises again if its time of arrival is out by this, plus a tenth of the time to go."""
 UNHEARD_PERIODS = 3
 """A station is *unheard* once it has missed this many of its site-wide adverts."""
+USUAL_RATE = 0.05
+"""Parcels a second, for a station of which nothing is known."""
 
 _HEAD = struct.Struct(">HI")  # the source, and the stamp in tenths of a second of logical time
 _INTENT = struct.Struct(">HIHhB")
@@ -42,7 +44,7 @@ _DEMAND = struct.Struct(">HIBbBbb")
 _UNUSABLE = struct.Struct(">HI?")
 _TENTHS = 10
 _ETA_STEPS = 4
-_HALTED, _RECHARGING = 1, 2
+_HALTED, _RECHARGING, _QUEUEING = 1, 2, 4
 _LEAST_RATE = 0.001
 _RATE_STEP = 1.03
 _LOG_STEPS = 24
@@ -65,10 +67,11 @@ class RobotIntent(NamedTuple):
     arrival_s: float  # in logical time; a halted robot gives the time that it would arrive if it set off now
     halted: bool = False
     recharging: bool = False  # it is on its way to a charger, or on one, and can't be called away
+    queueing: bool = False  # it has reached its charger, and found another robot on it
 
     def pack(self) -> bytes:
         steps = max(-0x7FFF, min(0x7FFF, round((self.arrival_s - self.stamp_s) * _ETA_STEPS)))
-        flags = _HALTED * self.halted | _RECHARGING * self.recharging
+        flags = _HALTED * self.halted | _RECHARGING * self.recharging | _QUEUEING * self.queueing
         return _INTENT.pack(self.robot, round(self.stamp_s * _TENTHS), self.target, steps, flags)
 
     def remaining_s(self, logical_now_s: float) -> float:
@@ -107,7 +110,7 @@ class Adverts:
     def __init__(self, floor: Floor, random: Random) -> None:
         self.current: set[bytes] = set()
         self.demands: dict[NodeId, StationDemand] = {}
-        """Never forgotten, since an old rate is better than none."""
+        """They never expire, since an old rate is better than none."""
         self.intents: dict[NodeId, RobotIntent] = {}
         self.unusable: dict[Target, float] = {}
         """Each with the time at which that was found."""
@@ -115,6 +118,8 @@ class Adverts:
         """One of a station's adverts in each period of this length goes to the whole site."""
         self.listening_since_s = 0.0
         """A robot takes no station for unheard because of a silence before this time."""
+        self.forgotten_s = 0.0
+        """When `forget` was last called."""
         self._inducts = floor.induct_ids
         self._random = random
         self._chargers = chargers_of(floor)
@@ -216,6 +221,16 @@ class Adverts:
                 del self.unusable[target]
                 self.current.remove(self._packed.pop(target))
 
+    def forget(self, logical_now_s: float) -> None:
+        """Keeps only when each station was last heard, so that no robot gives up a claim over this. A node
+        that finds its own advert gone makes a new one."""
+        self.forgotten_s = logical_now_s
+        for table in (self.current, self.intents, self.unusable, self._packed, self._inbound):
+            table.clear()
+        for induct, demand in self.demands.items():
+            heard_s = min(demand.stamp_s, logical_now_s - 1 / _TENTHS)  # a stamp may be a little ahead
+            self.demands[induct] = StationDemand(induct, heard_s, USUAL_RATE, 0)
+
     def _hold(self, source: int, packed: bytes) -> None:
         self.current.discard(self._packed.get(source, b""))
         self.current.add(packed)
@@ -227,7 +242,8 @@ class Adverts:
         if target not in station_of:
             target = NOBODY
         arrival_s = stamp_s + steps / _ETA_STEPS
-        intent = RobotIntent(robot, stamp_s, target, arrival_s, flags & _HALTED > 0, flags & _RECHARGING > 0)
+        halted, recharging, queueing = flags & _HALTED > 0, flags & _RECHARGING > 0, flags & _QUEUEING > 0
+        intent = RobotIntent(robot, stamp_s, target, arrival_s, halted, recharging, queueing)
         if not stamp_s - 1 < logical_now_s <= _intent_ends_s(intent):
             return False
         self._hold(robot, packed)
