@@ -381,7 +381,7 @@ class Site:
     def _disk_files(self, node: str) -> list[Path]:
         return [
             path
-            for suffix in ("", "-wal", "-shm")
+            for suffix in ("", "-wal", "-shm", "-count")
             if (path := self.home(node) / f"state/{node}.db{suffix}").exists()
         ]
 

@@ -7,13 +7,17 @@ One byte was changed in the log of a disk that had not been closed. It opened as
 SQLite takes the first bad frame for a torn tail. The disk is then an old one, which mirrors mend, and which a lone station can't tell.
 
 ## Fix
-None yet.
+Each commit stores its number. After its sync, the number is also written to `NAME.db-count`, with a checksum. A file that holds fewer commits is set aside as corrupt, so a lone station says `lost` ([9](09-a-read-error-sets-a-sound-file-aside.md)).
+The count is never ahead of what was synced, so no crash or power cut can be taken for a loss.
+
+The count file is not synced. If the power fails, and the damage is only to commits whose count the kernel had not yet written, it goes unnoticed. So it does if the count file is damaged too.
 
 ## Test
-`test_a_damaged_log_hides_no_loss` in `tests/runtime/test_sqlite_disk.py`, expected to fail.
+In `tests/runtime/test_sqlite_disk.py`: `test_a_damaged_log_hides_no_loss`, whose copy of the disk now has the third file, and `test_a_commit_that_has_returned_is_never_lost_unnoticed`, which fails without the fix.
+Three more hold that a torn commit, a torn count and a failed commit are no loss.
 
 ## Cost
-None.
+One more file for each disk, one more entry in each commit, and one write without a sync. A file that is restored or removed without its count file now counts as corrupt.
 
 ## What was tried and failed
-No mend was written. A sound frame that follows on a commit beyond the bad frame would prove the damage. That check must hold the file's lock and yet come before SQLite, which deletes the log when it closes.
+Nothing failed. A search of the log for sound frames beyond a bad one was not written: it can't tell damage to the last commit, or a log that is cut short, from a crash.

@@ -6,6 +6,11 @@ not survive one that is half believed.
 
 SQLite reports some failed reads as corruption. So a file is set aside only if every byte of it can be read,
 and it then shows the same damage again. Any other failure ends the start, and the node is started again.
+
+SQLite takes a damaged log for one that a crash has cut short, and a file of no bytes for a new one. So each
+commit stores its number, and once it is synced, that number is also written to a *count file* beside it.
+A file with fewer commits than that has lost some, and is corrupt. A crash or a power cut can only leave the
+count file behind or torn, and then it proves nothing. That is why it needs no sync.
 """
 
 import glob
@@ -36,6 +41,8 @@ _NOT_THE_FILES_FAULT = (
 _WRONG_PATH = (FileExistsError, IsADirectoryError, NotADirectoryError, PermissionError)
 _KEPT_ASIDE = 3
 _READ_BYTES = 1 << 20
+_COMMITS_KEY = "disk/commits"
+_COUNT_BYTES = 8
 _SETUP = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
@@ -61,6 +68,7 @@ class SqliteDisk:
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
             self._db = _open_or_replace(path)
+            self._commits = _commits_in(self._db)
             self.follows_corrupt_file = bool(_files_set_aside(path))
         except (OSError, sqlite3.Error, _Corrupt) as error:
             hint = " (is this node running already?)" if "locked" in str(error) else ""
@@ -70,15 +78,16 @@ class SqliteDisk:
     def load(self) -> Mapping[str, bytes]:
         """A node calls it as it starts, and must not take a read that failed for an empty disk."""
         try:
-            return dict(self._db.execute("SELECT key, value FROM entries"))
+            return dict(self._db.execute("SELECT key, value FROM entries WHERE key != ?", (_COMMITS_KEY,)))
         except sqlite3.Error as error:
             raise RunFailed(f"{self._path}: can't read the node's disk: {error}") from None
 
     def commit(self, changes: Mapping[str, bytes | None]) -> None:
-        db = self._db
+        self._commits += 1
+        db, count = self._db, self._commits.to_bytes(_COUNT_BYTES)
         try:
             db.execute("BEGIN IMMEDIATE")
-            for key, value in changes.items():
+            for key, value in (*changes.items(), (_COMMITS_KEY, count)):
                 if value is None:
                     db.execute("DELETE FROM entries WHERE key = ?", (key,))
                 else:
@@ -89,6 +98,7 @@ class SqliteDisk:
             with suppress(sqlite3.Error):
                 db.rollback()
             raise DiskError(str(error)) from error
+        _write_count(self._path, count)
 
     def close(self) -> None:
         self._db.close()
@@ -126,6 +136,11 @@ def _open(path: Path) -> sqlite3.Connection:
     try:
         db.executescript(_SETUP)
         verdict = _inspect(db)
+        if verdict == "ok" and (found := _commits_in(db)) < (made := _read_count(path)):
+            verdict = f"it holds only {found} of its {made} commits"
+    except OSError:
+        db.close()
+        raise
     except (sqlite3.Error, UnicodeDecodeError, MemoryError) as error:
         db.close()
         if _code_of(error) in _NOT_THE_FILES_FAULT or not os.access(path, os.W_OK):
@@ -158,6 +173,34 @@ def _inspect(db: sqlite3.Connection) -> str:
     return "ok"
 
 
+def _commits_in(db: sqlite3.Connection) -> int:
+    row = db.execute("SELECT value FROM entries WHERE key = ?", (_COMMITS_KEY,)).fetchone()
+    return int.from_bytes(row[0]) if row else 0
+
+
+def _count_file(path: Path) -> Path:
+    return Path(f"{path}-count")
+
+
+def _with_checksum(count: bytes) -> bytes:
+    return count + zlib.crc32(count).to_bytes(4)
+
+
+def _read_count(path: Path) -> int:
+    """0 if the count file is missing or torn."""
+    with suppress(FileNotFoundError):
+        data = _count_file(path).read_bytes()
+        if data.startswith(_with_checksum(count := data[:_COUNT_BYTES])):
+            return int.from_bytes(count)
+    return 0
+
+
+def _write_count(path: Path, count: bytes) -> None:
+    """In place, so that a kill leaves the old count or the new. If it fails, the commit still stands."""
+    with suppress(OSError), open(os.open(_count_file(path), os.O_WRONLY | os.O_CREAT, 0o644), "wb") as file:
+        file.write(_with_checksum(count))
+
+
 def _files_set_aside(path: Path) -> list[Path]:
     return sorted(path.parent.glob(f"{glob.escape(path.name)}.corrupt-*[0-9]"))
 
@@ -170,4 +213,5 @@ def _set_aside(path: Path) -> Path:
     aside = path.rename(path.with_name(f"{path.name}.corrupt-{time.time_ns()}"))
     with suppress(FileNotFoundError):
         Path(f"{path}-wal").rename(f"{aside}-wal")
+    _count_file(path).unlink(missing_ok=True)  # SQLite syncs the folder when it makes the new file's log
     return aside
