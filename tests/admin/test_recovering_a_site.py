@@ -7,7 +7,6 @@ from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench, eventually, own_address, skerry
 
 
-@known_issue(57, "a plan waits for the votes of an empty electorate")
 def test_the_induct_stations_of_a_dead_host_can_be_moved_while_an_eject_station_runs(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         site.start("induct-0", "eject-0")
@@ -19,7 +18,7 @@ def test_the_induct_stations_of_a_dead_host_can_be_moved_while_an_eject_station_
         apply = ("plan", "apply", "--yes", "--accept", "off:induct-0", "--patience", 8, "--site", site.folder)
         done = eventually(lambda: "no station answers" not in (tried := skerry(*apply)).stdout and tried)
         assert "move induct-0" in done.stdout and "Unsafe" not in done.stdout, done.stdout + done.stderr
-        expect(done.returncode == 0, done.stderr)
+        assert done.returncode == 0, done.stderr
 
 
 @known_issue(59, "`write_file` never syncs")

@@ -1,0 +1,19 @@
+# 57. No plan can be applied while only eject stations answer
+
+## How it showed
+The one computer of a site's induct stations was dead, and an eject station ran. With every `off:NAME` accepted, `skerry plan apply` still ended with "too few stations answered in time".
+
+## Cause
+The voters were the induct stations that answered, which were none. The command waited for their votes all the same.
+
+## Fix
+An electorate with no voters is left out, as it is for a stopped site. The operator must still accept `off:NAME` for each induct station.
+
+## Test
+`test_the_induct_stations_of_a_dead_host_can_be_moved_while_an_eject_station_runs` in `tests/admin/test_recovering_a_site.py`, which was an expected failure until this fix.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing.
