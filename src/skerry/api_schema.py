@@ -97,7 +97,7 @@ class Station(_Record):
     queue: Annotated[int, _doc("How many waiting parcels it holds before it refuses.")] = 0
     waiting: int = 0
     carried: int = 0
-    overdue: int = 0
+    overdue: Annotated[int, _doc("Also those of retired stations whose ledgers it has taken over.")] = 0
     mirrors: Annotated[tuple[str, ...], _doc("The stations that answer for this one while it is down.")] = ()
     mirrors_in_step: int = 0
     ledgers: Annotated[tuple[Ledger, ...], _doc("All that this station holds, its own among them.")] = ()

@@ -24,21 +24,19 @@ def status(site_file):
     return eventually(lambda: (done := skerry("status", "--site", site_file)).returncode != 3 and done)
 
 
-@known_issue(33, "`skerry status` exits with 0 when it lists problems")
 def test_status_exits_with_1_when_something_is_wrong(site_with_a_dead_station):
     done = status(site_with_a_dead_station.folder)
     assert "induct-2 is down" in done.stdout
-    expect(done.returncode == 1, f"exit status {done.returncode}")
+    assert done.returncode == 1, f"exit status {done.returncode}"
 
 
-@known_issue(33, "`skerry status` knows only the stations of its endpoints.json")
 def test_status_reports_a_dead_station_that_an_old_endpoints_file_lacks(site_with_a_dead_station, tmp_path):
     site, older = site_with_a_dead_station, tmp_path / "endpoints.json"
     urls = {name: site.urls[name] for name in ("induct-0", "induct-1")}
     older.write_text(json.dumps({"inducts": urls, "token": site.token}))
     said = status(older).stdout
     assert "induct-0: " in said
-    expect(re.search(r"^  induct-2 ", said, re.MULTILINE), said)
+    assert re.search(r"^  induct-2 ", said, re.MULTILINE), said
 
 
 @known_issue(34, "a replay drops the rows after `duration_s` without a word")

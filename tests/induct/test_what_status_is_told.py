@@ -3,10 +3,8 @@
 from skerry.model.tasks import StatusCode
 from skerry.model.telemetry import Activity, unpack_report
 from tests.induct.fake_site import EJECT, FIRST, HOME, SECOND, FakeSite
-from tests.known_issues import expect, known_issue
 
 
-@known_issue(33, "nobody counts the overdue parcels of a retired station")
 def test_a_retired_stations_overdue_parcel_is_still_counted() -> None:
     site = FakeSite()
     assert site.submit("p") is StatusCode.SAVED
@@ -19,10 +17,9 @@ def test_a_retired_stations_overdue_parcel_is_still_counted() -> None:
     site.run(60)
     assert site.status("p", FIRST).overdue
     counted = [site.get(station, "health").overdue for station in (FIRST, SECOND)]
-    expect(sum(counted) == 1, counted)
+    assert sum(counted) == 1, counted
 
 
-@known_issue(33, "a loaded robot at a dead chute is called idle")
 def test_a_robot_that_waits_to_unload_is_not_called_idle() -> None:
     site = FakeSite()
     assert site.submit("p") is StatusCode.SAVED
@@ -30,4 +27,4 @@ def test_a_robot_that_waits_to_unload_is_not_called_idle() -> None:
     site.run(60)
     report = unpack_report(site.bidders[0].reported)
     assert report and report.loaded and report.cell == site.floor.cell_of(EJECT)
-    expect(report.activity is not Activity.IDLE, report)
+    assert report.activity is not Activity.IDLE, report

@@ -1,6 +1,7 @@
 """`skerry submit`, `status`, `cancel`, `redirect`, `drain` and `retire`: the HTTP API from a terminal.
 
 Exit status: 0 done, 1 the station refused, 2 bad input, 3 unknown (no answer, or 5xx): repeat the command.
+`status` also exits with 1 if it lists a problem.
 The token is that of endpoints.json, unless SKERRY_TOKEN holds another.
 """
 
@@ -56,7 +57,9 @@ def _client_command(command: Callable[..., Reply]) -> click.Command:
             click.echo(_in_words(reply.body))
         else:
             click.echo(f"skerry: {reply.status or 'unknown'}: {reply.body['detail']}", err=True)
-        sys.exit(0 if reply.ok else 3 if reply.unknown else 2 if reply.status in _BAD_INPUT else 1)
+        if reply.ok:
+            sys.exit(1 if reply.body.get("problems") else 0)
+        sys.exit(3 if reply.unknown else 2 if reply.status in _BAD_INPUT else 1)
 
     return run
 

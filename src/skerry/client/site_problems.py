@@ -60,10 +60,15 @@ class Problem(Struct, frozen=True):
 
 
 def problems_of(
-    stations: Sequence[Station], robots: Sequence[Robot], ejects: Sequence[Eject]
+    stations: Sequence[Station], robots: Sequence[Robot], ejects: Sequence[Eject], unasked: Sequence[str] = ()
 ) -> list[Problem]:
-    """What an operator has taken out of service is no problem: retired, drained or closed."""
+    """What an operator has taken out of service is no problem: retired, drained or closed.
+
+    `unasked` are the induct stations in service for which the client has no address.
+    """
     found = [problem for station in stations for problem in _of_station(station)]
+    unknown = "may be down: the site's plan has it, but this endpoints.json does not. Get the newest"
+    found += [Problem(Trouble.STATION_DOWN, name, unknown) for name in unasked]
     found += _of_retired_ledgers(stations)
     found += [problem for robot in robots if not robot.drained for problem in _of_robot(robot)]
     silent = [eject for eject in ejects if eject.silent and not eject.closed]

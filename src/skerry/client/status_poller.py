@@ -95,12 +95,13 @@ class StatusPoller:
 
     def status(self) -> HubStatus:
         now, stations = self._clock(), list(self._stations.values())
-        robots, ejects = [], []
+        robots, ejects, unasked = [], [], []
         if self.floor is not None:
             checked_at = max(self.answered_at.values())
             robots = [self._robot(name, now, checked_at) for name in self.floor.robots]
             ejects = [self._eject(name, now, name in self.floor.closed) for name in self.floor.ejects]
-        return HubStatus(stations, robots, ejects, problems_of(stations, robots, ejects))
+            unasked = sorted(self.floor.inducts.keys() - self._stations.keys() - self._retired)
+        return HubStatus(stations, robots, ejects, problems_of(stations, robots, ejects, unasked))
 
     def _ask(self, name: str) -> _Answers | Station:
         is_known = self.answered_at.get(name, -inf) > self._round_began - _RECENT_S / 4

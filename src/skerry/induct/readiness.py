@@ -1,6 +1,6 @@
 """Whether an induct station is fit to serve, and if not, why: the words of its 503s and of its health."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from skerry.induct.config import InductConfig
 from skerry.induct.ledger_roles import HeldLedger, Primary, TakingOver
@@ -9,7 +9,7 @@ from skerry.induct.quorum_read import GAP
 from skerry.induct.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import ServiceMode
+from skerry.model.ledger_rows import Row, ServiceMode
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.requests import Health, LedgerHealth, Protection
 
@@ -25,6 +25,7 @@ class Readiness:
     def __init__(
         self,
         own: HeldLedger,
+        held: Mapping[NodeId, HeldLedger],
         ledgers: LocalReplicas,
         registry: ServiceRegistry,
         fence: PauseFence,
@@ -32,6 +33,7 @@ class Readiness:
     ) -> None:
         self._me = own.ledger.owner
         self._own = own
+        self._held = held
         self._ledgers = ledgers
         self._registry = registry
         self._fence = fence
@@ -100,7 +102,8 @@ class Readiness:
         own, ledger = self._own, self._own.ledger
         protection, lacks = self._protection(ledger)
         obstacle = self.obstacle() if self.serving else self.trouble(own)
-        rows = [] if own.overdue_tracker is None or self.retired else own.overdue_tracker.open_rows()
+        rows = self._tracked_rows(own)
+        with_inherited = (row for held in self._held.values() for row in self._tracked_rows(held))
         phase = "lost" if ledger.header.has_gap else "serving" if self.serving else "catching_up"
         return Health(
             ready=not obstacle,
@@ -111,7 +114,7 @@ class Readiness:
             epoch=own.role.sequencer.epoch if isinstance(own.role, Primary | TakingOver) else 0,
             waiting=sum(not row.picked for row in rows),
             carried=sum(row.picked for row in rows),
-            overdue=sum(row.carrier_status.overdue for row in rows),
+            overdue=sum(row.carrier_status.overdue for row in with_inherited),
             mirrors=tuple(ledger.peers),
             mirrors_in_step=len(ledger.peers_in_step),
             ledgers=tuple(
@@ -120,6 +123,10 @@ class Readiness:
                 if held.generation and held.is_member
             ),
         )
+
+    def _tracked_rows(self, held: HeldLedger) -> list[Row]:
+        """The open rows of a ledger whose primary this station is: its own, or a retired station's."""
+        return [] if held.overdue_tracker is None or self.retired else held.overdue_tracker.open_rows()
 
     def _protection(self, ledger: Replica) -> tuple[Protection, str]:
         """And what is lacking, in words."""

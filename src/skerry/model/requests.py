@@ -83,7 +83,7 @@ class Health(Struct, frozen=True, kw_only=True):
     epoch: int
     waiting: int
     carried: int
-    overdue: int
+    overdue: int  # also those of retired stations whose ledgers it has taken over
     mirrors: tuple[NodeId, ...]
     mirrors_in_step: int
     ledgers: tuple[LedgerHealth, ...]  # all that this station holds

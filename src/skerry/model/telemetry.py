@@ -49,7 +49,7 @@ class Activity(StrEnum):
     IDLE = "idle"
     DRIVING = "driving"
     HANDLING = "handling"  # loading or unloading
-    QUEUING = "queuing"  # for a berth or a charger
+    QUEUING = "queuing"  # for a berth or a charger, or to be unloaded
     CHARGING = "charging"
     DRAINED = "drained"  # it stands, and an operator has taken it out of service
     ESTOPPED = "estopped"
@@ -146,4 +146,6 @@ def _activity(state: VehicleState, drained: bool) -> Activity:
         return Activity.QUEUING
     if state.goal is not None:
         return Activity.DRIVING
-    return Activity.DRAINED if drained else Activity.IDLE
+    if drained:
+        return Activity.DRAINED
+    return Activity.IDLE if state.deck is None else Activity.QUEUING
