@@ -5,7 +5,6 @@ import re
 
 import pytest
 
-from tests.known_issues import expect, known_issue
 from tests.process.tiny_floor import scenario_in
 from tests.runtime.bench import bench, eventually, skerry
 
@@ -39,7 +38,6 @@ def test_status_reports_a_dead_station_that_an_old_endpoints_file_lacks(site_wit
     assert re.search(r"^  induct-2 ", said, re.MULTILINE), said
 
 
-@known_issue(34, "a replay drops the rows after `duration_s` without a word")
 def test_a_run_says_that_it_leaves_rows_of_a_replay_out(tmp_path):
     rows = "".join(f"{at_s},induct-0,eject-0\n" for at_s in (1, 2, 100, 200))
     (tmp_path / "day.csv").write_text("time,induct,eject\n" + rows)
@@ -47,4 +45,4 @@ def test_a_run_says_that_it_leaves_rows_of_a_replay_out(tmp_path):
     done = skerry("sim", scenario, "--out", tmp_path / "run")
     assert done.returncode in (0, 2), done.stderr
     said = (done.stdout + done.stderr).replace(str(tmp_path), "")
-    expect(re.search(r"duration_s|left out|day\.csv", said), said)
+    assert re.search(r"duration_s|left out|day\.csv", said), said

@@ -11,7 +11,6 @@ from click.testing import CliRunner
 from skerry.cli import skerry as command_line
 from skerry.client import Client, Full, Refused, Unknown
 from tests.console.test_site_server import stamped, start_console
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench, eventually
 
 HOME = "induct-0"
@@ -104,7 +103,6 @@ def test_a_late_copy_of_a_redirect_from_the_console_leaves_a_later_one_in_force(
     assert hub.task("a", HOME).eject == "eject-0", "the parcel goes where the first request said"
 
 
-@known_issue(34, "the client repeats a submission whose task the station has forgotten")
 def test_a_repeat_after_the_retention_time_does_not_save_the_parcel_again(tmp_path, monkeypatch):
     with bench(tmp_path, inducts=1) as site:
         with site.editing("site") as config:
@@ -130,4 +128,4 @@ def test_a_repeat_after_the_retention_time_does_not_save_the_parcel_again(tmp_pa
         hub.transport.patience_s = 30
         with suppress(Refused, Unknown):
             hub.submit("a", HOME, "eject-0")
-        expect(site.insist("GET", "/v1/tasks/a").status_code == 404, "the ended task is saved anew")
+        assert site.insist("GET", "/v1/tasks/a").status_code == 404, "the ended task is saved anew"

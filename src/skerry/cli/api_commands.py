@@ -85,9 +85,9 @@ def _change(client: Client, found: Found, action: str, body: dict[str, str] | No
 @click.option("--cutoff", metavar="TIME", help="The shipping cutoff, as RFC 3339.")
 @click.option("--priority", default=0, help="0 to 9; higher goes first.")
 @click.option("--attempt", default=1, help="Raise it each time that the barcode comes to this station anew.")
-def submit(client: Client, task: str, induct: str, **fields: object) -> Reply:
+def submit(client: Client, task: str, induct: str, attempt: int, **fields: object) -> Reply:
     """Ask for a parcel to be carried. TASK is its barcode."""
-    return client.transport.insist(induct, "POST", "/v1/tasks", {"id": task, **fields})
+    return client.transport.submit(induct, task, attempt, fields)
 
 
 @_client_command

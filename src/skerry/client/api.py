@@ -70,9 +70,9 @@ class Client:
         attempt: int = 1,
     ) -> Task:
         """Saves a task. After `Unknown`, call it again with the same arguments."""
-        body = {"id": barcode, "eject": eject, "priority": priority, "attempt": attempt}
+        fields = {"eject": eject, "priority": priority}
         when = {"cutoff": cutoff.astimezone().isoformat()} if cutoff else {}
-        return self.transport.insist(induct, "POST", "/v1/tasks", body | when).as_type(Task)
+        return self.transport.submit(induct, barcode, attempt, fields | when).as_type(Task)
 
     def task(self, barcode: str, induct: str, attempt: int = NEWEST, among: Among = None) -> Task:
         """One task as it is now. While its station is down, a replica answers."""

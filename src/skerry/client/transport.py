@@ -6,6 +6,9 @@ So it acts nowhere else, and a late copy changes nothing once that station has a
 Until then the write is *in doubt* at that station: it may have acted, or may yet. No other station's refusal
 is reported as final meanwhile, and neither is a mirror's "no such task". A robot's drain or a
 retirement may be taken to another station, but only once the unanswered copy has expired.
+
+A station forgets a task some time after it has ended, and would save a repeat anew. So a submission that has
+been in doubt for nearly that long is no longer sent. The task is only looked up.
 """
 
 import re
@@ -15,6 +18,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http import HTTPStatus
+from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote
@@ -25,7 +29,7 @@ import msgspec
 from skerry.api_schema import Station
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.task_id import NEWEST
-from skerry.model.tasks import NO_STAMP, STAMP_HEADER, STATION_HEADER, WRITE_LIFE_S
+from skerry.model.tasks import NO_STAMP, RETENTION_HEADER, STAMP_HEADER, STATION_HEADER, WRITE_LIFE_S
 
 T = TypeVar("T")
 
@@ -37,6 +41,7 @@ _STREAM_SILENCE_S = 40.0  # a station writes to an idle stream every 15 s
 _PAUSE_S = 0.5
 _STALE_TRIES = 4  # a second try fails only if another write about the same thing has come between
 _AT_ONCE = 64
+_REPEATABLE = 0.9  # of the retention time; the rest is for the request's way, and for clocks that drift
 _NETWORK_ERRORS = (httpx.HTTPError, httpx.InvalidURL, OSError, ValueError)
 _NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 # These are answered before the station's logic sees the request, so they say nothing of an earlier try.
@@ -128,6 +133,8 @@ class Transport:
         self._replica_that_answered: dict[str, str] = {}
         self._stamps: dict[str, str] = {}
         self._in_doubt: set[tuple[str, str]] = set()  # stations, each with the `_subject` of a write
+        self._retention_s: dict[str, float] = {}
+        self._unanswered_since: dict[tuple[str, str], float] = {}  # by station and the submitted task's path
 
     def close(self) -> None:
         for pool in list(self._pools.values()):
@@ -152,6 +159,28 @@ class Transport:
         if induct not in self._endpoints.inducts:
             raise self._no_such_station(induct)
         return self.insist_at_any([induct], method, path, body)
+
+    def submit(self, induct: str, barcode: str, attempt: int, fields: Mapping[str, object]) -> Reply:
+        """As `insist`, but it never repeats a submission whose task the station may have forgotten."""
+        if induct not in self._endpoints.inducts:
+            raise self._no_such_station(induct)
+        path, body = task_path(barcode, attempt), {"id": barcode, "attempt": attempt, **fields}
+
+        def send_or_look_up() -> Reply:
+            since = self._unanswered_since.get((induct, path), now := time.monotonic())
+            if now - since > _REPEATABLE * self._retention_s.get(induct, inf):
+                if (found := self.ask(induct, "GET", path)).ok and found.body["eject"] == body["eject"]:
+                    return found
+                why = "the first try was so long ago that its task may have ended and been forgotten"
+                return Reply.problem(NO_ANSWER, f"{why}. If the parcel still waits, submit the next attempt")
+            reply = self.ask(induct, "POST", "/v1/tasks", body)
+            if (induct, _subject(path)) in self._in_doubt:
+                self._unanswered_since[induct, path] = since
+            else:
+                self._unanswered_since.pop((induct, path), None)
+            return self.unless_in_doubt(reply, [induct], _subject(path))
+
+        return self.patiently(send_or_look_up)
 
     def insist_at_any(
         self, inducts: Sequence[str], method: str, path: str, body: Mapping[str, object] | None = None
@@ -207,6 +236,8 @@ class Transport:
                 answer = pool.request(method, url, headers=headers, json=body, timeout=timeout_s)
                 if STAMP_HEADER in answer.headers:  # the station itself has answered, and is done with it
                     expired_at = 0.0
+                if RETENTION_HEADER in answer.headers:
+                    self._retention_s[induct] = float(answer.headers[RETENTION_HEADER])
                 self._stamps[induct] = answer.headers.get(STAMP_HEADER, NO_STAMP)
                 if stamp or answer.status_code != HTTPStatus.PRECONDITION_FAILED:
                     break

@@ -13,6 +13,9 @@ STATION_HEADER = "Skerry-Station"
 STAMP_HEADER = "Skerry-Stamp"
 """In an answer: the station's stamp (`induct.request_stamps`). In a write: the last that its client saw."""
 
+RETENTION_HEADER = "Skerry-Retention"
+"""In an answer: for how many seconds the station remembers a task that has ended."""
+
 NO_STAMP = "none"
 """What a client sends until it has seen a stamp. It is always stale."""
 

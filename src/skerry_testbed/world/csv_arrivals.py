@@ -2,6 +2,7 @@
 
 import csv
 import io
+import logging
 from collections.abc import Mapping
 from datetime import datetime
 from pathlib import Path
@@ -11,6 +12,8 @@ from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import Floor
 from skerry.model.node_names import NodeId, name_of
 from skerry_testbed.world.scenario import MOST_TASKS, ReplaySpec
+
+log = logging.getLogger(__name__)
 
 _REQUIRED = ("time", "induct", "eject")
 _LATEST_S = 1e7
@@ -46,7 +49,10 @@ def read_arrivals(spec: ReplaySpec, floor: Floor, duration_s: float) -> list[Rep
     if (first_s := min(arrivals).at_s) > duration_s:
         expected = f"one within duration_s ({duration_s:g})"
         raise BadInput(f"{spec.csv}: the first arrival is at {first_s:g} s: expected {expected}")
-    return [arrival for arrival in arrivals if arrival.at_s <= duration_s]
+    played = [arrival for arrival in arrivals if arrival.at_s <= duration_s]
+    if late := len(arrivals) - len(played):
+        log.warning("%s: rows after duration_s are left out: %d of %d", spec.csv, late, len(arrivals))
+    return played
 
 
 def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, NodeId, float]]:
