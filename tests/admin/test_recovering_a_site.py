@@ -3,7 +3,6 @@
 import os
 
 from skerry.admin.site_folder import write_file
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench, eventually, own_address, skerry
 
 
@@ -21,7 +20,6 @@ def test_the_induct_stations_of_a_dead_host_can_be_moved_while_an_eject_station_
         assert done.returncode == 0, done.stderr
 
 
-@known_issue(59, "`write_file` never syncs")
 def test_a_key_or_a_plan_is_on_the_disk_before_it_replaces_the_old_file(tmp_path, monkeypatch):
     path, held_at_each_sync = tmp_path / "site.plan", []
     path.write_bytes(b"old")
@@ -29,4 +27,4 @@ def test_a_key_or_a_plan_is_on_the_disk_before_it_replaces_the_old_file(tmp_path
         monkeypatch.setattr(os, sync, lambda _: held_at_each_sync.append(path.read_bytes()))
     write_file(path, b"new")
     assert path.read_bytes() == b"new"
-    expect(b"old" in held_at_each_sync, "a power cut could leave an empty file")
+    assert b"old" in held_at_each_sync, "a power cut could leave an empty file"

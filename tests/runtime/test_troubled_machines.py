@@ -7,7 +7,6 @@ import time
 
 from skerry.model.telemetry import EJECT_STATUS_EVERY_S
 from skerry.runtime.drivers.sqlite_disk import SqliteDisk
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import ROOT, bench, eventually
 
 WITH_A_NAME_SERVICE = """
@@ -92,7 +91,6 @@ def test_a_failed_lookup_of_its_own_name_does_not_stop_a_node_for_good(tmp_path)
         assert status != 2, site.log("eject-0")
 
 
-@known_issue(59, "a damaged site.plan stops a node whose disk has a good one")
 def test_a_node_runs_on_the_plan_on_its_disk_if_its_plan_file_is_damaged(tmp_path):
     with bench(tmp_path, inducts=1) as site:
 
@@ -106,10 +104,9 @@ def test_a_node_runs_on_the_plan_on_its_disk_if_its_plan_file_is_damaged(tmp_pat
         site.start("eject-0")
         eventually(lambda: starts() == 2 or site.running["eject-0"].poll() is not None)
         site.kill("eject-0")
-        expect(starts() == 2, site.log("eject-0"))
+        assert starts() == 2, site.log("eject-0")
 
 
-@known_issue(59, "each handover that fails on a full disk puts SIGTERM off again", strict=False)
 def test_sigterm_stops_a_station_whose_disk_is_full(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         site.start("induct-0", "eject-0")
@@ -122,10 +119,9 @@ def test_sigterm_stops_a_station_whose_disk_is_full(tmp_path):
         station.terminate()
         has_stopped = comes_true(lambda: station.poll() is not None, 10)
         site.kill("induct-0")
-        expect(has_stopped, "it still runs 10 s after SIGTERM")
+        assert has_stopped, "it still runs 10 s after SIGTERM"
 
 
-@known_issue(59, "a robot has two files, and each has a log of its own")
 def test_a_robots_files_stay_within_the_documented_bound(tmp_path):
     bound_mb = re.search(r"^\| robot \|.*\| ([\d.]+) MB \|$", (ROOT / "docs/bounds.md").read_text(), re.M)[1]
     disks = [SqliteDisk(tmp_path / name) for name in ("robot-0.db", "robot-0.deck")]
@@ -135,4 +131,4 @@ def test_a_robots_files_stay_within_the_documented_bound(tmp_path):
     size_mb = sum(path.stat().st_size for path in tmp_path.iterdir()) / 1e6
     for disk in disks:
         disk.close()
-    expect(size_mb <= float(bound_mb), f"{size_mb:.1f} MB")
+    assert size_mb <= float(bound_mb), f"{size_mb:.1f} MB"

@@ -182,4 +182,5 @@ class Client:
         return task_path(barcode, attempt or self.task(barcode, induct, among=[induct]).attempt, action)
 
     def _read(self, induct: str, path: str, among: Among) -> Reply:
-        return self.transport.patiently(lambda: self.transport.ask_ledger(induct, path, among))
+        stop_at = self.transport.stop_at()
+        return self.transport.patiently(lambda: self.transport.ask_ledger(induct, path, among, stop_at))

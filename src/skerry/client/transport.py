@@ -39,6 +39,7 @@ _ATTEMPT_S = 5.0
 _SURVEY_S = 2.0
 _STREAM_SILENCE_S = 40.0  # a station writes to an idle stream every 15 s
 _PAUSE_S = 0.5
+_OVERTIME_S = 15.0  # once its patience has ended, a call goes on to further stations for so long
 _STALE_TRIES = 4  # a second try fails only if another write about the same thing has come between
 _AT_ONCE = 64
 _REPEATABLE = 0.9  # of the retention time; the rest is for the request's way, and for clocks that drift
@@ -133,6 +134,7 @@ class Transport:
         self._replica_that_answered: dict[str, str] = {}
         self._stamps: dict[str, str] = {}
         self._in_doubt: set[tuple[str, str]] = set()  # stations, each with the `_subject` of a write
+        self._silent_at: dict[str, float] = {}  # these are asked last, so that others get their turn
         self._retention_s: dict[str, float] = {}
         self._unanswered_since: dict[tuple[str, str], float] = {}  # by station and the submitted task's path
 
@@ -186,11 +188,14 @@ class Transport:
         self, inducts: Sequence[str], method: str, path: str, body: Mapping[str, object] | None = None
     ) -> Reply:
         """The first success; else, once all have refused or patience ends, the most telling answer."""
-        subject = _subject(path, body)
+        subject, stop_at = _subject(path, body), self.stop_at()
 
         def attempt() -> Reply:
             replies, conflict = [], None
-            for induct in inducts:
+            for induct in sorted(inducts, key=lambda induct: self._silent_at.get(induct, -inf)):
+                if time.monotonic() > stop_at:
+                    replies.append(_not_asked(induct))
+                    break
                 if conflict is None or (induct, subject) in self._in_doubt:
                     replies.append(reply := self.ask(induct, method, path, body))
                     if reply.ok:
@@ -207,6 +212,10 @@ class Transport:
             return refusal
         detail = f"an earlier try at {', '.join(doubtful)} may still take effect, though {refusal.detail}"
         return Reply.problem(NO_ANSWER, detail)
+
+    def stop_at(self) -> float:
+        """When a call that begins now stops trying further stations, however many are silent."""
+        return time.monotonic() + self.patience_s + _OVERTIME_S
 
     def patiently(self, attempt: Callable[[], Reply]) -> Reply:
         deadline = time.monotonic() + self.patience_s
@@ -242,8 +251,10 @@ class Transport:
                 if stamp or answer.status_code != HTTPStatus.PRECONDITION_FAILED:
                     break
             reply = _reply_of(answer.status_code, answer.content)
+            self._silent_at.pop(induct, None)
         except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
             reply, sent = _no_answer(induct, error), not isinstance(error, _NEVER_SENT)
+            self._silent_at[induct] = time.monotonic()
         if method != "GET" and sent and reply.status not in (*_TURNED_AWAY, HTTPStatus.PRECONDITION_FAILED):
             (self._in_doubt.add if reply.unknown else self._in_doubt.discard)(write)
             if path.startswith("/v1/nodes/"):
@@ -253,11 +264,16 @@ class Transport:
     def last_stamp(self, induct: str) -> str:
         return self._stamps.get(induct, NO_STAMP)
 
-    def ask_ledger(self, induct: str, path: str, among: Sequence[str] | None = None) -> Reply:
+    def ask_ledger(
+        self, induct: str, path: str, among: Sequence[str] | None = None, stop_at: float = inf
+    ) -> Reply:
         """One attempt to read from a station's ledger: at the station, or else at one that has a replica."""
         path += f"{'&' if '?' in path else '?'}induct={induct}"
         replies, subject = [], _subject(path)
         for station in self.candidates(induct, among):
+            if time.monotonic() > stop_at:
+                replies.append(_not_asked(station))
+                break
             replies.append(reply := self.ask(station, "GET", path))
             if reply.status == HTTPStatus.NOT_FOUND and (induct, subject) in self._in_doubt:
                 if station != induct and not self._is_retired(induct, station):
@@ -371,6 +387,10 @@ def _reply_of(status: int, content: bytes) -> Reply:
 def _no_answer(induct: str, error: Exception) -> Reply:
     why = str(error) or type(error).__name__
     return Reply.problem(NO_ANSWER, f"no answer from {induct}: {why}")
+
+
+def _not_asked(induct: str) -> Reply:
+    return Reply.problem(NO_ANSWER, f"there was no time left to ask {induct}")
 
 
 def _most_telling(replies: Sequence[Reply]) -> Reply:

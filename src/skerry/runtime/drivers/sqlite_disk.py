@@ -48,8 +48,8 @@ PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA cache_size = -256;
-PRAGMA wal_autocheckpoint = 256;
-PRAGMA journal_size_limit = 1100000;
+PRAGMA wal_autocheckpoint = 128;
+PRAGMA journal_size_limit = 550000;
 """
 _TABLE = """entries (
     key TEXT PRIMARY KEY, value BLOB NOT NULL, crc INT NOT NULL
