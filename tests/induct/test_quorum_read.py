@@ -270,12 +270,11 @@ def test_a_station_is_not_ready_while_too_many_mirrors_have_full_disks() -> None
     assert not is_ever_ready(site)
 
 
-@known_issue(114, "a station learns that its disk is full only when it has something to write")
 def test_an_idle_station_with_a_full_disk_is_not_ready() -> None:
     site = FakeSite(robots=0)
     site.hardware[HOME].failing = "unwritten"
     site.run(600)
-    expect(not is_ever_ready(site), site.get(HOME, "health"))
+    assert not is_ever_ready(site), site.get(HOME, "health")
 
 
 @known_issue(50, "with no client, a lone station can't tell dead chutes from its own dead cable")

@@ -11,6 +11,7 @@ from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row, ServiceMode
 from skerry.model.node_names import NodeId, name_of
+from skerry.model.ports import Disk
 from skerry.model.requests import Health, LedgerHealth, Protection
 
 RETIRED = "this station has been retired; its mirrors answer for its tasks"
@@ -29,6 +30,7 @@ class Readiness:
         ledgers: LocalReplicas,
         registry: ServiceRegistry,
         fence: PauseFence,
+        disk: Disk,
         config: InductConfig,
     ) -> None:
         self._me = own.ledger.owner
@@ -37,6 +39,7 @@ class Readiness:
         self._ledgers = ledgers
         self._registry = registry
         self._fence = fence
+        self._disk = disk
         self._config = config
 
     @property
@@ -102,6 +105,8 @@ class Readiness:
         own, ledger = self._own, self._own.ledger
         protection, lacks = self._protection(ledger)
         obstacle = self.obstacle() if self.serving else self.trouble(own)
+        if not obstacle and not self._disk.is_writable():  # an idle ledger makes no write that could fail
+            obstacle = DISK_FAILING
         rows = self._tracked_rows(own)
         with_inherited = (row for held in self._held.values() for row in self._tracked_rows(held))
         phase = "lost" if ledger.header.has_gap else "serving" if self.serving else "catching_up"

@@ -72,6 +72,9 @@ class LabelledDisk:
         self._disk.commit({**changes, **self._unwritten} if self._unwritten else changes)
         self._unwritten = {}
 
+    def is_writable(self) -> bool:
+        return self._disk.is_writable()
+
     def _write(self, key: str, value: bytes) -> None:
         """A failing disk stops no node from starting. The entry then goes with the next commit."""
         self._unwritten[key] = value

@@ -53,6 +53,9 @@ class RollbackDisk:
             else:
                 self._table[key] = value
 
+    def is_writable(self) -> bool:
+        return self._disk.is_writable()
+
     def close(self) -> None:
         self._disk.close()
 

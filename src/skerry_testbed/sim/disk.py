@@ -32,6 +32,10 @@ class MemoryDisk:
         if fate != "written":
             raise DiskError("the disk is failing")
 
+    def is_writable(self) -> bool:
+        """Its faults strike only at a commit."""
+        return True
+
     def copy(self, node: NodeId) -> "MemoryDisk":
         """For this node's machine."""
         twin = MemoryDisk(node, self._timeline, self._failpoints)

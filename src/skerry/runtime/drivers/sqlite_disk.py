@@ -21,6 +21,7 @@ import time
 import zlib
 from collections.abc import Mapping
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 
 from skerry.model.errors import BadInput, RunFailed
@@ -43,6 +44,7 @@ _KEPT_ASIDE = 3
 _READ_BYTES = 1 << 20
 _COMMITS_KEY = "disk/commits"
 _COUNT_BYTES = 8
+_PROBE_EVERY_S = 5.0
 _SETUP = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
@@ -65,6 +67,7 @@ class SqliteDisk:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._failing, self._tried_at = False, -inf
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
             self._db = _open_or_replace(path)
@@ -84,6 +87,7 @@ class SqliteDisk:
 
     def commit(self, changes: Mapping[str, bytes | None]) -> None:
         self._commits += 1
+        self._failing, self._tried_at = True, time.monotonic()
         db, count = self._db, self._commits.to_bytes(_COUNT_BYTES)
         try:
             db.execute("BEGIN IMMEDIATE")
@@ -98,7 +102,15 @@ class SqliteDisk:
             with suppress(sqlite3.Error):
                 db.rollback()
             raise DiskError(str(error)) from error
+        self._failing = False
         _write_count(self._path, count)
+
+    def is_writable(self) -> bool:
+        """Unless a recent commit has shown it, it tries one that holds only its own number."""
+        if time.monotonic() - self._tried_at >= _PROBE_EVERY_S:
+            with suppress(DiskError):
+                self.commit({})
+        return not self._failing
 
     def close(self) -> None:
         self._db.close()
