@@ -8,6 +8,7 @@ from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, Transfer
 from skerry.net import dock as said
 from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
+from tests.induct.fakes import Point, PowerCut
 from tests.known_issues import expect, known_issue
 
 THIEF, HONEST = 0, 1
@@ -177,3 +178,46 @@ def test_its_word_about_another_robots_parcel_keeps_that_robot_from_no_chute() -
     site.say(EJECT, said.Dropped(site.label), 1)
     site.run(20)
     assert site.nodes[HONEST]._session.was_answered
+
+
+def with_the_honest_robot_at_a_chute_that_crashes_in_the_act() -> Site:
+    site = with_a_parcel_on_the_belt()
+    site.hardware[EJECT].busy_until = math.inf
+    site.start(HONEST)
+    site.run(30, until=lambda: site.counts["chute_refused"])
+
+    def fate(point: Point) -> float:
+        if point.what == "after chute":
+            site.pause(HONEST)
+            raise PowerCut
+        return 0.0
+
+    site.fate = fate
+    return site
+
+
+@pytest.mark.parametrize("witness", ["comes back", "never comes back"])
+def test_its_claim_to_hold_another_robots_parcel_is_no_proof_against_an_unloading(witness: str) -> None:
+    """Bug 116."""
+    site = with_the_honest_robot_at_a_chute_that_crashes_in_the_act()
+    site.hardware[EJECT].busy_until = 0
+    site.run(3)
+    site.say(EJECT, said.Arrived(site.label, "", site.nodes[EJECT]._dock.incarnation, 0), 1)
+    site.run(3)
+    if witness == "comes back":
+        site.resume(HONEST)
+    site.run(400)
+    assert site.delivered == ["p"]
+    assert site.outcome("p") == ("delivered" if witness == "comes back" else "unconfirmed")
+
+
+def test_its_refused_visit_does_not_mark_another_robots_permit_as_unused() -> None:
+    """Bug 116."""
+    site = with_the_honest_robot_at_a_chute_that_crashes_in_the_act()
+    site.arrive()
+    assert site.counts["uncleared_parcel"]
+    site.hardware[EJECT].busy_until = 0
+    site.run(3)
+    site.resume(HONEST)
+    site.run(400)
+    assert (site.delivered, site.outcome("p")) == (["p"], "delivered")

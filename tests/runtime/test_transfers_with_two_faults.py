@@ -1,0 +1,165 @@
+"""A transfer meets a second fault, a stranger or a stolen key. Single faults are in `test_transfers.py`."""
+
+from math import inf
+
+import pytest
+
+from skerry.eject import node as eject_node
+from skerry.model.tasks import StatusCode
+from skerry.runtime.drivers.interlock import HOLD_S, Ended, Go, unseal
+from tests.induct.fake_site import EJECT, OTHER_EJECT, SECOND, on_time
+from tests.induct.fakes import HOME
+from tests.known_issues import expect, known_issue
+from tests.runtime.transfer_site import Site, Socket
+
+
+def jam(site):
+    site.vehicles[site.robot].jammed = True
+
+
+def revoke(site, robot):
+    site.crash(robot)
+    for node in site.nodes.values():
+        node._context.robots = site.vehicles.keys() - {robot}
+
+
+@pytest.mark.parametrize("witness", ["lives", "dies"])
+def test_a_go_that_outlasts_its_eject_station_gives_a_true_outcome(monkeypatch, witness):
+    """The robot shows the parcel to the next incarnation, and only then is it dropped."""
+    site = Site(monkeypatch, robots=1)
+
+    def crash(site):
+        site.silence(0.01)
+        site.at(site.now + 0.001, lambda: site.crash(EJECT, for_s=0.1))
+        site.at(site.now + HOLD_S - 0.1, deliver_the_go)
+        site.fate = lambda point: inf if point.what == "wire" and point.node == EJECT else 0.0
+
+    def deliver_the_go():
+        site.signal(*site.overheard[-1])
+        site.at(site.now + 2, lambda: setattr(site, "fate", on_time))
+        if witness == "dies":
+            site.once(EJECT, "lifted", lambda site: site.kill(site.robot, for_s=inf))
+
+    site.once(EJECT, "before Go", crash)
+    site.submit("P")
+    said = "delivered" if witness == "lives" else "unconfirmed"
+    assert (site.follow("P", for_s=90), site.places["P"]) == ([said], "eject-0")
+
+
+def test_a_recorded_answer_does_not_keep_a_hold_from_being_renewed(monkeypatch):
+    """Bug 118."""
+    site, receive, recorded = Site(monkeypatch, robots=1), Socket.recv, []
+
+    def replay_after_each_answer(sock, size):
+        answer = receive(sock, size)
+        said = unseal(answer, site.context(sock.station))[1]
+        if isinstance(said, Ended) and sock.station == HOME and not recorded:
+            recorded.append(answer)
+        if recorded and answer is not recorded[0]:
+            sock.inbox.append(recorded[0])
+        return answer
+
+    def drive_off(site):
+        site.bidders[site.robot].goal = OTHER_EJECT
+        site.vehicles[site.robot].speed_m_s = 1.0
+        site.silence(15)
+
+    monkeypatch.setattr(Socket, "recv", replay_after_each_answer)
+    site.once(HOME, "before Go", drive_off)
+    site.submit("P")
+    assert site.follow("P", for_s=90) == ["delivered"]
+
+
+def test_a_load_that_is_taken_off_a_vehicle_that_died_in_its_drop_is_not_delivered(monkeypatch):
+    site = Site(monkeypatch, robots=1)
+    site.once(EJECT, "Begun", lambda site: site.kill(site.robot, for_s=5))
+    site.submit("P")
+    site.run(30, until=lambda: site.when is None)
+    site.vehicles[0]._cell, site.places["P"] = site.floor.cell_of(SECOND), "floor"  # towed, and unloaded
+    site.vehicles[0]._lift = lambda lift: None  # with VDA 5050, a drop is done once the vehicle is empty
+    assert site.follow("P", for_s=90) == ["unconfirmed"]
+
+
+@pytest.mark.parametrize("station", [HOME, EJECT], ids=["loading", "unloading"])
+def test_a_vehicle_without_a_sensor_whose_lift_keeps_failing_leaves_its_berth_too(monkeypatch, station):
+    site = Site(monkeypatch, sensor=False)
+    site.once(station, "Begun", jam)
+    site.submit("P")
+    assert site.follow("P", for_s=90) == ["unconfirmed"]
+    assert site.vehicles[site.robot].cell != site.floor.cell_of(station)
+    site.vehicles[site.robot].jammed = False
+    site.restart(site.robot)
+    site.submit("Q")
+    site.submit("R")
+    assert site.follow("Q", "R") == ["delivered"] * 2
+
+
+@pytest.mark.parametrize("station", [HOME, EJECT], ids=["loading", "unloading"])
+def test_a_lift_that_was_given_up_is_done_once_the_vehicle_has_been_mended(monkeypatch, station):
+    site = Site(monkeypatch, robots=1, give_up_s=120.0)
+    site.once(station, "Begun", jam)
+    site.submit("P")
+    site.run(75)
+    assert not site.bidders[0].availability.available
+    site.vehicles[0].jammed = False
+    site.restart(0)
+    assert site.follow("P", for_s=150) == ["delivered"]
+
+
+def test_a_robot_that_fills_a_belt_with_doubts_blocks_it_only_until_it_is_revoked(monkeypatch):
+    """Bug 117."""
+    site = Site(monkeypatch, late=[1], queue=2, give_up_s=270.0)
+    driver = site.vehicles[0].driver
+    on_signal = driver.on_signal
+    driver.on_signal = lambda signal: None if isinstance(signal, Go) else on_signal(signal)
+    site.submit("P")
+    site.submit("Q")
+    site.run(15)
+    assert len(site.nodes[HOME]._handover.doubts) == 2 and site.submit("R") is StatusCode.FULL
+    revoke(site, 0)
+    site.start(1)
+    site.run(5)
+    assert site.submit("R") is StatusCode.SAVED
+    assert site.follow(*"PQR", for_s=20) == ["unconfirmed", "unconfirmed", "delivered"]
+
+
+def test_a_robot_that_fills_a_chute_with_doubts_blocks_it_only_until_it_is_revoked(monkeypatch):
+    """Bug 117. It denies each drop to the stand and then reports it, so no ledger asks about the doubts."""
+    monkeypatch.setattr(eject_node, "_DOUBTS_MAX", 2)
+    site = Site(monkeypatch, late=[1])
+    site.vehicles[0].denies = [EJECT]
+    site.submit("P")
+    site.submit("Q")
+    assert site.follow("P", "Q") == ["delivered"] * 2
+    revoke(site, 0)
+    site.start(1)
+    site.submit("R")
+    assert site.follow("R", for_s=60) == ["delivered"]
+
+
+def test_a_parcel_that_is_redirected_while_the_belts_file_fails_gets_the_new_label(monkeypatch):
+    """Bug 120. The order was written though the write failed, and the station has been killed since."""
+    site = Site(monkeypatch, robots=1)
+
+    def fail(site):
+        site.belt_memory.failing = "written"
+        site.at(site.now + 0.001, lambda: setattr(site.belt_memory, "failing", "unwritten"))
+
+    site.once(HOME, "Held", fail)
+    site.submit("P")
+    site.run(1)
+    assert site.ask(HOME, "redirect", "P", OTHER_EJECT).code is StatusCode.OK
+    site.belt_memory.failing = ""
+    site.restart(HOME)
+    assert (site.follow("P", for_s=90), site.places["P"]) == (["delivered"], "eject-1")
+
+
+@known_issue(119, "only the belt's file knows the hold of a loading")
+@pytest.mark.parametrize("back", [0, 1], ids=["empty", "old"])
+def test_a_loading_that_the_belts_file_has_forgotten_is_still_done(monkeypatch, back):
+    site = Site(monkeypatch, robots=1)
+    site.once(HOME, "before Go", lambda site: site.swap(HOME, site.belt_memory, back))
+    site.submit("P")
+    said = site.follow("P", for_s=60)
+    assert said in (["delivered"], ["unconfirmed"])
+    expect(said == ["delivered"], "its vehicle was never asked")
