@@ -17,7 +17,7 @@ from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
 from skerry.model.ledger_rows import UnloadPermits, join_permits
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Disk, DiskError, Label, Recorder
 from skerry.net.backoff import Backoff
 
@@ -38,14 +38,17 @@ class ReceiptEntry(Struct, frozen=True, array_like=True):
     committed: bool = False  # in the ledger
     void: bool = False
     unused: UnloadPermits = ()
-    outlasted: tuple[int, ...] = ()  # incarnations that had ended when the parcel was seen on its robot
+    outlasted: tuple[int, ...] = ()  # incarnations that had ended when the parcel was seen on a robot
+    seen_on: NodeId = NOBODY  # that robot, by its own word
 
     def is_taken_for(self, robot: NodeId) -> bool:
         """Whether this robot has nothing left to unload. Another robot's report is no proof of that."""
         return self.taken_from is not None and (self.taken_from == robot or not self.reported_by_robot)
 
-    @property
-    def accounted(self) -> UnloadPermits:
+    def accounted(self, carrier: NodeId) -> UnloadPermits:
+        """The permits that were not used. Any robot can claim to hold a parcel, so only its carrier counts."""
+        if carrier != NOBODY and self.seen_on not in (NOBODY, carrier):
+            return self.unused
         return (*self.unused, *((incarnation, _EVERY_REQUEST) for incarnation in self.outlasted))
 
 
@@ -123,11 +126,12 @@ class ReceiptStore:
         self._put(replace(self[label], void=True), now)
         self._write()
 
-    def leave_unused(self, label: Label, number: int, now: float, *, aboard: bool) -> None:
+    def leave_unused(self, label: Label, number: int, now: float, *, seen_on: NodeId = NOBODY) -> None:
         if (entry := self[label]).taken_from is None or entry.reported_by_robot:
             unused = join_permits(entry.unused, ((self._incarnation, number),))
-            outlasted = self._earlier_incarnations if aboard else entry.outlasted
-            self._put(replace(entry, unused=unused, outlasted=outlasted), now)
+            if seen_on != NOBODY:
+                entry = replace(entry, outlasted=self._earlier_incarnations, seen_on=seen_on)
+            self._put(replace(entry, unused=unused), now)
             self._write()
 
     def due(self, now: float) -> Iterator[tuple[Label, NodeId, int]]:
