@@ -46,7 +46,7 @@ class ReceiptEntry(Struct, frozen=True, array_like=True):
         return self.taken_from is not None and (self.taken_from == robot or not self.reported_by_robot)
 
     def accounted(self, carrier: NodeId) -> UnloadPermits:
-        """The permits that were not used. Any robot can claim to hold a parcel, so only its carrier counts."""
+        """The unused permits. Any robot can claim to hold a parcel, so only its carrier counts."""
         if carrier != NOBODY and self.seen_on not in (NOBODY, carrier):
             return self.unused
         return (*self.unused, *((incarnation, _EVERY_REQUEST) for incarnation in self.outlasted))
