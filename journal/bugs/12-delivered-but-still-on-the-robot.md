@@ -43,3 +43,12 @@ These follow from the protocol. They were not measured on a quiet machine.
 - The first design offered a parcel to any robot once its vehicle had said "not moved". That is point 3 above.
 - With the receipt put off until the end of the drop, a rolling restart left a delivered parcel without one in `tests/runtime/test_day.py`. By the logs, robot and eject station had both stopped just after the drop. That is why the deck keeps the last drop.
 - A robot that waited behind a failing drop was reported absent, and its parcel ended `carrier_lost` (a fuzz seed with slow transfers). The berth now counts as taken for as long as a vehicle may go on trying.
+
+## Attempt to break it
+700 random pairs of the faults of `test_transfers.py` gave no false answer. Nor did real processes that were killed in a pick, on the way or in a drop under the version before this fix, and started under this one.
+Two cases that were found by reading did, and are mended (`tests/runtime/test_transfers_with_two_faults.py`):
+
+- A robot died in its drop, and its vehicle was moved and unloaded by hand. The empty deck was taken for the drop, and the task read `delivered`. That now holds only while the vehicle stands at the chute. Elsewhere the task ends `unconfirmed`, even if the drop had been made.
+- A `Go` arrived after its eject station had restarted, and after the robot had shown the parcel to the new incarnation. The parcel went down the chute, and read `carrier_lost`. A robot now gives no such proof while its vehicle is held.
+
+See also bugs [117](117-a-revoked-robots-doubts-block-a-station.md) and [120](120-a-redirected-parcel-keeps-its-old-label.md).

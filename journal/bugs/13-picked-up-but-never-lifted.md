@@ -18,3 +18,6 @@ As for bug 12. A cancel during a doubt gets 503, and 409 once the parcel has mov
 
 ## What was tried and failed
 Nothing beyond what bug 12 tells.
+
+## Attempt to break it
+The pairs of faults of [bug 12](12-delivered-but-still-on-the-robot.md) gave no false `picked_up`.

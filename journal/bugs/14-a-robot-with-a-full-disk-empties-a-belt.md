@@ -21,3 +21,7 @@ One more sync on the vehicle for each transfer. A carrier stops where it is whil
 ## What was tried and failed
 Only refusing the hold made every answer true, but the robot kept its berth, and a loaded one waited at the chute with no outcome.
 Stepping one cell aside made it go to and fro between two stations that lie side by side. It now drives to the nearest cell that has none.
+
+## Attempt to break it
+A vehicle without a load sensor whose lift kept failing stayed in its berth. It now gives up after 60 s too, and counts its load as unknown.
+A vehicle with a sensor forgot the lift that it gave up, so the parcel was not delivered after it had been mended. It now keeps the hold as unused. Both are in `tests/runtime/test_transfers_with_two_faults.py`.

@@ -18,3 +18,6 @@ One more round trip on the dock link for each transfer, within the same limit of
 
 ## What was tried and failed
 Giving a replayed `Ask` the same hold lost no parcel. But a replay could still hold the vehicle for 3 s, make it write to its disk, and so push real holds out of its record.
+
+## Attempt to break it
+No recorded `Ask` or `Go` was found that does harm. A recorded answer did: [bug 118](118-a-replayed-answer-stops-a-loading.md).

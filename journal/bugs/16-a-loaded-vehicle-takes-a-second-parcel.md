@@ -22,3 +22,6 @@ A vehicle that has finished a pick while its robot was down, and has then been p
 - Only refusing to load left the vehicle in its berth for ever, with A aboard.
 - A vehicle that reports no `loads` can't be checked, and `docs/hardware.md` says so. Sending each such vehicle to a reject lane whenever its file is empty was considered, and not built:
   the virtual vehicle reports no `loads` until its first pick, and fails a drop with nothing aboard, so it would never start work.
+
+## Attempt to break it
+The pairs of faults of [bug 12](12-delivered-but-still-on-the-robot.md), which include old and empty deck files on vehicles with a sensor, put no parcel down another's chute.

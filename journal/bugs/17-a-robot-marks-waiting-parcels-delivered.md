@@ -24,3 +24,6 @@ None with the stand-in belts. With others, a parcel waits 1.5 s longer at the ch
 ## What was tried and failed
 A sketch refused only an *empty* token for a row with no pickup. But tokens are made from the row's salt, which the wire carries in the clear, so the test's robot shows a right one.
 And an honest robot has no token if its station dies during the lift. One case is left: [bug 83](83-no-sensor-and-no-belt.md).
+
+## Attempt to break it
+No way was found by reading to move or end a parcel that is on its belt. See [bug 117](117-a-revoked-robots-doubts-block-a-station.md) for a robot that agrees to loadings and does none.

@@ -24,3 +24,6 @@ With the stand-in belt, each loading waits for one commit, and a station whose l
 
 ## What was tried and failed
 Checking only `picked` leaves the whole lift open, since a row is now marked only at its end. Naming the carrier without waiting for the commit gave a second pickup at a station that was cut off and then restored.
+
+## Attempt to break it
+The pairs of faults of [bug 12](12-delivered-but-still-on-the-robot.md) gave no second pickup. A forgotten loading ends `unconfirmed` without need: [bug 119](119-a-belts-file-forgets-a-loading.md).

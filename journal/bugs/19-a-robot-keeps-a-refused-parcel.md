@@ -20,3 +20,6 @@ Two new messages on the wire. A delivery that only the robot knows of is reporte
 ## What was tried and failed
 Nothing else was tried. A silent eject station has to count as one that can't know: otherwise a true delivery at a station that never returns would end `unconfirmed`.
 So a robot that holds a permit and can jam the wire still gets `delivered` for the parcel that it keeps, as the threat model says.
+
+## Attempt to break it
+Another robot could falsify the eject station's account, which then outweighed the true carrier's report: [bug 116](116-a-robot-marks-anothers-permit-unused.md).

@@ -31,7 +31,7 @@ _NOTICE_S = 5.0  # for a station to hear that another is back
 _MOMENT_S = 2.0  # for a step at a dock, and for a robot to speak to a station that has just started
 _BLINK_S = 1.0  # a station that is back for no longer may not have been heard
 _HOLD_S = 3.0  # for which a vehicle waits for the order to lift
-_LIFT_PATIENCE_S = 60.0  # a vehicle gives up a lift that has failed for so long, and says no more of it
+_LIFT_PATIENCE_S = 60.0  # a vehicle gives up a lift that has failed for so long, until it is restarted
 _RESERVE = 0.03  # of a battery: with more than this beyond the drive to a charger, a robot can wait
 
 _LOSES_ITS_RECORD = ("deck_file_lost", "moved_in_a_lift")  # a vehicle can't tell the second from an old file
