@@ -163,3 +163,11 @@ def test_a_loading_that_the_belts_file_has_forgotten_is_still_done(monkeypatch, 
     said = site.follow("P", for_s=60)
     assert said in (["delivered"], ["unconfirmed"])
     expect(said == ["delivered"], "its vehicle was never asked")
+
+
+def test_a_carrier_does_not_take_a_station_for_silent_that_still_orders_its_drop(monkeypatch):
+    """Found by the fuzzer: only the interlock's signals were lost, for longer than the robot's patience."""
+    site = Site(monkeypatch, robots=1, give_up_s=90.0)
+    site.once(EJECT, "before Go", lambda site: site.silence(60))
+    site.submit("P")
+    assert site.follow("P", for_s=120) == ["delivered"]
