@@ -51,4 +51,6 @@ Two cases that were found by reading did, and are mended (`tests/runtime/test_tr
 - A robot died in its drop, and its vehicle was moved and unloaded by hand. The empty deck was taken for the drop, and the task read `delivered`. That now holds only while the vehicle stands at the chute. Elsewhere the task ends `unconfirmed`, even if the drop had been made.
 - A `Go` arrived after its eject station had restarted, and after the robot had shown the parcel to the new incarnation. The parcel went down the chute, and read `carrier_lost`. A robot now gives no such proof while its vehicle is held.
 
+A fuzz seed lost only the interlock's signals, for longer than a robot's patience. The eject station ignored the carrier whose drop it was still ordering, so the parcel went to the reject lane. It now answers until the ledger has given the task up.
+
 See also bugs [117](117-a-revoked-robots-doubts-block-a-station.md) and [120](120-a-redirected-parcel-keeps-its-old-label.md).
