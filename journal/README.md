@@ -3,6 +3,8 @@ One entry for each design decision: the problem, the options with their measured
 Figures are as they were when the entry was written; [the results](../docs/results.md) have the final ones.
 Most entries use names that have since changed, and [94](94-one-vocabulary.md) translates them.
 
+[bugs/](bugs/README.md) has one entry for each bug that was found after commit 17072dd.
+
 **The auction**
 - [01](01-research.md) What we read about CBBA and its variants, and what we took from it.
 - [02](02-baseline.md) The textbook baseline's figures, as they are.

@@ -31,10 +31,18 @@ says "moved" at `Go`, and the two tests of a robot that denies a lift fail if "n
 `tests/runtime/test_changes.py` has a change of plan during one, and `tests/runtime/test_agv.py` a refused pick and a cancelled drop of the virtual vehicle.
 
 ## Cost
-These follow from the protocol. They were not measured on a quiet machine.
+On a quiet machine, one robot carried 12 parcels one by one on a site of three induct stations, with the shipped drivers and a `handling_s` of 1 s.
+These are the seconds from each submission: the median parcel, and the range of three runs.
 
-- `picked_up` and `delivered` come one lift (`handling_s`) and up to 50 ms later.
-- Belt wait grows by one round trip on the dock link, one sync on the vehicle, and one commit of the ledger ([bug 18](18-a-second-pickup-from-an-old-belt-file.md)).
+| | before (17072dd) | after (4aa9d66) |
+| --- | --- | --- |
+| the pick begins (belt wait) | 0.55 to 0.56 | 0.53 to 0.54 |
+| it reads `picked_up` | 0.55 to 0.56 | 1.60 to 1.61 |
+| the drop begins | 2.11 | 2.09 |
+| it reads `delivered` | 2.11 to 2.12 | 3.20 to 3.21 |
+
+- So `picked_up` and `delivered` come one lift and 50 to 90 ms later, and the parcel itself no later.
+- A loading takes one more round trip on the dock link, one sync on the vehicle, and one commit of the ledger ([bug 18](18-a-second-pickup-from-an-old-belt-file.md)). On loopback that doesn't show. On slow disks it will.
 - A station asks twenty times a second about each transfer under way.
 - A task in doubt reads `waiting` or `picked_up`, for up to `give_up_s`. Its parcel can't be cancelled, and waits for one robot though others may be free.
 - The interlock's signals have changed, so stations and robots must be upgraded together.
