@@ -51,3 +51,14 @@ These are the seconds from each submission: the median parcel, and the range of 
 - The first design offered a parcel to any robot once its vehicle had said "not moved". That is point 3 above.
 - With the receipt put off until the end of the drop, a rolling restart left a delivered parcel without one in `tests/runtime/test_day.py`. By the logs, robot and eject station had both stopped just after the drop. That is why the deck keeps the last drop.
 - A robot that waited behind a failing drop was reported absent, and its parcel ended `carrier_lost` (a fuzz seed with slow transfers). The berth now counts as taken for as long as a vehicle may go on trying.
+
+## Attempt to break it
+700 random pairs of the faults of `test_transfers.py` gave no false answer. Nor did real processes that were killed in a pick, on the way or in a drop under the version before this fix, and started under this one.
+Two cases that were found by reading did, and are mended (`tests/runtime/test_transfers_with_two_faults.py`):
+
+- A robot died in its drop, and its vehicle was moved and unloaded by hand. The empty deck was taken for the drop, and the task read `delivered`. That now holds only while the vehicle stands at the chute. Elsewhere the task ends `unconfirmed`, even if the drop had been made.
+- A `Go` arrived after its eject station had restarted, and after the robot had shown the parcel to the new incarnation. The parcel went down the chute, and read `carrier_lost`. A robot now gives no such proof while its vehicle is held.
+
+A fuzz seed lost only the interlock's signals, for longer than a robot's patience. The eject station ignored the carrier whose drop it was still ordering, so the parcel went to the reject lane. It now answers until the ledger has given the task up.
+
+See also bugs [117](117-a-revoked-robots-doubts-block-a-station.md) and [120](120-a-redirected-parcel-keeps-its-old-label.md).
