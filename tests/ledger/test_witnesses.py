@@ -70,8 +70,42 @@ def test_former_mirrors_with_new_disks_do_not_vouch_for_the_generation_that_they
     assert site.ask(owner, "read", owner, "p").status.state == "cancelled" and all_take_tasks(site, "q")
 
 
-def test_one_dead_station_of_six_stops_no_other_though_one_has_a_new_disk() -> None:
+def move(site: FakeSite, hosts: str) -> None:
+    site.replan(hosts)
+    site.plan.version = site.plan.hosts_since = site.plan.version + 1
+
+
+@pytest.mark.parametrize("first_station", ["off", "restored"])
+def test_a_new_plan_that_puts_the_ledger_back_on_former_mirrors_does_not_make_them_witnesses(
+    first_station: str,
+) -> None:
+    site, owner = site_of(5, room_for=10), HOME + 4
+    site.back_up()
+    if first_station == "off":
+        site.crash(HOME)
+    grow(site, 5)
+    save_and_cancel(site, owner)
+    for station in (HOME + 1, HOME + 2):
+        site.restart(station, "empty")
+        site.run(5)
+    move(site, "abcdeeeeee")
+    for station in site.inducts:
+        disk: DiskFate = "old" if station in (HOME, owner) else "kept"
+        site.crash(station, disk, 0.1 if station in (HOME, HOME + 1, HOME + 2, owner) else 20)
+    site.run(10)
+    assert site.ask(owner, "read", owner, "p").code is StatusCode.UNAVAILABLE, "it went on alone"
+    site.run(20)
+    assert site.ask(owner, "read", owner, "p").status.state == "cancelled" and all_take_tasks(site, "q")
+
+
+@pytest.mark.parametrize("moved", [False, True])
+def test_one_dead_station_of_six_stops_no_other_though_one_has_a_new_disk(moved: bool) -> None:
     site = FakeSite(6, robots=0)
+    if moved:
+        site.run(1)
+        move(site, "abcdeg")
+        for station in site.inducts:
+            site.call(station, lambda node, now: node._ledgers.on_plan(site.config.hosts, 20))
     save_and_cancel(site)
     site.crash(dead := HOME + 5)
     site.crash(HOME, "empty")
