@@ -18,8 +18,6 @@ from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse
 from tests.induct.fake_site import EJECT
 from tests.ledger.test_changed_sites import grow, retire, site_of
 
-_NEWS_S = 5.0  # for a retirement to reach a station, which its health does not show
-
 
 class RandomChanges:
     def __init__(self, seed: int) -> None:
@@ -57,7 +55,6 @@ class RandomChanges:
             self.site.crash(station)
             assert any(retire(self.site, station, self._running()[0]).code is StatusCode.OK for _ in range(3))
             self.retired.append(station)
-            self.site.run(_NEWS_S)
             assert self._settle()
 
     def _save(self, barcode: str) -> None:
@@ -72,7 +69,6 @@ class RandomChanges:
         for station in self.rng.sample(stations, len(stations)) * self.rng.choice((1, 1, 3)):
             if self._settle():
                 self.site.restart(station, "empty")
-                self.site.run(_NEWS_S if self.retired else 0)
 
     def _cut_the_power(self, restored: NodeId | None) -> None:
         """The stations that were added are the likeliest to come back late."""
