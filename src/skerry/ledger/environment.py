@@ -11,6 +11,8 @@ from skerry.model.ports import NodeContext
 from skerry.net.wire.messages import Wire
 from skerry.net.wire.replication import Generation
 
+BALLOTS_A_PLAN = 1 << 24  # so that whatever is formed under an old plan file outranks nothing newer
+
 
 @dataclass(frozen=True, slots=True)
 class ReplicaEnvironment:
@@ -36,6 +38,10 @@ class ReplicaEnvironment:
 
     def planned_replicas(self, owner: NodeId) -> tuple[NodeId, ...]:
         return self.placement.choose(owner, self.retired, lambda station: station not in self.retired)
+
+    def predates_hosts(self, generation: Generation) -> bool:
+        """Since it was formed, a plan may have taken the ledger off its members, and another put it back."""
+        return generation.ballot.number < self.context.plan_port.hosts_since * BALLOTS_A_PLAN
 
     def is_stranded(self, generation: Generation) -> bool:
         """So many of its members are retired that it will never commit again."""

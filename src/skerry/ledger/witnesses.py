@@ -2,7 +2,8 @@
 
     A *witness* is a node that has answered since it last started, and that would know if the ledger had
     gone further. Silence is no evidence. An empty disk is evidence only while the failure bound counts it
-    among the two that a ledger may have lost, which is while the plan puts that ledger on it.
+    among the two that a ledger may have lost, which is if the plan has put that ledger on it ever since
+    the generation was formed.
 
     to conclude that            it takes
     a mirror is in step         its acknowledgement, since its last greeting (`Replication.doubt`)
@@ -40,7 +41,7 @@ def one_may_be_silent(hosts: Hosts, as_old: Collection[NodeId], retired: Set[Nod
 def witnesses_among(
     statuses: Mapping[NodeId, ReplicaStatus], generation: Generation, planned: Collection[NodeId]
 ) -> set[NodeId]:
-    """Leaves out the members that lack their copy of the ledger, unless it is `planned` on them.
+    """Leaves out the members that lack their copy of the ledger, unless it has stayed `planned` on them.
 
     The ledger may have left such a member long ago. Its note of that went with its disk, and nobody tells it
     again. So any number of them can be ignorant, though their disks were replaced one at a time.
