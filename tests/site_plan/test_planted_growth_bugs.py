@@ -56,6 +56,6 @@ def test_adopting_a_growth_in_place(monkeypatch):
 
 
 def test_ballots_that_ignore_the_plans_version(monkeypatch):
-    monkeypatch.setattr(generation_proposer, "_BALLOTS_A_PLAN", 0)
+    monkeypatch.setattr(generation_proposer, "BALLOTS_A_PLAN", 0)
     with pytest.raises(AssertionError, match="the true ledger was deleted"):
         stories.test_a_ledger_that_went_on_under_an_old_plan_never_outranks_the_true_one()

@@ -19,6 +19,12 @@ def test_a_station_that_is_added_before_the_others_on_the_map_renames_none():
     assert describe(FIRST.plan, second.plan) == ["add eject-2 at x=3, y=0"]
 
 
+def test_a_plan_says_since_which_version_its_induct_stations_have_been_on_their_hosts():
+    grown = signed(signed(FIRST, eject_2=3), eject_2=3, induct_1=1)
+    later = signed(grown, eject_2=3, induct_1=1, robot_2=None)
+    assert [one.plan.hosts_since for one in (FIRST, grown, later)] == [0, 3, 3]
+
+
 def test_a_removed_station_keeps_its_name_and_leaves_its_cell_to_another():
     third = signed(signed(FIRST, eject_0=False), eject_0=False, eject_2=8)
     floor = third.plan.floor()
