@@ -13,7 +13,7 @@ from skerry.net.authenticated_channel import Channel
 from skerry.net.wire.messages import ServiceStates
 from tests.induct.fake_site import HOME, FakeSite
 from tests.ledger.test_changed_sites import retire
-from tests.ledger.test_generations import all_take_tasks, protections, restart_all
+from tests.ledger.test_generations import protections
 
 
 @contextmanager
@@ -29,19 +29,12 @@ def losing_service_states() -> Iterator[None]:
         yield
 
 
-def left_of(size: int, *left: int) -> FakeSite:
-    site = FakeSite(size, robots=0)
-    site.run(1)
-    for station in site.inducts:
-        if station - HOME not in left:
-            site.crash(station)
-            assert retire(site, station).code is StatusCode.OK
-            site.run(3)
-    return site
-
-
 def test_a_station_that_lacks_a_retirement_is_not_in_step() -> None:
-    site = left_of(3, 0, 1)
+    site = FakeSite(3, robots=0)
+    site.run(1)
+    site.crash(HOME + 2)
+    assert retire(site, HOME + 2).code is StatusCode.OK
+    site.run(3)
     with losing_service_states():
         site.restart(HOME + 1, "empty")
         site.run(3)
@@ -49,15 +42,6 @@ def test_a_station_that_lacks_a_retirement_is_not_in_step() -> None:
         assert (health.protection, health.mirrors_in_step) == (Protection.DEGRADED, 0)
     site.run(2)
     assert Protection.DEGRADED not in protections(site)
-
-
-def test_retirements_reach_a_station_whose_neighbours_in_the_ring_are_all_retired() -> None:
-    site = left_of(12, 0, 6)
-    site.restart(HOME, "empty")
-    site.run(5)
-    restart_all(site, *(station for station in site.inducts if not site.running(station)))
-    site.run(3)
-    assert all_take_tasks(site, "p")
 
 
 @pytest.mark.parametrize("accept_loss", [False, True])

@@ -111,7 +111,7 @@ class Readiness:
             carried=sum(row.picked for row in rows),
             overdue=sum(row.carrier_status.overdue for row in rows),
             mirrors=tuple(ledger.peers),
-            mirrors_in_step=len(ledger.peers_in_step),
+            mirrors_in_step=len(self._in_step(ledger)),
             ledgers=tuple(
                 LedgerHealth(owner, held.generation.replicas, self._protection(held)[0], held.header.has_gap)
                 for owner, held in sorted(self._ledgers.replicas.items())
@@ -119,12 +119,17 @@ class Readiness:
             ),
         )
 
+    def _in_step(self, ledger: Replica) -> list[NodeId]:
+        """A new disk has to catch up with the retirements too, before the next is replaced."""
+        echoes = self._registry.echoes()
+        return [peer for peer in ledger.peers_in_step if echoes.get(peer, True)]
+
     def _protection(self, ledger: Replica) -> tuple[Protection, str]:
         """And what is lacking, in words."""
         if (generation := ledger.generation) is None:
             return Protection.DEGRADED, ""
         lacks = self._ledgers.placement.shortfall(generation.replicas)
-        behind = set(generation.members) - {self._me, *ledger.peers_in_step}
+        behind = set(generation.members) - {self._me, *self._in_step(ledger)}
         if behind or generation.previous or not ledger.recovered:
             why = f"replicas that are not in step: {in_words(behind)}" if behind else "the ledger is moving"
             return Protection.DEGRADED, "; ".join(filter(None, (why if ledger.recovered else "", lacks)))

@@ -125,8 +125,8 @@ class Retirement:
 
     def poll(self, now: float) -> TaskResponse | None:
         induct, registry = self._induct, self._registry
-        if self._granted or induct in registry.written_off:
-            return TaskResponse(StatusCode.OK) if registry.written else None
+        if self._granted:
+            return TaskResponse(StatusCode.OK) if self._is_saved() else None
         repeat = induct in registry.retired
         is_alive = induct == self._context.me or self._census.heard_at.get(induct, -inf) > self._asked_at
         if is_alive and not repeat:
@@ -145,11 +145,21 @@ class Retirement:
                 self._wire.send(eject, Ping())
         return None
 
+    def _loss_is_accepted(self) -> bool:
+        return self._service is ServiceMode.WRITTEN_OFF or self._induct in self._registry.written_off
+
+    def _is_saved(self) -> bool:
+        """It is on this disk and on a neighbour's. An operator who accepts a loss may have left no other."""
+        echoes, heard_at = self._registry.echoes(), self._census.heard_at
+        alive = [node for node in echoes if heard_at.get(node, -inf) >= self._asked_at]
+        is_alone = not (alive if self._loss_is_accepted() else echoes)
+        return self._registry.written and (is_alone or any(echoes.values()))
+
     def _decide(self, *, repeat: bool) -> TaskResponse | None:
         if self._needs_witness:
             detail = f"{name_of(self._context.me)} hears no other station on the wire: ask another"
             return TaskResponse(StatusCode.UNAVAILABLE, detail=detail)
-        if self._service is ServiceMode.RETIRED and (objection := self._objection(repeat=repeat)):
+        if not self._loss_is_accepted() and (objection := self._objection(repeat=repeat)):
             self._context.recorder.count("retirement_refused")
             return TaskResponse(StatusCode.CONFLICT, detail=objection)
         if self._registry.about(self._induct).service < self._service:
