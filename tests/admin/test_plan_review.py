@@ -5,11 +5,11 @@ from msgspec.structs import replace
 
 from skerry.admin.plan_review import review
 from skerry.model.api_tokens import ApiToken, Role
-from skerry.model.node_names import id_of
+from skerry.model.node_names import Kind, id_of
 from skerry.site_plan import SignedPlan, successor, transfer
 from skerry.site_plan.rollout import Rollout
 from skerry.site_plan.succession import draft_of, with_new_radio_key
-from tests.site_plan.sites import KEY, signed
+from tests.site_plan.sites import FIRST, KEY, signed
 
 SIX = {f"induct_{number}": number for number in range(6)}
 PLAN = signed(**SIX)
@@ -23,6 +23,8 @@ def reviewed(draft, answering, *accepted, task="", rival=None, catching_up=()):
         rollout.plans[held.digest] = held
         stamp = transfer.stamp_of(held, id_of(f"induct-{number}"), is_reply=True)
         rollout.answer(transfer.encode(replace(stamp, catching_up=number in catching_up)), print)
+    for eject in PLAN.plan.existing(Kind.EJECT) if answering else ():
+        rollout.answer(transfer.encode(transfer.stamp_of(PLAN, eject, is_reply=True)), print)
     return review(draft, rollout, lambda *_: task, accepted)
 
 
@@ -76,6 +78,24 @@ def test_no_station_is_restarted_while_one_that_it_may_need_is_silent():
     draft, node = draft_of(PLAN.plan), id_of("induct-0")
     draft = draft._replace(nodes={**draft.nodes, node: replace(draft.nodes[node], dock="induct-0:2")})
     assert (risks(draft, range(6)), risks(draft, range(5))) == ([], ["stop:induct-0"])
+
+
+def test_no_station_on_two_hosts_is_restarted_while_half_of_the_eject_stations_are_silent():
+    def on_hosts(plan, hosts):
+        draft, inducts = draft_of(plan.plan), zip(plan.plan.existing(Kind.INDUCT), hosts, strict=True)
+        wired = {node: replace(draft.nodes[node], wire=f"{host}:{node}") for node, host in inducts}
+        return draft._replace(nodes={**draft.nodes, **wired})
+
+    def risks_of_growing(hosts, *ejects):
+        plan = SignedPlan.sign(successor(on_hosts(FIRST, "a"), []), KEY)
+        grown = on_hosts(signed(induct_1=1, induct_2=2), hosts)._replace(edited_from=plan.plan.draft_id)
+        rollout = Rollout(plan)
+        for name in ("induct-0", *ejects):
+            rollout.answer(transfer.encode(transfer.stamp_of(plan, id_of(name), is_reply=True)), print)
+        return [objection.risk for objection in review(grown, rollout, lambda *_: "", ()).objections]
+
+    assert risks_of_growing("abb", "eject-0") == ["stop:induct-0"]
+    assert risks_of_growing("abb", "eject-0", "eject-1") == risks_of_growing("abc", "eject-0") == []
 
 
 def test_rival_plans_are_joined_only_if_the_operator_says_so():
