@@ -294,6 +294,8 @@ class TestCannotSave:
         assert not on("aabb", *one, Note(INDUCT, "plan_held", {"ejects": ["eject-0", "eject-1"]}, t=0))
         assert on("aabb", *one) == on("aabc", *both) == NEEDLESS
         assert on("aabb", *one, *crashed(EJECT + 1, 50, 900)) == NEEDLESS
+        in_turn = *one, *crashed(EJECT + 1, 0, 60), *crashed(EJECT + 2, 50, 900)
+        assert on("aabb", *in_turn) == NEEDLESS
 
     def test_a_ledger_is_lost_only_with_its_own_stations_disk_and_a_mirrors(self) -> None:
         def losing(*nodes: NodeId) -> Broken:

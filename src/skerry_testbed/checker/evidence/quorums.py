@@ -122,8 +122,14 @@ class Quorums:
         confirmations = self._confirmations.get(station, [])
         absences = {eject: self._outages.away(eject, [station]) for eject in self._ejects if starts}
         changes = [*(t for t, _ in (*held, *self._signed_plans)), *confirmations, *self._granted_s.values()]
-        hindered = _when(unconfirmed, absences, changes)
-        return [(start, end) for start in starts if (end := _first_gap(hindered, start)) > start]
+
+        def end_of_wait(start: float) -> float:
+            """The eject stations need not be there at the same time."""
+            asks = [start, *(since for since, _ in held if since > start)]
+            unheard = {eject: [(t, _first_gap(away, t)) for t in asks] for eject, away in absences.items()}
+            return _first_gap(_when(unconfirmed, unheard, changes), start)
+
+        return [(start, end) for start in starts if (end := end_of_wait(start)) > start]
 
     @cached_property
     def _founding(self) -> Span:
