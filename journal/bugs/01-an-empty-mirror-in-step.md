@@ -21,3 +21,7 @@ One more round trip for each greeting and ledger. A new plan makes every station
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Every greeting of a new disk was lost. The station then stays `catching_up`, so that did not break it.
+A new disk did count as in step while it lacked the retirements, which is [bug 73](73-a-new-disk-lacks-the-retirements.md). [Bug 122](122-a-retirement-on-one-disk.md) was found beside it. Both are fixed.

@@ -22,3 +22,7 @@ A stand-in for a dead mirror that loses its own disk does not count for the next
 
 ## What was tried and failed
 Nothing was run and dropped. Counting no empty disk at all would let one dead station and one new disk stop a site of six.
+
+## Attempt to break it
+A later plan moved stations to other hosts, so that the ledger belonged on its former mirrors again. They counted as witnesses, and a saved task read 404.
+That is [bug 121](121-a-move-of-hosts-makes-false-witnesses.md), which is fixed.

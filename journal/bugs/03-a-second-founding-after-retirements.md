@@ -19,3 +19,6 @@ Where retirements have left fewer than five of the stations that are as old as i
 
 ## What was tried and failed
 Counting only without the retired ones is not enough. A retirement that leaves two hosts *raises* the planned number of replicas, from three to five on hosts `aaabbc`, before the ledger has moved.
+
+## Attempt to break it
+`random_changes.py` was run with no pause after retirements and new disks. It found no second founding.

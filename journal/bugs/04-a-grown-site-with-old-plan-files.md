@@ -33,3 +33,9 @@ Two cases are left, each with a test that is expected to fail.
 - **71.** Most eject stations go back to the old plan too. Every node that answers is then just as it was before the growth, when the site had to serve, so no rule can tell the two apart.
   Changing the API tokens after a growth makes such a site answer 401.
 - **72.** The site had three hosts. One station missed the growth, and both others are restored with old plan files. The same rule on three hosts should close that, at the same cost, and so should a commit on all three replicas. Neither was tried.
+
+## Attempt to break it
+On real processes, a site on one host was restarted with one eject station of two off, and the runbook was followed. Confirming the plan worked.
+So did removing the eject station, but only after closing it, which the runbook now says. A state folder and plan from before this fix opened with all of its 21 tasks.
+A plan could stop a working small site with no warning, which is [bug 123](123-a-plan-stops-a-small-site.md) and is fixed.
+The checker excused a 503 until most eject stations were there at one time, though a station needs to hear each only once. It now goes by that.
