@@ -31,10 +31,18 @@ says "moved" at `Go`, and the two tests of a robot that denies a lift fail if "n
 `tests/runtime/test_changes.py` has a change of plan during one, and `tests/runtime/test_agv.py` a refused pick and a cancelled drop of the virtual vehicle.
 
 ## Cost
-These follow from the protocol. They were not measured on a quiet machine.
+On a quiet machine, one robot carried 12 parcels one by one on a site of three induct stations, with the shipped drivers and a `handling_s` of 1 s.
+These are the seconds from each submission: the median parcel, and the range of three runs.
 
-- `picked_up` and `delivered` come one lift (`handling_s`) and up to 50 ms later.
-- Belt wait grows by one round trip on the dock link, one sync on the vehicle, and one commit of the ledger ([bug 18](18-a-second-pickup-from-an-old-belt-file.md)).
+| | before (17072dd) | after (4aa9d66) |
+| --- | --- | --- |
+| the pick begins (belt wait) | 0.55 to 0.56 | 0.53 to 0.54 |
+| it reads `picked_up` | 0.55 to 0.56 | 1.60 to 1.61 |
+| the drop begins | 2.11 | 2.09 |
+| it reads `delivered` | 2.11 to 2.12 | 3.20 to 3.21 |
+
+- So `picked_up` and `delivered` come one lift and 50 to 90 ms later, and the parcel itself no later.
+- A loading takes one more round trip on the dock link, one sync on the vehicle, and one commit of the ledger ([bug 18](18-a-second-pickup-from-an-old-belt-file.md)). On loopback that doesn't show. On slow disks it will.
 - A station asks twenty times a second about each transfer under way.
 - A task in doubt reads `waiting` or `picked_up`, for up to `give_up_s`. Its parcel can't be cancelled, and waits for one robot though others may be free.
 - The interlock's signals have changed, so stations and robots must be upgraded together.
@@ -43,3 +51,14 @@ These follow from the protocol. They were not measured on a quiet machine.
 - The first design offered a parcel to any robot once its vehicle had said "not moved". That is point 3 above.
 - With the receipt put off until the end of the drop, a rolling restart left a delivered parcel without one in `tests/runtime/test_day.py`. By the logs, robot and eject station had both stopped just after the drop. That is why the deck keeps the last drop.
 - A robot that waited behind a failing drop was reported absent, and its parcel ended `carrier_lost` (a fuzz seed with slow transfers). The berth now counts as taken for as long as a vehicle may go on trying.
+
+## Attempt to break it
+700 random pairs of the faults of `test_transfers.py` gave no false answer. Nor did real processes that were killed in a pick, on the way or in a drop under the version before this fix, and started under this one.
+Two cases that were found by reading did, and are mended (`tests/runtime/test_transfers_with_two_faults.py`):
+
+- A robot died in its drop, and its vehicle was moved and unloaded by hand. The empty deck was taken for the drop, and the task read `delivered`. That now holds only while the vehicle stands at the chute. Elsewhere the task ends `unconfirmed`, even if the drop had been made.
+- A `Go` arrived after its eject station had restarted, and after the robot had shown the parcel to the new incarnation. The parcel went down the chute, and read `carrier_lost`. A robot now gives no such proof while its vehicle is held.
+
+A fuzz seed lost only the interlock's signals, for longer than a robot's patience. The eject station ignored the carrier whose drop it was still ordering, so the parcel went to the reject lane. It now answers until the ledger has given the task up.
+
+See also bugs [117](117-a-revoked-robots-doubts-block-a-station.md) and [120](120-a-redirected-parcel-keeps-its-old-label.md).

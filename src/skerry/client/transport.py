@@ -178,7 +178,7 @@ class Transport:
             reply = self.ask(induct, "POST", "/v1/tasks", body)
             if (induct, _subject(path)) in self._in_doubt:
                 self._unanswered_since[induct, path] = since
-            else:
+            elif not reply.unknown:
                 self._unanswered_since.pop((induct, path), None)
             return self.unless_in_doubt(reply, [induct], _subject(path))
 

@@ -209,7 +209,8 @@ def _read_count(path: Path) -> int:
 
 def _write_count(path: Path, count: bytes) -> None:
     """In place, so that a kill leaves the old count or the new. If it fails, the commit still stands."""
-    with suppress(OSError), open(os.open(_count_file(path), os.O_WRONLY | os.O_CREAT, 0o644), "wb") as file:
+    flags = os.O_WRONLY | os.O_CREAT
+    with suppress(OSError), os.fdopen(os.open(_count_file(path), flags, 0o644), "wb") as file:
         file.write(_with_checksum(count))
 
 
