@@ -37,9 +37,9 @@ def ask(path="/v1/tasks", revoked_during="", doubt=None, host="10.0.0.9"):
     request = {"method": "POST", "path": path, "headers": [(b"authorization", b"Bearer secret")]}
     scope = {"type": "http", "client": (host, 1), "server": ("10.0.0.1", 80), **request}
     asyncio.run(
-        AccessMiddleware(route, tokens, metrics, "induct-0", str, lambda: doubt and Response(doubt, 503))(
-            scope, receive, send
-        )
+        AccessMiddleware(
+            route, tokens, metrics, "induct-0", str, float, lambda: doubt and Response(doubt, 503)
+        )(scope, receive, send)
     )
     return sent[0]["status"], bool(ran)
 
