@@ -28,8 +28,8 @@ On one or two hosts, a station that starts serves nothing while half of the ejec
 Its tasks get no outcome until they are back or an operator acts. Growth restarts such a site's induct stations, which may then wait until the new ones have started.
 
 ## What was tried and failed
-Two cases are left, each with a test that is expected to fail.
+Two cases were left: [71](71-a-whole-site-restored-to-before-it-grew.md) is open, and [72](72-a-station-of-three-misses-the-growth.md) has been fixed since.
 
 - **71.** Most eject stations go back to the old plan too. Every node that answers is then just as it was before the growth, when the site had to serve, so no rule can tell the two apart.
   Changing the API tokens after a growth makes such a site answer 401.
-- **72.** The site had three hosts. One station missed the growth, and both others are restored with old plan files. The same rule on three hosts should close that, at the same cost, and so should a commit on all three replicas. Neither was tried.
+- **72.** The site had three hosts. One station missed the growth, and both others are restored with old plan files.

@@ -27,7 +27,7 @@ INDUCT = int(Kind.INDUCT)
 EJECT = int(Kind.EJECT)
 ROBOTS = (0, 1, 2)
 RADIOS = (*ROBOTS, INDUCT)
-MIRRORS, STRANGER = (INDUCT + 1, INDUCT + 2), INDUCT + 3
+MIRRORS = INDUCT + 1, INDUCT + 2
 FOUR_STATIONS = Setup("four", 1, "auction", "run", 3, ["EEEES"], mirrors_of={INDUCT: MIRRORS}, t=0)
 
 

@@ -24,8 +24,10 @@ from skerry_testbed.history.events import (
     Submit,
     Up,
 )
-from tests.checker.story import EJECT, FOUR_STATIONS, INDUCT, MIRRORS, STRANGER, Story
+from tests.checker.story import EJECT, FOUR_STATIONS, INDUCT, Story
 
+MIRRORS, STRANGER = (INDUCT + 1, INDUCT + 2, INDUCT + 3), INDUCT + 4
+FOUR_REPLICAS = replace(FOUR_STATIONS, rows=["EEEEES"], mirrors_of={INDUCT: MIRRORS})
 FETCHABLE, UNCONFIRMED, HASTY = ({(1, clause)} for clause in ("fetchable", "unconfirmed", "hasty"))
 NEEDLESS = {(6, "needless 503")}
 Broken = set[tuple[int, str]]
@@ -47,10 +49,10 @@ def apart(one: NodeId, other: NodeId, start: float = 10, end: float = 990) -> li
     return [Apart([other], on, [one], t=t) for on, t in ((True, start), (False, end))]
 
 
-def refused(*events: Event) -> Broken:
+def refused(*events: Event, setup: Setup = FOUR_REPLICAS) -> Broken:
     """The client tries from 100 s to 130 s."""
     request = Submit("b", INDUCT, EJECT, t=100), Refuse("b", 503, t=130)
-    return Story(end=1000).add(FOUR_STATIONS, *request, *events).broken()
+    return Story(end=1000).add(setup, *request, *events).broken()
 
 
 def on_belt(*events: Event) -> Broken:
@@ -90,10 +92,10 @@ def test_a_partition_between_machines_is_an_excuse_while_it_lasts() -> None:
 
 
 class TestPartition:
-    """Four machines, each with one induct station."""
+    """Each induct station is on a machine of its own."""
 
-    def test_503_needs_both_mirrors_out_of_reach(self) -> None:
-        assert refused(*apart(INDUCT, INDUCT + 3)) == NEEDLESS
+    def test_503_needs_two_mirrors_of_three_out_of_reach(self) -> None:
+        assert refused(*apart(INDUCT, STRANGER)) == NEEDLESS
         assert refused(*apart(INDUCT + 1, INDUCT + 2)) == NEEDLESS
         assert refused(*apart(INDUCT, INDUCT + 1)) == NEEDLESS
         assert not refused(*apart(INDUCT, INDUCT + 1), *apart(INDUCT + 2, INDUCT))
@@ -255,13 +257,17 @@ class TestCannotSave:
         assert refused(*crashed(MIRRORS[0], 50, 900), *crashed(STRANGER, 50, 900)) == NEEDLESS
         assert not refused(*crashed(MIRRORS[0], 50, 900), *paused(MIRRORS[1], 50, 900))
 
+    def test_but_for_one_mirror_of_two(self) -> None:
+        assert refused(*crashed(INDUCT + 3, 50, 900), setup=FOUR_STATIONS) == NEEDLESS
+        assert not refused(*crashed(MIRRORS[0], 50, 900), setup=FOUR_STATIONS)
+
     def test_not_for_trouble_that_left_time_to_save_in(self) -> None:
         assert refused(*crashed(INDUCT, 100, 105)) == NEEDLESS
         assert refused(*paused(INDUCT, 120, 129)) == NEEDLESS
         assert not refused(*crashed(INDUCT, 100, 129))
 
     @pytest.mark.parametrize("restarted", [INDUCT, MIRRORS[1]])
-    def test_a_replica_that_restarts_needs_both_of_the_others(self, restarted: NodeId) -> None:
+    def test_a_replica_that_restarts_needs_all_the_others(self, restarted: NodeId) -> None:
         assert not refused(*crashed(MIRRORS[0], 50, 900), *crashed(restarted, 60, 61))
         assert refused(*crashed(MIRRORS[0], 50, 900), *crashed(restarted, 40, 41)) == NEEDLESS
         retired = Retire(MIRRORS[0], t=80)
@@ -297,10 +303,11 @@ class TestCannotSave:
 
     def test_a_ledger_is_lost_only_with_its_own_stations_disk_and_a_mirrors(self) -> None:
         def losing(*nodes: NodeId) -> Broken:
-            return refused(*(event for node in nodes for event in crashed(node, 10, 12, "empty")))
+            losses = (event for node in nodes for event in crashed(node, 10, 12, "empty"))
+            return refused(*losses, setup=FOUR_STATIONS)
 
         assert not losing(INDUCT, MIRRORS[0])
-        assert losing(INDUCT, STRANGER) == losing(*MIRRORS) == NEEDLESS
+        assert losing(INDUCT, INDUCT + 3) == losing(*MIRRORS[:2]) == NEEDLESS
 
 
 def test_a_retirement_that_has_to_be_refused_does_not_spare_a_restart_that_mirror() -> None:

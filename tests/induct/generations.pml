@@ -44,8 +44,10 @@
 /* Quorums, by the size of a group. */
 #ifdef COMMIT_ON_THREE
 #define to_commit(size) 3
+#elif defined(COMMIT_ON_TWO_OF_THREE)
+#define to_commit(size) 2
 #else
-#define to_commit(size) ((size) <= 2 -> (size) : ((size) == 6 -> 4 : (size) - 1))
+#define to_commit(size) ((size) <= 3 -> (size) : ((size) == 6 -> 4 : (size) - 1))
 #endif
 #ifdef RECOVER_FROM_ONE_TOO_FEW
 #define to_recover(size) ((size) - 2)

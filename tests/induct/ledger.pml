@@ -1,5 +1,8 @@
 /* One parcel, three replicas and an eject station: docs/ledger.md as a model for spin.
  *
+ * It commits on two of the three and loses one disk, which stands for the larger ledgers that commit without some
+ * replicas. A real ledger of three commits on all of them: generations.pml has the true sizes.
+ *
  * Every timeout is a free choice, so the model gives up at every possible moment. Each step is at most one
  * write, and any node may crash between any two steps. Copies wait in a pool from which they are delivered
  * in any order, or lost. Requests and answers between replicas and the eject station are flags that stay

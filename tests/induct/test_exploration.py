@@ -148,7 +148,7 @@ def test_the_model_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:
     [
         "BALLOTS=2",
         "REPLICAS=5 MOVED=1 CRASHES=1",
-        "REPLICAS=3 LOST=1",
+        "REPLICAS=3",
         "STEPWISE BALLOTS=1",
         "REPLICAS=2 LOST=1 MOVED=1 REMOVE BALLOTS=3 CRASHES=1",
         "REPLICAS=3 LOST=1 MOVED=1 REMOVE BALLOTS=3 CRASHES=1",
@@ -168,6 +168,7 @@ def test_no_generation_loses_a_committed_write_or_revives_a_dropped_one(size: st
     "bug",
     [
         "COMMIT_ON_THREE",
+        "COMMIT_ON_TWO_OF_THREE REPLICAS=3",
         "RECOVER_FROM_ONE_TOO_FEW",
         "JOIN_THE_ROWS_OF_ALL_GENERATIONS",
         "NO_CONFIRM_ROUND STEPWISE CRASHES=3",

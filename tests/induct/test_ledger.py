@@ -34,8 +34,8 @@ def test_a_new_site_waits_for_a_late_station_and_no_longer() -> None:
     assert all(site.get(station, "health").ready for station in site.inducts)
 
 
-def test_a_task_is_acknowledged_with_one_mirror_but_not_with_none() -> None:
-    site = FakeSite(robots=0)
+def test_a_task_is_acknowledged_with_two_mirrors_of_three_but_not_with_one() -> None:
+    site = FakeSite(4, robots=0)
     site.crash(FIRST)
     assert site.submit("p") is StatusCode.SAVED
     site.crash(SECOND)
@@ -143,7 +143,7 @@ def test_a_failing_disk_means_503(failure: str) -> None:
 
 
 def test_mirrors_clear_file_and_answer_while_the_station_is_down() -> None:
-    site = FakeSite()
+    site = FakeSite(4)
     site.submit("p")
     site.run(1)
     site.crash(HOME)
@@ -155,7 +155,7 @@ def test_mirrors_clear_file_and_answer_while_the_station_is_down() -> None:
 
 def test_a_station_that_wakes_does_not_go_back_on_what_its_mirrors_said() -> None:
     """Found by the fuzzer: it answered from its own rows."""
-    site = FakeSite()
+    site = FakeSite(4)
     site.submit("p")
     site.run(1)
     site.pause(HOME)
@@ -259,11 +259,12 @@ class TestRetirement:
         assert site.outcome("p", FIRST) == "induct_retired"
 
     def test_it_gives_the_tasks_their_outcomes_and_frees_the_neighbours(self) -> None:
-        site = FakeSite()
+        site = FakeSite(4)
         site.submit("carried")
         site.submit("waiting")
         site.run(1)
         site.crash(HOME)
+        site.crash(FIRST, for_s=0.01)
         site.restart(SECOND)
         assert not site.get(SECOND, "health").ready
         assert site.ask(SECOND, "retire", HOME).code is StatusCode.OK
@@ -276,7 +277,7 @@ class TestRetirement:
         assert site.get(SECOND, "health").protection is Protection.REDUCED
 
     def test_a_paused_station_that_was_retired_hands_nothing_over(self) -> None:
-        site = FakeSite(late=[0])
+        site = FakeSite(4, late=[0])
         site.submit("p")
         site.pause(HOME)
         site.cut.add(HOME)
@@ -302,7 +303,7 @@ class TestRetirement:
 
 
 def test_finished_tasks_are_pruned_everywhere_and_a_stale_mirror_cannot_revive_them() -> None:
-    site = FakeSite(retention_s=30.0)
+    site = FakeSite(4, retention_s=30.0)
     site.submit("p")
     site.run(1)
     site.crash(SECOND)
@@ -327,7 +328,7 @@ def test_a_mirror_whose_disk_keeps_failing_stops_taking_copies_and_recovers(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.setattr("skerry.ledger.storage._DELETIONS_MAX", 5)
-    site = FakeSite(robots=0, retention_s=10.0)
+    site = FakeSite(4, robots=0, retention_s=10.0)
     site.hardware[SECOND].failing = "unwritten"
     for number in range(100):
         assert site.submit(f"p{number}") is StatusCode.SAVED

@@ -81,9 +81,9 @@ def test_an_old_disk_does_not_revive_an_attempt_at_a_task_that_was_then_refused(
 
 
 def test_a_station_that_was_retired_while_it_was_cut_off_is_not_full_of_tasks_that_have_ended() -> None:
-    site = FakeSite(robots=0, queue=1)
+    site = FakeSite(4, robots=0, queue=1)
     site.submit("q")
-    site.parted |= {frozenset((HOME, FIRST)), frozenset((HOME, SECOND))}
+    site.parted |= {frozenset((HOME, mirror)) for mirror in site.inducts[1:]}
     site.run(5)
     site.send(FIRST, "retire", HOME)
     site.run(300)

@@ -2,13 +2,13 @@
 
 from skerry.model.tasks import StatusCode
 from skerry.model.telemetry import Activity, unpack_report
-from tests.induct.fake_site import EJECT, FIRST, HOME, SECOND, FakeSite
+from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
 from tests.known_issues import expect, known_issue
 
 
 @known_issue(33, "nobody counts the overdue parcels of a retired station")
 def test_a_retired_stations_overdue_parcel_is_still_counted() -> None:
-    site = FakeSite()
+    site = FakeSite(4)
     assert site.submit("p") is StatusCode.SAVED
     site.run(5)
     site.crash(0)
@@ -18,7 +18,7 @@ def test_a_retired_stations_overdue_parcel_is_still_counted() -> None:
     assert site.ask(FIRST, "retire", HOME).code is StatusCode.OK
     site.run(60)
     assert site.status("p", FIRST).overdue
-    counted = [site.get(station, "health").overdue for station in (FIRST, SECOND)]
+    counted = [site.get(station, "health").overdue for station in site.inducts[1:]]
     expect(sum(counted) == 1, counted)
 
 

@@ -75,7 +75,7 @@ class TestOldDisks:
         site = site_of(3, room_for=7)
         site.back_up()
         site.crash(third := HOME + 2)
-        assert retire(site, third).code is StatusCode.OK
+        assert retire(site, third, accept_loss=True).code is StatusCode.OK
         grow(site, 4)
         site.at(site.now + 5, partial(site.start, third))
         site.at(site.now + 28, partial(site.crash, third))
@@ -149,14 +149,19 @@ class TestRetirement:
         assert lone in replicas(site, HOME)
         assert "the ledger of induct-0" in retire(site, lone, HOME + 10).detail
 
-    def test_dead_stations_go_one_after_another_until_one_mirror_is_left(self) -> None:
+    def test_dead_stations_go_one_after_another_until_two_mirrors_are_left(self) -> None:
         site = FakeSite(7, robots=0)
         site.submit("p")
-        for station in site.inducts[2:]:
+        for station in site.inducts[3:]:
             site.crash(station)
             assert retire(site, station).code is StatusCode.OK
             site.run(3)
-        assert replicas(site, HOME) == {HOME, HOME + 1} and all_take_tasks(site, "q")
+        assert replicas(site, HOME) == {HOME, HOME + 1, HOME + 2} and all_take_tasks(site, "q")
+        site.crash(HOME + 2)
+        assert "has 2 of its 3 replicas, and it takes 3" in retire(site, HOME + 2).detail
+        assert retire(site, HOME + 2, accept_loss=True).code is StatusCode.OK
+        site.run(3)
+        assert replicas(site, HOME) == {HOME, HOME + 1} and all_take_tasks(site, "r")
         site.crash(HOME + 1)
         assert "has 1 of its 2 replicas, and it takes 2" in retire(site, HOME + 1).detail
 

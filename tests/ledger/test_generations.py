@@ -158,17 +158,18 @@ class TestHosts:
         assert (site.submit("q"), site.outcome("p")) == (StatusCode.SAVED, "waiting")
 
     def test_a_ledger_is_not_founded_on_a_stand_in_that_the_others_may_retire(self) -> None:
-        """Found by the fuzzer. `HOME` has had every greeting answered, and is then cut off with `D`, which
-        is not one of its planned mirrors. The others take its ledger to be where the plan puts it."""
-        site = FakeSite(9, robots=0, hosts="abcabcabc", late=[D])
-        others = set(site.inducts) - {HOME, D}
-        site.parted = {frozenset((near, far)) for near in (HOME, D) for far in others}
-        site.start(D)
+        """Found by the fuzzer. `HOME` has had every greeting answered, and is then cut off with two
+        that are not its planned mirrors. The others take its ledger to be where the plan puts it."""
+        site = FakeSite(12, robots=0, hosts="abcdabcdabcd", late=[E])
+        cut_off = {HOME, E, HOME + 10}
+        others = set(site.inducts) - cut_off
+        site.parted = {frozenset((near, far)) for near in cut_off for far in others}
+        site.start(E)
         site.run(2)
-        assert site.ask(A, "retire", D).code is StatusCode.OK
+        assert site.ask(A, "retire", E).code is StatusCode.OK
         site.parted = set()
         site.run(5)
-        assert (site.submit("p"), replicas(site, HOME)) == (StatusCode.SAVED, {HOME, A, B})
+        assert (site.submit("p"), replicas(site, HOME)) == (StatusCode.SAVED, {HOME, A, B, C})
 
     def test_three_stations_leave_a_dead_host_for_their_own_with_empty_disks(self) -> None:
         """The replicas used to be worked out anew from the addresses, and so were looked for elsewhere."""

@@ -63,7 +63,7 @@ def test_a_new_station_soon_greets_again_one_that_it_hears(lose: Lose) -> None:
         return is_answer and next(answers, None) is not None
 
     lose(is_lost)
-    site = FakeSite(3, robots=0)
+    site = FakeSite(4, robots=0)
     for _ in range(10):
         site.call(A, lambda node, _: node._wire.send(HOME, wired.Hello()))
         site.run(0.1)

@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import FIRST, HOME, SECOND, FakeSite
+from tests.induct.fake_site import HOME, FakeSite
 from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut, retire
 
@@ -32,21 +32,6 @@ def test_writing_off_stations_that_run_behind_a_cut_loses_nothing_once_it_heals(
     assert site.ask(near, "accept_loss").code is StatusCode.OK
     barcode, outcome = ("behind", "undeliverable") if acknowledged == "a task" else ("before", "cancelled")
     expect((state := read(site, near, barcode)) == outcome, f"it reads {state}")
-
-
-@known_issue(10, "two old disks of three make a saved task read 404")
-def test_two_old_disks_of_three_never_deny_a_task_that_was_saved() -> None:
-    site = FakeSite(3)
-    site.crash(SECOND)
-    site.back_up()
-    is_saved = site.submit("p") is StatusCode.SAVED  # refusing to save it on two would do
-    site.run(60)
-    assert site.delivered == ["p"] * is_saved
-    for station in (HOME, FIRST):
-        site.crash(station, "old", for_s=1)
-    site.start(SECOND)
-    site.run(30)
-    expect(not is_saved or read(site, HOME, "p") != "NOT_FOUND", "it was delivered, and now gets 404")
 
 
 @known_issue(11, "an old copy of a station, off the wire, hands out a cancelled parcel")

@@ -26,7 +26,7 @@ def hosts_of(letters: str) -> dict[int, str]:
 def test_quorums_overlap_and_the_checker_knows_the_same_ones(replicas: int) -> None:
     commit, recovery = commit_size(replicas), recovery_size(replicas)
     assert 2 * commit > replicas and commit + read_size(replicas) > replicas
-    assert replicas < 4 or commit + recovery - replicas > 2
+    assert replicas < 3 or commit + recovery - replicas > 2
     assert replicas < 5 or max(commit, recovery) < replicas
     assert (commit, recovery) == (TO_COMMIT[replicas], TO_RECOVER[replicas])
     assert disks_borne(replicas) == DISKS_BORNE[replicas]

@@ -84,7 +84,7 @@ def test_retired_stations_do_not_make_up_for_a_silent_one_at_a_founding() -> Non
     site = site_of(5, room_for=8)
     for station in reversed(site.inducts[2:]):
         site.crash(station)
-        assert retire(site, station).code is StatusCode.OK
+        assert retire(site, station, accept_loss=station == HOME + 2).code is StatusCode.OK
         site.run(3)
     save_and_cancel(site)
     site.crash(HOME, "empty")

@@ -149,7 +149,6 @@ def test_a_whole_site_that_is_restored_to_before_it_grew_gives_no_wrong_answer()
     expect(site.read("P").code is not StatusCode.NOT_FOUND, "a saved task reads 404")
 
 
-@known_issue(72, "of three first stations, one missed the growth and two go back to an old plan")
 def test_two_restored_stations_of_three_and_one_that_missed_the_growth_give_no_wrong_answer():
     site = Site("EEE" + "." * 40 + "EEE.S", "induct-3", "induct-4", "induct-5", toml="radio.range_m = 0.5")
     simulation, disks = site.simulation, site.simulation.fleet.disks
@@ -159,11 +158,13 @@ def test_two_restored_stations_of_three_and_one_that_missed_the_growth_give_no_w
     site.apply()
     site.machines[HOME + 2].plan_file = site.plans[0]
     site.run(30)
-    assert site.submit("P", EJECT) is StatusCode.SAVED
+    assert site.submit("P", EJECT) is StatusCode.UNAVAILABLE, "the ledger has moved without the third"
+    site.run(30)
+    assert site.submit("P", EJECT) in (StatusCode.SAVED, StatusCode.OK)
     assert site.ask(lambda station, now, reply: station.requests.cancel("P", now, reply)).status
     simulation.inject(FaultSpec(kind="crash"), [HOME + 3, HOME + 4, HOME + 5, EJECT])
     simulation.inject(FaultSpec(kind="crash", for_s=0.01), list(backups))
     for node, backup in backups.items():
         disks[node], site.machines[node].plan_file = backup, site.plans[0]
     site.run(10)
-    expect(site.read("P").code is not StatusCode.NOT_FOUND, "a saved task reads 404")
+    assert site.read("P").code is not StatusCode.NOT_FOUND

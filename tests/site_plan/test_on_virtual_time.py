@@ -213,6 +213,11 @@ def test_a_retirement_that_leaves_two_stations_with_old_disks_makes_them_ask_for
     simulation, disks = site.simulation, site.simulation.fleet.disks
     backups = {node: disks[node].copy(node) for node in (HOME, HOME + 1)}
     simulation.inject(FaultSpec(kind="crash"), [0, HOME + 2])
+
+    def write_off(station, now, reply):
+        station.requests.retire(HOME + 2, now, reply, accept_loss=True)
+
+    assert site.ask(write_off).code is StatusCode.OK
     site.apply("induct-2")
     site.run(30)
     assert site.submit("P", EJECT) is StatusCode.SAVED
@@ -222,10 +227,7 @@ def test_a_retirement_that_leaves_two_stations_with_old_disks_makes_them_ask_for
     for node, backup in backups.items():
         disks[node], site.machines[node].plan_file = backup, site.plans[0]
     site.run(0.011)
-    assert (
-        site.ask(lambda station, now, reply: station.requests.retire(HOME + 2, now, reply)).code
-        is StatusCode.OK
-    )
+    assert site.ask(write_off).code is StatusCode.OK
     assert site.submit("P", EJECT) is StatusCode.UNAVAILABLE
     site.run(30)
     assert site.submit("P", EJECT) is StatusCode.OK

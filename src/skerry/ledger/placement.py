@@ -120,8 +120,7 @@ def shortfall(hosts: Hosts) -> str:
 _FEWER_REPLICAS = {
     1: "no mirror: if this disk is lost, so are its tasks",
     2: "one mirror only: while either station is down, nothing is saved or unloaded",
-    3: "two mirrors only: after a power cut, a dead station stops those that share its ledgers until it is "
-    "retired, a new station waits for it too, and two lost disks may lose tasks",
+    3: "two mirrors only: while any of the three is down, nothing is saved or unloaded",
     4: "three mirrors only: after a power cut, a dead station stops those that share its ledgers until it "
     "is retired, and a new station waits for it too",
 }

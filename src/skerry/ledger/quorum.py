@@ -7,7 +7,7 @@ the number of disks that may have gone back in time unnoticed, which is two.
         6         4       3       5       works with two replicas dead, and restarts with one dead
         5         4       3       4       works, and restarts, with one dead
         4         3       3       4       works with one dead, but a restart may have to wait
-        3         2       2       3       likewise, and the loss of two disks can only be reported
+        3         3       2       3       saves nothing while one is dead
         2         2       2       2
 
 A replica that has run since it last joined a generation has certainly not lost its disk. A commit quorum with
@@ -29,12 +29,17 @@ LOST_DISKS_BORNE = 2
 
 
 def commit_size(replicas: int) -> int:
-    return replicas if replicas <= 2 else min(replicas - 1, LOST_DISKS_BORNE + 2)
+    return replicas if replicas <= LOST_DISKS_BORNE + 1 else min(replicas - 1, LOST_DISKS_BORNE + 2)
+
+
+def _fewest_holders(replicas: int) -> int:
+    """Earlier versions of Skerry committed on two of three, and a disk doesn't say which version wrote it."""
+    return 2 if replicas == 3 else commit_size(replicas)
 
 
 def covering_size(replicas: int) -> int:
     """So many good disks hold between them all that was committed."""
-    return replicas - commit_size(replicas) + 1
+    return replicas - _fewest_holders(replicas) + 1
 
 
 def recovery_size(replicas: int) -> int:
@@ -48,7 +53,7 @@ def read_size(replicas: int) -> int:
 
 def disks_borne(replicas: int) -> int:
     """So many disks may have gone back unnoticed, and a recovery still finds all that was committed."""
-    return commit_size(replicas) + recovery_size(replicas) - replicas - 1
+    return _fewest_holders(replicas) + recovery_size(replicas) - replicas - 1
 
 
 def can_commit(generation: Generation, voters: Collection[NodeId]) -> bool:

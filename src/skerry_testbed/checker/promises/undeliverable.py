@@ -21,7 +21,7 @@ from skerry.model.travel_times import TravelTimes
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.outages import STOPS, Outage
 from skerry_testbed.checker.evidence.parcels import Parcel
-from skerry_testbed.checker.evidence.quorums import TO_COMMIT, Quorums
+from skerry_testbed.checker.evidence.quorums import FEWEST_HOLDERS, Quorums
 from skerry_testbed.checker.intervals import Span, covered_s, gaps, union
 from skerry_testbed.history.events import Handover, OutcomeRead, Positions, Retire, Submit
 
@@ -159,7 +159,8 @@ class UndeliverableCauses:
         retired = self._retired(self._by)
         if (own := retired.get(self._submit.induct)) is None:
             return False
-        return sum(mirror in retired for mirror in own.mirrors) >= max(TO_COMMIT[len(own.mirrors) + 1] - 1, 1)
+        holders = FEWEST_HOLDERS[len(own.mirrors) + 1]
+        return sum(mirror in retired for mirror in own.mirrors) >= max(holders - 1, 1)
 
     def _unloading(self, carrier: NodeId, t: float) -> bool:
         """Whether the eject station may just then have been taking this parcel.
