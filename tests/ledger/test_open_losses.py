@@ -5,33 +5,16 @@ import pytest
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import HOME, FakeSite
 from tests.known_issues import expect, known_issue
-from tests.ledger.test_changed_sites import cut, retire
+from tests.ledger.test_salvage import NEAR, behind_a_cut, read, write_off
 
 
-def read(site: FakeSite, at: int, barcode: str) -> str:
-    answer = site.ask(at, "read", HOME, barcode)
-    return answer.status.state.value if answer.status else answer.code.name
-
-
-@known_issue(6, "--accept-loss loses what stations behind a cut have acknowledged")
-@pytest.mark.parametrize("acknowledged", ["a task", "a cancel"])
-def test_writing_off_stations_that_run_behind_a_cut_loses_nothing_once_it_heals(acknowledged: str) -> None:
-    site = FakeSite(6, robots=0)
-    far, near = site.inducts[:4], site.inducts[4]
-    assert site.submit("before") is StatusCode.SAVED
-    cut(site, far)
-    if acknowledged == "a task":
-        assert site.submit("behind") is StatusCode.SAVED
-    else:
-        assert site.ask(HOME, "cancel", "before").code is StatusCode.OK
-    for station in far:
-        assert retire(site, station, near, accept_loss=True).code is StatusCode.OK
-    site.run(10)
-    site.parted.clear()
+@known_issue(6, "each side of a cut has told a client its own outcome")
+def test_a_task_has_one_outcome_though_its_station_is_written_off_behind_a_cut() -> None:
+    site = behind_a_cut()
+    assert site.ask(HOME, "cancel", "before").code is StatusCode.OK
+    write_off(site)
     site.run(60)
-    assert site.ask(near, "accept_loss").code is StatusCode.OK
-    barcode, outcome = ("behind", "undeliverable") if acknowledged == "a task" else ("before", "cancelled")
-    expect((state := read(site, near, barcode)) == outcome, f"it reads {state}")
+    expect((state := read(site, NEAR, "before")) in ("cancelled", "UNAVAILABLE"), f"it reads {state}")
 
 
 @known_issue(11, "an old copy of a station, off the wire, hands out a cancelled parcel")

@@ -6,7 +6,7 @@ from skerry.ledger import quorum
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, SECOND, FakeSite
 from tests.ledger.test_changed_sites import retire
-from tests.ledger.test_open_losses import read
+from tests.ledger.test_salvage import read
 
 
 @pytest.mark.parametrize("third_is_off", [True, False])
