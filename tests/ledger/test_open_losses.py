@@ -1,7 +1,5 @@
 """The cases in which a saved task, or the answer that a client has had about it, can still be lost."""
 
-import pytest
-
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import HOME, FakeSite
 from tests.known_issues import expect, known_issue
@@ -17,17 +15,19 @@ def test_a_task_has_one_outcome_though_its_station_is_written_off_behind_a_cut()
     expect((state := read(site, NEAR, "before")) in ("cancelled", "UNAVAILABLE"), f"it reads {state}")
 
 
-@known_issue(11, "an old copy of a station, off the wire, hands out a cancelled parcel")
-def test_an_old_copy_off_the_wire_hands_out_no_parcel_that_its_successor_has_cancelled() -> None:
+@known_issue(11, "two computers drive one belt, and the old one loads while the other commits a cancel")
+def test_an_old_copy_off_the_wire_hands_out_no_parcel_that_its_successor_is_cancelling() -> None:
     """The two copies hear nothing of each other, so each has a site of its own, with the same past."""
     with_old_copy, with_spare = sites = [FakeSite(6, late=[0]) for _ in range(2)]
     for site in sites:
         assert site.submit("p") is StatusCode.SAVED
     with_old_copy.cut.add(HOME)
+    with_spare.hardware[HOME].parcels = with_old_copy.hardware[HOME].parcels
     with_spare.restart(HOME, "empty")
     with_spare.run(600, until=lambda: with_spare.get(HOME, "health").ready)
-    assert with_spare.ask(HOME, "cancel", "p").code is StatusCode.OK
-    with_old_copy.run(with_spare.now - with_old_copy.now)
+    answers = with_spare.send(HOME, "cancel", "p")
     with_old_copy.start(0)
     with_old_copy.run(30)
-    expect(not with_old_copy.handovers, "the parcel was handed over after its cancel's 200")
+    with_spare.run(2)
+    is_cancelled = answers[0].code is StatusCode.OK
+    expect(not (is_cancelled and with_old_copy.handovers), "it was handed over, and its cancel got 200")

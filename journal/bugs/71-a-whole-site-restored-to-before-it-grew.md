@@ -1,0 +1,28 @@
+# 71. A grown site's first stations and most of its eject stations all go back to before the growth (open)
+
+## How it showed
+It is what is left of [bug 4](04-a-grown-site-with-old-plan-files.md). A site grew from one host. Its first induct station and its eject station were restored with their old plan files while the newer stations were off, and a saved task read 404.
+
+## Cause
+Every node that answers is just as it was before the growth.
+
+## Fix
+None is possible in the nodes. Take two histories that are the same until the backups are made.
+
+1. The power fails, and the site never grows. The first stations and most eject stations start again, and the other nodes stay off.
+2. The site grows and saves a task. The same nodes start from the backups, and the others are off.
+
+Each running node has the same disk and plan file in both, and gets the same messages. Its clock says only that time has passed, as it does in a long power cut. So it gives the same answer.
+In the first history that has to be 404 or a new task, or a small site would never come back from a power cut. In the second that is wrong.
+
+Waiting for all eject stations, or for robots, only moves the case to where those are restored too, and lets any one dead node stop the site. Only something that was not restored can tell the histories apart:
+the newest `site.plan`, or clients whose [API tokens were changed](../../docs/runbook.md#change-the-keys) after the growth.
+
+## Test
+`test_a_whole_site_that_is_restored_to_before_it_grew_gives_no_wrong_answer` in `tests/site_plan/test_grown_sites.py`, which is expected to fail.
+
+## Cost
+None.
+
+## What was tried and failed
+A majority of the eject stations as witnesses, in bug 4, which leaves this case. An operator's confirmation at every start would shut it out, but then no small site would restart by itself. That was not built.
