@@ -95,7 +95,11 @@ def _may_hold(evidence: Evidence, parcel: Parcel) -> Span:
         came = submit.t
     else:
         came = parcel.admit.t - PATIENCE_S if parcel.admit else math.inf
-    ends = [event.t for event in (parcel.handover, parcel.divert, *parcel.outcomes) if event]
+    ends = [event.t for event in (parcel.divert, *parcel.outcomes) if event]
+    if parcel.handover and not parcel.agreed:
+        ends.append(parcel.handover.t)
+    elif parcel.handover and parcel.settled and parcel.settled.t >= parcel.handover.t:
+        ends.append(parcel.settled.t)  # until then its station had to keep its place
     if parcel.refuse and parcel.induct is not None and not (parcel.ack or parcel.admit):
         troubled = evidence.outages.during(parcel.induct, came, parcel.refuse.t)
         if parcel.turned_away:
@@ -111,6 +115,8 @@ def _must_hold(evidence: Evidence, parcel: Parcel) -> Span:
     if not parcel.ack or given_up:
         return 0.0, 0.0
     ends = [event.t for event in (parcel.handover, parcel.divert) if event]
+    if parcel.handover and parcel.settled:  # a loading that was given up may yet end in a pickup
+        ends.append(parcel.settled.t)
     if parcel.submit and parcel.submit.outside and not parcel.handover and parcel.divert:
         return 0.0, 0.0  # nothing shows when its client cancelled it
     if parcel.cancel and not parcel.handover:
