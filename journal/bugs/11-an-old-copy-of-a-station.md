@@ -7,13 +7,23 @@ A station lost its wire, and a spare took over. Clients and robots then reached 
 The owner took its own word that it had no such task. And a handover waits for no mirror.
 
 ## Fix
-**Only the answers are fixed.** A 404, a repeat, and a read of the newest attempt need a read quorum, by the path of [5](05-a-mirrors-list-omits-saved-tasks.md), and the old copy has none. It still hands out the cancelled parcel.
+A 404, a repeat, and a read of the newest attempt need a read quorum, by the path of [5](05-a-mirrors-list-omits-saved-tasks.md), and the old copy has none.
+
+The handover depends on the belt:
+
+- **The stand-in belt** waits for the ledger to commit the carrier ([18](18-a-second-pickup-from-an-old-belt-file.md)), which the old copy can't have. With real processes, it loaded nothing in 45 s.
+- **A belt with a scanner** is one physical belt. A successor can cancel only a parcel that its own scan has shown, and diverts it before it answers. The belt then has nothing to give the old copy.
+
+**One case is open:** two computers both drive one such belt, and the old copy loads while the successor's cancel is being committed. So a real belt has to obey only the latest copy that has scanned it.
 
 ## Test
-`TestOldCopy` in `tests/induct/test_quorum_read.py`. `test_it_denies_no_saved_task` fails without the fix. `test_it_hands_out_no_cancelled_parcel` is expected to fail.
+`TestOldCopy` in `tests/induct/test_quorum_read.py`. `test_it_denies_no_saved_task` fails without the fix. `test_it_hands_out_no_cancelled_parcel` used to give each copy a belt of its own, with the same parcel on both. With one belt it passes.
+`test_an_old_copy_off_the_wire_loads_nothing_from_a_stand_in_belt` is in `tests/runtime/test_transfers.py`. The open case is in `tests/ledger/test_open_losses.py`, and is expected to fail.
 
 ## Cost
 A station without a read quorum answers 503 where it said 404. It tells a final outcome only if the request names the attempt.
 
 ## What was tried and failed
-Nothing was tried for the handover. It needs a lease that a successor waits out, and a station that is merely cut off would then stop loading.
+Half of a lease was tried: load only while the ledger is in touch with a quorum. That alone closed nothing, since an idle station takes up to 7 s to notice a cut.
+The other half was not built. A successor would have to refuse cancels and redirects for that long after every start, and a station that is merely cut off would stop loading.
+And it would still leave the case open: the old copy may be paused between looking at its lease and ordering the belt. Only the belt can refuse that order.

@@ -9,9 +9,9 @@ import pytest
 
 from skerry.client import Client, Full, Refused, Unknown
 from skerry.model.errors import BadInput
-from tests.runtime.bench import ROOT, bench, eventually, skerry
+from tests.runtime.bench import FOUR_INDUCTS, ROOT, bench, eventually, skerry
 
-INDUCTS = ("induct-0", "induct-1", "induct-2")
+INDUCTS = ("induct-0", "induct-1", "induct-2", "induct-3")
 
 
 def cancelled(hub, barcode, induct):
@@ -55,12 +55,12 @@ def test_the_guide_s_examples_and_the_metrics_of_the_work(tmp_path, monkeypatch,
 
 
 def test_one_stream_resumes_across_a_restart_and_a_retirement(tmp_path):
-    with bench(tmp_path, inducts=3) as site, Client(site.folder, patience_s=90) as hub:
+    with bench(tmp_path, inducts=4, floor=FOUR_INDUCTS) as site, Client(site.folder, patience_s=90) as hub:
         site.start(*INDUCTS, "eject-0")
         site.await_ready()
         first = {cancelled(hub, "same/.. ?", induct).uid for induct in INDUCTS}
         seen = list(hub.outcomes(follow=False))
-        assert {outcome.task.uid for outcome in seen} == first and len(first) == 3
+        assert {outcome.task.uid for outcome in seen} == first and len(first) == 4
         assert [outcome.task for outcome in seen[2:]] == [o.task for o in hub.outcomes(seen[1].cursor, False)]
 
         stream = hub.outcomes(seen[-1].cursor)

@@ -9,7 +9,7 @@ from click.testing import CliRunner
 from skerry.cli import skerry as command_line
 from skerry.client import Client, Full, Unknown
 from tests.console.test_site_server import start_console
-from tests.runtime.bench import bench, eventually, skerry
+from tests.runtime.bench import FOUR_INDUCTS, bench, eventually, skerry
 
 
 @pytest.fixture
@@ -95,8 +95,8 @@ def test_the_repeat_of_a_cancel_whose_answer_was_lost_ends_no_later_attempt(tmp_
 
 
 def test_a_removed_station_s_tasks_are_read_and_its_address_serves_nobody_in_its_name(tmp_path):
-    with bench(tmp_path, inducts=3) as site:
-        site.start("induct-0", "induct-1", "induct-2", "robot-0", "eject-0")
+    with bench(tmp_path, inducts=4, floor=FOUR_INDUCTS) as site:
+        site.start("induct-0", "induct-1", "induct-2", "induct-3", "robot-0", "eject-0")
         site.await_ready()
         site.kill("eject-0")  # the robot will have nowhere to unload
         site.submit("P", at="induct-2")

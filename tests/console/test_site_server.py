@@ -8,7 +8,7 @@ import sys
 import httpx
 
 from skerry.client import Client
-from tests.runtime.bench import ENV, SKERRY, bench, eventually, skerry
+from tests.runtime.bench import ENV, FOUR_INDUCTS, SKERRY, bench, eventually, skerry
 
 
 def start_console(site):
@@ -18,11 +18,11 @@ def start_console(site):
 
 
 def test_a_console_that_starts_while_a_station_is_down_finds_its_parcels(tmp_path):
-    with bench(tmp_path, inducts=3) as site, Client(site.folder, patience_s=90) as hub:
+    with bench(tmp_path, inducts=4, floor=FOUR_INDUCTS) as site, Client(site.folder, patience_s=90) as hub:
         reader = skerry("token", "add", "wall", "--role", "read", "--site", site.folder).stdout.strip()
         with site.editing("site"):
             pass  # signs the plan
-        site.start("induct-0", "induct-1", "induct-2", "eject-0")
+        site.start("induct-0", "induct-1", "induct-2", "induct-3", "eject-0")
         site.await_ready()
         for induct in ("induct-0", "induct-1"):
             hub.submit("twin", induct, "eject-0")
@@ -38,7 +38,9 @@ def test_a_console_that_starts_while_a_station_is_down_finds_its_parcels(tmp_pat
         parcels = {(one["induct"], one["attempt"]): one for one in eventually(found)}
         assert [parcels[key]["state"] for key in sorted(parcels)] == ["cancelled", "waiting", "waiting"]
         assert "induct-0 is down" in parcels["induct-0", 2]["note"]
-        frame = eventually(lambda: (f := console.get("frame").json()["frame"])["queues"] == [1, 1, 0] and f)
+        frame = eventually(
+            lambda: (f := console.get("frame").json()["frame"])["queues"] == [1, 1, 0, 0] and f
+        )
         assert frame["down"]["induct-0"] == "down" and frame["alerts"][0]["node"] == "induct-0"
         assert console.get("frame", params={"t": 0}).json()["frame"]["t"] == frame["first"]
 

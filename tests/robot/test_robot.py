@@ -85,7 +85,7 @@ def test_it_vouches_for_the_reject_lane_if_the_station_is_back_just_too_late(res
 
 def test_its_word_counts_even_if_it_is_given_at_a_retired_station() -> None:
     """Found by the fuzzer: replicas ignored all that came from there, so the parcel ended `unconfirmed`."""
-    site = FakeSite(trip_m=60)
+    site = FakeSite(4, trip_m=60)
     with patch.object(FakeHardware, "take", side_effect=PowerCut("kept", for_s=math.inf)):
         site.submit("p")
         site.run(200)
@@ -102,7 +102,7 @@ def test_its_word_counts_even_if_it_is_given_at_a_retired_station() -> None:
 
 
 def test_so_does_its_word_for_a_drop_and_it_hears_there_that_this_is_committed() -> None:
-    site = FakeSite()
+    site = FakeSite(4)
     site.crash(FIRST)
     assert site.ask(HOME, "retire", FIRST).code is StatusCode.OK
     site.start(FIRST)

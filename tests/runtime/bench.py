@@ -19,6 +19,7 @@ from skerry.admin.site_folder import SiteFolder
 
 ROOT = Path(__file__).parents[2]
 MAP = ROOT / "scenarios" / "bench.map"
+FOUR_INDUCTS = Path(__file__).with_name("four_inducts.map")  # the fewest that go on without one
 SKERRY = [sys.executable, "-m", "skerry"]
 ENV = os.environ | {"PYTHONPATH": str(ROOT / "src")}
 

@@ -186,7 +186,8 @@ def a_station_that_never_returns(site):
     for mirror in ("induct-0", "induct-1"):
         task = site.insist("GET", "/v1/tasks/orphan", mirror).json()
         assert (task["induct"], task["state"]) == ("induct-2", "waiting")
-    eventually(lambda: site.ask("POST", "/v1/nodes/induct-2/retire").is_success)
+    assert_problem(site.insist("POST", "/v1/nodes/induct-2/retire"), 409, "--accept-loss")
+    eventually(lambda: site.ask("POST", "/v1/nodes/induct-2/retire?accept_loss=true").is_success)
     assert skerry("retire", "induct-2", "--site", site.folder).returncode == 0
     site.await_state("orphan", "undeliverable")
     assert [task for _, task in outcomes(site, induct="induct-2")] == ["orphan"]

@@ -49,7 +49,7 @@ def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:
 
 
 def test_a_drained_robot_hears_its_undoing_though_the_station_at_which_it_parked_is_retired() -> None:
-    site, other = SimSite(fleet_setup_of(["E...E...E", "....S...."], robots=[(0, 0)])), HOME + 1
+    site, other = SimSite(fleet_setup_of(["E...E.E.E", "....S...."], robots=[(0, 0)])), HOME + 1
     site.run(1)
     assert site.ask(HOME, "drain_robot", 0, True).code is StatusCode.OK
     site.run(60)
