@@ -10,7 +10,7 @@ from playwright.sync_api import expect
 
 from skerry.client import Client
 from tests.console.browser import chromium_page
-from tests.runtime.bench import SKERRY, bench, eventually
+from tests.runtime.bench import FOUR_INDUCTS, SKERRY, bench, eventually
 
 pytestmark = pytest.mark.full
 
@@ -24,13 +24,14 @@ def follow(page, barcode):
 
 
 def test_an_operator_sees_the_dead_follows_a_parcel_and_gives_commands(tmp_path):
-    with bench(tmp_path, inducts=3, ejects=2, robots=2) as site, chromium_page(90) as page:
+    four = bench(tmp_path, inducts=4, floor=FOUR_INDUCTS, ejects=2, robots=2)
+    with four as site, chromium_page(90) as page:
         hub = Client(site.folder, patience_s=90)
         site.spawn("console", [*SKERRY, "console", str(site.folder), "--port", "0"])
         page.goto(eventually(lambda: re.search(r"Console: (\S+)", site.log("console")))[1])
         expect(page.locator("#about")).to_contain_text("no station has answered yet")
         site.start(*site.names)
-        expect(page.locator("#news")).to_contain_text("3 of 3 induct stations answer")
+        expect(page.locator("#news")).to_contain_text("4 of 4 induct stations answer")
         eventually(
             lambda: all(node.age_s is not None for node in [*hub.status().robots, *hub.status().ejects])
         )
@@ -80,7 +81,7 @@ def test_an_operator_sees_the_dead_follows_a_parcel_and_gives_commands(tmp_path)
         expect(page.locator("#steps")).to_contain_text("picked up by robot-0")
         expect(page.locator("#delivered")).to_contain_text("1 delivered")
 
-        site.kill("induct-1", "induct-2")
+        site.kill("induct-1", "induct-2", "induct-3")
         expect(page.locator("#news")).to_contain_text("No news for")
         expect(page.locator("#state")).to_have_text("delivered")
         site.kill("console")

@@ -14,7 +14,7 @@ from skerry.admin.plan_draft import read_draft
 from skerry.admin.site_folder import SiteFolder
 from skerry.cli import skerry as command_line
 from skerry.cli.plan_change import SiteChange
-from tests.runtime.bench import bench, eventually, own_address, skerry
+from tests.runtime.bench import FOUR_INDUCTS, bench, eventually, own_address, skerry
 
 
 def plan(site, *arguments, status=0):
@@ -190,7 +190,7 @@ def test_edits_keep_the_operators_comments_and_an_old_plan_file_takes_no_version
 
 @pytest.mark.full
 def test_no_node_is_removed_while_a_parcel_depends_on_it_unless_that_is_accepted(tmp_path):
-    with bench(tmp_path, inducts=3, ejects=2) as site:
+    with bench(tmp_path, inducts=4, floor=FOUR_INDUCTS, ejects=2) as site:
         with site.editing("robot-0") as robot:
             robot["vehicle"] |= {"start": [0, 0], "speed_m_s": 0.02}
         site.start(*site.names)
@@ -297,7 +297,7 @@ def move_the_api_ports(site):
 
 
 def test_an_abandoned_plan_is_completed_only_if_it_is_still_safe(tmp_path):
-    with bench(tmp_path, inducts=3) as site:
+    with bench(tmp_path, inducts=4, floor=FOUR_INDUCTS) as site:
         site.start(*site.names)
         site.await_ready()
         move_the_api_ports(site)
