@@ -16,10 +16,10 @@ PLAN = signed(**SIX)
 ROTATION = with_new_radio_key(PLAN.plan, [])
 
 
-def reviewed(draft, answering, *accepted, task="", rival=None, catching_up=()):
-    rollout = Rollout(PLAN)
+def reviewed(draft, answering, *accepted, task="", rival=None, catching_up=(), plan=PLAN):
+    rollout = Rollout(plan)
     for number in answering:
-        held = rival if rival and number == 0 else PLAN
+        held = rival if rival and number == 0 else plan
         rollout.plans[held.digest] = held
         stamp = transfer.stamp_of(held, id_of(f"induct-{number}"), is_reply=True)
         rollout.answer(transfer.encode(replace(stamp, catching_up=number in catching_up)), print)
@@ -70,6 +70,13 @@ def test_new_keys_for_so_many_stations_that_the_site_could_stop_are_refused():
 
     assert risks(with_new_keys(2), range(6)) == []
     assert risks(with_new_keys(2), range(5)) == ["stop:induct-0", "stop:induct-1"]
+
+
+def test_a_site_of_three_could_stop_for_one_new_key():
+    plan, node = signed(**{f"induct_{number}": number for number in range(3)}), id_of("induct-0")
+    draft = draft_of(plan.plan)
+    changed = {node: replace(draft.nodes[node], public_key=node.to_bytes(32))}
+    assert risks(draft._replace(nodes={**draft.nodes, **changed}), range(3), plan=plan) == ["stop:induct-0"]
 
 
 def test_no_station_is_restarted_while_one_that_it_may_need_is_silent():
