@@ -44,7 +44,7 @@ class Run:
             robots=2,
             late=[_SPARE],
             queue=2,
-            replace_after_s=20.0 if inducts == 3 else 1.0,
+            replace_after_s=20.0 if inducts <= 4 else 1.0,
             trip_m=4,
             overdue_s=1.0,
             grace_s=1.0,
@@ -68,7 +68,7 @@ class Run:
         """Of a stream of messages, such as a robot's repeats, only a burst every few seconds is numbered."""
         if {OTHER_EJECT, _SPARE} & {point.node, point.to} or (point.other_ledger and not self._all_ledgers):
             return 0.0
-        if len(self.site.inducts) > 3 and not self.numbering:
+        if len(self.site.inducts) > 4 and not self.numbering:
             return 0.0
         if point.to is not None:
             since_s = self.site.now - self._recent.get(point, -math.inf)
@@ -86,8 +86,8 @@ class Run:
         raise PowerCut(disk)
 
     def may_lose(self, replica: NodeId) -> bool:
-        """The failure bound: one of three replicas' disks a story, or two of six, as often as they like."""
-        if len(self._lost) < (1 if len(self.site.inducts) == 3 else 2):
+        """The failure bound: one of three or four replicas' disks a story, or two of six, as often as they like."""
+        if len(self._lost) < (1 if len(self.site.inducts) <= 4 else 2):
             self._lost.add(replica)
         return replica in self._lost
 
@@ -279,6 +279,7 @@ STORIES: tuple[Story, ...] = (
     retirement,
     refusal,
 )
+_INDUCTS: dict[Story, int] = {change_of_replicas: 7, retirement: 4}  # three can't go on without one
 
 
 def faults_at(point: Point) -> list[Fault]:
@@ -291,7 +292,7 @@ def explore(
     story: Story, depth: int, plan: Plan | None = None, *, all_ledgers: bool = False
 ) -> Iterator[Run]:
     """Every run with `plan`'s faults and up to `depth` more after them. Raises if a promise is broken."""
-    run = Run(plan := plan or {}, 7 if story is change_of_replicas else 3, all_ledgers=all_ledgers)
+    run = Run(plan := plan or {}, _INDUCTS.get(story, 3), all_ledgers=all_ledgers)
     try:
         story(run)
     except AssertionError as error:
