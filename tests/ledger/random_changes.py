@@ -55,7 +55,9 @@ class RandomChanges:
     def _retire(self, many: int) -> None:
         for station in self.rng.sample(self.first, many):
             self.site.crash(station)
-            assert any(retire(self.site, station, self._running()[0]).code is StatusCode.OK for _ in range(3))
+            of_three = len(self.first) - len(self.retired) == 3  # they commit on all, so it is written off
+            tries = (retire(self.site, station, self._running()[0], accept_loss=of_three) for _ in range(3))
+            assert any(answer.code is StatusCode.OK for answer in tries)
             self.retired.append(station)
             self.site.run(_NEWS_S)
             assert self._settle()
