@@ -22,7 +22,7 @@ Stories in which a ledger goes on without one replica now have four stations, an
 ## Cost
 A ledger has three replicas on a site with three hosts, or with three stations in service. While one of them is down, the others save nothing and no parcel is unloaded, as on a site of two.
 They still answer reads, but for tasks with a change that was under way. A dead one has to be written off with `retire --accept-loss`, though that loses nothing.
-A fourth host gives the old availability back.
+A new key or host for one of them takes `--accept stop:NAME`. A fourth host gives the old availability back.
 
 ## What was tried and failed
 A witness among the eject stations was not built. The failure bound says nothing of their disks, so the witness may be lost together with the two, and the same wrong answer follows.

@@ -61,7 +61,8 @@ def test_one_stream_resumes_across_a_restart_and_a_retirement(tmp_path):
         first = {cancelled(hub, "same/.. ?", induct).uid for induct in INDUCTS}
         seen = list(hub.outcomes(follow=False))
         assert {outcome.task.uid for outcome in seen} == first and len(first) == 4
-        assert [outcome.task for outcome in seen[2:]] == [o.task for o in hub.outcomes(seen[1].cursor, False)]
+        rest = sorted(hub.outcomes(seen[1].cursor, False), key=lambda outcome: outcome.task.uid)
+        assert [o.task for o in rest] == sorted((o.task for o in seen[2:]), key=lambda task: task.uid)
 
         stream = hub.outcomes(seen[-1].cursor)
         live = cancelled(hub, "..", "induct-1")

@@ -20,7 +20,7 @@
  * else happens while a proposer gathers its quorum. STEPWISE drops that shortcut, and checks the round itself.
  *
  * REPLICAS, MOVED, GROWN, BALLOTS, CRASHES, LOST, RETIRE, REMOVE, WRITE_OFF, NEW_DISKS and STEPWISE set the size.
- * The other options each plant one bug.
+ * The other options each plant one bug. With LOST=1, COMMIT_ON_TWO_OF_THREE is none, and stands for larger ledgers.
  */
 #ifndef REPLICAS
 #define REPLICAS 6

@@ -20,8 +20,8 @@ def command(site, *arguments):
     return done.returncode, (done.stdout if done.returncode == 0 else done.stderr).strip()
 
 
-def apply(site):
-    assert command(site, "plan", "apply", "--yes")[0] == 0
+def apply(site, *flags):
+    assert command(site, "plan", "apply", "--yes", *flags)[0] == 0
     site.await_ready()
 
 
@@ -64,7 +64,7 @@ def test_a_stations_own_key_is_changed_while_it_runs(site):
     before = (site.folder / "site.toml").read_text()
     assert command(site, "keys", "new", "induct-0")[0] == 0
     assert (site.folder / "site.toml").read_text() != before
-    apply(site)
+    apply(site, "--accept=stop:induct-0")  # a site of three needs each of its stations
     assert (site.submit("K").status_code, site.submit("L").status_code) == (200, 201)
 
 
