@@ -27,3 +27,6 @@ A station without a read quorum answers 503 where it said 404. It tells a final 
 Half of a lease was tried: load only while the ledger is in touch with a quorum. That alone closed nothing, since an idle station takes up to 7 s to notice a cut.
 The other half was not built. A successor would have to refuse cancels and redirects for that long after every start, and a station that is merely cut off would stop loading.
 And it would still leave the case open: the old copy may be paused between looking at its lease and ordering the belt. Only the belt can refuse that order.
+
+## Attempt to break it
+The random clients of [28](28-answers-go-back.md) got no wrong answer from a station that was retired behind a cut. An only mirror gave some: see [112](112-a-written-off-mirror-answers-alone.md). Two copies at once were not tried again.
