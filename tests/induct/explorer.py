@@ -86,7 +86,7 @@ class Run:
         raise PowerCut(disk)
 
     def may_lose(self, replica: NodeId) -> bool:
-        """The failure bound: one of three or four replicas' disks a story, or two of six, as often as they like."""
+        """The failure bound: one disk of three or four a story, or two of six, as often as they like."""
         if len(self._lost) < (1 if len(self.site.inducts) <= 4 else 2):
             self._lost.add(replica)
         return replica in self._lost
