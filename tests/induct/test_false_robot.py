@@ -18,7 +18,7 @@ class Site(FakeSite):
     """The thief's own logic is replaced by this script. The honest robot is off until it is started."""
 
     def __init__(self) -> None:
-        super().__init__(robots=2, late=[HONEST])
+        super().__init__(4, robots=2, late=[HONEST])
         self.bidders[THIEF].goal = None
 
     def capture(self) -> None:
