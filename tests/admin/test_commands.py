@@ -173,7 +173,8 @@ def test_a_restarted_station_does_not_catch_up_on_a_stranger_s_votes(site):
 
 def test_an_old_copy_of_the_folder_believes_a_station_whose_key_has_changed(site, tmp_path):
     old = shutil.copytree(site.folder.path, tmp_path / "old")
-    assert site.run("keys", "new", "induct-0")[0] == site.run("plan", "apply", "--yes")[0] == 0
+    assert site.run("keys", "new", "induct-0")[0] == 0
+    assert site.run("plan", "apply", "--yes", "--accept=stop:induct-0")[0] == 0
     assert "induct-0: version 2" in site.run("plan", "status", folder=old)[1]
     assert (site.run("keys", "rotate", folder=old)[0], site.versions()) == (0, {3})
 
