@@ -82,7 +82,8 @@ def test_a_cancel_that_was_never_committed_is_not_taken_back() -> None:
     cut(site, [HOME])
     assert site.ask(HOME, "cancel", "before").code is StatusCode.UNAVAILABLE
     write_off(site)
-    heal(site)
+    site.parted = {frozenset((HOME, other)) for other in FAR[1:]}  # or they could still commit it
+    site.run(60)
     assert site.outcome("before", NEAR) == "unconfirmed"
 
 

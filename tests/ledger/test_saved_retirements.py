@@ -33,7 +33,7 @@ def test_a_station_that_lacks_a_retirement_is_not_in_step() -> None:
     site = FakeSite(3, robots=0)
     site.run(1)
     site.crash(HOME + 2)
-    assert retire(site, HOME + 2).code is StatusCode.OK
+    assert retire(site, HOME + 2, accept_loss=True).code is StatusCode.OK
     site.run(3)
     with losing_service_states():
         site.restart(HOME + 1, "empty")
