@@ -10,6 +10,7 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+import tomlkit
 from click.testing import CliRunner
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
@@ -25,6 +26,7 @@ from skerry.runtime.config_files import read_keys
 from skerry.site_plan import LabelledDisk, NodeKeyring, PlanAcceptor, PlanExchange, transfer
 from skerry.site_plan.challenge import Challenger, respond
 from skerry.site_plan.rollout import Rollout
+from skerry.site_plan.signed_plan import digest_of
 from tests.runtime.bench import MAP
 from tests.site_plan.test_labelled_disk import Table
 
@@ -232,3 +234,43 @@ def test_a_bad_file_is_found_before_the_vote_so_no_later_command_enacts_the_plan
 def test_a_failure_after_the_vote_is_unknown(site, monkeypatch, error):
     monkeypatch.setattr(SiteFolder, "save", Mock(side_effect=error))
     assert site.run("keys", "rotate")[0] == 3
+
+
+@pytest.mark.parametrize("voter", ["robot-1", "eject-0"])
+def test_only_an_induct_station_s_key_can_vote(site, monkeypatch, voter):
+    """The stolen key says that it has accepted the last plan's ballot, which anybody can fetch."""
+    assert site.run("keys", "rotate")[0] == 0
+    old_ballot = site.stations[id_of("induct-0")].acceptor._disk.ballots[1]
+    keyring = NodeKeyring(id_of(voter), read_keys(site.folder.path / f"{voter}.key"), site.folder.plan().plan)
+
+    def overheard(data, address):
+        challenge, answer = transfer.decode(data), None
+        match transfer.decode(challenge.request):
+            case transfer.RequestVote(digest, number):
+                answer = transfer.Vote(id_of(voter), digest, digest_of(old_ballot), 1, number, b"")
+            case transfer.FetchPiece() as fetch if fetch.digest == digest_of(old_ballot):
+                answer = transfer.cut(old_ballot, fetch)
+        if answer:
+            site.inbox.append((respond(keyring, challenge, transfer.encode(answer)), address))
+        site.sendto(data, address)
+
+    monkeypatch.setattr(wire_client.socket.socket(), "sendto", overheard)
+    assert site.revoke()[0] == 0
+
+
+@pytest.mark.parametrize("silent", ["induct-2", "eject-0"])
+def test_a_token_s_revocation_is_not_done_while_a_station_could_believe_the_old_plan(site, silent):
+    """The induct station may be running behind a cut. The eject station would be a witness for that plan."""
+    draft = site.folder.draft_file
+    site.run("token", "add", "former", "--role", "read")
+    assert site.run("plan", "apply", "--yes")[0] == 0
+    document = tomlkit.parse(draft.read_text())
+    del document["tokens"]["former"]
+    draft.write_text(tomlkit.dumps(document))
+    station = site.stations[id_of(silent)]
+    station.hear = lambda *_: None
+    for _ in range(2):
+        status, said = site.run("plan", "apply", "--yes")
+        assert (status, f"may work until {silent} " in said) == (3, True)
+    del station.hear
+    assert site.run("plan", "apply", "--yes")[0] == 0

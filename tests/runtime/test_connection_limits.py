@@ -32,7 +32,9 @@ async def app(scope, receive, send):
             note_token(scope)
         while path == "/body" and (await receive()).get("more_body"):
             pass
-        if path in ("/stream", "/torrent"):
+        if path.startswith("/slow"):
+            await asyncio.sleep(0.1)
+        if path in ("/stream", "/slow-stream", "/torrent"):
             await StreamingResponse(endless())(scope, receive, send)
         else:
             await PlainTextResponse(f"{len(scope['headers'])} headers")(scope, receive, send)
@@ -251,3 +253,26 @@ def test_few_strangers_may_leave_their_answers_unread(monkeypatch):
         await until(lambda: len(running) == 1)
 
     talk(story)
+
+
+def test_a_client_that_has_closed_its_half_gets_its_answer_but_no_stream():
+    async def story(say):
+        for path, ending in ((b"/slow ", b"1 headers"), (b"/slow-stream ", b"chunked\r\n\r\n")):
+            reader, writer = await say.connect(REQUEST.replace(b"/ ", path))
+            writer.write_eof()
+            assert (await rest(reader)).endswith(ending)
+            await until(lambda: not running)
+
+    talk(story)
+
+
+def test_few_connections_may_be_in_their_handshake(monkeypatch):
+    """A handshake that announces a long message takes twice the memory of any other connection."""
+    monkeypatch.setattr(server, "_HANDSHAKES", 2, raising=False)
+    monkeypatch.setattr(connection_limits, "_REQUEST_S", 3600)
+
+    async def story(say):
+        (oldest, _), *_ = [await say.connect() for _ in range(3)]
+        assert await rest(oldest) == b""
+
+    talk(story, tls=True)

@@ -2,7 +2,7 @@ import select
 
 import pytest
 
-from skerry.model.errors import BadInput
+from skerry.model.errors import RunFailed
 from skerry.model.ports import DIGEST_AT
 from skerry.runtime.drivers.udp_radio import UdpRadio
 from tests.runtime.bench import eventually, own_address
@@ -42,5 +42,6 @@ def test_the_kernel_wakes_a_node_only_for_another_digest_and_keeps_every_frame(c
 
 
 def test_an_interface_that_is_not_this_machines_is_named():
-    with pytest.raises(BadInput, match=r"192\.0\.2\.77"):
+    """It may be there at the next start, so that is no bad input."""
+    with pytest.raises(RunFailed, match=r"192\.0\.2\.77"):
         UdpRadio(("239.255.83.75", own_address()[1]), "192.0.2.77", 1200, 6000)

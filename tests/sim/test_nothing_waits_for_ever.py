@@ -80,6 +80,22 @@ def test_a_drained_robot_that_takes_turns_in_a_berth_parks_at_the_nearest_living
     assert asked == {HOME + dead}
 
 
+def test_a_drained_robot_tries_another_station_if_every_berth_of_a_dead_one_is_blocked(monkeypatch) -> None:
+    monkeypatch.setattr("skerry_testbed.world.physics.PUSH_CLEAR_S", 3600.0)
+    rows, other = ["E.......E", "." * 9, "S" + "." * 8], HOME + 1
+    site = SimSite(fleet_setup_of(rows, BODIES.replace("berths = 2", "berths = 1"), [(0, 1), (3, 1)]))
+    site.run(1)
+    site.save("p")
+    assert site.run(20, lambda: site.physics.docking(0) is Docking.IN_BERTH, step_s=0.05)
+    site.crash(0)
+    site.crash(HOME)
+    site.simulation.hosts[1].call(lambda node, now: node.drain(True, now))
+    assert site.run(60, lambda: site.physics.docking(1) is Docking.WAITING_FOR_BERTH)
+    assert site.run(300, lambda: site.physics.docked(1, other, site.now), step_s=0.2), (
+        "it is still in the line"
+    )
+
+
 def test_robots_that_wait_behind_a_dead_one_drive_on_to_a_free_charger() -> None:
     """The loss of an advert can free them by chance, so there are several seeds."""
     rows = ["E.....C" + "." * 90 + "C", "." * 98, "S" + "." * 97]

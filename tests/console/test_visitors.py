@@ -1,0 +1,62 @@
+"""Whom the console lets look, and what it costs to find out."""
+
+import asyncio
+import threading
+from types import SimpleNamespace
+from unittest.mock import MagicMock
+
+import httpx
+
+from skerry.console import site_server
+from skerry.console.server import page_application
+
+
+def visitors(monkeypatch, ask):
+    """No station answers the console's own token, which is "own". `ask` is given those that are asked."""
+    hub = MagicMock()
+    hub.__enter__().transport.insist_at_any = lambda stations, *_: ask(stations)
+    monkeypatch.setattr(site_server, "Client", lambda *_: hub)
+    client = SimpleNamespace(transport=SimpleNamespace(token="own"), inducts=["induct-0"])
+    return site_server._Visitors(None, None, client, SimpleNamespace(answering=[]))
+
+
+def test_the_console_s_own_token_outlasts_an_outage_but_not_its_revocation(monkeypatch):
+    monkeypatch.setattr(site_server, "_TRUST_S", 0.0)
+    running = []
+    door = visitors(monkeypatch, lambda asked: SimpleNamespace(unknown=not (asked and running), ok=False))
+    assert asyncio.run(door._may_look("own"))
+    running.append(True)
+    assert not asyncio.run(door._may_look("own"))
+
+
+def test_made_up_tokens_are_asked_about_one_at_a_time_though_their_senders_leave(monkeypatch):
+    asked, stations_answer = [], threading.Event()
+
+    def ask(stations):
+        asked.append(stations)
+        stations_answer.wait(60)
+        return SimpleNamespace(unknown=False, ok=False)
+
+    async def flood(door):
+        for number in range(20):
+            request = asyncio.create_task(door._may_look(f"made-up-{number}"))
+            await asyncio.sleep(0.01)
+            request.cancel()
+        stations_answer.set()
+
+    asyncio.run(flood(visitors(monkeypatch, ask)))
+    assert len(asked) == 1
+
+
+def test_a_visitor_costs_no_descriptor_but_that_of_the_connection(monkeypatch):
+    transport = httpx.ASGITransport(page_application(None))
+
+    async def kinds():
+        async with httpx.AsyncClient(transport=transport, base_url="http://console") as http:
+            await http.get("/")  # which may import modules
+            monkeypatch.setattr("builtins.open", None)
+            answers = [await http.get(path) for path in ("/", "/static/main.js", "/static/nothing")]
+            monkeypatch.undo()
+        return [answer.headers["Content-Type"].partition(";")[0] for answer in answers]
+
+    assert asyncio.run(kinds()) == ["text/html", "text/javascript", "application/problem+json"]
