@@ -1,13 +1,16 @@
 """systemd never restarts a node that exits with 2, so that status is only for what a restart can't cure."""
 
 import errno
+import itertools
 import os
 from pathlib import Path
 
 import pytest
 
 from skerry import cli
+from skerry.admin.new_site import write_site
 from skerry.cli import node
+from tests.runtime.bench import MAP, skerry
 
 
 @pytest.mark.parametrize("command", ["eject", "node"])
@@ -26,3 +29,11 @@ def test_a_passing_error_is_not_bad_input(monkeypatch, capsys, command, number, 
         cli.main()
     assert ended.value.code == status
     assert f"eject-0.toml: can't read it: {os.strerror(number)}" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("name", ["robot-0", "induct-0"])
+def test_nor_is_a_radio_interface_that_is_not_there_yet(tmp_path, name):
+    """The node's addresses are on that interface too."""
+    write_site(MAP, tmp_path, 1, 1, 1, "192.0.2.77", itertools.count(7400))
+    ended = skerry("node", tmp_path / f"{name}.toml")
+    assert (ended.returncode, "can't use the radio" in ended.stderr) == (3, True)

@@ -3,7 +3,6 @@
 import asyncio
 import threading
 from types import SimpleNamespace
-from unittest.mock import MagicMock
 
 import httpx
 
@@ -11,29 +10,28 @@ from skerry.console import site_server
 from skerry.console.server import page_application
 
 
-def visitors(monkeypatch, ask):
-    """No station answers the console's own token, which is "own". `ask` is given those that are asked."""
-    hub = MagicMock()
-    hub.__enter__().transport.insist_at_any = lambda stations, *_: ask(stations)
-    monkeypatch.setattr(site_server, "Client", lambda *_: hub)
-    client = SimpleNamespace(transport=SimpleNamespace(token="own"), inducts=["induct-0"])
-    return site_server._Visitors(None, None, client, SimpleNamespace(answering=[]))
+def visitors(ask):
+    """No station answers the console's own token, which is "own"."""
+    transport = SimpleNamespace(inducts=["induct-0"], token="own", ask=lambda *_, token: ask(token))
+    return site_server._Visitors(
+        None, None, SimpleNamespace(transport=transport), SimpleNamespace(answering=[])
+    )
 
 
 def test_the_console_s_own_token_outlasts_an_outage_but_not_its_revocation(monkeypatch):
     monkeypatch.setattr(site_server, "_TRUST_S", 0.0)
     running = []
-    door = visitors(monkeypatch, lambda asked: SimpleNamespace(unknown=not (asked and running), ok=False))
+    door = visitors(lambda _: SimpleNamespace(unknown=not running, ok=False))
     assert asyncio.run(door._may_look("own"))
     running.append(True)
     assert not asyncio.run(door._may_look("own"))
 
 
-def test_made_up_tokens_are_asked_about_one_at_a_time_though_their_senders_leave(monkeypatch):
+def test_made_up_tokens_are_asked_about_one_at_a_time_though_their_senders_leave():
     asked, stations_answer = [], threading.Event()
 
-    def ask(stations):
-        asked.append(stations)
+    def ask(token):
+        asked.append(token)
         stations_answer.wait(60)
         return SimpleNamespace(unknown=False, ok=False)
 
@@ -44,7 +42,7 @@ def test_made_up_tokens_are_asked_about_one_at_a_time_though_their_senders_leave
             request.cancel()
         stations_answer.set()
 
-    asyncio.run(flood(visitors(monkeypatch, ask)))
+    asyncio.run(flood(visitors(ask)))
     assert len(asked) == 1
 
 

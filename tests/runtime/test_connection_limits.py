@@ -32,8 +32,8 @@ async def app(scope, receive, send):
             note_token(scope)
         while path == "/body" and (await receive()).get("more_body"):
             pass
-        if path.startswith("/slow"):
-            await asyncio.sleep(0.1)
+        if path.startswith(("/slow", "/never")):
+            await asyncio.sleep(3600 if path == "/never" else 0.1)
         if path in ("/stream", "/slow-stream", "/torrent"):
             await StreamingResponse(endless())(scope, receive, send)
         else:
@@ -266,9 +266,21 @@ def test_a_client_that_has_closed_its_half_gets_its_answer_but_no_stream():
     talk(story)
 
 
+def test_nor_one_that_takes_long(monkeypatch):
+    monkeypatch.setattr(connection_limits, "_REQUEST_S", 0.5)
+
+    async def story(say):
+        reader, writer = await say.connect(REQUEST.replace(b"/ ", b"/never "))
+        writer.write_eof()
+        assert await rest(reader) == b""
+        await until(lambda: not running)
+
+    talk(story)
+
+
 def test_few_connections_may_be_in_their_handshake(monkeypatch):
     """A handshake that announces a long message takes twice the memory of any other connection."""
-    monkeypatch.setattr(server, "_HANDSHAKES", 2, raising=False)
+    monkeypatch.setattr(server, "_HANDSHAKES", 2)
     monkeypatch.setattr(connection_limits, "_REQUEST_S", 3600)
 
     async def story(say):

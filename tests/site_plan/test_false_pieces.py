@@ -1,5 +1,6 @@
 """Somebody with no key can send any stamp and any piece. The plan gets through all the same."""
 
+import itertools
 from random import Random
 
 import pytest
@@ -9,6 +10,7 @@ from skerry.model.node_names import NOBODY
 from skerry.site_plan import transfer
 from skerry.site_plan.signed_plan import digest_of
 from skerry.site_plan.transfer import Downloads, FetchPiece, Piece
+from tests.known_issues import expect, known_issue
 from tests.site_plan import test_exchange
 from tests.site_plan.sites import FIRST, signed
 from tests.site_plan.test_exchange import SECOND, nodes, on_the_air
@@ -43,6 +45,19 @@ def test_a_download_ends_though_a_stranger_gets_in_before_every_piece(stranger):
         stranger(downloads, true, random)
         outcome = downloads.add(true)
     assert outcome == DATA
+
+
+@known_issue(130, "one large false download, which is never idle, pushes the true one out")
+def test_a_download_ends_though_a_stranger_keeps_filling_the_room():
+    downloads, false_digest, indices, outcome = Downloads(), bytes(16), itertools.cycle(range(4096)), None
+    for _ in range(300):
+        true = transfer.cut(DATA, outcome or downloads.resume(DIGEST))
+        downloads.resume(false_digest)
+        for index in itertools.islice(indices, 100):
+            downloads.add(Piece(false_digest, index, 4096, b"x"))
+        if (outcome := downloads.add(true)) == DATA:
+            break
+    expect(outcome == DATA, "it starts again and again")
 
 
 def test_false_downloads_are_bounded():
