@@ -173,7 +173,7 @@ class Rollout:
                 self.stamps[message.node] = message
                 if message.site == self._site and message.digest not in self.plans:
                     return self._downloads.resume(message.digest)
-            case Vote():
+            case Vote() if Kind.INDUCT <= message.node < Kind.EJECT:  # any node's key can prove an answer
                 self._note(message)
                 for digest in (message.promised, message.accepted):
                     if digest and digest not in self._ballots:
