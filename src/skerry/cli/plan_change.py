@@ -30,6 +30,7 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, name_of
 from skerry.runtime.config_files import blaming
 from skerry.site_plan import Draft, SignedPlan, SitePlan, describe
+from skerry.site_plan.plan_vote import majority
 from skerry.site_plan.rollout import Rollout
 from skerry.site_plan.succession import descends_from
 
@@ -147,6 +148,10 @@ class SiteChange:
         if behind:
             names = ", ".join(map(name_of, behind))
             _fail(UNFINISHED, f"still without it: {names}. See their logs, and run `skerry plan apply`")
+        unsafe = _could_keep_a_token_alive(signed.plan, lacking)
+        if unsafe and self._may_revoke_a_token(signed) and not has_never_started(self.folder):
+            why = f"a revoked token may work until {', '.join(unsafe)} can be given this plan"
+            _fail(UNFINISHED, f"{why}. Start or reach them, and run `skerry plan apply`")
 
     def stations_plan(self) -> SignedPlan:
         """The newest plan that a station holds, or the folder's if that follows from it."""
@@ -156,6 +161,13 @@ class SiteChange:
             _fail(REFUSED, "no station answers, and nothing was changed")
         newest = max(held, key=lambda signed: (signed.version, signed.digest))
         return self.running if descends_from(self.running.plan, newest.plan) else newest
+
+    def _may_revoke_a_token(self, signed: SignedPlan) -> bool:
+        """A command that is repeated can't tell a token from a key among those that the plan has revoked."""
+        if signed.digest == self.running.digest:
+            return bool(signed.plan.revoked)
+        kept = {token.sha256 for token in signed.plan.tokens.values()}
+        return any(token.sha256 not in kept for token in self.running.plan.tokens.values())
 
     @cached_property
     def _rollout(self) -> Rollout:
@@ -206,6 +218,14 @@ class SiteChange:
     def _answering(self) -> list[str]:
         names = set(map(name_of, self._rollout.answering()))
         return [name for name in self._transport.inducts if name in names]
+
+
+def _could_keep_a_token_alive(plan: SitePlan, lacking: Sequence[str]) -> list[str]:
+    """Of the stations that lack the plan. An induct station may be running behind a cut, and a majority of
+    the eject stations would confirm an old plan (`induct/plan_confirmation.py`)."""
+    inducts, ejects = ({*map(name_of, plan.existing(kind))} for kind in (Kind.INDUCT, Kind.EJECT))
+    ejects_count = len(ejects.intersection(lacking)) >= majority(len(ejects))
+    return [name for name in lacking if name in inducts or ejects_count]
 
 
 def _refuse_if_any(objections: Sequence[Objection], status: int = REFUSED) -> None:
