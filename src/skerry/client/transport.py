@@ -191,13 +191,14 @@ class Transport:
         path: str,
         body: Mapping[str, object] | None = None,
         timeout_s: float = _ATTEMPT_S,
+        token: str | None = None,
     ) -> Reply:
         """One attempt. If the station finds its stamp stale, it is sent again at once with the new one."""
         pool, url = self._route(induct, path)
         write, sent = (induct, _subject(path, body)), True
         try:
             for _ in range(_STALE_TRIES):
-                headers = self._headers(induct) | {STAMP_HEADER: self._stamps.get(induct, NO_STAMP)}
+                headers = self._headers(induct, token) | {STAMP_HEADER: self._stamps.get(induct, NO_STAMP)}
                 answer = pool.request(method, url, headers=headers, json=body, timeout=timeout_s)
                 self._stamps[induct] = answer.headers.get(STAMP_HEADER, NO_STAMP)
                 if answer.status_code != HTTPStatus.PRECONDITION_FAILED:
@@ -287,8 +288,9 @@ class Transport:
             self._pools.setdefault(induct, httpx.Client(verify=self._tls, trust_env=False))
         return self._pools[induct], address + path
 
-    def _headers(self, induct: str) -> dict[str, str]:
-        return {"Authorization": f"Bearer {self.token}", STATION_HEADER: induct}
+    def _headers(self, induct: str, token: str | None = None) -> dict[str, str]:
+        shown = self.token if token is None else _checked_token(token, "token")
+        return {"Authorization": f"Bearer {shown}", STATION_HEADER: induct}
 
     def _read_endpoints(self) -> Endpoints:
         expected = f"{self._path}: expected the endpoints.json of `skerry up` or `init`"

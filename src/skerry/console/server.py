@@ -11,13 +11,13 @@ from typing import Annotated, Any
 
 import msgspec
 from fastapi import APIRouter, Depends, FastAPI, Request, Response
-from fastapi.responses import FileResponse
-from fastapi.staticfiles import StaticFiles
 
 from skerry.console.page_model import NotYet, PageSource
 from skerry.http_server import HttpServer, new_app, problem
 
-_STATIC = Path(__file__).with_name("static")
+# They are kept in memory, since an open file for each connection would double the descriptors.
+_FILES = {path.name: path.read_bytes() for path in Path(__file__).with_name("static").iterdir()}
+_MEDIA_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
 _POLL_S = 0.1
 _HOLD_S = 5.0  # how long a request waits for the next frame
 _FOUND = 6
@@ -48,7 +48,6 @@ def page_application(source: PageSource, **options: Any) -> FastAPI:
     app.state.source = source
     app.add_exception_handler(NotYet, _say_why_not_yet)
     app.include_router(_router)
-    app.mount("/static", StaticFiles(directory=_STATIC))
     return app
 
 
@@ -70,7 +69,14 @@ _Source = Annotated[PageSource, Depends(_source_of)]
 
 @_router.get("/")
 async def _page() -> Response:
-    return FileResponse(_STATIC / "index.html")
+    return await _file("index.html")
+
+
+@_router.get("/static/{name}")
+async def _file(name: str) -> Response:
+    if name not in _FILES:
+        return problem(404, "no such file")
+    return Response(_FILES[name], media_type=_MEDIA_TYPES.get(Path(name).suffix))
 
 
 @_router.get("/api/floor")

@@ -6,7 +6,6 @@ the browser is on the console's own machine.
 """
 
 import asyncio
-import hmac
 import time
 from ipaddress import ip_address
 from math import inf
@@ -66,9 +65,10 @@ class _Visitors:
     def __init__(self, site: Path, ca_file: Path | None, client: Client, view: SiteView) -> None:
         self._site = site
         self._ca_file = ca_file
-        self._client = client
+        self._transport = client.transport
         self._view = view
-        self._accepted_at: dict[str, float] = {}
+        self._accepted_at = {client.transport.token: -inf}  # so it gets in while no station answers
+        self._strangers_turn = asyncio.Lock()
 
     async def admit(self, request: Request) -> None:
         if request.scope["path"].startswith("/api/"):
@@ -104,11 +104,9 @@ class _Visitors:
     async def _may_look(self, token: str) -> bool:
         if not token:
             return False
-        if hmac.compare_digest(token.encode(errors="replace"), self._client.transport.token.encode()):
-            return True
         if time.monotonic() < self._accepted_at.get(token, -inf) + _TRUST_S:
             return True
-        accepted = await asyncio.to_thread(self._stations_accept, token)
+        accepted = await self._ask_stations(token)
         was_accepted = self._accepted_at.pop(token, None) is not None
         if accepted or (accepted is None and was_accepted):  # an outage shuts out nobody who was let in
             self._accepted_at[token] = time.monotonic()
@@ -116,14 +114,29 @@ class _Visitors:
                 del self._accepted_at[next(iter(self._accepted_at))]
         return token in self._accepted_at
 
+    async def _ask_stations(self, token: str) -> bool | None:
+        """Unknown tokens take turns. A turn ends with its thread, which outlasts a closed connection."""
+        if token in self._accepted_at:
+            return await asyncio.to_thread(self._stations_accept, token)
+        await self._strangers_turn.acquire()
+        asking = asyncio.create_task(asyncio.to_thread(self._stations_accept, token))
+        asking.add_done_callback(lambda _: self._strangers_turn.release())
+        return await asyncio.shield(asking)
+
     def _stations_accept(self, token: str) -> bool | None:
         """None if no station answers."""
-        try:
-            with Client(self._site, self._ca_file, 0.0, token) as hub:
-                reply = hub.transport.insist_at_any(self._view.answering[:2], "GET", "/v1/station")
-        except BadInput:
-            return False
-        return None if reply.unknown else reply.ok
+        accepted = None
+        # No station counts as answering once the console's own token is revoked.
+        for station in (self._view.answering or self._transport.inducts)[:2]:
+            try:
+                reply = self._transport.ask(station, "GET", "/v1/station", token=token)
+            except BadInput:
+                return False
+            if reply.ok:
+                return True
+            if not reply.unknown:
+                accepted = False
+        return accepted
 
 
 def _token_of(request: Request) -> str:
