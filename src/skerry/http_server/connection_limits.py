@@ -2,6 +2,9 @@
 
 A connection is always read, so that its end is seen at once, and that ends every request on it. While one
 request waits for the answer to another, nothing more is parsed: a parsed head takes many times its bytes.
+
+A client may close its half as soon as it has sent a request, which looks just like an end. So that one
+request is still answered, unless the answer is a stream.
 """
 
 import asyncio
@@ -14,7 +17,7 @@ from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any
 
-from starlette.types import Receive, Scope, Send
+from starlette.types import Message, Receive, Scope, Send
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 
 from skerry.http_server.application import BODY_BYTES, problem
@@ -62,7 +65,7 @@ class BoundedConnection(HttpToolsProtocol):
         self._unanswered: deque[RequestResponseCycle] = deque()
         self._in_body = False  # which includes the chunks' sizes, extensions and trailers
         self._part_bytes = 0  # of the head or the body that is being read
-        self._ended = False
+        self._ended = self._half_closed = False
         self._progress_at = self.loop.time()
         self._request_began: float | None = self._progress_at
 
@@ -123,6 +126,14 @@ class BoundedConnection(HttpToolsProtocol):
             if pipelined > _PIPELINED or len(self._unparsed) > _PIPELINED_BYTES:
                 self.drop()
 
+    def eof_received(self) -> bool:  # type: ignore[override]
+        """Whether the connection stays open. TLS has no halves."""
+        is_whole = len(self._unanswered) == 1 and self._request_began is None
+        if is_whole and not self.cycle.response_started and self.transport.can_write_eof():
+            self._half_closed, self.cycle.keep_alive = True, False
+            self._request_began = self.loop.time()  # the client may be gone, so the answer has a deadline
+        return self._half_closed
+
     def pause_writing(self) -> None:
         super().pause_writing()
         stalled = [
@@ -166,8 +177,13 @@ class BoundedConnection(HttpToolsProtocol):
         self.refuse(400, msg)
 
     async def _answer(self, scope: Scope, receive: Receive, send: Send) -> None:
+        async def send_no_stream_if_half_closed(message: Message) -> None:
+            await send(message)
+            if self._half_closed and self.cycle.chunked_encoding:
+                self.drop()
+
         try:
-            await self._app(scope, receive, send)
+            await self._app(scope, receive, send_no_stream_if_half_closed)
         except asyncio.CancelledError:  # Uvicorn would answer 500
             if not self._ended:  # so it is the event loop that ends
                 self.tasks.clear()

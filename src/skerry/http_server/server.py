@@ -17,6 +17,7 @@ from starlette.types import ASGIApp
 from skerry.http_server.connection_limits import BoundedConnection
 
 _CONNECTIONS = 512
+_HANDSHAKES = 128  # of them; OpenSSL makes room for whatever length a hello announces, up to 128 kB
 _ACCEPTED_AT_ONCE = 16
 _KERNEL_BUFFER_BYTES = 65_536  # for each connection and direction; Linux doubles it
 _ACCEPT_AGAIN_S = 0.1
@@ -93,8 +94,10 @@ class HttpServer(uvicorn.Server):
                     accepted.append(self._listener.accept())
             await asyncio.gather(*(self._open(sock, address[0]) for sock, address in accepted))
             self._forget_closed()
+            while len(in_handshake := [one for one in self._connections if not one.transport]) > _HANDSHAKES:
+                self._make_room(in_handshake)
             while len(self._connections) > _CONNECTIONS:
-                self._make_room()
+                self._make_room(self._connections)
 
     async def _open(self, sock: socket.socket, host: str) -> None:
         connection = self._new_connection(host, config=self.config, server_state=self.server_state)
@@ -108,8 +111,8 @@ class HttpServer(uvicorn.Server):
     def _forget_closed(self) -> None:
         self._connections = [one for one in self._connections if one in self.server_state.connections]
 
-    def _make_room(self) -> None:
-        strangers = [one for one in self._connections if not one.caller.has_token] or self._connections[-1:]
+    def _make_room(self, among: list[BoundedConnection]) -> None:
+        strangers = [one for one in among if not one.caller.has_token] or among[-1:]
         ((host, _),) = Counter(one.caller.host for one in strangers).most_common(1)
         oldest = next(one for one in strangers if one.caller.host == host)
         oldest.refuse(503, "there are too many connections")
