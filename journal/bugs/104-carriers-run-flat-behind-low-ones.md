@@ -17,3 +17,6 @@ A low carrier that has waited 270 s in the line of a running station gives it up
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Twelve runs with three to seven carriers of mixed charge at a dead chute: none ran flat.

@@ -23,3 +23,8 @@ A stream whose reader takes nothing for 75 s is dropped, and has to resume from 
 ## What was tried and failed
 The limits on bytes and time were not enough. With 512 strangers who asked for `/openapi.json` 32 times each and read nothing, the station grew by 108 MB and a client with a token waited 2 s.
 So only 32 such connections may have unread answers, and strangers take turns.
+
+## Attempt to break it
+Floods of idle connections, long heads, unread answers, upgrades and junk were sent to a real station, with and without TLS, and to the console. Nothing stopped, and each served afterwards.
+TLS hellos that announce 128 kB took a station 139 MB above its start, where the bound is 96. Now only 128 connections may be in their handshake, and the same floods add 54 MB
+(`test_few_connections_may_be_in_their_handshake`). The cost: in a burst or a flood from one host, a handshake is dropped once 128 newer ones are under way. The console had more: bug 128. The dashboard shares its server, and was not flooded.

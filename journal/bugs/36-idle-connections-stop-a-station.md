@@ -20,3 +20,6 @@ When a listener is full, a connection that has shown no token, such as a scraper
 
 ## What was tried and failed
 Nothing. An address that is in use or is not the machine's, and a radio interface that does not exist, still exit with 2: they mean a second copy, a moved node or a wrong setting.
+
+## Attempt to break it
+With a limit of 1,024 descriptors, a station under those floods held at most 545. A missing radio interface no longer exits with 2 (bug 51).

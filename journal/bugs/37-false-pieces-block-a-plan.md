@@ -23,3 +23,7 @@ Pieces from an earlier release have no paths: they are taken, but not protected.
 ## What was tried and failed
 Nothing was built and dropped. Starting a stalled download again would not stand a stranger who goes on sending. Pieces that the operator signs would stand even a flood, but plans and ballots that are
 on disks already have no such signatures. As it is, some 2,000 false datagrams between two true pieces still start a download again, for as long as that flood lasts.
+
+## Attempt to break it
+On a real site, overheard datagrams were replayed and altered, with their senders' addresses, during eight revocations and restarts. All were made, and truly reported.
+But a download is pushed out by far fewer false pieces than was thought: bug 130, which is open.

@@ -25,3 +25,8 @@ Stations that the plan has added count before they have ever run. Until then the
 ## What was tried and failed
 A bare 503 made `skerry status` call such a station down, and `skerry retire` no longer saw that it was alive. The 503 now has its name and phase.
 One peer that is itself confirmed is no proof either: it may have been cut off during the revocation.
+
+## Attempt to break it
+On real sites of five and six, one dead station stopped no other after a restart of all. With all but two gone, the runbook brought both sites back.
+A station that was paused during a revocation answered 401 as it woke. A station with an empty disk did take a revoked token, when its witness had missed the revocation: bug 127. So did the console: bug 128.
+As documented, a site of five waits after a restart if one of its two eject stations is dead as well.

@@ -21,3 +21,7 @@ and promise 4 in 24 and 23. That is 966 and 854 violations of the first, and 112
 
 ## What was tried and failed
 Starting the auction afresh under a new key was not tried. It would take every honest claim out of the views at each change of key.
+
+## Attempt to break it
+In 500 runs of the auction's rig, a captured robot forged up to six claims, epochs, adverts and jumps of the clock, and was revoked. The honest robot always claimed the parcel again.
+With the second station switched off, 9 runs with a jump of the clock ended with the robot on its way to look at that station. The rig's robots don't move, so that was not followed further.

@@ -17,3 +17,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A client that closed its half after asking for `/healthz` no longer got an answer: bug 129.

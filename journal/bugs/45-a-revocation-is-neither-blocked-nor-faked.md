@@ -27,3 +27,5 @@ Nothing.
 
 ## Attempt to break it
 Replayed, reflected and wrapped answers were thought through, and no way was found. A missing `site.toml` blocked a revocation, with exit status 2. It no longer does (`test_nor_does_a_draft_that_is_gone`).
+
+Replayed and altered answers were then sent to the real command, and misled it in nothing. But the key of the robot that was to be revoked could block it: bug 126.

@@ -19,3 +19,6 @@ A station with a dead radio is looked at later while parcels elsewhere wait uncl
 
 ## What was tried and failed
 Nothing. A fixed rest between searches was passed over, since it gives no bound for a parcel that is heard only on the way.
+
+## Attempt to break it
+Twelve random floors, with one robot and three to six stations: the parcel was always fetched, within 312 s.

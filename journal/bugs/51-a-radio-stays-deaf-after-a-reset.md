@@ -17,3 +17,7 @@ A new socket for each frame while the radio is down. `skerry status` does not sh
 
 ## What was tried and failed
 Nothing. Joining again on the same sockets was passed over, since each reset would leave a membership behind.
+
+## Attempt to break it
+An interface that was missing at the start gave exit status 2. It now gives 3, and the radio is opened before the node's addresses, which may be on it (`test_nor_is_a_radio_interface_that_is_not_there_yet`).
+So a mistyped `radio_interface` is tried again and again, with its message each time.

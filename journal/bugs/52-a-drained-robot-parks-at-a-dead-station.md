@@ -17,3 +17,7 @@ A drained robot drives on its own if its station is down, drained or not serving
 
 ## What was tried and failed
 Nothing. The silence of the dock session can't be used, since with berths that session begins anew at each turn.
+
+## Attempt to break it
+With every berth of the dead station blocked, the robot stayed in the line for good. Time in the line now counts as unanswered
+(`test_a_drained_robot_tries_another_station_if_every_berth_of_a_dead_one_is_blocked`). So it also leaves a living station after 45 s in its line.

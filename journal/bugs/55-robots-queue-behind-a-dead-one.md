@@ -19,3 +19,6 @@ With 30 robots on `small-chargers.map`, the batteries of `short-batteries.toml` 
 
 ## What was tried and failed
 Nothing. A time-out in the queue was passed over, since it would also send robots away from a living holder.
+
+## Attempt to break it
+Twelve runs with three to seven low robots behind a dead one, half of them with a restart in the queue: none ran flat.

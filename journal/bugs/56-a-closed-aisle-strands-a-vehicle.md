@@ -18,3 +18,7 @@ The pilot holds one earlier floor until its next order.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A robot that restarts while its vehicle is in the closed aisle never leads it out. That is open (`test_it_is_led_out_though_its_robot_restarts`).
+The new floor alone doesn't show whether the vehicle was caught there or was put there, so a mend has to keep the earlier floor on the disk.

@@ -21,3 +21,5 @@ Nothing.
 
 ## Attempt to break it
 Reflected votes, votes inside a challenge and votes under an eject station's key were thought through. No finding.
+
+Replayed and altered votes were then sent to real stations as they restarted, and the next revocation was made each time.
