@@ -193,6 +193,7 @@ class Transport:
         body: Mapping[str, object] | None = None,
         timeout_s: float = _ATTEMPT_S,
         stamp: str | None = None,
+        token: str | None = None,
     ) -> Reply:
         """One attempt. If the station finds its stamp stale, it is sent again at once with the new one.
 
@@ -202,7 +203,7 @@ class Transport:
         write, sent, expired_at = (induct, _subject(path, body)), True, 0.0
         try:
             for _ in range(_STALE_TRIES):
-                headers = self._headers(induct) | {STAMP_HEADER: stamp or self.last_stamp(induct)}
+                headers = self._headers(induct, token) | {STAMP_HEADER: stamp or self.last_stamp(induct)}
                 expired_at = time.monotonic() + WRITE_LIFE_S
                 answer = pool.request(method, url, headers=headers, json=body, timeout=timeout_s)
                 if STAMP_HEADER in answer.headers:  # the station itself has answered, and is done with it
@@ -300,8 +301,9 @@ class Transport:
             self._pools.setdefault(induct, httpx.Client(verify=self._tls, trust_env=False))
         return self._pools[induct], address + path
 
-    def _headers(self, induct: str) -> dict[str, str]:
-        return {"Authorization": f"Bearer {self.token}", STATION_HEADER: induct}
+    def _headers(self, induct: str, token: str | None = None) -> dict[str, str]:
+        shown = self.token if token is None else _checked_token(token, "token")
+        return {"Authorization": f"Bearer {shown}", STATION_HEADER: induct}
 
     def _read_endpoints(self) -> Endpoints:
         expected = f"{self._path}: expected the endpoints.json of `skerry up` or `init`"
