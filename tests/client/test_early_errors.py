@@ -1,7 +1,8 @@
 """After an early error, a copy of a robot's drain may still be on its way to the station."""
 
 import json
-import time
+from threading import current_thread
+from types import SimpleNamespace
 
 import httpx
 import pytest
@@ -16,9 +17,15 @@ def test_the_next_station_is_asked_only_once_an_unanswered_drain_has_expired(
 ):
     inducts = {"induct-0": "http://first", "induct-1": "http://second"}
     (tmp_path / "endpoints.json").write_text(json.dumps({"inducts": inducts, "token": "t"}))
-    slept, asked_after = [], []
+    slept, asked_after, this_test = [], [], current_thread()
+
+    def sleep(for_s):
+        if current_thread() is this_test:
+            slept.append(for_s)
 
     def answer(self, request, **more):
+        if current_thread() is not this_test:  # it follows a stream that an earlier test has left open
+            raise httpx.ConnectError("gone")
         asked_after.append(sum(slept))
         if request.url.host == "second":
             return httpx.Response(200, json={"detail": "done"}, headers={STAMP_HEADER: "s"})
@@ -29,8 +36,8 @@ def test_the_next_station_is_asked_only_once_an_unanswered_drain_has_expired(
         )
 
     monkeypatch.setattr(httpx.Client, "send", answer)
-    monkeypatch.setattr(time, "sleep", slept.append)
-    monkeypatch.setattr(time, "monotonic", lambda: 100.0 + sum(slept))
+    clock = SimpleNamespace(sleep=sleep, monotonic=lambda: 100.0 + sum(slept))
+    monkeypatch.setattr("skerry.client.transport.time", clock)
     with Client(tmp_path) as hub:
         hub.drain("robot-0")
     assert asked_after == [0, WRITE_LIFE_S * waits]
