@@ -32,6 +32,8 @@ Backup = dict[Path, bytes]
 
 SKERRY = [sys.executable, "-B", "-m", "skerry"]
 OPERATOR, CLIENTS = "10.77.0.1", "10.77.0.2"
+# Left to itself, a bridge takes the lowest address of its ports, so a new machine could cut others off.
+_HUB_MAC = "02:00:00:00:00:01"
 REAL_TIMERS = {"give_up_s": 270, "grace_s": 120, "overdue_s": 30, "withhold_s": 60}
 SHORT_TIMERS = {"give_up_s": 50, "grace_s": 25, "overdue_s": 10, "withhold_s": 20}
 
@@ -97,7 +99,8 @@ class Site:
             "-batch",
             "-",
             text=(
-                "link set lo up\nlink add name hub type bridge mcast_snooping 0\nlink set hub up\n"
+                "link set lo up\n"
+                f"link add name hub address {_HUB_MAC} type bridge mcast_snooping 0\nlink set hub up\n"
                 f"address add {OPERATOR}/16 dev hub\naddress add {CLIENTS}/16 dev hub\n"
             ),
         )
