@@ -121,3 +121,21 @@ NO_DISK = line(6, "disk", node="robot-0", kind="empty")
 )
 def test_unconfirmed_is_excused_only_where_nobody_can_know(middle, excused):
     assert ("C14" not in broken(record(middle, "undeliverable", "unconfirmed"))) == excused
+
+
+@pytest.mark.parametrize(
+    ("t", "detail", "found"),
+    [
+        (21, "waiting for eject-0 to confirm the plan", set()),
+        (21, "something else", {"R1"}),
+        (31, "waiting for eject-0 to confirm the plan", {"R1"}),
+    ],
+)
+def test_a_bad_request_may_get_503_only_while_a_new_start_waits_for_witnesses(t, detail, found):
+    probe = {"task": None, "promise": "R1", "expect": [413], "type": "application/problem+json"}
+    events = [
+        line(20, "start", node="induct-0"),
+        request(t, "probe", 503, {"detail": detail}, **probe),
+        line(30, "settled", t0=25, whole=True, judged=True, trouble=None),
+    ]
+    assert broken(delivery() + events) == found

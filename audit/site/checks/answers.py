@@ -13,6 +13,7 @@ from audit.site.checks.evidence import (
     name_of,
     sent,
 )
+from audit.site.record import Event
 
 
 def check_newest(judge: Judge) -> None:
@@ -114,6 +115,16 @@ def check_late_copies(judge: Judge) -> None:
         )
 
 
+def _awaits_witnesses(judge: Judge, event: Event) -> bool:
+    """A 503 from a station that has just started, and looks at no request until its plan is confirmed."""
+    starts = [one["t"] for one in judge.of["start"] if one["node"] == event["at"] and one["t"] < event["t"]]
+    return (
+        event["status"] == 503
+        and "confirm the plan" in event["answer"].get("detail", "")
+        and event["t0"] < judge.settled_after(max(starts, default=0))
+    )
+
+
 def check_answers(judge: Judge) -> None:
     forbidden = {one["forbidden"]: one for one in judge.http if "forbidden" in one}
     acted = {task.barcode for task in judge.tasks.values() if task.sightings or task.lifts} & set(forbidden)
@@ -139,7 +150,8 @@ def check_answers(judge: Judge) -> None:
             )
         if "expect" in event and status:
             saved = status == 201 or event.get("forbidden") in acted
-            ok = status in event["expect"] and not saved and not event["answer"].get("barcodes")
+            refused = status in event["expect"] or _awaits_witnesses(judge, event)
+            ok = refused and not saved and not event["answer"].get("barcodes")
             judge.case(
                 event["promise"],
                 ok,
