@@ -14,6 +14,7 @@ Request = dict[str, Any]  # the arguments of `send`
 
 ENDED = ("delivered", "undeliverable", "cancelled")
 UNKNOWN = (0, 503)
+NEEDS_STAMP = (412, 428)  # nothing changed, and the request is to be repeated with the answer's stamp
 MARK = "PKG"  # in every barcode, so that a leak can be found
 
 
@@ -131,6 +132,10 @@ def drain(station: str, node: str, on: bool) -> Request:
     }
 
 
+def accept_loss_at(station: str) -> Request:
+    return {"station": station, "method": "POST", "path": "/v1/station/accept-loss", "op": "accept_loss"}
+
+
 class Submitted(Protocol):
     """Keeps track of the parcels that writers submit."""
 
@@ -140,27 +145,26 @@ class Submitted(Protocol):
 
 
 class Writer:
-    """One client, which makes one request at a time. A bare one sends neither of the two extra headers."""
+    """One client, which makes one request at a time. A bare one sends the extra headers only after a 428."""
 
     def __init__(self, warehouse: Submitted, stamped: bool = True) -> None:
         self.warehouse, self.site, self.stamped = warehouse, warehouse.site, stamped
         self.stamps: dict[str, str] = {}
 
-    def _headers(self, station: str) -> dict[str, str]:
-        return (
-            {"Skerry-Station": station, "Skerry-Stamp": self.stamps.get(station, "none")}
-            if self.stamped
-            else {}
-        )
+    def _headers(self, station: str, stamped: bool) -> dict[str, str]:
+        headers = {"Skerry-Station": station, "Skerry-Stamp": self.stamps.get(station, "none")}
+        return headers if stamped else {}
 
     def insist(self, request: Request, patience: float = 8) -> int:
         end, station = self.site.now() + patience, request["station"]
+        stamped = self.stamped
         while True:
-            status, _, stamp = send(self.site, headers=self._headers(station), **request)
+            status, _, stamp = send(self.site, headers=self._headers(station, stamped), **request)
+            stamped |= status == 428
             self.stamps[station] = stamp or self.stamps.get(station, "none")
-            if status not in (*UNKNOWN, 412) or self.site.now() > end:
+            if status not in (*UNKNOWN, *NEEDS_STAMP) or self.site.now() > end:
                 return status
-            time.sleep(0 if status == 412 else 0.4)
+            time.sleep(0 if status in NEEDS_STAMP else 0.4)
 
     def submit(self, parcel: Parcel, patience: float = 8) -> int:
         self.warehouse.note(parcel)
@@ -174,7 +178,7 @@ class Writer:
             self.stamps[request["station"]] = (
                 send(self.site, request["station"], "GET", "/healthz")[2] or "none"
             )
-        headers, sent = self._headers(request["station"]), self.site.now()
+        headers, sent = self._headers(request["station"], self.stamped), self.site.now()
         self.site.record.add("held", op=request["op"], task=request.get("task"), at=request["station"])
         time.sleep(0.01)
         return lambda: send(self.site, headers=headers, given_up=sent, **request)[0]

@@ -31,6 +31,7 @@ def judged_record(events: list[Event]) -> Judge:
         answers.check_newest,
         answers.check_belts,
         answers.check_late_copies,
+        answers.check_bare_writes,
         answers.check_answers,
         answers.check_availability,
         answers.check_ends,

@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 from urllib.parse import quote
 
-from audit.site.clients import ENDED, MARK, UNKNOWN, Parcel, Request, Writer, connect, send
+from audit.site.clients import ENDED, MARK, NEEDS_STAMP, UNKNOWN, Parcel, Request, Writer, connect, send
 from audit.site.deployment import Site
 
 
@@ -157,7 +157,7 @@ class Warehouse:
         late: list[Callable[[], int]] = []
 
         def perhaps_lose(request: Request) -> None:
-            if writer.stamped and dice.random() < 0.4:
+            if dice.random() < 0.4:
                 late.append(writer.lose(request))
 
         self.note(parcel)
@@ -176,13 +176,13 @@ class Warehouse:
                 ]
             )
             perhaps_lose(request)
-            if (status := writer.insist(request)) in (*UNKNOWN, 412):
+            if (status := writer.insist(request)) in (*UNKNOWN, *NEEDS_STAMP):
                 break
         for deliver in late:
             self._spawn(
                 lambda deliver, wait_s: (self.quiet.wait(wait_s), deliver()), deliver, dice.uniform(0, 12)
             )
-        return status not in (*UNKNOWN, 412)
+        return status not in (*UNKNOWN, *NEEDS_STAMP)
 
     def _read(self, dice: random.Random) -> None:
         while not self.quiet.wait(0.12):

@@ -125,6 +125,24 @@ def _awaits_witnesses(judge: Judge, event: Event) -> bool:
     )
 
 
+def check_bare_writes(judge: Judge) -> None:
+    """Only a write with no stamp gets 428, and never the first request that names a barcode."""
+    for event in judge.http:
+        if event["status"] != 428:
+            continue
+        needless = bool(event["stamp"])
+        if event["op"] == "submit":
+            barcode = judge.tasks[event["task"]].barcode
+            needless |= not any(
+                one is not event and one["t0"] < event["t"]
+                for task in judge.tasks.values()
+                if task.barcode == barcode
+                for one in task.requests
+            )
+        text = f"{event['op']} at {event['at']} got 428, and could be no bare late copy"
+        judge.case("C18", not needless, event["t"], text, event.get("task"), event)
+
+
 def check_answers(judge: Judge) -> None:
     forbidden = {one["forbidden"]: one for one in judge.http if "forbidden" in one}
     acted = {task.barcode for task in judge.tasks.values() if task.sightings or task.lifts} & set(forbidden)

@@ -62,7 +62,7 @@ def check_derived(judge: Judge) -> None:
         follow("B10", node, ABOUT_ANSWERS)
     wrong = {id(failure.event) for failure in judge.failures if failure.promise in (*ABOUT_ANSWERS, "S3")}
     for event in judge.http:
-        if event["status"] in (0, 412, 503) or not (event.get("task") or event.get("promise") == "S3"):
+        if event["status"] in (0, 412, 428, 503) or not (event.get("task") or event.get("promise") == "S3"):
             continue
         is_right = id(event) not in wrong and not event.get("wrong", set()) & ABOUT_ANSWERS
         text = f"{event['op']} at {event['at']} got {event['status']} {event['answer'].get('state', '')}"

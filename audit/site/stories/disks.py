@@ -2,7 +2,7 @@
 
 import time
 
-from audit.site.clients import Parcel, Writer, send
+from audit.site.clients import Parcel, Writer, accept_loss_at
 from audit.site.stories.stage import Stage, carried, inducts, need, story
 
 
@@ -93,7 +93,7 @@ def lost_disks(stage: Stage) -> None:
             for station in (parcel.induct, "induct-5"):
                 warehouse.read(parcel, station)
         for station in site.in_service():
-            send(site, station, "POST", "/v1/station/accept-loss", op="accept_loss")
+            writer.insist(accept_loss_at(station), 2)
     stage.settle()
 
 

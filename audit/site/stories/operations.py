@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 from typing import Any
 
-from audit.site.clients import ENDED, drain, send
+from audit.site.clients import ENDED, accept_loss_at, drain, send
 from audit.site.deployment import rows_of
 from audit.site.stories.stage import Stage, inducts, need, story
 
@@ -33,7 +33,7 @@ def accept_loss(stage: Stage) -> None:
         site.heal()
         time.sleep(15)
         for station in near:
-            send(site, station, "POST", "/v1/station/accept-loss", op="accept_loss")
+            writer.insist(accept_loss_at(station), 2)
     stage.settle()
 
 
@@ -43,7 +43,9 @@ def retire(stage: Stage) -> None:
     site, warehouse, writer = stage.open(6, robots=3)
     warehouse.start_load(writers=3, extras=False)
     site.retire("induct-1", expect=[1])
-    send(site, "induct-2", "POST", "/v1/nodes/induct-1/retire", op="probe", promise="O3", expect=[409])
+    stamp = {"Skerry-Stamp": send(site, "induct-2", "GET", "/healthz")[2] or "none"}
+    path = "/v1/nodes/induct-1/retire"
+    send(site, "induct-2", "POST", path, headers=stamp, op="probe", promise="O3", expect=[409])
     parcels = [stage.save(writer, "induct-1", "eject-2") for _ in range(6)]
     need(warehouse.wait_for(parcels[0], ["picked_up", *ENDED]), "no pickup")
     with stage.episode("too few are left"):
