@@ -1,9 +1,10 @@
 """Late copies of requests, and drains."""
 
+import threading
 import time
 
-from audit.site.clients import Parcel, Writer, drain
-from audit.site.stories.stage import Stage, inducts, story
+from audit.site.clients import Parcel, Request, Writer, drain
+from audit.site.stories.stage import Stage, inducts, need, story
 
 
 def _late_copies(stage: Stage, stamped: bool) -> None:
@@ -72,6 +73,44 @@ def late_drain(stage: Stage) -> None:
 
 
 @story()
+def late_drain_at_heal(stage: Stage) -> None:
+    """As `late_drain`, but the split is brief, and ends while the late copy waits for a quorum."""
+    site, _, writer = stage.open(6)
+    for robot in ("robot-0", "robot-1"):
+        with stage.episode("a brief split"):
+            site.cut(inducts(0), inducts(1, 2, 3, 4, 5))
+            late = Writer(stage.warehouse).lose(drain("induct-0", robot, True))
+            for on in (True, False):
+                writer.insist(drain("induct-1", robot, on))
+            threading.Timer(0.2, site.heal).start()
+            late()
+        stage.settle()
+
+
+@story("B11")
+def late_bare_on_lost_disks(stage: Stage) -> None:
+    """A bare submission is held back, and its repeat gets 429. It arrives once the disk has been replaced."""
+    site, warehouse, careful = stage.open(max(stage.size, 3), queue=1, robots=1, without=["robot"])
+    writer, station = Writer(warehouse, stamped=False), "induct-0"
+    for kind in ("empty", "old", "empty", "old"):
+        with stage.episode("backup"):
+            site.kill(station)
+            old = site.backup(station)
+        stage.settle()
+        filler, refused = stage.save(careful, station), warehouse.parcel(station)
+        with stage.episode("a late copy meets another disk"):
+            late = writer.lose(refused.submit())
+            need(writer.submit(refused) == 429, "the station was not full")
+            site.kill(station)
+            site.replace_disk(station, kind, old if kind == "old" else None)
+            site.start(station)
+            need(careful.insist(filler.cancel(), 40) == 200, "no cancel")
+            late()
+            careful.insist(refused.cancel())
+        stage.settle()
+
+
+@story()
 def drains(stage: Stage) -> None:
     """No copy is late. Each drain is acknowledged before the next is sent, at a station behind a cut."""
     site, warehouse, writer = stage.open(6, robots=2)
@@ -97,3 +136,39 @@ def drains(stage: Stage) -> None:
         writer.submit(warehouse.parcel("induct-3"), 10)
     stage.settle()
     writer.insist(drain("induct-3", "induct-3", False))
+
+
+@story()
+def rival_clients(stage: Stage) -> None:
+    """Several clients submit, change and cancel one parcel at the same moment, while stations stop."""
+    site, warehouse, _ = stage.open(stage.size, robots=4)
+    warehouse.start_load(writers=0, readers=3, extras=False)
+    writers = [Writer(warehouse, stamped=number % 2 > 0) for number in range(6)]
+
+    def act(writer: Writer, parcel: Parcel, change: Request, wait_s: float) -> None:
+        if writer.submit(parcel, 20) in (200, 201):
+            time.sleep(wait_s)
+            writer.insist(change, 20)
+
+    for _ in range(30):
+        parcel, wait_s = warehouse.parcel("induct-0"), stage.dice.choice([0, 0, 0.02, 0.3])
+        changes = [*map(parcel.redirect, site.nodes("eject")), *map(parcel.prioritise, (1, 5, 9))]
+        if stage.dice.random() < 0.5:
+            changes[-1] = parcel.cancel()
+        warehouse.note(parcel)
+        threads = [
+            threading.Thread(target=act, args=[writer, parcel, change, wait_s])
+            for writer, change in zip(writers, changes, strict=True)
+        ]
+        with stage.episode("rival clients"):
+            for thread in threads:
+                thread.start()
+            if stage.dice.random() < 0.4:
+                time.sleep(stage.dice.uniform(0, wait_s + 0.05))
+                node = stage.dice.choice(["induct-0", stage.dice.choice(site.in_service())])
+                site.kill(node)
+                site.start(node)
+            for thread in threads:
+                thread.join()
+        time.sleep(stage.dice.uniform(0, 2))
+    stage.settle()

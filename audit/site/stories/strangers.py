@@ -13,8 +13,9 @@ from typing import Any
 
 from msgspec import msgpack
 
+from audit.site.clients import send
 from audit.site.deployment import CLIENTS
-from audit.site.stories.stage import Stage, carried, need, story
+from audit.site.stories.stage import Stage, carried, inducts, need, story
 from audit.site.stories.transfers import overhear, tapped
 
 _DESCRIPTORS = 1024  # what systemd gives a service
@@ -152,4 +153,48 @@ def replayed_ask(stage: Stage) -> None:
     ):
         parcels = [stage.save(writer, "induct-0") for _ in range(4)]
         warehouse.wait_for(parcels[-1], seconds=30)
+    stage.settle()
+
+
+@story("S3")
+def stale_witnesses(stage: Stage) -> None:
+    """Four stations return behind a cut, from before a token was revoked. Its holder confirms their plan."""
+    site, warehouse, writer = stage.open(6, robots=1)
+    stale = [*inducts(0, 1), "eject-0", "eject-1"]
+    with stage.episode("a token is added"):
+        token = site.new_token("former", "operate")
+        need(site.apply(change="token")[0] == 0, "no token was added")
+        version = re.findall(r"is version (\d+)", site.command("plan", "status", quiet=True)[1])[0]
+        site.kill(*stale)
+        for node in stale:
+            site.install(node)
+        backups = {node: site.backup(node) for node in stale}
+        site.start(*stale)
+    stage.settle()
+    with stage.episode("the token is revoked"):
+        site.edit(r"\[tokens\.former\][^\[]*", "")
+        need(site.apply(change="token")[0] == 0, "the token was not revoked")
+    parcel = carried(stage, writer, "induct-0")
+    with stage.episode("old disks behind a cut"):
+        site.kill(*stale)
+        site.cut(stale, [node for node in site.nodes() if node not in stale])
+        site.split_radio(stale)
+        for node in stale:
+            site.replace_disk(node, "old", backups[node])
+        site.start(*stale)
+        end = site.now() + 20
+        while site.now() < end:
+            for station in inducts(0, 1):
+                warehouse.read(parcel, station)
+                local = {"Host": "localhost", "X-Forwarded-For": "127.0.0.1", "Forwarded": "for=127.0.0.1"}
+                local["Skerry-Stamp"] = send(site, station, "GET", "/healthz")[2] or "none"
+                for method, path in (
+                    ("POST", f"/v1/station/confirm-plan?version={version}"),
+                    ("GET", "/v1/station"),
+                    ("GET", "/v1/floor"),
+                    ("GET", "/v1/robots"),
+                ):
+                    notes: dict[str, Any] = {"op": "probe", "promise": "S3", "expect": [401, 403, 503]}
+                    send(site, station, method, path, headers=local, token=token, **notes)
+            time.sleep(0.5)
     stage.settle()

@@ -185,6 +185,88 @@ def robot_forgets_unloading(stage: Stage) -> None:
     _robot_forgets(stage, "eject-0")
 
 
+def _station_forgets(stage: Stage, station: str) -> None:
+    """A station dies at each moment of a transfer, and is back on an old or empty disk."""
+    site, warehouse, writer = stage.open(max(stage.size, 3), robots=2, ejects=2, without=["robot-1"])
+    with stage.episode("backup"):
+        site.kill(station)
+        old = site.backup(station)
+        site.start(station)
+    for moment, kind in product(MOMENTS, ("old", "empty")):
+        stage.settle()
+        with stage.episode("a station loses its disk in a transfer", [station], moment=moment):
+            if not (parcel := _stop_at(stage, writer, station, moment, [station])):
+                raise SetupFailed("no transfer began")
+            site.kill(station)
+            site.replace_disk(station, kind, old if kind == "old" else None)
+            site.start(station)
+            writer.insist(stage.dice.choice([parcel.cancel(), parcel.redirect("eject-1")]), 15)
+            warehouse.wait_for(parcel, seconds=20)
+    stage.settle()
+
+
+@story("B11")
+def station_forgets_loading(stage: Stage) -> None:
+    _station_forgets(stage, "induct-0")
+
+
+@story("B11")
+def station_forgets_unloading(stage: Stage) -> None:
+    _station_forgets(stage, "eject-0")
+
+
+@story("O4")
+def retired_in_loading(stage: Stage) -> None:
+    """A station and its robot stop in a loading. The station is retired, and only then do both go on."""
+    site, warehouse, writer = stage.open(6, robots=1, ejects=1)
+    with stage.episode("a station is retired in a loading"):
+        moment = MOMENTS[stage.seed % len(MOMENTS)]
+        if not (parcel := _stop_at(stage, writer, "induct-0", moment, ["induct-0", "robot-0"])):
+            raise SetupFailed("no transfer began")
+        site.kill("induct-0")
+        time.sleep(3)
+        need(site.retire("induct-0") == 0, "a dead station could not be retired")
+        site.resume("robot-0")
+        site.start("induct-0", may_refuse=True)
+        warehouse.wait_for(parcel, seconds=site.rules["give_up_s"] + 30, station="induct-1")
+    stage.settle()
+    stage.save(writer, "induct-1")
+
+
+@story("O11")
+def keys_in_transfers(stage: Stage) -> None:
+    """The keys change while one side of a transfer is paused, so that it wakes on an old plan."""
+    site, warehouse, writer = stage.open(6, robots=1, ejects=1)
+    for station, moment in product(("induct-0", "eject-0"), MOMENTS):
+        node = stage.dice.choice(["robot-0", station])
+        with stage.episode("the keys change in a transfer", [node], moment=moment):
+            if not (parcel := _stop_at(stage, writer, station, moment, [node])):
+                raise SetupFailed("no transfer began")
+            site.command("keys", "rotate", "--patience", 3, change="keys")
+            site.resume(node)
+            warehouse.wait_for(parcel, seconds=25)
+    stage.settle()
+
+
+@story("O14")
+def full_disks_in_transfers(stage: Stage) -> None:
+    """A disk fills up at each moment of a transfer. Its node is then killed, and starts with room."""
+    site, warehouse, writer = stage.open(min(stage.size, 3), robots=1, ejects=1)
+    for station, moment in product(("induct-0", "eject-0"), MOMENTS):
+        node = stage.dice.choice(["robot-0", station, station])
+        with stage.episode("a disk fills up in a transfer", [node], moment=moment):
+            if not (parcel := _stop_at(stage, writer, station, moment, [node])):
+                raise SetupFailed("no transfer began")
+            site.fill_disk(node, True)
+            site.resume(node)
+            warehouse.wait_for(parcel, seconds=5)
+            site.kill(node)
+            site.start(node)
+            site.fill_disk(node, False)
+            warehouse.wait_for(parcel, seconds=25)
+        stage.settle()
+
+
 @story("O14")
 def robot_with_full_disk(stage: Stage) -> None:
     """The disk of the robot in the berth is full. Another robot has to carry the parcels."""
