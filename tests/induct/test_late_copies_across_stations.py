@@ -3,6 +3,7 @@
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, FakeSite
 from tests.induct.test_late_copies import stamp
+from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut
 
 GIVEN_UP_AFTER_S = 5.0
@@ -38,3 +39,15 @@ def test_a_stamp_serves_a_robots_drain_only_while_its_client_still_waits() -> No
     site.run(GIVEN_UP_AFTER_S / 2)
     assert site.ask(HOME, "drain_robot", 0, True, stamp=sent_with).code is StatusCode.STALE
     assert site.ask(HOME, "drain_robot", 0, True, stamp=stamp(site)).code is StatusCode.OK
+
+
+@known_issue(97, "a drain that was given up a moment ago undoes a later answer of another station")
+def test_a_drain_that_was_given_up_early_leaves_a_later_undoing_in_force() -> None:
+    site = FakeSite(6)
+    sent_with = stamp(site)
+    cut(site, [HOME])
+    assert site.ask(FIRST, "drain_robot", 0, False).code is StatusCode.OK
+    site.send(HOME, "drain_robot", 0, True, stamp=sent_with)
+    site.parted.clear()
+    site.run(30)
+    expect(not site.nodes[FIRST].drained_robots(), "the robot is drained")

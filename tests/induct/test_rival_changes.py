@@ -1,0 +1,30 @@
+"""Two clients change one parcel at the same moment."""
+
+import pytest
+
+from skerry.model.tasks import StatusCode
+from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
+from tests.known_issues import expect, known_issue
+
+
+@known_issue(96, "a change that has been read is refused, if another replaces it before its answer")
+@pytest.mark.parametrize(
+    ("verb", "field", "first", "second"),
+    [("redirect", "eject", OTHER_EJECT, EJECT), ("prioritise", "priority", 9, 1)],
+)
+def test_a_change_that_a_read_has_shown_is_not_refused(
+    verb: str, field: str, first: int, second: int
+) -> None:
+    for gap_ms in range(8):
+        site = FakeSite(late=[0])
+        site.submit("p")
+        site.run(1)
+        answers = site.send(HOME, verb, "p", first)
+        reads = site.send(HOME, "read", HOME, "p")
+        site.run(gap_ms / 1000)
+        assert site.ask(HOME, verb, "p", second).code is StatusCode.OK
+        site.start(0)
+        site.run(3)
+        assert reads[0].status
+        was_shown = getattr(reads[0].status.task_request, field) == first
+        expect(not (was_shown and answers[0].code is StatusCode.CONFLICT), f"409, {gap_ms} ms apart")
