@@ -139,3 +139,11 @@ def test_a_bad_request_may_get_503_only_while_a_new_start_waits_for_witnesses(t,
         line(30, "settled", t0=25, whole=True, judged=True, trouble=None),
     ]
     assert broken(delivery() + events) == found
+
+
+@pytest.mark.parametrize(
+    ("t", "stamp", "found"), [(1.5, None, {"C18", "B10"}), (2.5, "1", {"C18", "B10"}), (2.5, None, set())]
+)
+def test_only_a_bare_write_that_follows_another_request_may_get_428(t, stamp, found):
+    fields = {"body": {"eject": "eject-0", "priority": 0}, "type": "application/problem+json"}
+    assert broken([*delivery(), request(t, "submit", 428, {}, stamp=stamp, **fields)]) == found
