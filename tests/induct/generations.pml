@@ -20,7 +20,7 @@
  * else happens while a proposer gathers its quorum. STEPWISE drops that shortcut, and checks the round itself.
  *
  * REPLICAS, MOVED, GROWN, BALLOTS, CRASHES, LOST, RETIRE, REMOVE, WRITE_OFF, NEW_DISKS and STEPWISE set the size.
- * The other options each plant one bug.
+ * The other options each plant one bug. With LOST=1, COMMIT_ON_TWO_OF_THREE is none, and stands for larger ledgers.
  */
 #ifndef REPLICAS
 #define REPLICAS 6
@@ -44,8 +44,10 @@
 /* Quorums, by the size of a group. */
 #ifdef COMMIT_ON_THREE
 #define to_commit(size) 3
+#elif defined(COMMIT_ON_TWO_OF_THREE)
+#define to_commit(size) 2
 #else
-#define to_commit(size) ((size) <= 2 -> (size) : ((size) == 6 -> 4 : (size) - 1))
+#define to_commit(size) ((size) <= 3 -> (size) : ((size) == 6 -> 4 : (size) - 1))
 #endif
 #ifdef RECOVER_FROM_ONE_TOO_FEW
 #define to_recover(size) ((size) - 2)
