@@ -162,7 +162,8 @@ def empty_disk_after_retirements(stage: Stage) -> None:
     for station in inducts(4, 3, 2):
         with stage.episode("a retirement"):
             site.kill(station)
-            need(site.retire(station) == 0, "a dead station could not be retired")
+            flags = ["--accept-loss"] * (station == "induct-2")  # three replicas commit only on all three
+            need(site.retire(station, *flags) == 0, "a dead station could not be retired")
             need(stage.ready(site.in_service(), 40), "the ledgers did not move")
             time.sleep(4)
     parcel = carried(stage, writer, "induct-0")
