@@ -12,7 +12,7 @@ from skerry.cli import skerry as command_line
 from skerry.client import Client, Full, Refused, Unknown
 from tests.console.test_site_server import stamped, start_console
 from tests.known_issues import expect, known_issue
-from tests.runtime.bench import bench, eventually
+from tests.runtime.bench import bench, eventually, skerry
 
 HOME = "induct-0"
 
@@ -66,6 +66,20 @@ def test_a_late_copy_of_a_bare_request_undoes_no_answer(site, hub):
     send_bare(site, "POST", "/v1/tasks", {"id": "refused", "eject": "eject-0"})
     undone += ["a 429"] * len(hub.find("refused").tasks)
     assert not undone, undone
+
+
+def test_a_404_stops_a_bare_submission_only_if_its_token_could_have_sent_one(site):
+    reader = skerry("token", "add", "wall", "--role", "read", "--site", site.folder).stdout.strip()
+    headers = {"Authorization": f"Bearer {reader}"}
+    eventually(lambda: site.ask("GET", "/v1/tasks/a", headers=headers).status_code == 404)
+    assert site.insist("GET", "/v1/tasks/b").status_code == 404
+
+    def submit(barcode):
+        status = site.ask("POST", "/v1/tasks", json={"id": barcode, "eject": "eject-0"}).status_code
+        return status != 503 and status
+
+    assert eventually(lambda: submit("b")) == 428
+    assert eventually(lambda: submit("a")) in (200, 201)
 
 
 def test_a_task_of_which_cancel_says_that_there_is_none_is_not_saved_later(site, hub, monkeypatch):

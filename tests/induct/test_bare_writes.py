@@ -3,11 +3,12 @@
 import pytest
 
 from skerry.induct import refusals
-from skerry.model.tasks import BARE, StatusCode, TaskRequest
+from skerry.model.tasks import BARE, NO_STAMP, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
 from tests.induct.fakes import DiskFate
 from tests.induct.test_late_copies import P, stamp
 from tests.known_issues import expect, known_issue
+from tests.ledger.test_changed_sites import cut
 
 
 def bare(site: FakeSite, verb: str, *arguments: object, **more: object) -> StatusCode:
@@ -84,3 +85,64 @@ def test_a_station_that_had_no_room_for_a_refusal_takes_no_bare_submission_for_a
     assert bare(site, "submit", P) is StatusCode.NEEDS_STAMP
     site.run(refusals.LATE_S)
     assert bare(site, "submit", P) is StatusCode.SAVED
+
+
+def test_a_station_still_knows_after_a_restart_that_it_had_no_room(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(refusals, "REFUSALS_MAX", 1)
+    site = FakeSite(1, robots=0)
+    for barcode in "pq":
+        site.ask(HOME, "read", HOME, barcode)
+    site.restart(HOME)
+    assert [bare(site, "submit", TaskRequest(one, EJECT)) for one in "pq"] == [StatusCode.NEEDS_STAMP] * 2
+
+
+def test_thousands_of_404s_stop_no_other_submission_even_after_a_restart() -> None:
+    site = FakeSite(1, robots=0)
+    for number in range(4200):
+        site.ask(HOME, "read", HOME, str(number))
+    assert bare(site, "submit", P) is StatusCode.SAVED
+    assert bare(site, "submit", TaskRequest("0", EJECT)) is StatusCode.NEEDS_STAMP
+    site.restart(HOME)
+    site.ask(HOME, "read", HOME, "one more")
+    assert bare(site, "submit", TaskRequest("q", EJECT)) is StatusCode.SAVED
+    site.run(refusals.LATE_S + 10)
+    assert sum(key.startswith("refused:") for key in site.hardware[HOME].table) == 4096
+
+
+@pytest.mark.parametrize("mishap", ["cut", "dead"])
+def test_a_mirror_says_404_to_a_bare_client_only_with_the_word_of_the_station(mishap: str) -> None:
+    site = FakeSite(6, robots=0)
+    site.submit("saved")
+    if mishap == "cut":
+        cut(site, [HOME])
+    else:
+        site.crash(HOME)
+    codes = [site.ask(FIRST, "read", HOME, barcode, stamp=BARE).code for barcode in ("saved", "p")]
+    assert codes == [StatusCode.OK, StatusCode.UNAVAILABLE]
+
+
+def test_a_mirrors_404_stays_true_though_a_datagram_is_lost() -> None:
+    site = FakeSite(6, robots=0)
+    site.parted.add(frozenset((HOME, FIRST)))
+    site.at(site.now + 1, site.parted.clear)
+    assert site.ask(FIRST, "read", HOME, "p", stamp=BARE).code is StatusCode.NOT_FOUND
+    assert bare(site, "submit", P) is StatusCode.NEEDS_STAMP
+
+
+def test_a_mirror_does_not_deny_a_task_that_its_station_is_saving() -> None:
+    site = FakeSite(6, robots=0)
+    site.hardware[HOME].failing = "unwritten"
+    assert bare(site, "submit", P) is StatusCode.UNAVAILABLE
+    assert site.ask(FIRST, "read", HOME, "p", stamp=BARE).code is StatusCode.UNAVAILABLE
+
+
+@known_issue(142, "a mirror tells a client with stamps that there is no such task, though it can't stop one")
+def test_a_mirrors_404_stops_a_late_copy_at_a_station_that_was_cut_off() -> None:
+    site = FakeSite(6, robots=0)
+    sent_with = stamp(site)
+    cut(site, [HOME])
+    told = site.ask(FIRST, "read", HOME, "p", stamp=NO_STAMP).code
+    site.parted.clear()
+    site.run(5)
+    late = site.ask(HOME, "submit", P, stamp=sent_with).code
+    expect((told, late) != (StatusCode.NOT_FOUND, StatusCode.SAVED), "the task is saved after its 404")

@@ -1,8 +1,12 @@
 """A late copy of an operator's request undoes no answer that another station has given since."""
 
+import math
+
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import FIRST, HOME, FakeSite
+from tests.induct.fake_site import FIRST, HOME, FakeSite, on_time
+from tests.induct.fakes import Point, PowerCut
 from tests.induct.test_late_copies import stamp
+from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut
 
 GIVEN_UP_AFTER_S = 5.0
@@ -38,3 +42,26 @@ def test_a_stamp_serves_a_robots_drain_only_while_its_client_still_waits() -> No
     site.run(GIVEN_UP_AFTER_S / 2)
     assert site.ask(HOME, "drain_robot", 0, True, stamp=sent_with).code is StatusCode.STALE
     assert site.ask(HOME, "drain_robot", 0, True, stamp=stamp(site)).code is StatusCode.OK
+
+
+@known_issue(143, "a retirement is decided on one disk, so another station can refuse what has been granted")
+def test_a_retirement_that_was_refused_does_not_take_effect() -> None:
+    site, station = FakeSite(6, robots=0), HOME + 5
+    site.crash(station)
+    site.send(HOME, "retire", station, stamp=stamp(site))
+    site.fate = lambda point: dies_as_it_decides(site, point)
+    site.run(GIVEN_UP_AFTER_S)
+    assert HOME not in site.nodes
+    site.fate = on_time
+    site.start(station)
+    site.run(5)
+    told = site.ask(FIRST, "retire", station).code
+    site.start(HOME)
+    site.run(30)
+    expect(told is not StatusCode.CONFLICT or site.get(station, "health").phase != "retired", "it is retired")
+
+
+def dies_as_it_decides(site: FakeSite, point: Point) -> float:
+    if (point.node, point.what) == (HOME, "after disk") and site.counts["station_retired"]:
+        raise PowerCut("kept", math.inf)
+    return 0.0
