@@ -70,6 +70,7 @@ def test_a_late_copy_of_a_bare_request_undoes_no_answer(site, hub):
 
 def test_a_404_stops_a_bare_submission_only_if_its_token_could_have_sent_one(site):
     reader = skerry("token", "add", "wall", "--role", "read", "--site", site.folder).stdout.strip()
+    assert skerry("plan", "apply", "--yes", "--site", site.folder).returncode == 0
     headers = {"Authorization": f"Bearer {reader}"}
     eventually(lambda: site.ask("GET", "/v1/tasks/a", headers=headers).status_code == 404)
     assert site.insist("GET", "/v1/tasks/b").status_code == 404

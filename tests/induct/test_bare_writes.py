@@ -37,6 +37,16 @@ def test_a_429_stays_true_though_the_station_loses_its_disk() -> None:
     expect(code is StatusCode.NEEDS_STAMP, code)
 
 
+@known_issue(108, "what a station has refused is on its own disk only")
+def test_a_404_stays_true_though_the_disk_was_full_and_the_station_has_restarted() -> None:
+    site = FakeSite(robots=0)
+    site.hardware[HOME].failing = "unwritten"
+    assert site.ask(HOME, "read", HOME, "p").code is StatusCode.NOT_FOUND
+    site.hardware[HOME].failing = ""
+    site.restart(HOME)
+    expect(bare(site, "submit", P) is StatusCode.NEEDS_STAMP, "the task is saved")
+
+
 @pytest.mark.parametrize("question", [(HOME, "read", HOME), (FIRST, "read", HOME), (HOME, "cancel")])
 def test_a_404_stays_true_and_other_barcodes_need_no_stamp(question: tuple[int, str]) -> None:
     site = FakeSite(robots=0)
@@ -107,6 +117,17 @@ def test_thousands_of_404s_stop_no_other_submission_even_after_a_restart() -> No
     assert bare(site, "submit", TaskRequest("q", EJECT)) is StatusCode.SAVED
     site.run(refusals.LATE_S + 10)
     assert sum(key.startswith("refused:") for key in site.hardware[HOME].table) == 4096
+
+
+@pytest.mark.parametrize("asked", [HOME, FIRST])
+def test_a_404_for_a_reader_touches_no_disk_and_stops_no_submission(asked: int) -> None:
+    site = FakeSite(robots=0)
+    site.run(5)
+    before = [hardware.commits for hardware in site.hardware.values()]
+    assert site.ask(asked, "read", HOME, "p", stamp=BARE, may_write=False).code is StatusCode.NOT_FOUND
+    site.run(1)
+    assert [hardware.commits for hardware in site.hardware.values()] == before
+    assert bare(site, "submit", P) is StatusCode.SAVED
 
 
 @pytest.mark.parametrize("mishap", ["cut", "dead"])

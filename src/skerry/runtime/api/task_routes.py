@@ -16,9 +16,10 @@ from skerry.model import requests
 from skerry.model.node_names import NodeId, id_of, name_of
 from skerry.model.requests import PAGE_MAX
 from skerry.model.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
-from skerry.model.tasks import BARE, State, StatusCode, TaskResponse
+from skerry.model.tasks import BARE, STAMP_HEADER, State, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
+from skerry.runtime.api.middleware import MAY_WRITE
 from skerry.runtime.api.request_bodies import (
     EjectName,
     InductName,
@@ -104,12 +105,16 @@ async def list_tasks(
 
 @router.get("/tasks/{id:path}", responses=documented(404))
 async def read_task(
-    backend: GivenBackend, id: TaskId, induct: Whose = None, attempt: Attempt = NEWEST
+    backend: GivenBackend, request: Request, id: TaskId, induct: Whose = None, attempt: Attempt = NEWEST
 ) -> TaskAndEarlier:
     """Looks among this station's tasks, then among those of the stations that it mirrors."""
+    # A 404 speaks for another station only if that is named, so only then does it wait for that one's word.
+    stamp = request.headers.get(STAMP_HEADER, BARE) if induct else None
+    may_write = request.scope.get(MAY_WRITE, False)
+    call = partial(backend.station.requests.read, attempt=attempt, stamp=stamp, may_write=may_write)
 
     def read(whose: NodeId) -> Awaitable[TaskResponse]:
-        return backend.runner.ask(partial(backend.station.requests.read, whose, id, attempt=attempt))
+        return backend.runner.ask(partial(call, whose, id))
 
     answer = await read(id_of(induct) if induct else backend.context.me)
     if induct is None and answer.code is StatusCode.NOT_FOUND:
