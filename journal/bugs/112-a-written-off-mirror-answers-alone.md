@@ -17,3 +17,7 @@ With two replicas, a mirror whose station is down tells only final outcomes of n
 
 ## What was tried and failed
 Nothing failed. To keep both the reads and their truth takes a third witness, which such a ledger lacks.
+
+## Attempt to break it
+
+In 665 random runs, half of them on two stations, a mirror denied a saved task once. That was on three stations, after an old disk and `retire --accept-loss` of the only other station that had the task, which is bug 6.

@@ -23,3 +23,7 @@ A robot's drain takes three round trips. It needs all of up to four stations, fo
 ## What was tried and failed
 
 Nothing failed. A bare majority was not tried: a station on an empty disk would have to catch up on every robot before it votes, which needs a protocol of its own.
+
+## Attempt to break it
+
+229 random runs on two to nine stations drained and undrained a robot and a station through splits and crashes in the middle of a write, lost datagrams, and up to two old or empty disks. No acknowledged request was lost or outranked. State folders of 17072dd with one and with six stations opened with every task and both drains, and the drains could be undone. A site that grows during a drain was not tried.

@@ -23,3 +23,7 @@ One more field in each of the two messages. A lone station that loses its disk l
 ## What was tried and failed
 
 Nothing failed. Letting the robot follow whichever station it stands at was not tried, since a station that has missed the drain would put it back to work.
+
+## Attempt to break it
+
+At the end of each of the random runs of bug 23, the robot and all stations agreed. The robot was restarted on old and empty disks too.

@@ -23,3 +23,7 @@ A change of protocol: a bare redirect, change of priority, drain, retirement or 
 ## What was tried and failed
 
 The refusals are on one disk, so a station that loses it forgets them. That is bug 108, and is open. A lone station on an empty disk can't tell such a copy from a first submission at all. With mirrors, the refusals could be committed, but every 429 and 404 would then need a commit quorum. That was not tried.
+
+## Attempt to break it
+
+Found and mended: a reader could stop bare submissions (139), so could ordinary 404s (140), and a mirror's 404 could be undone (141). What is left of the last is 142. A refusal that a full disk could not take is lost at a restart, which is now part of 108. The tests were seen to fail without the fix.

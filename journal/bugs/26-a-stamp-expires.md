@@ -23,3 +23,7 @@ These requests mostly take a second round trip, and fail over a link whose round
 ## What was tried and failed
 
 Nothing failed. Stamps for tasks don't expire, since only one station changes a task.
+
+## Attempt to break it
+
+`tests/client/test_early_errors.py` fails without the client's wait. A retirement that is granted in time can still become known late: bug 143.

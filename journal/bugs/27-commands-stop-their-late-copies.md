@@ -23,3 +23,7 @@ A command from the page takes two round trips, and `POST /api/commands` without 
 ## What was tried and failed
 
 Nothing failed. Stamps of the console's own were not tried, since they would not order its commands against those of another console or of the command line.
+
+## Attempt to break it
+
+Both tests fail without their fixes. The page's script was only read. A mirror can still say "no such task" to a command while the station is away: bug 142.
