@@ -1,6 +1,7 @@
 """A late copy of an operator's request undoes no answer that another station has given since."""
 
 import math
+from itertools import product
 
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, FakeSite, on_time
@@ -44,7 +45,6 @@ def test_a_stamp_serves_a_robots_drain_only_while_its_client_still_waits() -> No
     assert site.ask(HOME, "drain_robot", 0, True, stamp=stamp(site)).code is StatusCode.OK
 
 
-@known_issue(97, "a drain that was given up a moment ago undoes a later answer of another station")
 def test_a_drain_that_was_given_up_early_leaves_a_later_undoing_in_force() -> None:
     site = FakeSite(6)
     sent_with = stamp(site)
@@ -53,7 +53,23 @@ def test_a_drain_that_was_given_up_early_leaves_a_later_undoing_in_force() -> No
     site.send(HOME, "drain_robot", 0, True, stamp=sent_with)
     site.parted.clear()
     site.run(30)
-    expect(not site.nodes[FIRST].drained_robots(), "the robot is drained")
+    assert not site.nodes[FIRST].drained_robots(), "the robot is drained"
+
+
+def is_undone(undoing_after_ms: int, cut_after_ms: int) -> bool:
+    """Whether a drain that is cut off in the middle beats an undoing that was sent and answered after it."""
+    site = FakeSite(6)
+    site.send(HOME, "drain_robot", 0, True, stamp=stamp(site))
+    site.at(site.now + cut_after_ms / 1000, lambda: cut(site, [HOME]))
+    site.run(undoing_after_ms / 1000)
+    is_answered = any(site.ask(FIRST, "drain_robot", 0, False).code is StatusCode.OK for _ in range(2))
+    site.parted.clear()
+    site.run(3)
+    return is_answered and bool(site.nodes[FIRST].drained_robots())
+
+
+def test_a_drain_that_is_cut_off_in_the_middle_leaves_a_later_undoing_in_force() -> None:
+    assert not [moments for moments in product(range(8), repeat=2) if is_undone(*moments)]
 
 
 @known_issue(143, "a retirement is decided on one disk, so another station can refuse what has been granted")

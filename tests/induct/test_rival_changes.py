@@ -4,10 +4,8 @@ import pytest
 
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
-from tests.known_issues import expect, known_issue
 
 
-@known_issue(96, "a change that has been read is refused, if another replaces it before its answer")
 @pytest.mark.parametrize(
     ("verb", "field", "first", "second"),
     [("redirect", "eject", OTHER_EJECT, EJECT), ("prioritise", "priority", 9, 1)],
@@ -27,4 +25,4 @@ def test_a_change_that_a_read_has_shown_is_not_refused(
         site.run(3)
         assert reads[0].status
         was_shown = getattr(reads[0].status.task_request, field) == first
-        expect(not (was_shown and answers[0].code is StatusCode.CONFLICT), f"409, {gap_ms} ms apart")
+        assert not (was_shown and answers[0].code is StatusCode.CONFLICT), f"409, {gap_ms} ms apart"

@@ -5,7 +5,7 @@ more stations than may have lost their disks, so settling finds every state that
 
 A write settles, and then posts the next version and settles that, *twice*. An earlier write that ended with
 503 may have left its word on a few disks, but only one version above a settled one. The first post may tie
-with that, and the second outranks it.
+with that, and the second outranks it. A write that hears of another goes no further, since it may be the older.
 
 A robot follows the highest version that it has heard. If the stations have lost that version, it would never
 follow them again. So a station that it contradicts settles its state, and then *overrules* it.
@@ -55,14 +55,19 @@ class RobotDrains:
         return self._placement.hosts.keys() - self._registry.retired
 
     def write(self, robot: NodeId, drained: bool) -> Iterator[None]:
-        yield from self._settle(robot)
-        for _ in range(2):
-            self._registry.post(robot, ServiceMode.DRAINED if drained else ServiceMode.IN_SERVICE)
-            yield from self._settle(robot)
+        """The state has to be settled first. If another write gets in between the posts, this never ends."""
+        service = ServiceMode.DRAINED if drained else ServiceMode.IN_SERVICE
+        self._registry.post(robot, service)
+        posted = self._registry.about(robot)
+        yield from self.settle(robot)
+        while self._registry.about(robot) != posted:
+            yield
+        self._registry.post(robot, service)
+        yield from self.settle(robot)
 
     def on_ready(self, robot: NodeId, ready: Ready, now: float) -> None:
         def overrule() -> Steps:
-            yield from self._settle(robot)
+            yield from self.settle(robot)
             self.overruled[robot] = ready.service_version
 
         state = self._registry.about(robot)
@@ -82,7 +87,7 @@ class RobotDrains:
                 sender, ShareServiceState(True, message.nonce, registry.about(message.state.node))
             )
 
-    def _settle(self, robot: NodeId) -> Iterator[None]:
+    def settle(self, robot: NodeId) -> Iterator[None]:
         nonce = self._wire.incarnation ^ next(self._numbers)
         replies = self._replies[nonce] = {}
         asked, ask_at = None, -inf
