@@ -18,7 +18,6 @@ def ends_within(site: FakeSite, barcode: str, limit_s: float) -> bool:
     return has_ended(site, barcode)
 
 
-@known_issue(20, "a chute counts as gone when only the parcel's own station can't reach it")
 def test_no_parcel_ends_eject_down_while_the_mirrors_reach_its_chute() -> None:
     site = FakeSite(6, late=[0])
     site.parted.add(frozenset((HOME, EJECT)))
@@ -26,7 +25,17 @@ def test_no_parcel_ends_eject_down_while_the_mirrors_reach_its_chute() -> None:
     site.run(2 * site.config.withhold_s)
     site.start(0)
     assert ends_within(site, "p", HOUR_S)
-    expect(site.outcome("p") == "delivered", site.outcome("p"))
+    assert site.outcome("p") == "delivered", site.outcome("p")
+
+
+def test_a_lost_parcel_is_voided_by_way_of_the_one_mirror_that_reaches_its_chute() -> None:
+    site = FakeSite(6)
+    site.parted |= {frozenset((station, EJECT)) for station in site.inducts[:-1]}
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(5)
+    site.crash(0)
+    site.run(300)
+    assert site.outcome("p") == "carrier_lost"
 
 
 @known_issue(46, "an eject station that is cut from the wire holds every robot that comes")

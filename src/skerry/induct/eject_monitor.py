@@ -29,6 +29,7 @@ class _Watch:
     asked_at: float = -inf
     judge_at: float = inf  # while an answer is awaited
     missed: bool = False
+    relayed: bool = False  # its last answer came by way of a mirror
     silent_s: float = 0.0
     watched_s: float = 0.0  # the last part of that, in which it had open tasks
     probe_only: bool = False  # it has had no task, so one answer ends the watch
@@ -85,13 +86,19 @@ class EjectMonitor:
         """On a wire that works, even an idle station hears an eject station answer a probe once a round."""
         return now < self._wire_heard_at + ROUND_S + _URGENT_S
 
-    def heard(self, eject: NodeId) -> bool:
+    def needs_relay(self, eject: NodeId) -> bool:
+        """Whether to ask it by way of the mirrors too, since only the path from here may be cut."""
+        watch = self._watches.get(eject)
+        return watch is not None and not watch.probe_only and (watch.missed or watch.relayed)
+
+    def heard(self, eject: NodeId, *, relayed: bool) -> bool:
         """True if it had been silent."""
         watch = self._watches.get(eject)
         if watch is None:
             return False
         was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
         watch.watched_s = watch.unproven_s = watch.reported_s = 0.0
+        watch.relayed = relayed
         if watch.probe_only:
             del self._watches[eject]
         return was_silent
