@@ -2,11 +2,9 @@
 
 from skerry.model.tasks import OUTCOMES, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
-from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import retire
 
 
-@known_issue(49, "two runs of five retired stations cut the ring that spreads a retirement")
 def test_a_retirement_reaches_the_mirrors_across_stations_that_were_retired_before() -> None:
     site, asked = FakeSite(14, robots=0), HOME + 5
     *earlier, last = (HOME + number for number in (0, 1, 2, 3, 4, 7, 8, 9, 10, 11))
@@ -18,14 +16,13 @@ def test_a_retirement_reaches_the_mirrors_across_stations_that_were_retired_befo
     site.run(site.config.give_up_s)
     status = site.ask(last + 1, "read", last, "p").status
     assert status
-    expect(status.state in OUTCOMES, f"the retired station's task is still {status.state}")
+    assert status.state in OUTCOMES, f"the retired station's task is still {status.state}"
 
 
-@known_issue(49, "a retirement asks about only 240 ledgers, and takes the rest for silent")
 def test_one_dead_station_of_250_can_be_retired() -> None:
     site = FakeSite(250, robots=0, trip_m=260)
     site.run(4)
     assert all(site.get(station, "health").ready for station in site.inducts)
     site.crash(HOME + 7)
     answer = retire(site, HOME + 7)
-    expect(answer.code is StatusCode.OK, answer.detail)
+    assert answer.code is StatusCode.OK, answer.detail

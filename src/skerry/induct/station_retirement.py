@@ -48,6 +48,7 @@ class LedgerCensus:
         self._registry = registry
         self._latest: dict[NodeId, Generation] = {}
         self._answered_at: dict[tuple[NodeId, NodeId], float] = {}  # by station and owner
+        self._since = -inf  # when the request that asked last began
         self.heard_at: dict[NodeId, float] = {}  # when each station last sent anything on the wire
 
     def on_heard(self, station: NodeId, now: float) -> None:
@@ -58,19 +59,23 @@ class LedgerCensus:
         return KnownGenerations({o: replicas[o].generation if o in replicas else None for o in owners})
 
     def on_report(self, station: NodeId, report: KnownGenerations, now: float) -> None:
-        for owner in report.latest.keys() & self._owners():
+        """An answer that brings news earns the next question, so no number of ledgers is too many."""
+        owners = report.latest.keys() & self._owners()
+        is_news = not all(self._has_answered(station, owner, self._since) for owner in owners)
+        for owner in owners:
             self._answered_at[station, owner] = now
             generation, known = report.latest[owner], self._latest.get(owner)
             if generation and (known is None or generation.ballot > known.ballot):
                 self._latest[owner] = generation
+        if is_news:
+            self._ask_next(station)
 
     def ask(self, since: float, now: float) -> None:
         """Asks each station about the next ledgers on which it has not answered since that time."""
-        me, owners = self._context.me, self._owners()
-        self.on_report(me, self.known_here(owners), now)
+        self._since = since
+        self.on_report(self._context.me, self.known_here(self._owners()), now)
         for station in self._in_service():
-            if unanswered := [owner for owner in owners if not self._has_answered(station, owner, since)]:
-                self._wire.send(station, AskGenerations(tuple(unanswered[:GENERATIONS_A_MESSAGE])))
+            self._ask_next(station)
 
     def complete(self, since: float) -> bool:
         stations = self._in_service()
@@ -84,6 +89,13 @@ class LedgerCensus:
             )
             heard = {node for node in stations if self._has_answered(node, owner, since)}
             yield LedgerReport(owner, generation, heard)
+
+    def _ask_next(self, station: NodeId) -> None:
+        unanswered = (
+            owner for owner in self._owners() if not self._has_answered(station, owner, self._since)
+        )
+        if owners := tuple(islice(unanswered, GENERATIONS_A_MESSAGE)):
+            self._wire.send(station, AskGenerations(owners))
 
     def _has_answered(self, station: NodeId, owner: NodeId, since: float) -> bool:
         return self._answered_at.get((station, owner), -inf) >= since
