@@ -59,7 +59,6 @@ def test_a_parcel_at_a_jammed_chute_gets_an_outcome() -> None:
     expect(ends_within(site, "p", 1.5 * site.config.standstill_max_s), site.status("p"))
 
 
-@known_issue(47, "each failure of the wire starts the wait for a lost parcel again")
 def test_a_lost_parcel_gets_an_outcome_though_the_wire_fails_every_few_minutes() -> None:
     site = FakeSite()
     assert site.submit("p") is StatusCode.SAVED
@@ -71,7 +70,20 @@ def test_a_lost_parcel_gets_an_outcome_though_the_wire_fails_every_few_minutes()
         site.run(10)
         site.cut.clear()
         site.run(170)
-    expect(has_ended(site, "p"), site.status("p"))
+    assert has_ended(site, "p"), site.status("p")
+
+
+def test_so_does_a_parcel_for_a_dead_chute() -> None:
+    site = FakeSite(robots=0, late=[EJECT], give_up_s=28.0, standstill_max_s=100.0)
+    assert site.submit("p") is StatusCode.SAVED
+    outcomes = []
+    for _ in range(12):
+        site.cut.add(HOME)
+        site.run(5)
+        site.cut.clear()
+        site.run(20)
+        outcomes.append(site.outcome("p"))
+    assert (outcomes[4], outcomes[-1]) == ("waiting", "eject_down")
 
 
 @known_issue(54, "no timer ends a task that no robot fetches")

@@ -5,7 +5,6 @@ import pytest
 from skerry.model.ports import Docking
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry_testbed.fuzz.random_scenario import HASTY
-from tests.known_issues import expect, known_issue
 from tests.sim.sim_site import EJECT, HOME, SimSite
 from tests.world.floors import fleet_setup_of
 
@@ -17,7 +16,6 @@ stations = {berths = 2, swap_s = 1.4}
 """
 
 
-@known_issue(47, "a chute that is busy, or keeps restarting, never says that a carrier is absent")
 @pytest.mark.parametrize("chute", ["busy", "restarting"])
 def test_a_lost_parcel_gets_an_outcome_whatever_its_chute_is_doing(chute: str) -> None:
     rows = ["E" + "." * 18 + "S", "." * 20, "." * 20]
@@ -33,7 +31,7 @@ def test_a_lost_parcel_gets_an_outcome_whatever_its_chute_is_doing(chute: str) -
         else:
             site.crash(EJECT, for_s=1)
         site.run(15)
-    expect(site.has_ended("lost"), f"it has no outcome at {site.now:.0f} s")
+    assert site.has_ended("lost"), f"it has no outcome at {site.now:.0f} s"
 
 
 def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:

@@ -3,7 +3,7 @@
 Silence proves nothing to a station that is itself cut off or paused. So it is not measured by the clock, but
 summed over questions that went unanswered *while somebody else on the wire did answer*. While it has
 open tasks, a silent station is also pinged ten times a second, so that loss can't hide a brief return. Only a
-silence throughout which the ledger could commit decides an outcome.
+silence throughout which the ledger could commit decides an outcome, or a far longer sum of such silences.
 """
 
 from collections.abc import Callable, Iterable
@@ -34,6 +34,7 @@ class _Watch:
     watched_s: float = 0.0  # the last part of that, in which it had open tasks
     probe_only: bool = False  # it has had no task, so one answer ends the watch
     unproven_s: float = 0.0  # the first part of the silence, before it had any task or the ledger worked
+    summed_s: float = 0.0  # all those parts of it in which the ledger worked
     reported_s: float = 0.0  # how much longer another station has found it silent
 
 
@@ -60,6 +61,10 @@ class EjectMonitor:
     def proven_s(self, eject: NodeId) -> float:
         """Leaves out the time before its first task, when it was asked too seldom to rule out mere loss."""
         return self.silent_s(eject) - (self._watches[eject].unproven_s if eject in self._watches else 0.0)
+
+    def summed_s(self, eject: NodeId) -> float:
+        """Adds up the silence across failures of the ledger, in which a brief return may have been missed."""
+        return self._watches[eject].summed_s if eject in self._watches else 0.0
 
     def begin_proofs_anew(self) -> None:
         """The wire may be split, so any of them may be running on its other side."""
@@ -97,7 +102,7 @@ class EjectMonitor:
         if watch is None:
             return False
         was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
-        watch.watched_s = watch.unproven_s = watch.reported_s = 0.0
+        watch.watched_s = watch.unproven_s = watch.summed_s = watch.reported_s = 0.0
         watch.relayed = relayed
         if watch.probe_only:
             del self._watches[eject]
@@ -112,7 +117,13 @@ class EjectMonitor:
             watch.judge_at = inf
 
     def step(
-        self, now: float, wanted: set[NodeId], urgent: set[NodeId], references: Iterable[NodeId]
+        self,
+        now: float,
+        wanted: set[NodeId],
+        urgent: set[NodeId],
+        references: Iterable[NodeId],
+        *,
+        commits: bool,
     ) -> tuple[list[NodeId], float]:
         """Asks those that are due. Returns those just found silent once more, and when to look again."""
         silent, wake, in_doubt = [], inf, False
@@ -127,6 +138,7 @@ class EjectMonitor:
                 if watch.missed and self._wire_heard_at >= watch.asked_at:
                     watch.silent_s += _URGENT_S
                     watch.unproven_s += _URGENT_S if watch.probe_only else 0.0
+                    watch.summed_s += _URGENT_S if commits and not watch.probe_only else 0.0
                     watch.watched_s = watch.watched_s + _URGENT_S if eject in wanted else 0.0
                     silent.append(eject)
                 watch.judge_at, watch.missed = inf, True

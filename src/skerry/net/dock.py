@@ -25,6 +25,9 @@ REPEAT_S = 1.0
 PRESENT_S = 1.6
 """A station counts on a robot for this long after it last spoke."""
 
+UNLOADING_TURN_S = 5.0
+"""A carrier gives up the berth after this. It is long enough to tell a silent station from a slow one."""
+
 
 class _Message(Struct, frozen=True, array_like=True):
     pass
