@@ -7,7 +7,7 @@ On the fake site, a lost parcel's task stayed `picked_up` for 900 s while anothe
 An eject station reports a parcel as present whichever robot claims to have it, and each such report renews the ledger's wait. Any message from an eject station ends its silence, though it answers no question.
 
 ## Fix
-None yet. Both waits need a bound that no message resets, as bugs 46 and 47 do.
+Only in part. Since bug 46, such reports renew the wait for `standstill_max_s` at most, which is longer than the test allows. The eject station's silence still needs a bound that no ping resets.
 
 ## Test
 Two tests in `tests/net/test_stolen_keys.py` are expected to fail.

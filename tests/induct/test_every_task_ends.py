@@ -38,7 +38,6 @@ def test_a_lost_parcel_is_voided_by_way_of_the_one_mirror_that_reaches_its_chute
     assert site.outcome("p") == "carrier_lost"
 
 
-@known_issue(46, "an eject station that is cut from the wire holds every robot that comes")
 def test_a_robot_leaves_an_unplugged_chute_and_serves_the_others() -> None:
     site = FakeSite()
     site.cut.add(EJECT)
@@ -48,15 +47,51 @@ def test_a_robot_leaves_an_unplugged_chute_and_serves_the_others() -> None:
     assert site.submit("next", OTHER_EJECT) is StatusCode.SAVED
     assert ends_within(site, "held", HOUR_S)
     site.run(HOUR_S / 2, until=lambda: site.delivered)
-    expect(site.delivered == ["next"], "the only robot still stands at the chute")
+    assert site.delivered == ["next"], "the only robot still stands at the chute"
 
 
-@known_issue(46, "a chute that keeps refusing holds its robot, and the parcel is never overdue")
+def test_a_held_robot_learns_the_outcome_from_a_mirror_if_the_parcels_station_has_died() -> None:
+    site = FakeSite(6)
+    site.cut.add(EJECT)
+    assert site.submit("held") is StatusCode.SAVED
+    assert ends_within(site, "held", HOUR_S)
+    site.crash(HOME)
+    site.run(HOUR_S / 2, until=lambda: site.rejected)
+    assert site.rejected == ["held"]
+
+
+def test_a_robot_that_is_far_away_to_ask_when_a_split_heals_keeps_its_parcel() -> None:
+    """The way there and back takes over twice `give_up_s`."""
+    site = FakeSite(trip_m=600)
+    assert site.submit("p") is StatusCode.SAVED
+    site.cut.update(site.inducts)
+    site.run(400)
+    site.run(HOUR_S / 2, until=lambda: site.vehicles[0].goal is not None)
+    assert site.vehicles[0].goal == site.floor.cell_of(HOME)
+    site.cut.clear()
+    assert ends_within(site, "p", HOUR_S)
+    assert (site.outcome("p"), site.rejected) == ("delivered", [])
+
+
+def test_a_split_does_not_count_as_time_at_a_jammed_chute() -> None:
+    site = FakeSite(standstill_max_s=100.0)
+    site.hardware[EJECT].busy_until = 700
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(30)
+    site.cut.update(site.inducts[1:])
+    site.run(350)
+    site.cut.clear()
+    site.run(60)
+    assert not site.counts["overdue"]
+    site.run(120)
+    assert site.status("p").overdue
+
+
 def test_a_parcel_at_a_jammed_chute_gets_an_outcome() -> None:
     site = FakeSite()
     site.hardware[EJECT].take = lambda *_: False
     assert site.submit("p") is StatusCode.SAVED
-    expect(ends_within(site, "p", 1.5 * site.config.standstill_max_s), site.status("p"))
+    assert ends_within(site, "p", 1.5 * site.config.standstill_max_s), site.status("p")
 
 
 def test_a_lost_parcel_gets_an_outcome_though_the_wire_fails_every_few_minutes() -> None:

@@ -11,6 +11,8 @@ A robot that was unloaded stays at the eject station until it has heard one of t
 `ReceiptCommitted`, it says `Dropped` at every station, or `Rejected` if it used the reject lane. One that an
 emergency stop has caught on a station's cell says `Halted`. Robots repeat themselves and stations only
 answer, so any message may be lost.
+
+A robot that has long been held takes `AskOutcome` to an induct station, which answers `Outcome`.
 """
 
 from msgspec import Struct
@@ -69,6 +71,7 @@ class Arrived(_Message, frozen=True, tag=6):
     visit: int = 0  # echoed from the last `Hold`, to show that this message is recent
     status: bytes = b""  # as in `Ready`
     battery_low: bool = False  # if it waited much longer, it could no longer reach a charger
+    away_s: float = 0.0  # it is about to leave with `AskOutcome`, and will be back within this time
 
 
 class Hold(_Message, frozen=True, tag=7):
@@ -100,8 +103,17 @@ class Rejected(_Message, frozen=True, tag=13):
     label: Label
 
 
-_FromRobot = Ready | Leaving | AskToken | Arrived | Dropped | Rejected | Halted
-_FromStation = Welcome | Grant | Hold | TurnedAway | ReceiptStored | ReceiptCommitted
+class AskOutcome(_Message, frozen=True, tag=14):
+    label: Label
+
+
+class Outcome(_Message, frozen=True, tag=15):
+    task: str
+    has_ended: bool
+
+
+_FromRobot = Ready | Leaving | AskToken | AskOutcome | Arrived | Dropped | Rejected | Halted
+_FromStation = Welcome | Grant | Hold | TurnedAway | ReceiptStored | ReceiptCommitted | Outcome
 Message = _FromRobot | _FromStation
 Dock = Channel[Message]
 

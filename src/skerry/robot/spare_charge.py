@@ -41,6 +41,12 @@ def lasts_by_way_of(context: NodeContext, state: VehicleState, station: NodeId, 
     return _spare(context, state, cell) > battery.used(there_s, stay_s) + kept
 
 
+def affords_round_trip(context: NodeContext, state: VehicleState, drive_s: float, stay_s: float) -> bool:
+    """And still has its allowance when it is back."""
+    battery = context.equipment.battery
+    return battery is None or _spare(context, state) > battery.used(2 * drive_s, stay_s) + battery.allowance
+
+
 def _spare(context: NodeContext, state: VehicleState, cell: Cell | None = None) -> float:
     """The charge beyond what it takes to plug in at the charger nearest to that cell, or to the robot."""
     if (battery := context.equipment.battery) is None:
