@@ -38,7 +38,7 @@ class OutcomeTrip:
 
     def on_hold(self, state: VehicleState, patience_s: float, now: float) -> None:
         self._held_since = min(self._held_since, now)
-        if self.station is not None or now < self._held_since + patience_s:
+        if self.station is not None or state.held or now < self._held_since + patience_s:
             return
         # The parcel's own station comes first, and then those that follow it, among which are its mirrors.
         inducts = sorted(self._context.floor.induct_ids, key=lambda one: (one < self.label.induct, one))
