@@ -119,7 +119,7 @@ def test_retired_stations_do_not_make_up_for_a_silent_one_at_a_founding() -> Non
     for station in reversed(site.inducts[2:]):
         site.crash(station)
         site.run(0.01)  # or its last datagram could arrive after the request, and show that it is alive
-        assert retire(site, station).code is StatusCode.OK
+        assert retire(site, station, accept_loss=station == HOME + 2).code is StatusCode.OK
         site.run(3)
     save_and_cancel(site)
     site.crash(HOME, "empty")

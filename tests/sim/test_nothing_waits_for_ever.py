@@ -47,7 +47,7 @@ def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:
 
 
 def test_a_drained_robot_hears_its_undoing_though_the_station_at_which_it_parked_is_retired() -> None:
-    site, other = SimSite(fleet_setup_of(["E...E...E", "....S...."], robots=[(0, 0)])), HOME + 1
+    site, other = SimSite(fleet_setup_of(["E...E.E.E", "....S...."], robots=[(0, 0)])), HOME + 1
     site.run(1)
     assert site.ask(HOME, "drain_robot", 0, True).code is StatusCode.OK
     site.run(60)
@@ -76,6 +76,22 @@ def test_a_drained_robot_that_takes_turns_in_a_berth_parks_at_the_nearest_living
         if site.run(0.05, lambda induct=induct: site.physics.docked(0, induct, site.now))
     }
     assert asked == {HOME + dead}
+
+
+def test_a_drained_robot_tries_another_station_if_every_berth_of_a_dead_one_is_blocked(monkeypatch) -> None:
+    monkeypatch.setattr("skerry_testbed.world.physics.PUSH_CLEAR_S", 3600.0)
+    rows, other = ["E.......E", "." * 9, "S" + "." * 8], HOME + 1
+    site = SimSite(fleet_setup_of(rows, BODIES.replace("berths = 2", "berths = 1"), [(0, 1), (3, 1)]))
+    site.run(1)
+    site.save("p")
+    assert site.run(20, lambda: site.physics.docking(0) is Docking.IN_BERTH, step_s=0.05)
+    site.crash(0)
+    site.crash(HOME)
+    site.simulation.hosts[1].call(lambda node, now: node.drain(True, now))
+    assert site.run(60, lambda: site.physics.docking(1) is Docking.WAITING_FOR_BERTH)
+    assert site.run(300, lambda: site.physics.docked(1, other, site.now), step_s=0.2), (
+        "it is still in the line"
+    )
 
 
 def test_robots_that_wait_behind_a_dead_one_drive_on_to_a_free_charger() -> None:
