@@ -5,7 +5,7 @@ more stations than may have lost their disks, so settling finds every state that
 
 A write settles, and then posts the next version and settles that, *twice*. An earlier write that ended with
 503 may have left its word on a few disks, but only one version above a settled one. The first post may tie
-with that, and the second outranks it. A write that hears of another goes no further, since it may be the older.
+with that, and the second outranks it. A write that hears of another stops, since it may be the older.
 
 A robot follows the highest version that it has heard. If the stations have lost that version, it would never
 follow them again. So a station that it contradicts settles its state, and then *overrules* it.
