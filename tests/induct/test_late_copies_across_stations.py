@@ -1,8 +1,13 @@
 """A late copy of an operator's request undoes no answer that another station has given since."""
 
+import math
+from itertools import product
+
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import FIRST, HOME, FakeSite
+from tests.induct.fake_site import FIRST, HOME, FakeSite, on_time
+from tests.induct.fakes import Point, PowerCut
 from tests.induct.test_late_copies import stamp
+from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut
 
 GIVEN_UP_AFTER_S = 5.0
@@ -38,3 +43,53 @@ def test_a_stamp_serves_a_robots_drain_only_while_its_client_still_waits() -> No
     site.run(GIVEN_UP_AFTER_S / 2)
     assert site.ask(HOME, "drain_robot", 0, True, stamp=sent_with).code is StatusCode.STALE
     assert site.ask(HOME, "drain_robot", 0, True, stamp=stamp(site)).code is StatusCode.OK
+
+
+def test_a_drain_that_was_given_up_early_leaves_a_later_undoing_in_force() -> None:
+    site = FakeSite(6)
+    sent_with = stamp(site)
+    cut(site, [HOME])
+    assert site.ask(FIRST, "drain_robot", 0, False).code is StatusCode.OK
+    site.send(HOME, "drain_robot", 0, True, stamp=sent_with)
+    site.parted.clear()
+    site.run(30)
+    assert not site.nodes[FIRST].drained_robots(), "the robot is drained"
+
+
+def is_undone(undoing_after_ms: int, cut_after_ms: int) -> bool:
+    """Whether a drain that is cut off in the middle beats an undoing that was sent and answered after it."""
+    site = FakeSite(6)
+    site.send(HOME, "drain_robot", 0, True, stamp=stamp(site))
+    site.at(site.now + cut_after_ms / 1000, lambda: cut(site, [HOME]))
+    site.run(undoing_after_ms / 1000)
+    is_answered = any(site.ask(FIRST, "drain_robot", 0, False).code is StatusCode.OK for _ in range(2))
+    site.parted.clear()
+    site.run(3)
+    return is_answered and bool(site.nodes[FIRST].drained_robots())
+
+
+def test_a_drain_that_is_cut_off_in_the_middle_leaves_a_later_undoing_in_force() -> None:
+    assert not [moments for moments in product(range(8), repeat=2) if is_undone(*moments)]
+
+
+@known_issue(143, "a retirement is decided on one disk, so another station can refuse what has been granted")
+def test_a_retirement_that_was_refused_does_not_take_effect() -> None:
+    site, station = FakeSite(6, robots=0), HOME + 5
+    site.crash(station)
+    site.send(HOME, "retire", station, stamp=stamp(site))
+    site.fate = lambda point: dies_as_it_decides(site, point)
+    site.run(GIVEN_UP_AFTER_S)
+    assert HOME not in site.nodes
+    site.fate = on_time
+    site.start(station)
+    site.run(5)
+    told = site.ask(FIRST, "retire", station).code
+    site.start(HOME)
+    site.run(30)
+    expect(told is not StatusCode.CONFLICT or site.get(station, "health").phase != "retired", "it is retired")
+
+
+def dies_as_it_decides(site: FakeSite, point: Point) -> float:
+    if (point.node, point.what) == (HOME, "after disk") and site.counts["station_retired"]:
+        raise PowerCut("kept", math.inf)
+    return 0.0
