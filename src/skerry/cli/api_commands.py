@@ -1,6 +1,7 @@
 """`skerry submit`, `status`, `cancel`, `redirect`, `drain` and `retire`: the HTTP API from a terminal.
 
 Exit status: 0 done, 1 the station refused, 2 bad input, 3 unknown (no answer, or 5xx): repeat the command.
+`status` also exits with 1 if it lists a problem.
 The token is that of endpoints.json, unless SKERRY_TOKEN holds another.
 """
 
@@ -56,7 +57,9 @@ def _client_command(command: Callable[..., Reply]) -> click.Command:
             click.echo(_in_words(reply.body))
         else:
             click.echo(f"skerry: {reply.status or 'unknown'}: {reply.body['detail']}", err=True)
-        sys.exit(0 if reply.ok else 3 if reply.unknown else 2 if reply.status in _BAD_INPUT else 1)
+        if reply.ok:
+            sys.exit(1 if reply.body.get("problems") else 0)
+        sys.exit(3 if reply.unknown else 2 if reply.status in _BAD_INPUT else 1)
 
     return run
 
@@ -82,9 +85,9 @@ def _change(client: Client, found: Found, action: str, body: dict[str, str] | No
 @click.option("--cutoff", metavar="TIME", help="The shipping cutoff, as RFC 3339.")
 @click.option("--priority", default=0, help="0 to 9; higher goes first.")
 @click.option("--attempt", default=1, help="Raise it each time that the barcode comes to this station anew.")
-def submit(client: Client, task: str, induct: str, **fields: object) -> Reply:
+def submit(client: Client, task: str, induct: str, attempt: int, **fields: object) -> Reply:
     """Ask for a parcel to be carried. TASK is its barcode."""
-    return client.transport.insist(induct, "POST", "/v1/tasks", {"id": task, **fields})
+    return client.transport.submit(induct, task, attempt, fields)
 
 
 @_client_command
