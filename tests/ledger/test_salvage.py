@@ -1,10 +1,14 @@
 """Four stations of six are written off while they run behind a cut. Then the cut heals."""
 
+from unittest.mock import patch
+
 import pytest
 
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
+from tests.induct.fakes import FakeHardware, PowerCut
 from tests.ledger.test_changed_sites import cut, retire
+from tests.ledger.test_saved_retirements import losing_service_states
 
 FAR, NEAR = [HOME + number for number in range(4)], HOME + 4
 
@@ -95,3 +99,71 @@ def test_a_ledger_that_lost_nothing_takes_nothing_back() -> None:
     site.run(10)
     heal(site)
     assert read(site, NEAR, "unsaved") == "NOT_FOUND"
+
+
+def test_a_task_that_was_refused_is_not_revived_from_a_mirror_that_was_off() -> None:
+    site = FakeSite(6, robots=0, queue=1)
+    cut(site, FAR[:2])
+    assert site.submit("refused") is StatusCode.UNAVAILABLE
+    site.crash(stale := FAR[1])
+    site.parted.clear()
+    site.restart(HOME, "empty")
+    site.run(5)
+    assert (site.submit("saved"), site.submit("refused")) == (201, 429)
+    cut(site, FAR)
+    write_off(site)
+    site.start(stale)
+    heal(site)
+    assert read(site, NEAR, "refused") == "NOT_FOUND"
+
+
+def test_a_parcel_that_has_had_a_permit_since_is_not_called_lost() -> None:
+    site = FakeSite(6, trip_m=60)
+    site.submit("p")
+    site.run(5)
+    site.crash(0)
+    cut(site, FAR)
+    site.run(400)
+    assert site.outcome("p") == "carrier_lost"
+    site.parted |= {frozenset((station, EJECT)) for station in FAR}
+    site.restart(EJECT, "empty")
+    write_off(site)
+    with patch.object(FakeHardware, "take", side_effect=PowerCut("kept", for_s=1)):
+        site.start(0)
+        site.run(200, until=lambda: not site.running(EJECT))
+    assert not site.running(EJECT), "the parcel is not in the chute"
+    site.crash(0)
+    heal(site)
+    site.run(400)
+    assert site.outcome("p", NEAR) == "unconfirmed"
+
+
+def test_a_station_in_service_is_not_told_that_its_tasks_ended_with_its_retirement() -> None:
+    site, owner = FakeSite(6, robots=0), NEAR + 1
+    assert site.ask(owner, "submit", TaskRequest("p", EJECT)).code is StatusCode.SAVED
+    cut(site, FAR)
+    assert retire(site, owner).code is StatusCode.OK
+    site.run(60)
+    assert site.ask(HOME, "read", owner, "p").status.reason == "induct_retired"
+    write_off(site)
+    heal(site)
+    assert site.ask(owner, "read", owner, "p").status.state == "waiting"
+
+
+@pytest.mark.parametrize("owner_returns", [True, False])
+def test_stations_that_hear_of_the_new_generation_before_their_retirement_keep_their_rows(
+    owner_returns: bool,
+) -> None:
+    """They hear of it from a station that has a new disk, and so doesn't know that they are retired."""
+    site = behind_a_cut()
+    assert site.submit("behind") is StatusCode.SAVED
+    assert site.ask(HOME, "cancel", "behind").code is StatusCode.OK
+    site.run(1)
+    if not owner_returns:
+        site.crash(HOME)
+    write_off(site)
+    site.parted.clear()
+    with losing_service_states():
+        site.restart(NEAR + 1, "empty")
+    heal(site)
+    assert read(site, NEAR, "behind") == "cancelled"
