@@ -6,6 +6,7 @@ rows, a batch at a time, until the present sequencer of each ledger has committe
 
 A row on a disk may never have been committed, and may have been contradicted since. So an outcome is sent
 only if it is certain: the station has seen it committed, or it is a delivery, which only a receipt causes.
+And the sequencer takes nothing that its own ledger contradicts.
 """
 
 from collections import deque
@@ -73,13 +74,30 @@ def take_back(held: HeldLedger, sender: NodeId, rows: tuple[Row, ...], registry:
     ledger = held.ledger
     if not (isinstance(held.role, Primary) and ledger.generation) or sender in ledger.generation.members:
         return False
+    is_retired = ledger.owner in registry.retired
     for row in rows if ledger.header.doubt_epoch and sender in registry.written_off else ():
         known = ledger.rows.get(row.task)
         unnumbered = replace(row, end=row.end._replace(cursor=0), renewed=0)
-        if known is None and ledger.owner in registry.retired and row.serial >= ledger.header.horizon:
+        if known is None and is_retired and _may_be_missing(row, ledger.header):
             # This copy may lack facts too, so a task that is still open is to end `unconfirmed`.
             ledger.write_header(LedgerHeader(doubt_epoch=row.serial >> EPOCH_SHIFT))
             ledger.write(unnumbered)
-        elif known and known.end.kind <= OutcomeKind.UNCONFIRMED < row.end.kind:
+        elif known and _corrects(row, known, owner_is_retired=is_retired):
             ledger.write(unnumbered)
     return all(ledger.rows.get(row.task) == ledger.committed.get(row.task) for row in rows)
+
+
+def _may_be_missing(row: Row, header: LedgerHeader) -> bool:
+    """An epoch begins with all that was committed before it. So a row from before the epoch of the gap was
+    never saved, and its task may have been refused since."""
+    return 0 < header.gap_epoch <= row.serial >> EPOCH_SHIFT and row.serial >= header.horizon
+
+
+def _corrects(row: Row, known: Row, *, owner_is_retired: bool) -> bool:
+    """The other side of a cut gave up without knowing of this side's permits, or that the owner works on."""
+    kind = row.end.kind
+    if not known.end.kind <= OutcomeKind.UNCONFIRMED < kind:
+        return False
+    if kind is OutcomeKind.INDUCT_RETIRED and not owner_is_retired:
+        return False
+    return kind is OutcomeKind.DELIVERED or not known.may_have_used_a_permit(row.permits)
