@@ -289,10 +289,10 @@ def faults_at(point: Point) -> list[Fault]:
 
 
 def explore(
-    story: Story, depth: int, plan: Plan | None = None, *, all_ledgers: bool = False
+    story: Story, depth: int, plan: Plan | None = None, *, all_ledgers: bool = False, inducts: int = 3
 ) -> Iterator[Run]:
     """Every run with `plan`'s faults and up to `depth` more after them. Raises if a promise is broken."""
-    run = Run(plan := plan or {}, _INDUCTS.get(story, 3), all_ledgers=all_ledgers)
+    run = Run(plan := plan or {}, _INDUCTS.get(story, inducts), all_ledgers=all_ledgers)
     try:
         story(run)
     except AssertionError as error:
@@ -302,7 +302,8 @@ def explore(
     yield run
     for number in range(max(plan, default=-1) + 1, len(run.points) if depth else 0):
         for fault in faults_at(run.points[number]):
-            yield from explore(story, depth - 1, {**plan, number: fault}, all_ledgers=all_ledgers)
+            further = {**plan, number: fault}
+            yield from explore(story, depth - 1, further, all_ledgers=all_ledgers, inducts=inducts)
 
 
 def _branch(story: Story, depth: int, plan: Plan) -> Counter[str]:

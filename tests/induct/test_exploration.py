@@ -36,6 +36,12 @@ def test_no_single_fault_breaks_a_promise(story: Story) -> None:
 
 
 @pytest.mark.full
+@pytest.mark.parametrize("story", [explorer.delivery, explorer.late_carrier])
+def test_nor_does_it_on_a_ledger_that_commits_without_one_replica(story: Story) -> None:
+    assert sum(1 for _ in explore(story, 1, inducts=4)) > 25
+
+
+@pytest.mark.full
 def test_no_fault_in_a_change_of_replicas_breaks_a_promise() -> None:
     """At every eighth point. `python -m tests.induct.explorer 1 4 change_of_replicas` strikes them all."""
     run = next(explore(explorer.change_of_replicas, 0))
@@ -151,6 +157,7 @@ def test_the_model_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:
         "REPLICAS=3",
         "STEPWISE BALLOTS=1",
         "REPLICAS=2 LOST=1 MOVED=1 REMOVE BALLOTS=3 CRASHES=1",
+        "REPLICAS=3 MOVED=1 REMOVE BALLOTS=3 CRASHES=1",
         "COMMIT_ON_TWO_OF_THREE REPLICAS=3 LOST=1 MOVED=1 REMOVE BALLOTS=3 CRASHES=1",
         "REPLICAS=2 LOST=1 MOVED=1 REMOVE WRITE_OFF BALLOTS=4 CRASHES=1",
         "REPLICAS=2 GROWN=2 BALLOTS=3",

@@ -6,6 +6,7 @@ from skerry.ledger import quorum
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, SECOND, FakeSite
 from tests.ledger.test_changed_sites import retire
+from tests.ledger.test_generations import replicas
 from tests.ledger.test_salvage import read
 
 
@@ -33,6 +34,19 @@ def test_while_one_of_three_is_down_the_others_answer_reads_and_save_nothing() -
     site.crash(SECOND)
     assert (site.submit("q"), read(site, FIRST, "p")) == (StatusCode.UNAVAILABLE, "waiting")
     assert "waiting for induct-2" in site.get(HOME, "health").detail
+
+
+def test_a_retired_station_s_ledger_that_has_lost_every_copy_says_so() -> None:
+    site = FakeSite(6, robots=0, hosts="abcabc")
+    assert site.submit("p") is StatusCode.SAVED
+    site.crash(HOME)
+    assert retire(site, HOME, FIRST, accept_loss=True).code is StatusCode.OK
+    site.run(10)
+    assert replicas(site, FIRST) == {FIRST, SECOND, HOME + 3}
+    for station in (FIRST, SECOND, HOME + 3):
+        site.crash(station, "empty", for_s=1)
+    site.run(30)
+    assert read(site, FIRST, "p") == "UNAVAILABLE"
 
 
 class TestALedgerThatCommittedOnTwo:
