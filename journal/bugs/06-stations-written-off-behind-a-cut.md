@@ -28,3 +28,8 @@ These were not attempted:
 
 - A task that is older than a row which the ledger has pruned looks like one that it has pruned itself, so it is left out.
 - A ledger whose replicas were all written off has no sequencer to take its rows.
+
+## Attempt to break it
+Rows were given back from mirrors that had long been off, after a pruning, after permits on the near side, after each side had retired the other, and while a near station had a new disk.
+That found bugs 150, 151 and 152. A pruned task stayed pruned, and rows from an eject station, a robot or a station in service were ignored.
+The first four cases of `test_salvage.py` fail without the fix. The documents still said that only a receipt corrects `unconfirmed`, and were corrected.

@@ -28,3 +28,10 @@ A new key or host for one of them takes `--accept stop:NAME`. A fourth host give
 A witness among the eject stations was not built. The failure bound says nothing of their disks, so the witness may be lost together with the two, and the same wrong answer follows.
 
 Nothing can save a row that an earlier version committed on two disks, if both go back before the first start of this one.
+
+## Attempt to break it
+On three stations, and on four, six and nine on three hosts, each of the first three was killed with a parcel under way, with and without a power cut, and written off 5 s or 15 minutes later.
+Every task got its true outcome. The random histories of bug 73's entry gave no wrong answer with two lost disks.
+
+The promise had lost its exception altogether, but two old disks of *two* still give a 404, so it now says "three replicas or more". The runbook still said that the others work on while a station is dead.
+The explorer's stories had three stations, so most no longer met a commit without one replica: two of them now run on four as well. Spin also moves a ledger of three with its true quorums.

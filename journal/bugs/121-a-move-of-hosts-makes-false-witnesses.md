@@ -20,3 +20,6 @@ At the first start after such a plan was applied to a stopped site, a ledger wit
 
 ## What was tried and failed
 Nothing. A plan that an earlier release signed has no such field, so the rule holds for changes of hosts that this release signs.
+
+## Attempt to break it
+The random histories of bug 73's entry moved hosts too, and found nothing.

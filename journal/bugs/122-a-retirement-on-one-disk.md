@@ -18,3 +18,6 @@ One more round trip, and a 503 if every neighbour's is lost. A repeat for a stat
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A neighbour whose disk is failing did not count as a second copy, and the random histories of bug 73's entry forgot no retirement.

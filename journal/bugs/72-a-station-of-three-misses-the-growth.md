@@ -17,3 +17,6 @@ Growth from three hosts waits for all three, or until a dead one is written off.
 
 ## What was tried and failed
 Nothing. A station that is written off counts as a lost disk, so two old disks on top of that are beyond the bound.
+
+## Attempt to break it
+It was attacked together with bug 10, with growth from three stations, but without old plan files. Nothing was found.

@@ -18,3 +18,7 @@ After a retirement or a restart, `protection` stays `degraded` for a second more
 
 ## What was tried and failed
 Nothing. A station whose ten neighbours in the ring are all retired is still told nothing, which is bug 49.
+
+## Attempt to break it
+579 random histories of eight steps on three to ten stations mixed growth, moves of hosts, retirements, old or empty disks one after another, and power cuts with one or two lost disks.
+No retirement was forgotten. Two ended in a 404. In both, a ledger had lost all three of its disks, counting stations that had just been written off. The second led to bug 153.

@@ -1,0 +1,20 @@
+# 150. A written-off mirror gave back a task that had been refused (partly fixed)
+
+## How it showed
+A row reached one mirror, which then went off. Its station got a new disk, and answered 429 for that task. Later both were written off. The mirror returned, and the task read `undeliverable`.
+
+## Cause
+The sequencer took any row that it lacked, though a row on one disk may never have been committed.
+
+## Fix
+An epoch begins with all that was committed before it. So the sequencer takes no new row from before the epoch in which its gap arose.
+
+## Test
+`test_a_task_that_was_refused_is_not_revived_from_a_mirror_that_was_off` in `tests/ledger/test_salvage.py`. What is left has a test in `tests/ledger/test_open_losses.py`.
+
+## Cost
+A ledger that has had two gaps takes back only the tasks of the later. If the first was accepted in the very epoch of the second, it takes back none from that epoch.
+
+## What was tried and failed
+If the replicas that are left were cut off before the station lost its disk, the stale row is from the latest epoch that they know of. To them it looks like a task that was saved
+behind the cut and is held by that mirror alone. Leaving such rows out would lose saved tasks, which is worse than an `unconfirmed` for a parcel that was never picked up.
