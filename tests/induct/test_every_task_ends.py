@@ -1,7 +1,9 @@
 """Every saved task gets a true outcome in the end, whatever has become of its chute, belt or robot."""
 
+import pytest
+
 from skerry.model.tasks import OUTCOMES, StatusCode
-from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
+from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
 from tests.known_issues import expect, known_issue
 
 HOUR_S = 3600.0
@@ -58,6 +60,26 @@ def test_a_held_robot_learns_the_outcome_from_a_mirror_if_the_parcels_station_ha
     site.crash(HOME)
     site.run(HOUR_S / 2, until=lambda: site.rejected)
     assert site.rejected == ["held"]
+
+
+def split_until_the_carrier_leaves_to_ask(site: FakeSite) -> None:
+    assert site.submit("p") is StatusCode.SAVED
+    site.cut.update(site.inducts)
+    site.run(400)
+    site.run(HOUR_S / 2, until=lambda: site.vehicles[0].goal is not None)
+    assert site.vehicles[0].goal == site.floor.cell_of(HOME)
+    site.run(5)
+
+
+@pytest.mark.parametrize("mishap", ["the chute restarts", "the trip outlasts the wait at a jam"])
+def test_after_a_long_split_the_ledger_waits_for_a_carrier_that_may_be_away_to_ask(mishap: str) -> None:
+    site = FakeSite(trip_m=500, standstill_max_s=HOUR_S if mishap == "the chute restarts" else 100.0)
+    split_until_the_carrier_leaves_to_ask(site)
+    if mishap == "the chute restarts":
+        site.restart(EJECT)
+    site.cut.clear()
+    assert ends_within(site, "p", HOUR_S)
+    assert site.outcome("p") == "delivered"
 
 
 def test_a_robot_that_is_far_away_to_ask_when_a_split_heals_keeps_its_parcel() -> None:
@@ -119,6 +141,28 @@ def test_so_does_a_parcel_for_a_dead_chute() -> None:
         site.run(20)
         outcomes.append(site.outcome("p"))
     assert (outcomes[4], outcomes[-1]) == ("waiting", "eject_down")
+
+
+def test_an_emergency_stop_does_not_use_up_the_time_that_a_carrier_gets_after_a_split() -> None:
+    """The station hears of the stop from a robot at another's dock, and so not during the split."""
+    site = FakeSite(robots=2, trip_m=200)
+    site.bidders[1].goal = FIRST
+    site.vehicles[1].report()
+    site.run(3)
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(10)
+    site.pause(0)
+    site.vehicles[1].halted = True
+    site.vehicles[1].report()
+    site.run(800)
+    site.cut.add(HOME)
+    site.run(400)
+    site.cut.clear()
+    site.vehicles[1].halted = False
+    site.vehicles[1].report()
+    site.resume(0)
+    assert ends_within(site, "p", HOUR_S)
+    assert site.outcome("p") == "delivered"
 
 
 @known_issue(54, "no timer ends a task that no robot fetches")

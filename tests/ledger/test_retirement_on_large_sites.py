@@ -19,6 +19,20 @@ def test_a_retirement_reaches_the_mirrors_across_stations_that_were_retired_befo
     assert status.state in OUTCOMES, f"the retired station's task is still {status.state}"
 
 
+def test_and_across_stations_that_are_dead() -> None:
+    site, asked, last = FakeSite(20, robots=0, trip_m=30, replace_after_s=10.0), HOME + 5, HOME + 12
+    assert site.ask(last, "submit", TaskRequest("p", EJECT)).code is StatusCode.SAVED
+    for number in (0, 1, 2, 3, 4, 7, 8, 9, 10, 11):
+        site.crash(HOME + number)
+        site.run(30)
+    site.crash(last)
+    assert retire(site, last, asked).code is StatusCode.OK
+    site.run(60)
+    status = site.ask(last + 1, "read", last, "p").status
+    assert status
+    assert status.state in OUTCOMES, f"the retired station's task is still {status.state}"
+
+
 def test_one_dead_station_of_250_can_be_retired() -> None:
     site = FakeSite(250, robots=0, trip_m=260)
     site.run(4)

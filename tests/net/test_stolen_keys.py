@@ -216,6 +216,30 @@ def test_an_eject_station_s_requests_leave_room_for_the_clients() -> None:
     assert site.submit("q").value == 201
 
 
+def test_a_revoked_robot_s_notice_of_a_trip_keeps_no_task_open() -> None:
+    site, tell = thief_at(EJECT)
+    label = carried_to(site, EJECT)
+    site.crash(0)
+    for _ in range(4):
+        tell(EJECT, said.Arrived(label, "", away_s=1800.0))
+    revoke_the_thief(site)
+    site.run(300)
+    assert site.outcome("p") == "carrier_lost"
+
+
+def test_no_robot_takes_back_the_notice_that_another_has_given() -> None:
+    """The carrier leaves a jammed chute to ask about its task, and is away for twice `give_up_s`."""
+    site, tell = thief_at(EJECT, trip_m=600)
+    site.hardware[EJECT].busy_until = 900
+    label = carried_to(site, EJECT)
+    site.run(900, until=lambda: site.vehicles[0].goal == site.floor.cell_of(HOME))
+    site.run(5)
+    for _ in range(4):
+        tell(EJECT, said.Arrived(label, ""))
+    site.run(700)
+    assert site.outcome("p") == "delivered"
+
+
 @known_issue(102, "any robot can pass for the carrier that waits at the chute")
 def test_a_robot_that_claims_to_wait_with_a_lost_parcel_does_not_keep_its_task_open() -> None:
     site, tell = thief_at(EJECT)
