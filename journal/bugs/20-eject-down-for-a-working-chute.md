@@ -18,3 +18,6 @@ Two new wire messages. A silent eject station costs ten more datagrams every 4 s
 
 ## What was tried and failed
 Nothing. The ten pings a second that catch a brief return are not relayed, so behind a cut path a station that is up for under 4 s at a time may be missed.
+
+## Attempt to break it
+The path was cut one way only, for all but a newly chosen mirror, and for all but a mirror that itself reached only the sequencer. The shipped drivers were run behind a cut path, and an eject station's key sent answers of the largest size to be relayed. Nothing was found.

@@ -21,3 +21,9 @@ A parcel at a jammed chute is overdue only after 30 minutes, and ends `carrier_l
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Tried: an unplugged, jammed and restarting chute and a split with the shipped drivers; splits with up to 12 robots in the line; restarts of the robot on its trip, with and without its disk; a station with an empty or old disk to ask; a robot's key on the notice; idle robots in the berths.
+That found bugs 157 and 159, which are mended, and 158, which is open.
+
+The trips cost much charge. With the belt 150 m from the chute, a robot at 30% kept its parcel through 3,660 s of a split, and through 6,860 s with the trips taken out. At 12% it was 1,210 s and 2,000 s.

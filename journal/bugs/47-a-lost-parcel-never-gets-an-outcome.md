@@ -19,3 +19,6 @@ The time in which the ledger worked is added up across its failures. After twice
 
 ## What was tried and failed
 Nothing. A plain sum up to `give_up_s` was passed over: an eject station may have been back while the ledger couldn't see it, and two tests hold that two such silences are not added.
+
+## Attempt to break it
+Tried: a jammed chute that keeps restarting while the wire keeps failing; repeated cuts of the owner, and of the sequencer of a retired station's ledger; full disks at the mirrors; an emergency stop before a split. The last found bug 155, which is mended.

@@ -18,3 +18,6 @@ None in format. The census sends the same questions sooner, with one outstanding
 
 ## What was tried and failed
 Nothing. The station that is asked must still read all the answers within 1.5 s, and their number grows with the square of the stations. That was not timed with real processes.
+
+## Attempt to break it
+Runs of stations that were dead but not retired still cut the ring. That is bug 156, which is mended. The census was not timed with real processes.

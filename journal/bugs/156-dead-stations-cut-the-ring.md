@@ -1,0 +1,19 @@
+# 156. Dead stations keep a retirement from the mirrors
+
+## How it showed
+Of 20 stations, two runs of five had died, and their mirrors' places had been taken. The retirement of another got 200, and its task was still waiting 200 s later. So it was with `accept_loss` when all died at once.
+
+## Cause
+The fix of bug 49 closed the ring over retired stations. Dead ones that nobody had retired still cut it.
+
+## Fix
+A neighbour that has not echoed after a second no longer counts among the five on its side, though it is still told.
+
+## Test
+`test_and_across_stations_that_are_dead`, seen to fail without the fix.
+
+## Cost
+A station that is cut off while it has such news ends up sending one datagram a second to every other induct station.
+
+## What was tried and failed
+Nothing.

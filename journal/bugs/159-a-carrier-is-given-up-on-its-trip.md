@@ -1,0 +1,19 @@
+# 159. A carrier is given up while it is away to ask
+
+## How it showed
+A held carrier left to ask during a long split. Its chute restarted, the wire healed, and the task ended `carrier_lost` before the robot was back. The same happened with no restart, where the trip took longer than `standstill_max_s` and `give_up_s` together.
+
+## Cause
+Only the eject station's memory covered the trip that the fix of bug 46 brought in, and the ledger counted its word as time at a jammed chute.
+
+## Fix
+After a split of `give_up_s` or more, a carrier's new wait includes a drive from its chute to the farthest induct station and back.
+
+## Test
+`test_after_a_long_split_the_ledger_waits_for_a_carrier_that_may_be_away_to_ask`, whose two cases were seen to fail without the fix.
+
+## Cost
+After such a split, a lost parcel gets its outcome later by that drive.
+
+## What was tried and failed
+Nothing. A sequencer that has restarted knows of no split, so if the chute has restarted too, the trip is not allowed for.
