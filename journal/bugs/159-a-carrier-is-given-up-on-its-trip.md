@@ -7,13 +7,14 @@ A held carrier left to ask during a long split. Its chute restarted, the wire he
 Only the eject station's memory covered the trip that the fix of bug 46 brought in, and the ledger counted its word as time at a jammed chute.
 
 ## Fix
-After a split of `give_up_s` or more, a carrier's new wait includes a drive from its chute to the farthest induct station and back.
+After a split of `give_up_s` or more, a carrier's new wait is at least a drive from its chute to the farthest induct station and back, with the grace of any trip.
 
 ## Test
 `test_after_a_long_split_the_ledger_waits_for_a_carrier_that_may_be_away_to_ask`, whose two cases were seen to fail without the fix.
 
 ## Cost
-After such a split, a lost parcel gets its outcome later by that drive.
+After such a split, a lost parcel gets its outcome later if that drive takes over about 145 s.
 
 ## What was tried and failed
-Nothing. A sequencer that has restarted knows of no split, so if the chute has restarted too, the trip is not allowed for.
+Adding the drive to `give_up_s` delayed outcomes on small floors too, which `test_a_carriers_absence_counts_only_from_the_healing` refused.
+A sequencer that has restarted knows of no split, so if the chute has restarted too, the trip is not allowed for.
