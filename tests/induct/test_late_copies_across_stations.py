@@ -3,6 +3,8 @@
 import math
 from itertools import product
 
+import pytest
+
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, FakeSite, on_time
 from tests.induct.fakes import Point, PowerCut
@@ -70,6 +72,34 @@ def is_undone(undoing_after_ms: int, cut_after_ms: int) -> bool:
 
 def test_a_drain_that_is_cut_off_in_the_middle_leaves_a_later_undoing_in_force() -> None:
     assert not [moments for moments in product(range(8), repeat=2) if is_undone(*moments)]
+
+
+@pytest.mark.parametrize("drained", [True, False])
+def test_a_slow_request_that_ties_with_a_later_one_does_not_undo_its_answer(drained: bool) -> None:
+    """The two stations don't hear each other, and the others hear the later request's first post first."""
+    site = FakeSite(6)
+    site.parted.add(frozenset((HOME, FIRST)))
+    site.fate = lambda point: 0.0005 if (point.node, point.what) == (HOME, "wire") else 0.0
+    site.send(HOME, "drain_robot", 0, drained, stamp=stamp(site))
+    site.run(0.00025)
+    assert any(site.ask(FIRST, "drain_robot", 0, not drained).code is StatusCode.OK for _ in range(2))
+    site.parted.clear()
+    site.run(3)
+    assert bool(site.nodes[FIRST].drained_robots()) != drained
+
+
+def test_an_undoing_that_a_station_learns_from_a_reply_stops_a_late_drain_too() -> None:
+    site = FakeSite(6)
+    cut(site, [HOME])
+    first_copy = site.send(HOME, "drain_robot", 0, True, stamp=stamp(site))
+    sent_with = stamp(site)
+    assert site.ask(FIRST, "drain_robot", 0, False).code is StatusCode.OK
+    site.run(0.05)
+    site.parted.clear()
+    site.run(1, until=lambda: site.nodes[HOME]._registry.about(0).version)
+    site.send(HOME, "drain_robot", 0, True, stamp=sent_with)
+    site.run(3)
+    assert first_copy[0].code is StatusCode.STALE and not site.nodes[FIRST].drained_robots()
 
 
 @known_issue(143, "a retirement is decided on one disk, so another station can refuse what has been granted")

@@ -26,3 +26,19 @@ def test_a_change_that_a_read_has_shown_is_not_refused(
         assert reads[0].status
         was_shown = getattr(reads[0].status.task_request, field) == first
         assert not (was_shown and answers[0].code is StatusCode.CONFLICT), f"409, {gap_ms} ms apart"
+
+
+def test_a_redirect_is_not_refused_because_its_chute_is_given_up_before_the_answer() -> None:
+    def site_with_a_dead_chute() -> FakeSite:
+        site = FakeSite(robots=0, give_up_s=30.0)
+        site.crash(OTHER_EJECT)
+        site.submit("q", OTHER_EJECT)
+        site.submit("p")
+        return site
+
+    rehearsal, site = site_with_a_dead_chute(), site_with_a_dead_chute()
+    rehearsal.run(60, until=lambda: rehearsal.counts["eject_down"])
+    site.run(rehearsal.now - site.now - 0.001)
+    answer = site.ask(HOME, "redirect", "p", OTHER_EJECT)
+    assert (site.status("p").task_request.eject, site.outcome("p")) == (OTHER_EJECT, "eject_down")
+    assert answer.code is StatusCode.OK
