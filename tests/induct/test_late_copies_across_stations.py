@@ -5,6 +5,7 @@ from itertools import product
 
 import pytest
 
+from skerry.model.ledger_rows import ServiceMode
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, FakeSite, on_time
 from tests.induct.fakes import Point, PowerCut
@@ -74,12 +75,15 @@ def test_a_drain_that_is_cut_off_in_the_middle_leaves_a_later_undoing_in_force()
     assert not [moments for moments in product(range(8), repeat=2) if is_undone(*moments)]
 
 
+@pytest.mark.parametrize("has_leftover", [False, True])
 @pytest.mark.parametrize("drained", [True, False])
-def test_a_slow_request_that_ties_with_a_later_one_does_not_undo_its_answer(drained: bool) -> None:
+def test_a_slow_request_undoes_no_later_one_that_it_ties_with(drained: bool, has_leftover: bool) -> None:
     """The two stations don't hear each other, and the others hear the later request's first post first."""
     site = FakeSite(6)
     site.parted.add(frozenset((HOME, FIRST)))
     site.fate = lambda point: 0.0005 if (point.node, point.what) == (HOME, "wire") else 0.0
+    if has_leftover:  # of a write that got no further than one disk, and said what the later request says
+        site.nodes[HOME]._registry.post(0, ServiceMode.IN_SERVICE if drained else ServiceMode.DRAINED)
     site.send(HOME, "drain_robot", 0, drained, stamp=stamp(site))
     site.run(0.00025)
     assert any(site.ask(FIRST, "drain_robot", 0, not drained).code is StatusCode.OK for _ in range(2))
