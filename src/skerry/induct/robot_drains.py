@@ -4,9 +4,9 @@ A state is *settled* once a quorum has it on disk, and none of them has a later 
 more stations than may have lost their disks, so settling finds every state that was settled before.
 
 A write settles, and then posts the next version and settles that, *twice*. An earlier write that ended with
-503 may have left its word on a few disks, but only one post above a settled one. The first post may tie
+503 may have left its word on a few disks, but only one round above a settled one. The first post may tie
 with that, and the second outranks it. A write that hears of another stops, since it may be the older.
-Of two opposed first posts that tie, at most one is settled (`ServiceState.join`).
+Of two first posts that tie, at most one is settled (`ServiceState.join`).
 
 A robot follows the highest version that it has heard. If the stations have lost that version, it would never
 follow them again. So a station that it contradicts settles its state, and then *overrules* it.
