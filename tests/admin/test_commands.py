@@ -275,3 +275,20 @@ def test_a_token_s_revocation_is_not_done_while_a_station_could_believe_the_old_
         assert (status, f"may work until {silent} " in said) == (3, True)
     del station.hear
     assert site.run("plan", "apply", "--yes")[0] == 0
+
+
+def test_a_robot_s_revocation_is_not_done_while_an_induct_station_could_load_it(site):
+    station = site.stations[id_of("induct-2")]
+    station.hear = lambda *_: None
+    status, said = site.revoke()
+    assert (status, "may work until induct-2 " in said, site.folder.plan().version) == (3, True, 2)
+    del station.hear
+    assert (site.revoke()[0], site.versions()) == (0, {3})
+
+
+def test_a_token_s_role_is_not_lowered_while_an_induct_station_could_grant_the_old_one(site):
+    site.run("token", "add", "former", "--role", "submit")
+    assert site.run("plan", "apply", "--yes")[0] == 0
+    site.edit("site.toml", 'role = "submit"', 'role = "read"')
+    site.stations[id_of("induct-2")].hear = lambda *_: None
+    assert site.run("plan", "apply", "--yes")[0] == 3
