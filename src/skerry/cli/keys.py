@@ -74,4 +74,5 @@ def _change_radio_key(change: SiteChange, revoked: list[NodeId], question: str |
     signed = change.decide(with_new_radio_key(old, revoked), question)
     if revoked and not forget_robots(change.folder, map(name_of, revoked)):
         click.echo(f"{change.folder.draft_file} has a mistake. Mend it, and delete those robots' tables.")
-    change.publish(signed, "" if edited_from == old.draft_id else edited_from)  # a stale draft stays stale
+    stale_from = "" if edited_from == old.draft_id else edited_from  # a stale draft stays stale
+    change.publish(signed, stale_from, revokes_robots=bool(revoked))

@@ -131,7 +131,7 @@ class SiteChange:
             _fail(REFUSED, f"{why}. Your change was not made: repeat it")
         return own
 
-    def publish(self, signed: SignedPlan, edited_from: str = "") -> None:
+    def publish(self, signed: SignedPlan, edited_from: str = "", *, revokes_robots: bool = False) -> None:
         """`edited_from` is as for `SiteFolder.save`."""
         self.folder.save(signed, edited_from)
         spread = self._rollout.spread(signed, self.patience_s)
@@ -149,8 +149,12 @@ class SiteChange:
             names = ", ".join(map(name_of, behind))
             _fail(UNFINISHED, f"still without it: {names}. See their logs, and run `skerry plan apply`")
         unsafe = _could_keep_a_token_alive(signed.plan, lacking)
-        if unsafe and self._may_revoke_a_token(signed) and not has_never_started(self.folder):
-            why = f"a revoked token may work until {', '.join(unsafe)} can be given this plan"
+        if (
+            unsafe
+            and (revokes_robots or self._may_revoke_a_token(signed))
+            and not has_never_started(self.folder)
+        ):
+            why = f"what was revoked may work until {', '.join(unsafe)} can be given this plan"
             _fail(UNFINISHED, f"{why}. Start or reach them, and run `skerry plan apply`")
 
     def stations_plan(self) -> SignedPlan:
@@ -166,8 +170,9 @@ class SiteChange:
         """A command that is repeated can't tell a token from a key among those that the plan has revoked."""
         if signed.digest == self.running.digest:
             return bool(signed.plan.revoked)
-        kept = {token.sha256 for token in signed.plan.tokens.values()}
-        return any(token.sha256 not in kept for token in self.running.plan.tokens.values())
+        roles = {token.sha256: token.role for token in signed.plan.tokens.values()}
+        before = self.running.plan.tokens.values()
+        return not all(old.sha256 in roles and roles[old.sha256].covers(old.role) for old in before)
 
     @cached_property
     def _rollout(self) -> Rollout:
