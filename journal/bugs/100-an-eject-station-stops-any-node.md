@@ -17,3 +17,6 @@ An old copy that only one eject station has found out runs on, unheard by that s
 
 ## What was tried and failed
 Believing only induct stations was ruled out: nobody could stop the old copy of a lone one.
+
+## Attempt to break it
+The fix was only read, and no way round it was seen.

@@ -17,3 +17,6 @@ With 256 requests waiting, an eject station has to ask again.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+The fix was only read, and no way round it was seen.

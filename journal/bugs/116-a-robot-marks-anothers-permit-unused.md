@@ -18,3 +18,6 @@ One more field in `Void`, and one in a receipt entry. Older entries still load. 
 
 ## What was tried and failed
 Nothing else was tried. Where the ledger knows no carrier, any robot's claim still counts. With the stand-in belts it always knows one.
+
+## Attempt to break it
+In 151 random runs on the fake site, a second robot said `Arrived`, `Dropped` and `Rejected` about a parcel in the chute, while either station crashed, with its disk kept or emptied. Each task ended `delivered` or `unconfirmed`.

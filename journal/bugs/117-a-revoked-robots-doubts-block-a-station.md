@@ -17,3 +17,6 @@ If a revoked robot has left 256 doubts at one chute, and the oldest one's task i
 
 ## What was tried and failed
 Nothing else was tried.
+
+## Attempt to break it
+Eighteen runs on the fake site, with room for one parcel and one doubt: a robot died at three moments of a loading or an unloading, either station or none restarted, and the robot was revoked. The next parcel was delivered each time. By reading only: a robot that gets a new key, and is not revoked, leaves its doubts at a chute in place.

@@ -17,3 +17,6 @@ An answer that is on its way at that moment is ignored, and the next `Go` asks a
 
 ## What was tried and failed
 Nothing else was tried.
+
+## Attempt to break it
+In 16 runs on the fake site, random earlier answers were replayed after each true one, at the belt or at the chute. In eight of them the station's signals were replayed too. Each parcel was delivered.

@@ -17,3 +17,6 @@ None.
 
 ## What was tried and failed
 Nothing else was tried.
+
+## Attempt to break it
+Eighteen runs on the fake site restarted the station a second time, up to 2 s after the first, in half of them with the belt's file still failing. The parcel reached its new chute each time.

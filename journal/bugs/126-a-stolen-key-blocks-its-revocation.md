@@ -17,3 +17,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Only read. A station that catches up counts only induct stations' votes too, and a stamp needs its own station's key.

@@ -17,3 +17,6 @@ While an induct station is dead and not removed, a token's revocation never exit
 
 ## What was tried and failed
 Nothing. Letting a station's confirmation lapse was passed over, since a station that is cut off could then tell nobody what is wrong.
+
+## Attempt to break it
+On a real site of three induct stations, a revoked token got 401 everywhere after exit status 0. With one station paused, the command and its repeat exited with 3. But `keys revoke`, and a plan that lowered a token's role, exited with 0: [bug 163](163-a-robots-revocation-is-reported-too-early.md).

@@ -17,3 +17,6 @@ A new visitor waits behind a flood's tokens. The page's files have no `ETag`. A 
 
 ## What was tried and failed
 Turns alone were not enough: the clients that were built one after another still took it to 173 MB.
+
+## Attempt to break it
+A real console got 2,000 connections with made-up tokens, half of them half closed, and as many again with its stations paused. It went from 71 to 89 MB and at most 523 descriptors, and kept its four threads. A known token was let in both times, and so was a new one while the stations ran.

@@ -17,3 +17,6 @@ That one request also runs on if its client has really gone, since TCP shows no 
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+On real sockets, a half-closed request was answered with a chunked body, in HTTP/1.0, and with a stray line after it. Of 1,500 that never end, at most 513 ran at once, another client was served, and none was left after the deadline. Two pipelined requests that are followed by a half close get no answer.

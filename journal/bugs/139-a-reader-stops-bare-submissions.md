@@ -23,3 +23,6 @@ A program that submits with one token and reads with a weaker one can't settle a
 ## What was tried and failed
 
 Nothing. A station can't tell a first submission from a late copy, so a 404 either stops both or neither.
+
+## Attempt to break it
+Only read. A token that may write still has refusals saved for a read without `induct=` that ends with 200, at each station that was looked at first. That costs a needless 428, and no wrong answer.

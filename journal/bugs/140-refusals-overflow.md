@@ -23,3 +23,6 @@ The table can be sixteen times as large, and the disk has one more key. A token 
 ## What was tried and failed
 
 Nothing.
+
+## Attempt to break it
+Only read, and no way round it was seen.

@@ -17,3 +17,6 @@ Such a 200 shows the task as it is now, and so with the other client's value.
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+In 384 random runs on the fake site, with five rival requests each, a pickup, and late and lost datagrams, no change that was written got 409, and a 200 came only for one that was written or already in force. A redirect that a dead chute overtakes did get 409: [bug 160](160-a-dead-chute-overtakes-a-redirect.md).

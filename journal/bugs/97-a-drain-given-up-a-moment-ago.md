@@ -19,3 +19,6 @@ The first drain at a station that has missed the last one takes another round tr
 
 ## What was tried and failed
 Nothing failed. By reasoning, two writes whose posts overlap exactly can still tie, and a cut can hide that from the one that is answered. No test has shown that, and the 5 s for which the client waits rule it out.
+
+## Attempt to break it
+419 random runs with cuts and delays found nothing. Stories that were aimed at it found the tie ([bug 161](161-two-drains-tie.md)), and a stamp that stayed good ([bug 162](162-a-reply-leaves-a-stamp-good.md)). After each random run an honest drain got 200 at once.
