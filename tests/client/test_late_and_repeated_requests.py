@@ -11,6 +11,7 @@ from click.testing import CliRunner
 from skerry.cli import skerry as command_line
 from skerry.client import Client, Full, Refused, Unknown
 from tests.console.test_site_server import stamped, start_console
+from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench, eventually, skerry
 
 HOME = "induct-0"
@@ -144,3 +145,40 @@ def test_a_repeat_after_the_retention_time_does_not_save_the_parcel_again(tmp_pa
         with suppress(Refused, Unknown):
             hub.submit("a", HOME, "eject-0")
         assert site.insist("GET", "/v1/tasks/a").status_code == 404, "the ended task is saved anew"
+
+
+@known_issue(34, "a repeat is saved anew if the client can't know that its task has been forgotten")
+@pytest.mark.parametrize(
+    ("setting", "is_new_client"),
+    [
+        pytest.param({"retention_s": 1.0}, True, id="a new client"),
+        pytest.param({"retention_s": 1.0}, False, id="a retention time that has been shortened"),
+        pytest.param({"rows_max": 1}, False, id="a ledger at its bound"),
+    ],
+)
+def test_no_repeat_saves_a_forgotten_task_again(site, monkeypatch, setting, is_new_client):
+    hub, send = Client(site.folder, patience_s=0), httpx.Client.send
+
+    def lose_the_answer(self, request, **more):
+        if (answer := send(self, request, **more)).is_success:
+            raise httpx.ReadTimeout("the answer was lost")
+        return answer
+
+    def is_saved_unawares():
+        with monkeypatch.context() as patch, pytest.raises(Unknown):
+            patch.setattr(httpx.Client, "send", lose_the_answer)
+            hub.submit("a", HOME, "eject-0")
+        return site.insist("GET", "/v1/tasks/a").is_success
+
+    eventually(is_saved_unawares)
+    assert site.insist("POST", "/v1/tasks/a/cancel").is_success
+    site.kill(*(names := list(site.running)))
+    with site.editing("site") as config:
+        config["induct"] |= setting
+    site.start(*names)
+    eventually(lambda: site.insist("GET", "/v1/tasks/a").status_code == 404)
+    hub = Client(site.folder) if is_new_client else hub
+    hub.transport.patience_s = 30
+    with suppress(Refused, Unknown):
+        hub.submit("a", HOME, "eject-0")
+    expect(site.insist("GET", "/v1/tasks/a").status_code == 404, "the ended task is saved anew")

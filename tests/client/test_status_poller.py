@@ -110,3 +110,12 @@ def test_a_retired_station_is_a_problem_only_while_tasks_may_be_missing_from_its
 
     assert texts(False) == []
     assert [text.endswith("accept the loss at induct-0") for text in texts(True)] == [True]
+
+
+def test_a_drain_hides_no_other_trouble_of_its_station():
+    def kinds(phase, detail):
+        station = Station(name="induct-0", phase=phase, drained=True, detail=f"{detail}; no mirror")
+        return [problem.kind for problem in problems_of([station], [], [])]
+
+    assert kinds("serving", "this station is drained") == []
+    assert kinds("lost", "tasks may be missing") == kinds("serving", "no disk") == ["station_not_ready"]

@@ -277,6 +277,26 @@ def test_an_idle_station_with_a_full_disk_is_not_ready() -> None:
     assert not is_ever_ready(site), site.get(HOME, "health")
 
 
+def test_a_drained_station_says_that_its_disk_is_full() -> None:
+    """It is still a mirror."""
+    site = FakeSite(robots=0)
+    assert site.ask(HOME, "drain", True).code is StatusCode.OK
+    site.run(5)
+    site.hardware[HOME].failing = "unwritten"
+    assert "disk" in site.get(HOME, "health").detail
+
+
+def test_a_station_is_not_ready_while_an_idle_mirror_that_it_needs_has_a_full_disk() -> None:
+    site = FakeSite(inducts=3, robots=0)
+    site.hardware[mirror := site.inducts[1]].failing = "unwritten"
+    assert not site.get(mirror, "health").ready
+    site.run(7)
+    assert not is_ever_ready(site)
+    site.hardware[mirror].failing = ""
+    site.run(7)
+    assert site.submit("p") is StatusCode.SAVED
+
+
 @known_issue(50, "with no client, a lone station can't tell dead chutes from its own dead cable")
 def test_a_lone_station_ends_its_tasks_though_no_client_asks() -> None:
     site = FakeSite(inducts=1, robots=0, late=[EJECT, OTHER_EJECT])

@@ -107,6 +107,22 @@ def test_a_node_runs_on_the_plan_on_its_disk_if_its_plan_file_is_damaged(tmp_pat
         assert starts() == 2, site.log("eject-0")
 
 
+def test_a_small_sites_damaged_plan_file_revives_no_token(tmp_path):
+    """The file was all that knew of the revocation, so the station's witnesses have the old plan too."""
+    with bench(tmp_path, inducts=1) as site:
+        site.start("induct-0", "eject-0")
+        site.await_ready()
+        site.kill("induct-0", "eject-0")
+        with site.editing("site") as config:
+            config["tokens"] = {}
+        (site.folder / "site.plan").write_bytes(b"")
+        site.start("induct-0", "eject-0")
+        station = site.running["induct-0"]
+        eventually(lambda: station.poll() or site.http.get(site.urls["induct-0"] + "/v1/floor").is_success)
+        site.kill("induct-0")
+        assert station.returncode == 2 and "site.plan" in site.log("induct-0").splitlines()[-1]
+
+
 def test_sigterm_stops_a_station_whose_disk_is_full(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         site.start("induct-0", "eject-0")
