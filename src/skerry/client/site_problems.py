@@ -9,6 +9,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from skerry.api_schema import Place, Station
+from skerry.model.requests import DRAINED
 from skerry.model.telemetry import LOW_CHARGE, Activity
 
 
@@ -88,7 +89,7 @@ def _of_station(station: Station) -> Iterator[Problem]:
         yield Problem(Trouble.STATION_DOWN, name, f"is down: {station.detail.replace(f' from {name}', '')}")
     if station.down or station.phase == "retired":
         return
-    if not station.ready and not station.drained:
+    if not station.ready and not station.detail.startswith(DRAINED):
         yield Problem(Trouble.STATION_NOT_READY, name, f"takes no task: {station.detail}")
     elif station.mirrors_in_step < len(station.mirrors):
         text = f"has only {station.mirrors_in_step} of its {len(station.mirrors)} mirrors in step"

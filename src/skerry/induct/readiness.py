@@ -12,7 +12,7 @@ from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row, ServiceMode
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.ports import Disk
-from skerry.model.requests import Health, LedgerHealth, Protection
+from skerry.model.requests import DRAINED, Health, LedgerHealth, Protection
 
 RETIRED = "this station has been retired; its mirrors answer for its tasks"
 DISK_FAILING = "the disk is full or failing"
@@ -62,7 +62,7 @@ class Readiness:
         if ledger.header.has_gap:
             return GAP
         if self.drained:
-            return "this station is drained"
+            return DRAINED
         if len(ledger.rows) >= self._config.rows_max:
             return "the ledger is at its bound"
         if ledger.disk_failing or not ledger.in_touch:
@@ -105,7 +105,8 @@ class Readiness:
         own, ledger = self._own, self._own.ledger
         protection, lacks = self._protection(ledger)
         obstacle = self.obstacle() if self.serving else self.trouble(own)
-        if not obstacle and not self._disk.is_writable():  # an idle ledger makes no write that could fail
+        # An idle ledger makes no write that could fail, and a drained station is still a mirror.
+        if obstacle in (None, DRAINED) and not self._disk.is_writable():
             obstacle = DISK_FAILING
         rows = self._tracked_rows(own)
         with_inherited = (row for held in self._held.values() for row in self._tracked_rows(held))

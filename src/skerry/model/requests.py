@@ -14,6 +14,9 @@ Reply = Callable[[TaskResponse], None]
 
 PAGE_MAX = 500
 
+DRAINED = "this station is drained"
+"""How `Health.detail` begins if a drain is all that keeps a station from being ready."""
+
 
 class Query(Struct, frozen=True, kw_only=True):
     """Tasks in the order of their barcodes and attempts. A filter that is None lets everything pass."""

@@ -10,7 +10,8 @@ and it then shows the same damage again. Any other failure ends the start, and t
 SQLite takes a damaged log for one that a crash has cut short, and a file of no bytes for a new one. So each
 commit stores its number, and once it is synced, that number is also written to a *count file* beside it.
 A file with fewer commits than that has lost some, and is corrupt. A crash or a power cut can only leave the
-count file behind or torn, and then it proves nothing. That is why it needs no sync.
+count file behind or torn, and then it proves nothing. So it is synced only where a loss has to be noticed.
+Nor does it prove anything of a file that an older release has made, whose entries come with no number.
 """
 
 import glob
@@ -65,13 +66,14 @@ class _Corrupt(Exception):
 class SqliteDisk:
     """A node's `Disk`, in one SQLite file."""
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, *, syncs_count: bool = False) -> None:
+        self._path, self._syncs_count = path, syncs_count
         self._failing, self._tried_at = False, -inf
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
             self._db = _open_or_replace(path)
-            self._commits = _commits_in(self._db)
+            self._commits = max(_commits_in(self._db), _read_count(path))
+            self._number_the_file()
             self.follows_corrupt_file = bool(_files_set_aside(path))
         except (OSError, sqlite3.Error, _Corrupt) as error:
             hint = " (is this node running already?)" if "locked" in str(error) else ""
@@ -103,7 +105,7 @@ class SqliteDisk:
                 db.rollback()
             raise DiskError(str(error)) from error
         self._failing = False
-        _write_count(self._path, count)
+        _write_count(self._path, count, self._syncs_count)
 
     def is_writable(self) -> bool:
         """Unless a recent commit has shown it, it tries one that holds only its own number."""
@@ -114,6 +116,14 @@ class SqliteDisk:
 
     def close(self) -> None:
         self._db.close()
+
+    def _number_the_file(self) -> None:
+        """With its number only in its log, a file that lost the log would pass for an older release's."""
+        with suppress(DiskError, sqlite3.Error):
+            if _is_unnumbered(self._db):
+                self.commit({})
+            if self._commits:
+                self._db.execute("PRAGMA wal_checkpoint")
 
 
 def _open_or_replace(path: Path) -> sqlite3.Connection:
@@ -149,7 +159,7 @@ def _open(path: Path) -> sqlite3.Connection:
         db.executescript(_SETUP)
         verdict = _inspect(db)
         if verdict == "ok" and (found := _commits_in(db)) < (made := _read_count(path)):
-            verdict = f"it holds only {found} of its {made} commits"
+            verdict = "ok" if _is_unnumbered(db) else f"it holds only {found} of its {made} commits"
     except OSError:
         db.close()
         raise
@@ -190,6 +200,10 @@ def _commits_in(db: sqlite3.Connection) -> int:
     return int.from_bytes(row[0]) if row else 0
 
 
+def _is_unnumbered(db: sqlite3.Connection) -> bool:
+    return not _commits_in(db) and db.execute("SELECT 1 FROM entries").fetchone() is not None
+
+
 def _count_file(path: Path) -> Path:
     return Path(f"{path}-count")
 
@@ -207,11 +221,14 @@ def _read_count(path: Path) -> int:
     return 0
 
 
-def _write_count(path: Path, count: bytes) -> None:
+def _write_count(path: Path, count: bytes, sync: bool) -> None:
     """In place, so that a kill leaves the old count or the new. If it fails, the commit still stands."""
     flags = os.O_WRONLY | os.O_CREAT
     with suppress(OSError), os.fdopen(os.open(_count_file(path), flags, 0o644), "wb") as file:
         file.write(_with_checksum(count))
+        if sync:
+            file.flush()
+            os.fsync(file.fileno())
 
 
 def _files_set_aside(path: Path) -> list[Path]:
