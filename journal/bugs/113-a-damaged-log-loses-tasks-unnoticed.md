@@ -10,7 +10,7 @@ SQLite takes the first bad frame for a torn tail. The disk is then an old one, w
 Each commit stores its number. After its sync, the number is also written to `NAME.db-count`, with a checksum. A file that holds fewer commits is set aside as corrupt, so a lone station says `lost` ([9](09-a-read-error-sets-a-sound-file-aside.md)).
 The count is never ahead of what was synced, so no crash or power cut can be taken for a loss.
 
-The count file is not synced. If the power fails, and the damage is only to commits whose count the kernel had not yet written, it goes unnoticed. So it does if the count file is damaged too.
+Damage goes unnoticed if the count file is damaged too.
 
 ## Test
 In `tests/runtime/test_sqlite_disk.py`: `test_a_damaged_log_hides_no_loss`, whose copy of the disk now has the third file, and `test_a_commit_that_has_returned_is_never_lost_unnoticed`, which fails without the fix.
@@ -21,3 +21,8 @@ One more file for each disk, one more entry in each commit, and one write withou
 
 ## What was tried and failed
 Nothing failed. A search of the log for sound frames beyond a bad one was not written: it can't tell damage to the last commit, or a log that is cut short, from a crash.
+
+## Attempt to break it
+With a count file as a power cut leaves it, damage to the last commit went unnoticed. An induct station now syncs the count of its state file (`test_a_power_cut_hides_no_damage_to_the_last_commit`). Other files may come back old anyway, and do without.
+That is a second sync in each of its commits: 0.6 to 0.8 ms in place of 0.35 ms, on a busy machine. Emulated runs don't make it, so their figures leave it out.
+A sound file from an older release was set aside ([165](165-an-older-releases-file-is-set-aside.md)).

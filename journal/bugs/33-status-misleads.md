@@ -19,3 +19,6 @@ A script that runs `skerry status` must expect exit status 1.
 
 ## What was tried and failed
 Nothing new was tried for the poor radio. [Entry 80](../80-robot-status.md) has the two relays that did not help.
+
+## Attempt to break it
+A drained station that was `lost` was no problem ([167](167-a-drain-hides-other-trouble.md)). A search of the documents, deploy/, benchmarks/ and audit/ found no use of `skerry status` that exit status 1 breaks.

@@ -19,3 +19,7 @@ One header. A submission that was in doubt for 54 minutes, and was never saved, 
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A real station saved a cancelled task anew in three ways: for a new client, after `retention_s` had been shortened, and with the ledger at its bound. `test_no_repeat_saves_a_forgotten_task_again` shows all three, as an expected failure.
+No mend was written. A new client's repeat looks just like a barcode's honest return. The other two need the station to judge the age of a repeat, and so a new field in the request.

@@ -17,3 +17,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+By reading only. Two commands that both say that every station is off can make rival plans, as docs/plan.md says. Nothing else was found.

@@ -18,3 +18,6 @@ With the default patience, a read gives up after six silent stations. A log is c
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A damaged `site.plan` revived a token ([166](166-a-damaged-plan-file-revives-a-token.md)), and SIGTERM did not stop a container's first process ([168](168-sigterm-spares-a-containers-first-process.md)).
