@@ -5,6 +5,7 @@ import re
 from audit.site.checks.evidence import (
     Failure,
     Judge,
+    made_its_plan,
 )
 
 ABOUT_PARCELS = {"B1", "B2", "B3", "C1", "C4", "C6", "C7", "C8", "C9", "C10"}
@@ -30,7 +31,7 @@ def check_derived(judge: Judge) -> None:
     changes = [
         one
         for one in judge.of["command"]
-        if one.get("change") not in (None, "setup", "retire") and one["exit"] == 0
+        if one.get("change") not in (None, "setup", "retire") and made_its_plan(one)
     ]
     for task in judge.tasks.values():
         if not task.requests or judge.story["name"] == "lost-disks":

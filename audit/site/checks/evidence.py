@@ -121,6 +121,15 @@ class Task:
         self.eject: str = self.sightings[-1].task["eject"] if self.sightings else ""
 
 
+def made_its_plan(command: Event) -> bool:
+    """Exit 0, or the one exit 3 that says that the plan is made: a revocation that some stations lack."""
+    text = command["text"]
+    return bool(
+        command["exit"] == 0
+        or (command["exit"] == 3 and "Until then" in text and "what was revoked may work until" in text)
+    )
+
+
 class Judge:
     def __init__(self, events: list[Event]) -> None:
         self.judged: Counter[str] = Counter()

@@ -8,6 +8,7 @@ from typing import Any
 from audit.site.checks.evidence import (
     Judge,
     acknowledged,
+    made_its_plan,
     may_stand,
     sent,
 )
@@ -115,20 +116,21 @@ def check_commands(judge: Judge) -> None:
         judge.case(
             "O8", change["exit"] in (0, 1, 3), change["t"], f"exit {change['exit']}: {change['text'][-200:]}"
         )
-        if after and proposed and change["exit"] in (0, 1):
+        says_made = made_its_plan(change)
+        if after and proposed and (says_made or change["exit"] == 1):
             made = max(versions(after).values(), default=0) >= int(proposed[1])
             alone = "came first" not in change["text"] and not any(
                 one["t0"] < after["t0"] for one in changes[number + 1 :]
             )
-            if change["exit"] == 0 or alone:
-                for promise in ("O8", "B12")[: 2 - change["exit"]]:
+            if says_made or alone:
+                for promise in ("O8", "B12") if says_made else ("O8",):
                     judge.case(
                         promise,
-                        made == (change["exit"] == 0),
+                        made == says_made,
                         change["t"],
                         f"exit {change['exit']}, and then {versions(after)}",
                     )
-        if change["exit"] == 0 and change.get("closed"):
+        if says_made and change.get("closed"):
             since = judge.settled_after(change["t"])
             until = next(
                 (one["t0"] for one in changes[number + 1 :] if not one.get("closed") and "closed" in one), inf
@@ -152,7 +154,7 @@ def check_commands(judge: Judge) -> None:
                             "its chute was closed",
                             task.name,
                         )
-        if robot := change["exit"] == 0 and change.get("revoked"):
+        if robot := says_made and change.get("revoked"):
             picks = [
                 one
                 for one in judge.of["lift"]

@@ -91,10 +91,12 @@ def keys(stage: Stage) -> None:
             site.command("keys", "new", node, quiet=True)
             site.install(node, plan=False)
         site.edit(r"\[tokens\.former\][^\[]*", "")
-        need(site.apply(change="keys")[0] == 0, "the keys were not changed")
+        status, text = site.apply(change="keys")
+        need(status == 3 and "may work until induct-5 can be given" in text, "the keys were not changed")
         site.start(*away)
     stage.settle()
     warehouse.keep_trying(token)
+    need(site.apply(change="keys")[0] == 0, "the revocation was not finished")
     for _ in range(3):
         with stage.episode("the radio's key changes"):
             site.command("keys", "rotate", change="keys")
