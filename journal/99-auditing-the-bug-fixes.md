@@ -1,0 +1,60 @@
+# 99. Auditing the bug fixes, and what they cost
+
+`python -m audit.site` was run three times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
+Stories were added between the runs, so the counts are not of the same cases.
+
+| | commit | sites | requests | promises broken, of 64 that it judges |
+| --- | --- | --- | --- | --- |
+| first | 17072dd | 40 | 61,882 | 27 |
+| second | 82b5f1a and 2fab046 | 96 | 110,133 | 14 |
+| third | efcca47 | 66 | 89,947 | 4 |
+
+These are the failed cases of each promise that ever had one. B4, B14, B15 and S5 are not judged on such a site.
+
+| promise | first | second | third | cases judged in the third |
+| --- | --- | --- | --- | --- |
+| B1 | 8 | 4 | 0 | 1,251 |
+| B2 | 3 | 3 | 0 | 1,251 |
+| B3 | 2 | 0 | 0 | 978 |
+| B10 | 37 | 12 | **4** | 1,605 |
+| B11 | 8 | 12 | **12** | 1,434 |
+| B12 | 7 | 0 | 0 | 479 |
+| C1 | 2 | 0 | 0 | 759 |
+| C4 | 2 | 4 | **4** | 255 |
+| C6 | 3 | 0 | 0 | 972 |
+| C7 | 1 | 0 | 0 | 10 |
+| C8 | 13 | 0 | 0 | 1,263 |
+| C9 | 2 | 0 | 0 | 324 |
+| C10 | 2 | 1 | 0 | 394 |
+| C11 | 3 | 1 | 0 | 355 |
+| C12 | 4 | 0 | 0 | 1,941 |
+| C15 | 5 | 5 | 0 | 7 |
+| C16 | 163 | 137 | 0 | 25,677 |
+| C18 | 8 | 4 | **4** | 775 |
+| C20 | 1 | 1 | 0 | 1,789 |
+| C21 | 4 | 4 | 0 | 2,276 |
+| C25 | 2 | 0 | 0 | 18,600 |
+| O1 | 11 | 0 | 0 | 505 |
+| O2 | 5 | 5 | 0 | 15 |
+| O5 | 4 | 4 | 0 | 12 |
+| O12 | 4 | 0 | 0 | 8 |
+| O15 | 2 | 0 | 0 | 1,087 |
+| S3 | 1 | 0 | 0 | 1,114 |
+
+The second run found bugs [96](bugs/96-a-change-that-was-read-is-refused.md) and [97](bugs/97-a-drain-given-up-a-moment-ago.md). All failures of the third are four tasks that show bug 108, which is [open](../README.md#known-issues).
+
+**A clean line is not a kept promise.** The README lists open bugs that no story shows, and some checks had few cases: O13 and R2 one each, C13 three and O3 four.
+The promises of agreement were judged on small fleets only. One check was loosened: a bad request may get 503 in place of its 4xx from a station that waits for its plan to be confirmed.
+
+## What the fixes cost at full size
+real-burst.toml with seed 101 and `--drain 15`, as real processes on a quiet machine of 32 cores. The two commits took turns, three times each.
+
+| | 17072dd | 9535934 |
+| --- | --- | --- |
+| allocation p99, s | 0.75, 0.79, 0.87 | 0.84, 0.78, 1.07 |
+| cores in use | 10.5, 10.8, 11.0 | 11.1, 11.2, 11.2 |
+| of those, the induct stations' | 1.42, 1.44, 1.46 | 1.53, 1.57, 1.57 |
+| promises broken | none | none |
+
+One of the later runs missed the target of 1 s, and three runs can't tell whether that is the fixes' doing. The drain was too short for a belt wait p99 in half of the runs. real-peak.toml has not been measured again.
+Emulated runs have no stand-in drivers, and leave out the count file's sync, so see [bug 12](bugs/12-delivered-but-still-on-the-robot.md) for what a transfer costs. [The changelog](../CHANGELOG.md) has each cost in availability.
