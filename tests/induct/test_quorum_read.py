@@ -297,6 +297,33 @@ def test_a_station_is_not_ready_while_an_idle_mirror_that_it_needs_has_a_full_di
     assert site.submit("p") is StatusCode.SAVED
 
 
+@pytest.mark.parametrize(("inducts", "dead"), [(2, 0), (3, 0), (3, 1), (6, 0), (6, 2)])
+def test_tasks_can_be_read_while_every_disk_is_full(inducts: int, dead: int) -> None:
+    """As when all stations share one computer."""
+    site = FakeSite(inducts, robots=0)
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(10)
+    for station in site.inducts:
+        site.hardware[station].failing = "unwritten"
+    for station in site.inducts[1 : 1 + dead]:
+        site.crash(station)
+    for _ in range(10):
+        site.run(3.3)
+        assert site.outcome("p") == "waiting"
+
+
+def test_a_read_does_not_make_a_station_ready_whose_mirror_has_a_full_disk() -> None:
+    site = FakeSite(inducts=3, robots=0)
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(10)
+    for mirror in site.inducts[1:]:
+        site.hardware[mirror].failing = "unwritten"
+    site.run(7)
+    for _ in range(20):
+        site.run(0.7)
+        assert site.outcome("p") == "waiting" and not site.get(HOME, "health").ready
+
+
 @known_issue(50, "with no client, a lone station can't tell dead chutes from its own dead cable")
 def test_a_lone_station_ends_its_tasks_though_no_client_asks() -> None:
     site = FakeSite(inducts=1, robots=0, late=[EJECT, OTHER_EJECT])
