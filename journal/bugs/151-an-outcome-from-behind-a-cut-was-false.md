@@ -18,3 +18,6 @@ Such a parcel stays `unconfirmed` unless its receipt comes.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+The change was only read, and nothing was run against it. The reading found nothing.

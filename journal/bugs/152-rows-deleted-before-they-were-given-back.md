@@ -17,3 +17,6 @@ A former mirror that hears the two pieces of news in that order keeps its copy o
 
 ## What was tried and failed
 Nothing. The ledger of an owner that is in service is still deleted in that case. It lacks no task, but a task of its may stay `unconfirmed`.
+
+## Attempt to break it
+Run on a fake site of eight, in 12 stories: a mirror was cut off and replaced, tasks ended and were pruned, the owner was retired, and the mirror heard of the new generation before the retirement. In each it kept its rows, and the ledger moved back to it, in some after a restart. No old row or pruned task came back, and no ledger was marked as damaged.

@@ -17,3 +17,6 @@ Such a ledger answers 503 for unknown ids until an operator accepts the loss.
 
 ## What was tried and failed
 Nothing. If no other station remembers the ledger, or the disks are old ones, nobody can tell.
+
+## Attempt to break it
+The change was only read, and nothing was run against it. The reading found nothing.

@@ -18,3 +18,6 @@ After such a split, a lost parcel gets its outcome later if that drive takes ove
 ## What was tried and failed
 Adding the drive to `give_up_s` delayed outcomes on small floors too, which `test_a_carriers_absence_counts_only_from_the_healing` refused.
 A sequencer that has restarted knows of no split, so if the chute has restarted too, the trip is not allowed for.
+
+## Attempt to break it
+The change was only read, and nothing was run against it. The reading found nothing.

@@ -17,3 +17,6 @@ A repeat of such a redirect gets 200 too, with the task's outcome in its body.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+The change was only read, and nothing was run against it. The reading found nothing.

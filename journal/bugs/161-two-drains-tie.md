@@ -17,3 +17,7 @@ Two requests about one robot at two stations in the same moment can both get 503
 
 ## What was tried and failed
 First only a drain and an undoing of one version were kept apart. A post could then still pass for the leftover of an earlier write that said the same, and 18 of 36 aimed runs undid an answer. With the fix none did, nor any of 988 random runs.
+
+## Attempt to break it
+Run: the join is idempotent, commutative and associative on all triples of 40 states, with old versions, ties and retirements. In 30 random stories on fake sites of 2 to 8 stations, unstamped drains and undoings raced through cuts, losses and restarts. A last request then got 200, and every station and the robot ended with its state.
+By the code, two like requests that race at different stations now tie too, and may both get 503.

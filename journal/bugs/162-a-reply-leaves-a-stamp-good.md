@@ -17,3 +17,6 @@ Now and then one more 412.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+The change was only read, and nothing was run against it. The reading found nothing.

@@ -17,3 +17,6 @@ While an induct station is dead and not removed, these commands never exit with 
 
 ## What was tried and failed
 Nothing failed. The rule doesn't cover a later command that makes another change, a robot that `plan apply` removes, a node's new key, or the repeat of a lowered role on a site that has never revoked anything. Those name the stations that lack the plan, and exit with 0.
+
+## Attempt to break it
+The change was only read, and nothing was run against it. The reading found nothing.

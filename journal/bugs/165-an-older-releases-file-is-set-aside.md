@@ -17,3 +17,7 @@ One checkpoint at each start. If the disk is full at the first start after an up
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Run on real files: a new one, an older release's with and without a count file, and one that went through a downgrade and an upgrade. Each was reopened as after a kill, whole, without its count file and without its log. No sound file was set aside.
+One loss stayed hidden, the one that Cost names. It is now known issue 175, with a test.

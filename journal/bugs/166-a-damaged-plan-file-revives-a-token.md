@@ -17,3 +17,6 @@ Such a station stays off until it is given a `site.plan`, as at 17072dd.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+The change was only read, and nothing was run against it. The reading found nothing.

@@ -17,3 +17,6 @@ A drained station that is catching up is listed as a problem.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+The change was only read, and nothing was run against it. The reading found nothing.

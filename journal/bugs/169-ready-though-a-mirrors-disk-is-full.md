@@ -17,3 +17,7 @@ An idle station that has peers now syncs an empty commit about every 5 s, also i
 
 ## What was tried and failed
 Withholding the answer to probes changed nothing, since a heartbeat is no probe. Ignoring replies too made a station with a full disk answer 503 to its own reads.
+
+## Attempt to break it
+Run on the fake site: 2, 3 and 6 stations, with some or all disks full for a minute, with and without a short cut, under reads, and then emptied. No answer was wrong, and a task was saved within a second of there being room.
+But [reads got 503 when every disk was full](173-no-reads-while-every-disk-is-full.md), and [a read made the station ready again](174-a-read-hides-a-mirrors-full-disk.md). Both are mended. No real disk was filled. By the code, an idle one can take 5 s more to notice that it has room.

@@ -2,6 +2,7 @@
 
 from skerry.model.tasks import OUTCOMES, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
+from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import retire
 
 
@@ -31,6 +32,21 @@ def test_and_across_stations_that_are_dead() -> None:
     status = site.ask(last + 1, "read", last, "p").status
     assert status
     assert status.state in OUTCOMES, f"the retired station's task is still {status.state}"
+
+
+@known_issue(176, "the ring does not close over stations that die when nobody has news for them")
+def test_a_new_disk_learns_of_a_retirement_though_its_neighbours_have_died_since() -> None:
+    site, lonely, retired = FakeSite(20, robots=0, trip_m=30, replace_after_s=10.0), HOME + 5, HOME + 15
+    site.crash(retired)
+    assert retire(site, retired, lonely).code is StatusCode.OK
+    site.run(25)
+    for number in (0, 1, 2, 3, 4, 6, 7, 8, 9, 10):
+        site.crash(HOME + number)
+        site.run(25)
+    site.restart(lonely, "empty")
+    site.run(30)
+    assert site.get(lonely, "health").ready
+    expect(retired in site.nodes[lonely]._registry.retired, "it takes the retired station to be in service")
 
 
 def test_one_dead_station_of_250_can_be_retired() -> None:
