@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.ledger import generation_proposer
+from skerry.ledger import environment, generation_proposer
 from skerry.ledger.witnesses import PlanWitnesses
 from skerry.site_plan import labelled_disk
 from tests.site_plan import test_grown_sites as stories
@@ -57,5 +57,6 @@ def test_adopting_a_growth_in_place(monkeypatch):
 
 def test_ballots_that_ignore_the_plans_version(monkeypatch):
     monkeypatch.setattr(generation_proposer, "BALLOTS_A_PLAN", 0)
+    monkeypatch.setattr(environment, "BALLOTS_A_PLAN", 0)  # or every generation would seem out of date
     with pytest.raises(AssertionError, match="the true ledger was deleted"):
         stories.test_a_ledger_that_went_on_under_an_old_plan_never_outranks_the_true_one()
