@@ -94,6 +94,16 @@ def test_a_vehicle_without_a_sensor_whose_lift_keeps_failing_leaves_its_berth_to
     assert site.follow("Q", "R") == ["delivered"] * 2
 
 
+def test_a_drop_that_a_vehicle_without_a_sensor_has_given_up_is_never_reported_as_done(monkeypatch):
+    site = Site(monkeypatch, sensor=False, robots=1)
+    site.once(EJECT, "Begun", jam)
+    site.submit("P")
+    site.run(90)
+    site.vehicles[0].jammed = False
+    site.restart(0)
+    assert site.follow("P", for_s=120) == ["unconfirmed"]
+
+
 @pytest.mark.parametrize("station", [HOME, EJECT], ids=["loading", "unloading"])
 def test_a_lift_that_was_given_up_is_done_once_the_vehicle_has_been_mended(monkeypatch, station):
     site = Site(monkeypatch, robots=1, give_up_s=120.0)

@@ -8,7 +8,7 @@ If it has to leave with a report that nobody has acknowledged, it takes that to 
 from math import inf
 
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Label, NodeContext, VehicleState
+from skerry.model.ports import UNKNOWN_PARCEL, Label, NodeContext, VehicleState
 from skerry.net import dock as said
 from skerry.net.dock import REPEAT_S, Dock
 from skerry.robot.report_trip import ReportTrip
@@ -49,7 +49,8 @@ class DropReporter:
             self._begin_trip(state.rejected, state, now)
         elif before is None and self._store.drops:
             self._begin_trip(self._store.drops[-1], state, now)
-        gone = before.deck if before and before.deck != state.deck else None
+        # A vehicle that no longer knows what it carries may still have the parcel.
+        gone = before.deck if before and state.deck not in (before.deck, UNKNOWN_PARCEL) else None
         if gone and gone != self._ordered_reject and self._context.floor.station_at(state.cell) == gone.eject:
             self._store.keep_drop(gone)
             self.staying_for, self._stay_until = gone, now + self._patience_s
