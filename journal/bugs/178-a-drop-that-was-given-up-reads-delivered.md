@@ -18,3 +18,6 @@ None.
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+Of 798 random stories with jams, restarts, rejects and crashes of the eject station, the 292 with kept deck files had no false `delivered`. Those with old files showed [179](179-an-old-deck-file-after-a-reject.md).

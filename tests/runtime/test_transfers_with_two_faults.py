@@ -181,3 +181,26 @@ def test_a_carrier_does_not_take_a_station_for_silent_that_still_orders_its_drop
     site.once(EJECT, "before Go", lambda site: site.silence(60))
     site.submit("P")
     assert site.follow("P", for_s=120) == ["delivered"]
+
+
+@known_issue(179, "a robot whose old deck file names a drop takes its reject for that drop")
+def test_an_old_deck_file_does_not_make_a_rejected_parcel_read_delivered(monkeypatch):
+    site = Site(monkeypatch, robots=1)
+    vehicle = site.vehicles[0]
+    site.once(EJECT, "Begun", jam)
+    site.submit("P")
+    site.run(20)
+    old = vehicle.memory.table
+    site.run(70)
+    site.crash(EJECT)
+    vehicle.jammed = False
+    site.restart(0)
+    site.run(300, until=lambda: site.places["P"] == "reject")
+    site.run(0.5)
+    site.crash(0, for_s=1)
+    vehicle.memory.table = old
+    site.run(2)
+    site.start(EJECT)
+    site.run(120)
+    assert site.places["P"] == "reject"
+    expect(site.outcome("P") != "delivered", "it went to the reject lane")
