@@ -183,9 +183,19 @@ def test_a_carrier_does_not_take_a_station_for_silent_that_still_orders_its_drop
     assert site.follow("P", for_s=120) == ["delivered"]
 
 
-@known_issue(179, "a robot whose old deck file names a drop takes its reject for that drop")
-def test_an_old_deck_file_does_not_make_a_rejected_parcel_read_delivered(monkeypatch):
-    site = Site(monkeypatch, robots=1)
+def restore(site, table, vehicle_too, disk="kept"):
+    """A vehicle that is restarted too forgets its last lift."""
+    site.crash(0, disk, for_s=1)
+    site.vehicles[0].memory.table = table
+    if vehicle_too:
+        site.vehicles[0]._last_lift = ""
+
+
+@pytest.mark.parametrize("vehicle_too", [False, True])
+@pytest.mark.parametrize("sensor", [True, False])
+def test_an_old_deck_file_does_not_make_a_rejected_parcel_read_delivered(monkeypatch, sensor, vehicle_too):
+    """Bug 179. The file is from the middle of a drop that was given up."""
+    site = Site(monkeypatch, sensor=sensor, robots=1)
     vehicle = site.vehicles[0]
     site.once(EJECT, "Begun", jam)
     site.submit("P")
@@ -197,10 +207,64 @@ def test_an_old_deck_file_does_not_make_a_rejected_parcel_read_delivered(monkeyp
     site.restart(0)
     site.run(300, until=lambda: site.places["P"] == "reject")
     site.run(0.5)
-    site.crash(0, for_s=1)
-    vehicle.memory.table = old
+    restore(site, old, vehicle_too)
     site.run(2)
     site.start(EJECT)
     site.run(120)
     assert site.places["P"] == "reject"
-    expect(site.outcome("P") != "delivered", "it went to the reject lane")
+    assert site.outcome("P") == "unconfirmed"
+
+
+@pytest.mark.parametrize("vehicle_too", [False, True])
+def test_nor_does_one_from_the_way_to_the_chute(monkeypatch, vehicle_too):
+    """Bug 179. With no sensor, the vehicle would drop from an empty deck."""
+    site = Site(monkeypatch, sensor=False, robots=1)
+
+    def crash(site):
+        site.silence(0.01)
+        site.at(site.now + 0.001, lambda: site.crash(EJECT, for_s=60))
+
+    site.once(EJECT, "before Go", crash)
+    site.submit("P")
+    site.run(5)
+    old = site.vehicles[0].memory.table
+    site.run(300, until=lambda: site.places["P"] == "reject")
+    site.run(0.5)
+    restore(site, old, vehicle_too)
+    assert site.follow("P", for_s=120) == ["unconfirmed"]
+
+
+@pytest.mark.parametrize("vehicle_too", [False, True])
+def test_an_old_deck_file_does_not_make_a_delivered_parcel_read_carrier_lost(monkeypatch, vehicle_too):
+    """Bug 179. With no sensor, the robot would report its second unloading, of nothing, as a reject."""
+    site = Site(monkeypatch, sensor=False, robots=1, give_up_s=120.0)
+    site.once(EJECT, "lifted", lambda site: site.crash(EJECT, for_s=60))
+    site.submit("P")
+    site.run(5)
+    old = site.vehicles[0].memory.table
+    site.run(30, until=lambda: site.when is None)
+    site.run(2)
+    restore(site, old, vehicle_too, disk="empty")
+    assert (site.follow("P", for_s=200), site.places["P"]) == (["unconfirmed"], "eject-0")
+
+
+def test_a_drop_from_before_a_restart_goes_on_only_if_its_station_still_orders_it(monkeypatch):
+    """Bug 179. The file may be old, and the task may have ended since."""
+    site = Site(monkeypatch, robots=1)
+    site.once(EJECT, "Begun", lambda site: site.kill(EJECT, for_s=inf))
+    site.submit("P")
+    site.run(30, until=lambda: site.when is None)
+    site.restart(0)
+    site.run(10)
+    assert site.places["P"] == 0
+    site.start(EJECT)
+    assert site.follow("P") == ["delivered"]
+
+
+def test_a_vehicle_without_a_sensor_that_has_lost_its_deck_file_gets_no_second_load(monkeypatch):
+    site = Site(monkeypatch, sensor=False, robots=1)
+    site.submit("P")
+    site.run(5)
+    restore(site, {}, vehicle_too=False)
+    site.submit("Q")
+    assert (site.follow("Q"), site.places["P"]) == (["delivered"], "reject")

@@ -74,6 +74,14 @@ def test_a_failed_pick_is_tried_again_and_a_finished_one_is_not():
     assert restarted.pose.done
 
 
+def test_a_restarted_pilot_learns_the_last_lift_from_the_vehicle_however_far_it_has_driven():
+    order_id = Talk().turn(0, PICK)["orderId"]
+    for goal in (FAR, 4, FAR):
+        talk = Talk()
+        order_id = talk.turn(0, goal, orderId=order_id)["orderId"]
+        assert talk.pose.last_lift == PICK.id
+
+
 @pytest.mark.parametrize(
     "state",
     [

@@ -252,12 +252,14 @@ class SimChassis:
         self._physics, self._timeline = stand_ins.physics, stand_ins.timeline
         self._robot = robot
         self._done: set[str] = set()
+        self._last_lift = ""
 
     def on_plan(self, context: NodeContext) -> None: ...
 
     def pursue(self, aim: Aim, now: float) -> Pose:
         physics, robot = self._physics, self._robot
         if isinstance(aim, Lift):
+            self._last_lift = aim.id
             if aim.id not in self._done and not self.lifting and self._drive(aim.cell):
                 self.lifting = _Lifting(aim, read_deck(self._stand_ins.files[robot]).label)
                 self._timeline.after(ms_of(physics.fleet_setup.scenario.fleet.handling_s), self._end_lift)
@@ -267,7 +269,7 @@ class SimChassis:
         state = physics.state(robot, self._timeline.now)
         loaded = (state.deck is not None) if self.has_sensor else None
         load_id = state.deck.task if state.deck and loaded and robot % 2 else ""  # only some name their loads
-        return Pose(state.cell, done, state.halted, state.charge, state.docking, loaded, load_id)
+        return Pose(state.cell, done, state.halted, state.charge, state.docking, loaded, load_id, self._last_lift)
 
     def _drive(self, goal: Cell | None) -> bool:
         """Whether it stands there. With no goal, it stops."""

@@ -32,6 +32,7 @@ class BenchChassis:
         self._ahead: deque[Cell] = deque()
         self._spent_s = 0.0  # on the lift, or on the way to the next cell
         self._then: float | None = None
+        self._last_lift = ""
 
     def on_plan(self, context: NodeContext) -> None:
         self._floor, self._handling_s = context.floor, context.handling_s
@@ -49,5 +50,7 @@ class BenchChassis:
         if aim != self._aim:
             self._aim, self._spent_s = aim, 0.0
             self._ahead = deque(route(self._floor, self._cell, aim)[1:] if isinstance(aim, Cell) else ())
+        if isinstance(aim, Lift):
+            self._last_lift = aim.id
         done = self._spent_s >= self._handling_s if isinstance(aim, Lift) else not self._ahead
-        return Pose(self._cell, done)
+        return Pose(self._cell, done, last_lift=self._last_lift)
