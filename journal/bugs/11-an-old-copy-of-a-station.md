@@ -9,16 +9,12 @@ The owner took its own word that it had no such task. And a handover waits for n
 ## Fix
 A 404, a repeat, and a read of the newest attempt need a read quorum, by the path of [5](05-a-mirrors-list-omits-saved-tasks.md), and the old copy has none.
 
-The handover depends on the belt:
-
-- **The stand-in belt** waits for the ledger to commit the carrier ([18](18-a-second-pickup-from-an-old-belt-file.md)), which the old copy can't have. With real processes, it loaded nothing in 45 s.
-- **A belt with a scanner** is one physical belt. A successor can cancel only a parcel that its own scan has shown, and diverts it before it answers. The belt then has nothing to give the old copy.
-
-**One case is open:** two computers both drive one such belt, and the old copy loads while the successor's cancel is being committed. So a real belt has to obey only the latest copy that has scanned it.
+A loading waits for the ledger to commit the carrier ([18](18-a-second-pickup-from-an-old-belt-file.md)), which the old copy can't have. With real processes, it loaded nothing in 45 s.
+A belt with a scanner used to be let off that, so two computers that drove one could load a parcel while its cancel was being committed. Now a real station refuses to start with such a belt ([83](83-no-sensor-and-no-belt.md)).
 
 ## Test
 `TestOldCopy` in `tests/induct/test_quorum_read.py`. `test_it_denies_no_saved_task` fails without the fix. `test_it_hands_out_no_cancelled_parcel` used to give each copy a belt of its own, with the same parcel on both. With one belt it passes.
-`test_an_old_copy_off_the_wire_loads_nothing_from_a_stand_in_belt` is in `tests/runtime/test_transfers.py`. The open case is in `tests/ledger/test_open_losses.py`, and is expected to fail.
+`test_an_old_copy_off_the_wire_loads_nothing_from_a_stand_in_belt` is in `tests/runtime/test_transfers.py`. The two tests after it have the cancel, and the refusal to start.
 
 ## Cost
 A station without a read quorum answers 503 where it said 404. It tells a final outcome only if the request names the attempt.
@@ -26,7 +22,7 @@ A station without a read quorum answers 503 where it said 404. It tells a final 
 ## What was tried and failed
 Half of a lease was tried: load only while the ledger is in touch with a quorum. That alone closed nothing, since an idle station takes up to 7 s to notice a cut.
 The other half was not built. A successor would have to refuse cancels and redirects for that long after every start, and a station that is merely cut off would stop loading.
-And it would still leave the case open: the old copy may be paused between looking at its lease and ordering the belt. Only the belt can refuse that order.
+And it would still leave the case open: the old copy may be paused between looking at its lease and ordering the belt.
 
 ## Attempt to break it
 The random clients of [28](28-answers-go-back.md) got no wrong answer from a station that was retired behind a cut. An only mirror gave some: see [112](112-a-written-off-mirror-answers-alone.md). Two copies at once were not tried again.

@@ -1,4 +1,4 @@
-# 179. An old deck file makes a rejected parcel read `delivered` (open)
+# 179. An old deck file makes a rejected parcel read `delivered`
 
 ## How it showed
 In random stories on virtual time, with the shipped drivers, in three ways:
@@ -8,10 +8,25 @@ In random stories on virtual time, with the shipped drivers, in three ways:
 3. With no sensor, the eject station crashes as the drop ends, and the robot restarts on an empty disk and an old deck file. The task reads `carrier_lost`, though the parcel was delivered.
 
 ## Cause
-Not traced. It seems that the vehicle believes a file that agrees with its cell and its sensor, and after a reject at the same chute an old one does.
+The robot believed its deck file unless the vehicle contradicted it. A chute and its reject lane share a cell, and both leave the deck empty. So neither position nor sensor can tell a drop that has ended from one that was given up and followed by a reject.
+With no sensor, any file was believed: the robot "dropped" (2) or "rejected" (3) a parcel that had long gone, and said so.
 
 ## Fix
-None has been tried.
+The vehicle has to bear the file out. It remembers the id of the last lift that it was given (`Pose.last_lift`), and each write of the file records that. With VDA 5050 the id ends every `orderId`, which the vehicle repeats in its state.
+After a restart the file counts if the vehicle names the same load, or has had no lift that the file doesn't know. A vehicle that has forgotten its last lift bears out no label.
+Otherwise the robot keeps only what is true of a file of any age, the lifts that had ended, and takes whatever is aboard to a reject lane.
+
+A drop from before a restart is now treated as a pick was: if the sensor shows that nothing has moved, only a station that still waits can order it again.
 
 ## Test
-`test_an_old_deck_file_does_not_make_a_rejected_parcel_read_delivered` in `tests/runtime/test_transfers_with_two_faults.py` shows the first way, and is expected to fail. The other two have no test.
+In `tests/runtime/test_transfers_with_two_faults.py`, from `test_an_old_deck_file_does_not_make_a_rejected_parcel_read_delivered` on: all three ways, each also with a vehicle that has forgotten its last lift. They fail without the fix.
+`tests/runtime/test_vda5050.py` has the order's id.
+
+## Cost
+The deck file has one more field, and an `orderId` is 17 characters longer at most. A vehicle that is switched off with its robot, and so forgets its `orderId`, rejects its parcel unless it reports a `loadId`.
+So does one that is upgraded with a parcel aboard. A transfer that such a power cut interrupts can end `unconfirmed`.
+
+One case is left to the operator ([hardware](../../docs/hardware.md#transfers-with-the-stand-ins)). A loaded vehicle with no sensor, no memory and an empty file can't be told from a new one.
+
+## What was tried and failed
+Nothing failed.

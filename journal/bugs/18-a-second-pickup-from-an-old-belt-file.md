@@ -11,7 +11,7 @@ The station took the scan's word over the ledger's. But the stand-in belt's scan
 - The stand-in belt holds each loading back (`Transfer.HELD`) until the ledger has committed the carrier. So no `Go` is ever sent that the mirrors could be unaware of.
 - A parcel with no row, on a ledger that has pruned rows, may have been carried long ago. On such a belt it ends `unconfirmed`, and is not loaded.
 
-A belt with a scanner says no `HELD`, and waits for no mirror, as before. A site's only station has no mirror: see [bug 79](79-a-lone-station-restored-whole.md).
+Only an emulated belt says no `HELD`, and waits for no mirror ([bug 83](83-no-sensor-and-no-belt.md)). A site's only station has no mirror: see [bug 79](79-a-lone-station-restored-whole.md).
 
 ## Test
 In `tests/runtime/test_transfers.py`: `test_a_restored_belt_file_and_disk_give_no_second_pickup`, and `test_a_belt_file_from_before_the_oldest_row_gives_no_second_pickup`.
@@ -26,4 +26,4 @@ With the stand-in belt, each loading waits for one commit, and a station whose l
 Checking only `picked` leaves the whole lift open, since a row is now marked only at its end. Naming the carrier without waiting for the commit gave a second pickup at a station that was cut off and then restored.
 
 ## Attempt to break it
-The pairs of faults of [bug 12](12-delivered-but-still-on-the-robot.md) gave no second pickup. A forgotten loading ends `unconfirmed` without need: [bug 119](119-a-belts-file-forgets-a-loading.md).
+The pairs of faults of [bug 12](12-delivered-but-still-on-the-robot.md) gave no second pickup. A forgotten loading ended `unconfirmed` without need: [bug 119](119-a-belts-file-forgets-a-loading.md).

@@ -1,4 +1,4 @@
-# 83. With its station down and no sensor at the chute, a waiting parcel can be made `delivered` (open, but not with the shipped drivers)
+# 83. With its station down and no sensor at the chute, a waiting parcel can be made `delivered`
 
 ## How it showed
 It is what is left of [bug 17](17-a-robot-marks-waiting-parcels-delivered.md), and was found by going through what a captured robot can say.
@@ -8,15 +8,15 @@ With a belt that has a scanner, a handover waits for no mirror. So while an indu
 so that parcels on their way are delivered. A chute without a sensor then takes the captured robot's word for the drop, and the eject station writes a receipt.
 
 ## Fix
-The stand-in belt, which is the only one that ships, has each carrier committed before its loading. So on such a site (`NodeContext.belts_hold_loadings`) a mirror refuses any robot that the row doesn't name.
-The bug is left for a site with belts of its own that don't wait for the ledger, and chutes without a sensor.
+On a real site every belt must have each carrier committed before its loading (`Transfer.HELD`), and a station refuses to start with one that doesn't say so (`Belt.holds_loadings`). A mirror there refuses any robot that the row doesn't name.
+Only emulated belts still load without the ledger. In an emulated run the nodes have no keys of their own, and trust each other.
 
 ## Test
-`test_a_chute_without_a_sensor_takes_no_parcel_that_is_on_the_belt_of_a_station_that_is_down` in `tests/induct/test_false_robot.py`. It passes for belts that hold loadings back, and is expected to fail for others.
+`test_a_chute_without_a_sensor_takes_no_parcel_that_is_on_the_belt_of_a_station_that_is_down` in `tests/induct/test_false_robot.py`, and
+`test_a_real_station_does_not_start_with_a_belt_that_loads_without_the_ledger` in `tests/runtime/test_transfers.py`, which fails without the fix.
 
 ## Cost
-None.
+None with the stand-in belt. With a belt that has a scanner, each loading waits for one commit and stays with its robot, and a station that can't commit loads nothing. The emulator's belt waits don't include that commit.
 
 ## What was tried and failed
-Nothing else was tried in code. Every belt could commit each loading before it is ordered, which adds a commit to every belt wait and stops a station that is cut off from loading.
-Another way is a token that can't be worked out from the wire, which the vehicle gets with the parcel and keeps with its deck.
+Nothing else was tried in code. The emulated belts could wait too, which would take `belts_hold_loadings` away. But a row's carrier can't be changed, so the emulated vehicle would need the interlock's hold, and every figure would have to be measured again.

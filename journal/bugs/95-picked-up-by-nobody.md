@@ -10,7 +10,7 @@ It was not traced by itself. It was taken to be a relative of [13](13-picked-up-
 None of its own. With the stand-in belt, the carrier is now committed before the loading is ordered ([18](18-a-second-pickup-from-an-old-belt-file.md)). No audit since has shown it.
 
 ## Test
-Only the audit's stories of transfers. It has no small test.
+`test_a_task_that_reads_picked_up_names_its_carrier` in `tests/runtime/test_transfers.py`.
 
 ## Cost
 That of 18.

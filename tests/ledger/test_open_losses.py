@@ -36,21 +36,3 @@ def test_a_task_that_was_refused_behind_a_cut_is_not_revived() -> None:
     site.run(60)
     assert site.ask(left, "accept_loss").code is StatusCode.OK
     expect((state := read(site, left, "refused")) == "NOT_FOUND", f"it reads {state}")
-
-
-@known_issue(11, "two computers drive one belt, and the old one loads while the other commits a cancel")
-def test_an_old_copy_off_the_wire_hands_out_no_parcel_that_its_successor_is_cancelling() -> None:
-    """The two copies hear nothing of each other, so each has a site of its own, with the same past."""
-    with_old_copy, with_spare = sites = [FakeSite(6, late=[0]) for _ in range(2)]
-    for site in sites:
-        assert site.submit("p") is StatusCode.SAVED
-    with_old_copy.cut.add(HOME)
-    with_spare.hardware[HOME].parcels = with_old_copy.hardware[HOME].parcels
-    with_spare.restart(HOME, "empty")
-    with_spare.run(600, until=lambda: with_spare.get(HOME, "health").ready)
-    answers = with_spare.send(HOME, "cancel", "p")
-    with_old_copy.start(0)
-    with_old_copy.run(30)
-    with_spare.run(2)
-    is_cancelled = answers[0].code is StatusCode.OK
-    expect(not (is_cancelled and with_old_copy.handovers), "it was handed over, and its cancel got 200")

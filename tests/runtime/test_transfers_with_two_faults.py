@@ -9,7 +9,6 @@ from skerry.model.tasks import StatusCode
 from skerry.runtime.drivers.interlock import HOLD_S, Ended, Go, unseal
 from tests.induct.fake_site import EJECT, OTHER_EJECT, SECOND, on_time
 from tests.induct.fakes import HOME
-from tests.known_issues import expect, known_issue
 from tests.runtime.transfer_site import Site, Socket
 
 
@@ -164,15 +163,13 @@ def test_a_parcel_that_is_redirected_while_the_belts_file_fails_gets_the_new_lab
     assert (site.follow("P", for_s=90), site.places["P"]) == (["delivered"], "eject-1")
 
 
-@known_issue(119, "only the belt's file knows the hold of a loading")
 @pytest.mark.parametrize("back", [0, 1], ids=["empty", "old"])
 def test_a_loading_that_the_belts_file_has_forgotten_is_still_done(monkeypatch, back):
+    """Bug 119."""
     site = Site(monkeypatch, robots=1)
     site.once(HOME, "before Go", lambda site: site.swap(HOME, site.belt_memory, back))
     site.submit("P")
-    said = site.follow("P", for_s=60)
-    assert said in (["delivered"], ["unconfirmed"])
-    expect(said == ["delivered"], "its vehicle was never asked")
+    assert site.follow("P", for_s=60) == ["delivered"]
 
 
 def test_a_carrier_does_not_take_a_station_for_silent_that_still_orders_its_drop(monkeypatch):

@@ -8,7 +8,7 @@ from typing import NoReturn
 from skerry.http_server import HttpServer
 from skerry.induct import InductConfig, InductNode
 from skerry.model.api_tokens import ApiToken
-from skerry.model.errors import RunFailed
+from skerry.model.errors import MustStop, RunFailed
 from skerry.model.ports import Belt, Disk, NodeContext
 from skerry.model.strategy import Strategy
 from skerry.runtime.api.app import build_app, warm_up
@@ -61,6 +61,9 @@ class InductProcess:
     ) -> NoReturn:
         """`server` is to serve `app`. `plan_confirmed` is for a restart within the process."""
         backend, context = self._backend, self._backend.context
+        if context.keyring and not belt.holds_loadings:
+            raise MustStop("on a real site, a belt must hold each loading back (docs/hardware.md)")
+        context.belts_hold_loadings = belt.holds_loadings
 
         async def confirm_plan() -> None:
             while not self.plan_confirmed:

@@ -269,7 +269,9 @@ class SimChassis:
         state = physics.state(robot, self._timeline.now)
         loaded = (state.deck is not None) if self.has_sensor else None
         load_id = state.deck.task if state.deck and loaded and robot % 2 else ""  # only some name their loads
-        return Pose(state.cell, done, state.halted, state.charge, state.docking, loaded, load_id, self._last_lift)
+        return Pose(
+            state.cell, done, state.halted, state.charge, state.docking, loaded, load_id, self._last_lift
+        )
 
     def _drive(self, goal: Cell | None) -> bool:
         """Whether it stands there. With no goal, it stops."""
