@@ -26,7 +26,7 @@ In `tests/runtime/test_transfers_with_two_faults.py`, from `test_an_old_deck_fil
 The deck file has one more field, and an `orderId` is 17 characters longer at most. A vehicle that is switched off with its robot, and so forgets its `orderId`, rejects its parcel unless it reports a `loadId`.
 So does one that is upgraded with a parcel aboard. A transfer that such a power cut interrupts can end `unconfirmed`.
 
-One case is left to the operator ([hardware](../../docs/hardware.md#transfers-with-the-stand-ins)). A loaded vehicle with no sensor, no memory and an empty file can't be told from a new one.
+One case is left to the operator ([hardware](../../docs/hardware.md#transfers-with-the-stand-ins)). A vehicle with no sensor that has also forgotten its last lift can't be told from a new one, if its old file names no parcel, or is from its first pick after a power-on.
 
 ## What was tried and failed
-Nothing failed.
+Distrusting those two files as well failed with the virtual AGV. It reports no `loads` until its first pick, so it was sent to a reject lane, where its drop of nothing kept failing.

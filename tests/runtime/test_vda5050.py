@@ -1,15 +1,19 @@
 """The pilot, told what a vehicle says, on explicit time."""
 
 import json
+from unittest.mock import Mock
 
 import pytest
+from msgspec import msgpack
 
 from skerry.model.floor import parse_floor, read_floor
-from skerry.model.ports import Docking
+from skerry.model.ports import UNKNOWN_PARCEL, Docking, Label
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.chassis_interface import Lift, Pose
 from skerry.runtime.drivers.vda5050 import Pilot
+from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, Deck
 from tests.runtime.bench import MAP
+from tests.runtime.transfer_site import Memory
 
 FLOOR = read_floor(MAP)
 FAR = FLOOR.ejects[1]
@@ -80,6 +84,18 @@ def test_a_restarted_pilot_learns_the_last_lift_from_the_vehicle_however_far_it_
         talk = Talk()
         order_id = talk.turn(0, goal, orderId=order_id)["orderId"]
         assert talk.pose.last_lift == PICK.id
+
+
+def test_an_old_deck_file_does_not_repeat_a_pick_that_a_later_order_has_wiped_from_the_vehicles_state():
+    """Bug 185. The vehicle has no load sensor, and was stopped before it had left the station's cell."""
+    pick = Talk().turn(0, PICK)["orderId"]
+    drive = Talk().turn(0, FAR, orderId=pick)["orderId"]
+    talk, memory = Talk(), Memory()
+    talk.pilot.on_message("state", json.dumps(IDLE | {"orderId": drive}).encode(), 0)
+    memory.commit({"deck": msgpack.encode(Deck(Label("P", 0, 0), PICK, PICK.cell))})
+    vehicle = ChassisVehicle(Mock(floor=FLOOR, handling_s=1.0), talk.pilot, memory, Mock(), float)
+    states = [state for _ in range(3) for state in vehicle.drain()]
+    assert (talk.sent, states[-1].deck) == ([], UNKNOWN_PARCEL)
 
 
 @pytest.mark.parametrize(
