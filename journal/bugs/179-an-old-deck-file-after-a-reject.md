@@ -30,3 +30,7 @@ One case is left to the operator ([hardware](../../docs/hardware.md#transfers-wi
 
 ## What was tried and failed
 Distrusting those two files as well failed with the virtual AGV. It reports no `loads` until its first pick, so it was sent to a reject lane, where its drop of nothing kept failing.
+
+## Attempt to break it
+335 random stories of the kind that had shown it gave no false outcome. Nor did 339 with up to seven faults each: old and empty deck files, belt files and disks, jams, lost signals, and vehicles that forget, with and without sensors.
+Those left out a vehicle with no sensor that forgets and gets a file with no last lift.
