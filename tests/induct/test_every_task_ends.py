@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.model.equipment import Equipment
 from skerry.model.tasks import OUTCOMES, StatusCode
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
 from tests.known_issues import expect, known_issue
@@ -107,6 +108,22 @@ def test_a_split_does_not_count_as_time_at_a_jammed_chute() -> None:
     assert not site.counts["overdue"]
     site.run(120)
     assert site.status("p").overdue
+
+
+def test_a_carrier_is_not_given_up_while_a_stuck_lift_may_hide_it_in_the_line() -> None:
+    """The lift is one into the reject lane, which the eject station did not order."""
+    site = FakeSite(robots=2, late=[1], overdue_s=5.0, grace_s=10.0, give_up_s=28.0)
+    site.nodes[EJECT]._context.equipment = Equipment(swap_s=3.0)
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(5)
+    site.pause(0)  # in the line it has no dock link
+    stuck = site.vehicles[1]
+    stuck.cell, stuck.busy_until = site.floor.cell_of(EJECT), site.now + 63
+    site.start(1)
+    site.run(63)
+    site.resume(0)
+    site.run(60)
+    assert site.outcome("p") == "delivered"
 
 
 def test_a_parcel_at_a_jammed_chute_gets_an_outcome() -> None:

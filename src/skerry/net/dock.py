@@ -9,8 +9,8 @@
 
 A robot that was unloaded stays at the eject station until it has heard one of those two. Until it hears
 `ReceiptCommitted`, it says `Dropped` at every station, or `Rejected` if it used the reject lane. One that an
-emergency stop has caught on a station's cell says `Halted`. Robots repeat themselves and stations only
-answer, so any message may be lost.
+emergency stop has caught on a station's cell says `Halted`, and one whose lift is late says `Lifting`.
+Robots repeat themselves and stations only answer, so any message may be lost.
 
 A robot that has long been held takes `AskOutcome` to an induct station, which answers `Outcome`.
 """
@@ -112,7 +112,11 @@ class Outcome(_Message, frozen=True, tag=15):
     has_ended: bool
 
 
-_FromRobot = Ready | Leaving | AskToken | AskOutcome | Arrived | Dropped | Rejected | Halted
+class Lifting(_Message, frozen=True, tag=16):
+    """It shows that the berth is taken, so that others may be waiting behind it."""
+
+
+_FromRobot = Ready | Leaving | AskToken | AskOutcome | Arrived | Dropped | Rejected | Halted | Lifting
 _FromStation = Welcome | Grant | Hold | TurnedAway | ReceiptStored | ReceiptCommitted | Outcome
 Message = _FromRobot | _FromStation
 Dock = Channel[Message]
