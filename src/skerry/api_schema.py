@@ -98,6 +98,7 @@ class Station(_Record):
     waiting: int = 0
     carried: int = 0
     overdue: Annotated[int, _doc("Also those of retired stations whose ledgers it has taken over.")] = 0
+    unfetched: Annotated[int, _doc("Waiting parcels whose line has not moved for `give_up_s`.")] = 0
     mirrors: Annotated[tuple[str, ...], _doc("The stations that answer for this one while it is down.")] = ()
     mirrors_in_step: int = 0
     ledgers: Annotated[tuple[Ledger, ...], _doc("All that this station holds, its own among them.")] = ()

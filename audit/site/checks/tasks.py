@@ -109,6 +109,7 @@ def check_outcome(judge: Judge, task: Task) -> None:
         true = not task.chutes and {
             "carrier_lost": bool(task.picks),
             "eject_down": not task.picks,
+            "no_robot": not task.picks,
             "induct_retired": True,
         }.get(task.reason, False)
         judge.case("C7", true, task.ended_by, f"{task.reason}, but the lifts were {lifts}", task.name)
@@ -236,6 +237,8 @@ def check_reasons(judge: Judge, task: Task) -> None:
             f"parcels in the last {give_up_s} s",
             task.name,
         )
+    elif reason == "no_robot":
+        judge.case("C15", False, t, "no_robot, but no story leaves a belt alone for an hour", task.name)
     elif reason == "induct_retired":
         judge.case(
             "C15",

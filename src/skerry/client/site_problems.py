@@ -45,6 +45,7 @@ class Trouble(StrEnum):
     STATION_DOWN = "station_down"
     STATION_NOT_READY = "station_not_ready"
     STATION_FULL = "station_full"
+    PARCELS_UNFETCHED = "parcels_unfetched"
     EJECT_SILENT = "eject_silent"
     ROBOT_FLAT = "robot_flat"
     ROBOT_SILENT = "robot_silent"
@@ -96,6 +97,9 @@ def _of_station(station: Station) -> Iterator[Problem]:
         yield Problem(Trouble.REPLICA_BEHIND, name, text)
     if station.waiting >= station.queue > 0:
         yield Problem(Trouble.STATION_FULL, name, "is full, and turns parcels away")
+    if station.unfetched:
+        parcels = "1 parcel" if station.unfetched == 1 else f"{station.unfetched} parcels"
+        yield Problem(Trouble.PARCELS_UNFETCHED, name, f"has {parcels} that no robot fetches")
     if station.overdue:
         parcels = "1 overdue parcel" if station.overdue == 1 else f"{station.overdue} overdue parcels"
         yield Problem(Trouble.PARCELS_OVERDUE, name, f"has {parcels}")

@@ -26,6 +26,8 @@ class InductConfig(Struct, kw_only=True, forbid_unknown_fields=True):
     """... but no sooner than this after the carrier was last seen. An eject silent so long is gone."""
     standstill_max_s: float = 1800.0
     """An emergency stop of the fleet is added to a trip, up to this much."""
+    no_robot_s: float = 3600.0
+    """A parcel is diverted once no robot has come for it, or for one ahead of it, for this long."""
     withhold_s: float = 60.0
     """Parcels stay on the belt while their eject station has been silent for longer than this."""
     slow_m_s: float = 0.5

@@ -4,6 +4,7 @@ Silence proves nothing to a station that is itself cut off or paused. So it is n
 summed over questions that went unanswered *while somebody else on the wire did answer*. While it has
 open tasks, a silent station is also pinged ten times a second, so that loss can't hide a brief return. Only a
 silence throughout which the ledger could commit decides an outcome, or a far longer sum of such silences.
+A station with no mirrors may hear nobody at all. Its caller says after how long it goes on without a witness.
 """
 
 from collections.abc import Callable, Iterable
@@ -31,6 +32,7 @@ class _Watch:
     missed: bool = False
     relayed: bool = False  # its last answer came by way of a mirror
     silent_s: float = 0.0
+    unwitnessed_s: float = 0.0  # the rest of its silence, in which nobody else answered either
     watched_s: float = 0.0  # the last part of that, in which it had open tasks
     probe_only: bool = False  # it has had no task, so one answer ends the watch
     unproven_s: float = 0.0  # the first part of the silence, before it had any task or the ledger worked
@@ -102,7 +104,7 @@ class EjectMonitor:
         if watch is None:
             return False
         was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
-        watch.watched_s = watch.unproven_s = watch.summed_s = watch.reported_s = 0.0
+        watch.watched_s = watch.unproven_s = watch.summed_s = watch.reported_s = watch.unwitnessed_s = 0.0
         watch.relayed = relayed
         if watch.probe_only:
             del self._watches[eject]
@@ -124,6 +126,7 @@ class EjectMonitor:
         references: Iterable[NodeId],
         *,
         commits: bool,
+        unwitnessed_max_s: float,
     ) -> tuple[list[NodeId], float]:
         """Asks those that are due. Returns those just found silent once more, and when to look again."""
         silent, wake, in_doubt = [], inf, False
@@ -135,7 +138,9 @@ class EjectMonitor:
         for eject, watch in list(self._watches.items()):
             watch.probe_only &= eject not in wanted
             if now >= watch.judge_at:
-                if watch.missed and self._wire_heard_at >= watch.asked_at:
+                if self._wire_heard_at < watch.asked_at and watch.unwitnessed_s < unwitnessed_max_s:
+                    watch.unwitnessed_s += _URGENT_S if eject in wanted else 0.0
+                elif watch.missed:
                     watch.silent_s += _URGENT_S
                     watch.unproven_s += _URGENT_S if watch.probe_only else 0.0
                     watch.summed_s += _URGENT_S if commits and not watch.probe_only else 0.0

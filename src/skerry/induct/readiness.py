@@ -121,6 +121,7 @@ class Readiness:
             waiting=sum(not row.picked for row in rows),
             carried=sum(row.picked for row in rows),
             overdue=sum(row.carrier_status.overdue for row in with_inherited),
+            unfetched=own.unfetched,
             mirrors=tuple(ledger.peers),
             mirrors_in_step=len(self._in_step(ledger)),
             ledgers=tuple(

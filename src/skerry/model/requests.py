@@ -87,6 +87,7 @@ class Health(Struct, frozen=True, kw_only=True):
     waiting: int
     carried: int
     overdue: int  # also those of retired stations whose ledgers it has taken over
+    unfetched: int = 0  # of those waiting: no robot has come for them, or for any ahead, for `give_up_s`
     mirrors: tuple[NodeId, ...]
     mirrors_in_step: int
     ledgers: tuple[LedgerHealth, ...]  # all that this station holds

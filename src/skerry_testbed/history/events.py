@@ -45,6 +45,7 @@ class Start(Event):
     swap_s: float = 0.0
     accel_m_s2: float = 0.0
     turn_s: float = 0.0
+    no_robot_s: float = 3600.0
 
 
 class Setup(Event):

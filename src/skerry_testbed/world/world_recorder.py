@@ -83,6 +83,7 @@ class WorldRecorder(FactRecorder):
             swap_s=scenario.stations.swap_s,
             accel_m_s2=fleet.accel_m_s2,
             turn_s=fleet.turn_s,
+            no_robot_s=config.no_robot_s,
         )
         self._write(start)
         self._write(

@@ -30,6 +30,7 @@ _GAUGES = {
     "tasks_waiting": "Parcels on the belt.",
     "tasks_carried": "Parcels picked up that have no outcome yet.",
     "tasks_overdue": "Carried parcels whose robot has been silent for too long.",
+    "tasks_unfetched": "Waiting parcels that no robot has come for, for too long.",
     "mirrors": "Stations that should hold a copy of this ledger.",
     "mirrors_in_step": "Stations that do.",
 }
@@ -77,6 +78,7 @@ class Metrics:
             "tasks_waiting": health.waiting,
             "tasks_carried": health.carried,
             "tasks_overdue": health.overdue,
+            "tasks_unfetched": health.unfetched,
             "mirrors": len(health.mirrors),
             "mirrors_in_step": health.mirrors_in_step,
         }

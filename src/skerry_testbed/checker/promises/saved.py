@@ -22,6 +22,7 @@ RETAINED_S = 1800.0
 Only a scenario that sets the stations' retention to less makes it less."""
 
 UNCONFIRMED = "unconfirmed"
+NO_ROBOT = "no_robot"
 
 Breach = tuple[str, float, str]  # the clause, the time and the story
 
@@ -118,7 +119,12 @@ def _unjustified(
         return
     if read.reason == UNCONFIRMED and not causes.evidence_lost():
         yield UNCONFIRMED, f"{eject} was neither gone nor had lost its disk"
-    if not (handover := causes.handover):
+    if read.reason == NO_ROBOT:
+        if parcel.handovers:
+            yield "untrue", _whereabouts(parcel)
+        elif not causes.unfetched():
+            yield "fetchable", "its belt had not been without a pickup for `no_robot_s`"
+    elif not (handover := causes.handover):
         if not causes.stranded():
             yield "fetchable", f"it was on the belt, a robot could fetch it and {eject} was in service"
     elif read.reason != UNCONFIRMED and not causes.held_up(handover):

@@ -5,6 +5,7 @@ last told it that the task was open, so the decision lies between the two, and t
 How long a station has to wait is what the run's `Start` says that it was configured with.
 
     on the belt      its eject station is gone, a station was retired, or no robot runs
+    no_robot         it has waited for `no_robot_s`, in which no robot fetched anything from its belt
     carried          something held it up for longer than its station had to wait, or than its battery lasted
     unconfirmed      its eject station is gone, or lost what it knew, or died together with the carrier;
                      or its vehicle agreed to a transfer, and a fault kept it from telling the result
@@ -32,6 +33,7 @@ _MOMENT_S = 2.0  # for a step at a dock, and for a robot to speak to a station t
 _BLINK_S = 1.0  # a station that is back for no longer may not have been heard
 _HOLD_S = 3.0  # for which a vehicle waits for the order to lift
 _LIFT_PATIENCE_S = 60.0  # a vehicle gives up a lift that has failed for so long, until it is restarted
+_DRIFT = 0.001  # of a station's clock, which shows over an hour
 _RESERVE = 0.03  # of a battery: with more than this beyond the drive to a charger, a robot can wait
 
 _LOSES_ITS_RECORD = ("deck_file_lost", "moved_in_a_lift")  # a vehicle can't tell the second from an old file
@@ -64,6 +66,19 @@ class UndeliverableCauses:
             any(outage.kind in (*STOPS, "drain", "flat") for outage in self._outages.during(robot, by, by))
             for robot in robots
         )
+
+    def unfetched(self) -> bool:
+        """For `no_robot_s` before it was diverted, no robot took a parcel from its belt."""
+        evidence = self._evidence
+        by = min(self._by, self._parcel.divert.t) if self._parcel.divert else self._by
+        since = by - evidence.start.no_robot_s * (1 - _DRIFT) + _MOMENT_S + evidence.clock_error_s
+        fetched = (
+            handover.t
+            for parcel in evidence.parcels.values()
+            if parcel.submit and parcel.submit.induct == self._submit.induct
+            for handover in parcel.handovers
+        )
+        return self._submit.t <= since and not any(since < t < by for t in fetched)
 
     def held_up(self, handover: Handover) -> bool:
         """By its carrier, its eject station or an e-stop."""
