@@ -13,6 +13,7 @@ from skerry_testbed.history.events import (
     Fault,
     FaultEnd,
     Freeze,
+    Handover,
     Note,
     OutcomeRead,
     Positions,
@@ -438,3 +439,14 @@ class TestShippedPatience:
         assert self.carried(*paused(0, 10, 900), given_up("carrier_lost", 260)) == HASTY
         assert self.carried(*paused(0, 10, 200), given_up("carrier_lost", 280)) == HASTY
         assert not self.carried(*paused(0, 10, 900), given_up("carrier_lost", 280))
+
+
+def test_no_robot_needs_an_hour_without_a_pickup_at_that_belt() -> None:
+    def story(read_at: float) -> Story:
+        return Story(end=9000).saved().add(given_up("no_robot", read_at))
+
+    assert not story(3700).broken()
+    assert story(3500).broken() == FETCHABLE
+    other = Submit("b", INDUCT, EJECT, t=200), Handover("b", 0, "token", t=300)
+    assert story(3700).add(*other).broken() >= FETCHABLE
+    assert (1, "untrue") in Story(end=9000).picked_up().add(given_up("no_robot", 3700)).broken()

@@ -119,3 +119,8 @@ def test_a_drain_hides_no_other_trouble_of_its_station():
 
     assert kinds("serving", "this station is drained") == []
     assert kinds("lost", "tasks may be missing") == kinds("serving", "no disk") == ["station_not_ready"]
+
+
+def test_parcels_that_no_robot_fetches_are_a_problem() -> None:
+    station = Station(name="induct-0", phase="serving", ready=True, unfetched=2)
+    assert [one.text for one in problems_of([station], [], [])] == ["has 2 parcels that no robot fetches"]

@@ -3,9 +3,9 @@
 import pytest
 
 from skerry.model.equipment import Equipment
+from skerry.model.ports import Transfer
 from skerry.model.tasks import OUTCOMES, StatusCode
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
-from tests.known_issues import expect, known_issue
 
 HOUR_S = 3600.0
 
@@ -78,6 +78,24 @@ def test_after_a_long_split_the_ledger_waits_for_a_carrier_that_may_be_away_to_a
     split_until_the_carrier_leaves_to_ask(site)
     if mishap == "the chute restarts":
         site.restart(EJECT)
+    site.cut.clear()
+    assert ends_within(site, "p", HOUR_S)
+    assert site.outcome("p") == "delivered"
+
+
+def test_so_does_a_sequencer_that_has_restarted_and_knows_of_no_split() -> None:
+    site = FakeSite(trip_m=500)
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(5)
+    site.hardware[EJECT].busy_until = site.now + 400
+    site.run(300)
+    assert site.status("p").last_seen == site.floor.cell_of(EJECT)
+    site.cut.add(EJECT)
+    site.crash(HOME)
+    site.run(HOUR_S / 2, until=lambda: site.vehicles[0].goal is not None)
+    site.run(5)
+    site.restart(EJECT)
+    site.start(HOME)
     site.cut.clear()
     assert ends_within(site, "p", HOUR_S)
     assert site.outcome("p") == "delivered"
@@ -182,14 +200,90 @@ def test_an_emergency_stop_does_not_use_up_the_time_that_a_carrier_gets_after_a_
     assert site.outcome("p") == "delivered"
 
 
-@known_issue(54, "no timer ends a task that no robot fetches")
 def test_a_task_ends_though_no_robot_ever_comes() -> None:
     site = FakeSite(robots=0)
     assert site.submit("p") is StatusCode.SAVED
-    expect(ends_within(site, "p", 1.5 * HOUR_S), site.status("p"))
+    assert not ends_within(site, "p", HOUR_S - 120)
+    assert ends_within(site, "p", 240)
+    assert (site.outcome("p"), site.hardware[HOME].belt) == ("no_robot", {})
 
 
-@known_issue(54, "a belt is not scanned again when it refuses a handover")
+def test_a_parcel_waits_for_as_long_as_robots_fetch_those_ahead_of_it() -> None:
+    site = FakeSite(no_robot_s=60.0, standstill_max_s=10.0)
+    for number in range(12):
+        assert site.submit(f"p{number}") is StatusCode.SAVED
+    site.run(400)
+    assert len(site.delivered) == 12
+
+
+def test_a_parcel_that_the_belt_never_releases_ends_though_robots_keep_coming() -> None:
+    site = FakeSite(no_robot_s=60.0, standstill_max_s=30.0)
+    belt = site.hardware[HOME]
+    hand_over = belt.hand_over
+    belt.hand_over = lambda task, *more: not task.startswith("stuck") and hand_over(task, *more)
+    assert site.submit("stuck") is StatusCode.SAVED
+    site.run(30)
+    assert site.submit("next") is StatusCode.SAVED
+    site.run(100)
+    assert (site.outcome("stuck"), site.outcome("next")) == ("no_robot", "delivered")
+
+
+def test_so_does_one_that_is_passed_over_for_ever() -> None:
+    site = FakeSite(late=[0], no_robot_s=60.0, standstill_max_s=30.0)
+    auctioneer = site.auctioneers[HOME]
+    offer = auctioneer.offer
+    auctioneer.offer = lambda task, *more, **fresh: task.startswith("shunned") or offer(task, *more, **fresh)
+    award = auctioneer.award
+    auctioneer.award = lambda *more: award(*more) if auctioneer.ranks else None
+    assert site.submit("shunned") is StatusCode.SAVED
+    site.start(0)
+    for number in range(6):
+        assert site.submit(f"p{number}") is StatusCode.SAVED
+        site.run(30)
+    assert (site.outcome("shunned"), len(site.delivered)) == ("no_robot", 6)
+
+
+def test_so_does_one_whose_loadings_all_come_to_nothing() -> None:
+    site = FakeSite(no_robot_s=60.0, standstill_max_s=30.0)
+    site.hardware[HOME].hand_over = lambda *_: True
+    site.hardware[HOME].result = lambda _: Transfer.NOT_MOVED
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(100)
+    assert site.outcome("p") == "no_robot"
+
+
+@pytest.mark.parametrize(("stop_s", "outcome"), [(150, "delivered"), (400, "no_robot")])
+def test_an_emergency_stop_does_not_use_up_a_parcels_wait_but_has_a_limit(stop_s: int, outcome: str) -> None:
+    site = FakeSite(no_robot_s=100.0, standstill_max_s=100.0)
+    vehicle = site.vehicles[0]
+    site.bidders[0].goal = FIRST
+    vehicle.report()
+    site.run(3)
+    vehicle.halted = True
+    vehicle.report()
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(stop_s)
+    vehicle.halted = False
+    vehicle.report()
+    site.run(60)
+    site.bidders[0].goal = HOME
+    vehicle.report()
+    site.run(60)
+    assert site.outcome("p") == outcome
+
+
+def test_nor_does_a_split_of_the_wire() -> None:
+    site = FakeSite(late=[0], no_robot_s=100.0)
+    assert site.submit("p") is StatusCode.SAVED
+    site.cut.update(site.inducts[1:])
+    site.run(300)
+    site.cut.clear()
+    site.run(30)
+    site.start(0)
+    site.run(60)
+    assert site.outcome("p") == "delivered"
+
+
 def test_a_parcel_that_is_taken_off_by_hand_does_not_block_its_belt() -> None:
     site = FakeSite(late=[0])
     belt = site.hardware[HOME]
@@ -199,4 +293,17 @@ def test_a_parcel_that_is_taken_off_by_hand_does_not_block_its_belt() -> None:
     del belt.parcels[belt.belt["taken"].task]
     site.start(0)
     site.run(600, until=lambda: site.delivered)
-    expect(site.delivered == ["next"], site.status("next"))
+    assert site.delivered == ["next"], site.status("next")
+    assert ends_within(site, "taken", 300) and site.outcome("taken") == "no_robot"
+
+
+def test_a_parcel_that_comes_onto_the_belt_late_is_not_taken_for_picked_up() -> None:
+    site = FakeSite()
+    belt, late = site.hardware[HOME], []
+    belt.admit = late.append
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(60)
+    assert site.outcome("p") == "waiting"
+    belt.parcels[late[0].task] = late[0]
+    site.run(60)
+    assert site.outcome("p") == "delivered"

@@ -324,12 +324,22 @@ def test_a_read_does_not_make_a_station_ready_whose_mirror_has_a_full_disk() -> 
         assert site.outcome("p") == "waiting" and not site.get(HOME, "health").ready
 
 
-@known_issue(50, "with no client, a lone station can't tell dead chutes from its own dead cable")
-def test_a_lone_station_ends_its_tasks_though_no_client_asks() -> None:
-    site = FakeSite(inducts=1, robots=0, late=[EJECT, OTHER_EJECT])
+@pytest.mark.parametrize(("robots", "outcome"), [(0, "no_robot"), (1, "unconfirmed")])
+def test_a_lone_station_ends_its_tasks_though_no_client_asks(robots: int, outcome: str) -> None:
+    site = FakeSite(inducts=1, robots=robots, late=[EJECT, OTHER_EJECT])
     site.submit("p")
-    site.run(600)
-    expect(site.outcome("p") == "eject_down", site.outcome("p"))
+    site.run(site.config.no_robot_s + 600)
+    assert site.outcome("p") == outcome
+
+
+def test_but_its_own_dead_cable_costs_no_parcel_until_then() -> None:
+    site = FakeSite(inducts=1)
+    site.submit("p")
+    site.cut.add(HOME)
+    site.run(site.config.no_robot_s)
+    site.cut.clear()
+    site.run(120)
+    assert site.outcome("p") == "delivered"
 
 
 def test_a_mirror_that_lags_does_not_take_a_carrier_back_to_where_it_was_seen_before() -> None:

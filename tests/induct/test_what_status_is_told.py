@@ -28,3 +28,15 @@ def test_a_robot_that_waits_to_unload_is_not_called_idle() -> None:
     report = unpack_report(site.bidders[0].reported)
     assert report and report.loaded and report.cell == site.floor.cell_of(EJECT)
     assert report.activity is not Activity.IDLE, report
+
+
+def test_a_belt_from_which_no_robot_fetches_is_shown_until_one_does() -> None:
+    site = FakeSite(late=[0])
+    assert (site.submit("p"), site.submit("q")) == (StatusCode.SAVED, StatusCode.SAVED)
+    site.run(site.config.give_up_s - 10)
+    assert site.get(HOME, "health").unfetched == 0
+    site.run(20)
+    assert site.get(HOME, "health").unfetched == 2
+    site.start(0)
+    site.run(5)
+    assert site.get(HOME, "health").unfetched == 0

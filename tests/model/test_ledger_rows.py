@@ -109,3 +109,8 @@ def test_the_largest_messages_fit() -> None:
         ServiceStates(True, (ServiceState(node, count),) * SERVICE_STATES_A_MESSAGE),
     ):
         assert len(msgpack.encode(message)) <= BODY_BYTES
+
+
+def test_a_delivery_wins_a_join_with_every_other_outcome() -> None:
+    delivered = RowOutcome(OutcomeKind.DELIVERED)
+    assert {RowOutcome(kind).join(delivered) for kind in OutcomeKind} == {delivered}

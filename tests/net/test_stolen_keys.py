@@ -21,7 +21,6 @@ from skerry.net.authenticated_channel import _SUPERSEDED, BODY_BYTES, Channel
 from skerry.net.wire import messages as wired
 from tests.induct.fake_site import EJECT, HOME, KEY, OTHER_EJECT, FakeSite
 from tests.induct.fakes import Point
-from tests.known_issues import expect, known_issue
 
 THIEF = 1
 
@@ -240,7 +239,6 @@ def test_no_robot_takes_back_the_notice_that_another_has_given() -> None:
     assert site.outcome("p") == "delivered"
 
 
-@known_issue(102, "any robot can pass for the carrier that waits at the chute")
 def test_a_robot_that_claims_to_wait_with_a_lost_parcel_does_not_keep_its_task_open() -> None:
     site, tell = thief_at(EJECT)
     label = carried_to(site, EJECT)
@@ -248,10 +246,9 @@ def test_a_robot_that_claims_to_wait_with_a_lost_parcel_does_not_keep_its_task_o
     for _ in range(600):
         tell(EJECT, said.Arrived(label, ""))
         site.run(1)
-    expect(site.outcome("p") != "picked_up", "the task is still open")
+    assert site.outcome("p") != "picked_up", "the task is still open"
 
 
-@known_issue(102, "any message shows that an eject station is not gone")
 def test_nor_does_an_eject_station_that_speaks_but_answers_no_question() -> None:
     site = FakeSite(late=[OTHER_EJECT])
     tell = pose_as(site, OTHER_EJECT, "wire")
@@ -260,7 +257,18 @@ def test_nor_does_an_eject_station_that_speaks_but_answers_no_question() -> None
     for _ in range(600):
         tell(HOME, wired.Ping())
         site.run(1)
-    expect(site.outcome("p") != "picked_up", "the task is still open")
+    assert site.outcome("p") != "picked_up", "the task is still open"
+
+
+def test_nor_one_that_answers_just_often_enough_and_voids_nothing() -> None:
+    site = FakeSite(late=[OTHER_EJECT], overdue_s=5.0, grace_s=10.0, give_up_s=28.0, standstill_max_s=100.0)
+    tell = pose_as(site, OTHER_EJECT, "wire")
+    label = carried_to(site, OTHER_EJECT)
+    site.crash(0)
+    for _ in range(25):
+        tell(HOME, wired.Report(HOME, (), (), (label.task,)))
+        site.run(20)
+    assert site.outcome("p") == "unconfirmed"
 
 
 numbers = st.integers(-(2**63), 2**63)

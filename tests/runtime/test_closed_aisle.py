@@ -1,5 +1,4 @@
 from skerry.model.floor import parse_floor
-from tests.known_issues import expect, known_issue
 from tests.runtime.test_vda5050 import Talk
 
 MAP = "type octile\nheight 3\nwidth 8\nmap\n{}\n.@@@@@@.\n........"
@@ -44,12 +43,12 @@ def test_a_vehicle_that_is_put_into_an_aisle_that_was_closed_before_its_last_ord
     assert talk.turn(5, chute, orderId=order_id, **at(3.0)) is None and talk.pose.halted
 
 
-@known_issue(56, "a robot that restarts has forgotten the floor by which its vehicle entered the aisle")
 def test_it_is_led_out_though_its_robot_restarts():
     talk, chute = Talk(OPEN), OPEN.ejects[0]
     order_id = talk.turn(0, chute, **at(0.0))["orderId"]
     talk.pilot.on_plan(CLOSED)
     talk.turn(1, chute, orderId=order_id, driving=True, **at(3.0))
-    restarted = Talk(CLOSED)
+    restarted = Talk(CLOSED, talk.memory)
     sent = [restarted.turn(now, chute, orderId=order_id, **at(3.0)) for now in range(2, 30)]
-    expect(any(body and "nodes" in body for body in sent), "it never gets another order")
+    ways = [places(body) for body in sent if body and "nodes" in body]
+    assert ways[:1] == [[(3, 0), (2, 0)]]

@@ -10,6 +10,7 @@ from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.chassis_interface import Lift, Pose
 from skerry.runtime.drivers.vda5050 import Pilot
 from tests.runtime.bench import MAP
+from tests.runtime.transfer_site import Memory
 
 FLOOR = read_floor(MAP)
 FAR = FLOOR.ejects[1]
@@ -28,10 +29,11 @@ IDLE = {
 
 
 class Talk:
-    def __init__(self, floor=FLOOR, **more):
+    def __init__(self, floor=FLOOR, memory=None, **more):
         config = Vda5050(broker="b:1", manufacturer="m", serial_number="s", map_id="hall", **more)
         self.sent = []
-        self.pilot = Pilot(floor, config, lambda topic, body: self.sent.append(body))
+        self.memory = memory or Memory()
+        self.pilot = Pilot(floor, config, lambda topic, body: self.sent.append(body), self.memory)
 
     def turn(self, now, aim, **state):
         self.pilot.on_message("state", json.dumps(IDLE | state).encode(), now)

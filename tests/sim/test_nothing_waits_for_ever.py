@@ -6,7 +6,6 @@ from skerry.model.ports import Docking
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry_testbed.fuzz.random_scenario import HASTY
 from skerry_testbed.world.scenario import FaultSpec
-from tests.known_issues import expect, known_issue
 from tests.sim.sim_site import EJECT, HOME, SimSite
 from tests.world.floors import fleet_setup_of
 
@@ -36,9 +35,7 @@ def test_a_lost_parcel_gets_an_outcome_whatever_its_chute_is_doing(chute: str) -
     assert site.has_ended("lost"), f"it has no outcome at {site.now:.0f} s"
 
 
-@pytest.mark.parametrize(
-    "robots", [1, pytest.param(3, marks=known_issue(158, "idle robots keep the berths where it would ask"))]
-)
+@pytest.mark.parametrize("robots", [1, 3, 10])
 def test_a_carrier_gets_away_from_an_unplugged_chute_on_an_idle_site(robots: int) -> None:
     rows = ["E" + "." * 18 + "S", "." * 20, "E" + "." * 18 + "S"]
     bodies = BODIES.replace("berths = 2", "berths = 1")
@@ -49,7 +46,7 @@ def test_a_carrier_gets_away_from_an_unplugged_chute_on_an_idle_site(robots: int
     site.simulation.inject(FaultSpec(kind="wire_cut"), [EJECT])
     is_free = site.run(600, lambda: not site.physics.carriers())
     assert site.has_ended("p")
-    expect(is_free, "it still has the parcel")
+    assert is_free, "it still has the parcel"
 
 
 def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:

@@ -20,6 +20,7 @@ class DockSession:
         self.task = task  # what it has come to unload; None if it has come to load
         self.due = now
         self.turned_away = False
+        self.makes_way = False  # the station has asked it to
         self.interrupted = False  # it has left the berth, and will come back to it
         self._incarnation = 0  # the station's
         self._sent = 0  # messages since the robot first heard that incarnation

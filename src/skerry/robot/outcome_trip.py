@@ -16,7 +16,8 @@ from skerry.net.dock import REPEAT_S, AskOutcome, Dock, Outcome
 from skerry.robot import spare_charge
 
 _NOTICE_S = 3.0  # an eject station that can get a permit again has unloaded the robot by then
-_STAY_S = 20.0  # at the induct station, whose berths may be taken
+_STAY_S = 20.0  # at the induct station
+_LINE_SHARE = 0.25  # of its patience: so long it stays where there may be a line for the berths
 _DRIVE_MARGIN = 1.5
 
 
@@ -40,16 +41,17 @@ class OutcomeTrip:
         self._held_since = min(self._held_since, now)
         if self.station is not None or state.held or now < self._held_since + patience_s:
             return
-        # The parcel's own station comes first, and then those that follow it, among which are its mirrors.
+        # Every other trip is to the parcel's own station. Its mirrors are among those that follow it.
         inducts = sorted(self._context.floor.induct_ids, key=lambda one: (one < self.label.induct, one))
-        station = inducts[self._trips % len(inducts)]
+        station = inducts[(self._trips // 2 + 1) % len(inducts) if self._trips % 2 else 0]
         drive_s = _DRIVE_MARGIN * self._context.travel.induct_s(state.cell, station, state.speed_m_s)
-        if not spare_charge.affords_round_trip(self._context, state, drive_s, _STAY_S):
+        stay_s = max(_STAY_S, _LINE_SHARE * patience_s if self._context.equipment.swap_s else 0.0)
+        if not spare_charge.affords_round_trip(self._context, state, drive_s, stay_s):
             self._end()
         elif not self.away_s:
-            self.away_s, self._leave_at = 2 * (drive_s + _STAY_S), now + _NOTICE_S
+            self.away_s, self._leave_at = 2 * (drive_s + stay_s), now + _NOTICE_S
         elif now >= self._leave_at:
-            self.station, self._turn_back_at = station, now + drive_s + _STAY_S
+            self.station, self._turn_back_at = station, now + drive_s + stay_s
 
     def on_outcome(self, station: NodeId, outcome: Outcome) -> None:
         if (station, outcome.task) == (self.station, self.label.task):

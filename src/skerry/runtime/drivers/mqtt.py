@@ -16,7 +16,7 @@ from paho.mqtt.enums import CallbackAPIVersion
 
 from skerry.model.errors import as_bad_input
 from skerry.model.floor import Floor
-from skerry.model.ports import NodeContext
+from skerry.model.ports import Disk, NodeContext
 from skerry.runtime.config_files import Vda5050, address_of, read_secret
 from skerry.runtime.drivers.chassis_interface import Aim, Pose
 from skerry.runtime.drivers.vda5050 import Body, Pilot, Topic, instant
@@ -30,12 +30,12 @@ _BACKLOG = 64  # each state replaces the last, so the oldest can go
 class MqttChassis:
     """A `Chassis` whose vehicle is reached through an MQTT broker."""
 
-    def __init__(self, floor: Floor, config: Vda5050, wake: Callable[[], None]) -> None:
+    def __init__(self, floor: Floor, config: Vda5050, wake: Callable[[], None], memory: Disk) -> None:
         self.speed_m_s = config.speed_m_s
         self._config = config
         self._wake = wake
         self._prefix = f"{config.interface}/v2/{config.manufacturer}/{config.serial_number}/"
-        self._pilot = Pilot(floor, config, self._publish)
+        self._pilot = Pilot(floor, config, self._publish, memory)
         self._heard: deque[MQTTMessage | None] = deque(maxlen=_BACKLOG)  # None: the connection was lost
         self._header_ids: Counter[Topic] = Counter()
 
