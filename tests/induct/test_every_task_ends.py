@@ -248,7 +248,7 @@ def test_so_does_one_whose_loadings_all_come_to_nothing() -> None:
     site.hardware[HOME].hand_over = lambda *_: True
     site.hardware[HOME].result = lambda _: Transfer.NOT_MOVED
     assert site.submit("p") is StatusCode.SAVED
-    site.run(100)
+    site.run(60 + 60 + 30)
     assert site.outcome("p") == "no_robot"
 
 

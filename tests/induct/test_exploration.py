@@ -75,6 +75,7 @@ def trust_the_ledger_and_not_the_belt(patch: pytest.MonkeyPatch) -> None:
         self.parcels[row.task] = _Parcel(now, row.eject)
 
     patch.setattr(HandoverControl, "_admit", admit)
+    patch.setattr(HandoverControl, "_scan_again", lambda self, now: None)
 
 
 def leave_the_void_to_the_eject_stations_disk(patch: pytest.MonkeyPatch) -> None:
