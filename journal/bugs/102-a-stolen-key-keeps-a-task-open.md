@@ -4,16 +4,17 @@
 On the fake site, a lost parcel's task stayed `picked_up` for 900 s while another robot said `Arrived` with its label each second. So did one whose eject station sent only pings.
 
 ## Cause
-An eject station reports a parcel as present whichever robot claims to have it, and each such report renews the ledger's wait. Any message from an eject station ends its silence, though it answers no question.
+An eject station reported a parcel as present whichever robot claimed to have it, and each such report renews the ledger's wait. Any message from an eject station ends its silence, though it answers no question.
 
 ## Fix
-Only in part. Since bug 46, such reports renew the wait for `standstill_max_s` at most, which is longer than the test allows. The eject station's silence still needs a bound that no ping resets.
+An `Inquiry` names each task's carrier, and only that robot counts as waiting with it. A late parcel of which a speaking eject station says nothing for twice `give_up_s` ends `unconfirmed`.
+So does one whose carrier has been missed for 104 minutes, whatever that station says.
 
 ## Test
-Two tests in `tests/net/test_stolen_keys.py` are expected to fail.
+Three tests in `tests/net/test_stolen_keys.py`, from `test_a_robot_that_claims_to_wait_with_a_lost_parcel_does_not_keep_its_task_open` on. They fail without the fix.
 
 ## Cost
-None.
+Three bytes a task in an `Inquiry`. A stolen key can still put off the outcome of its own parcel, or of those at its own chute, up to [the bounds](../../docs/bounds.md#waits).
 
 ## What was tried and failed
-Nothing was tried. Naming the robot in the report would mend only a part: a thief can hold up its own parcel in the same way.
+The first version also counted the time in which a lone station heard nobody. That gave up a parcel after nine minutes of a dead cable.

@@ -7,13 +7,14 @@ On an idle site with two induct stations and an unplugged chute, a carrier still
 A robot has a dock link only in a berth, and an empty robot that waits for a parcel keeps its berth.
 
 ## Fix
-None: this is open. The task has its outcome, and other robots are idle meanwhile.
+A replica knows when a carrier may come: a task has ended `unconfirmed`. For `retention_s` from then, whenever it has loaded nothing for 30 s, its `Welcome` asks robots to take turns in the berth.
+The carrier waits in the line for a quarter of its patience, and makes every other trip to the parcel's own station.
 
 ## Test
-`test_a_carrier_gets_away_from_an_unplugged_chute_on_an_idle_site`, an expected failure with three robots.
+`test_a_carrier_gets_away_from_an_unplugged_chute_on_an_idle_site`, which fails without the fix with three robots and with ten.
 
 ## Cost
-None.
+For an hour after such an outcome, idle robots at that ledger's idle stations step aside every 5 s. That uses charge, and a parcel that comes just then waits for one swap.
 
 ## What was tried and failed
-No fix was tried. Idle robots would have to give way to a carrier that they can't see, or the answer would have to come by radio.
+Nothing. Turns at every idle station were not tried, since they would cost that at all times.

@@ -8,16 +8,16 @@ Only the eject station's memory covered the trip that the fix of bug 46 brought 
 
 ## Fix
 After a split of `give_up_s` or more, a carrier's new wait is at least a drive from its chute to the farthest induct station and back, with the grace of any trip.
+A sequencer that has just started knows of no split, so it allows as much for every parcel that it finds on its way.
 
 ## Test
-`test_after_a_long_split_the_ledger_waits_for_a_carrier_that_may_be_away_to_ask`, whose two cases were seen to fail without the fix.
+`test_after_a_long_split_the_ledger_waits_for_a_carrier_that_may_be_away_to_ask`, whose two cases were seen to fail without the fix. So was `test_so_does_a_sequencer_that_has_restarted_and_knows_of_no_split`.
 
 ## Cost
-After such a split, a lost parcel gets its outcome later if that drive takes over about 145 s.
+After such a split or a restart, a lost parcel gets its outcome later if that drive takes over about 145 s.
 
 ## What was tried and failed
 Adding the drive to `give_up_s` delayed outcomes on small floors too, which `test_a_carriers_absence_counts_only_from_the_healing` refused.
-A sequencer that has restarted knows of no split, so if the chute has restarted too, the trip is not allowed for.
 
 ## Attempt to break it
 The change was only read, and nothing was run against it. The reading found nothing.

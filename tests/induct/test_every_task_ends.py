@@ -6,6 +6,7 @@ from skerry.model.equipment import Equipment
 from skerry.model.ports import Transfer
 from skerry.model.tasks import OUTCOMES, StatusCode
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
+from tests.known_issues import expect, known_issue
 
 HOUR_S = 3600.0
 
@@ -307,3 +308,15 @@ def test_a_parcel_that_comes_onto_the_belt_late_is_not_taken_for_picked_up() -> 
     belt.parcels[late[0].task] = late[0]
     site.run(60)
     assert site.outcome("p") == "delivered"
+
+
+@known_issue(200, "a station's waits are not on its disk, so each restart begins them anew")
+def test_a_lost_parcel_gets_an_outcome_though_its_induct_station_keeps_restarting() -> None:
+    site = FakeSite(overdue_s=5.0, grace_s=10.0, give_up_s=28.0, standstill_max_s=30.0)
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(5)
+    site.crash(0)
+    for _ in range(30):
+        site.restart(HOME)
+        site.run(25)
+    expect(has_ended(site, "p"), site.status("p"))

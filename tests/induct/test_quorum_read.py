@@ -333,9 +333,11 @@ def test_a_lone_station_ends_its_tasks_though_no_client_asks(robots: int, outcom
 
 
 def test_but_its_own_dead_cable_costs_no_parcel_until_then() -> None:
-    site = FakeSite(inducts=1)
+    site = FakeSite(inducts=1, late=[0])
     site.submit("p")
+    site.run(10)
     site.cut.add(HOME)
+    site.start(0)
     site.run(site.config.no_robot_s)
     site.cut.clear()
     site.run(120)

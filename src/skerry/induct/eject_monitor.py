@@ -56,6 +56,11 @@ class EjectMonitor:
     def silent_s(self, eject: NodeId) -> float:
         return self._watches[eject].silent_s if eject in self._watches else 0.0
 
+    def is_silent(self, eject: NodeId) -> bool:
+        """With a witness or without."""
+        watch = self._watches.get(eject)
+        return watch is not None and watch.silent_s + watch.unwitnessed_s > 0
+
     def suspected_s(self, eject: NodeId) -> float:
         """Includes other stations' reports, so it may delay a parcel but must never decide an outcome."""
         return self.silent_s(eject) + (self._watches[eject].reported_s if eject in self._watches else 0.0)
@@ -139,7 +144,7 @@ class EjectMonitor:
             watch.probe_only &= eject not in wanted
             if now >= watch.judge_at:
                 if self._wire_heard_at < watch.asked_at and watch.unwitnessed_s < unwitnessed_max_s:
-                    watch.unwitnessed_s += _URGENT_S if eject in wanted else 0.0
+                    watch.unwitnessed_s += _URGENT_S if watch.missed and eject in wanted else 0.0
                 elif watch.missed:
                     watch.silent_s += _URGENT_S
                     watch.unproven_s += _URGENT_S if watch.probe_only else 0.0
