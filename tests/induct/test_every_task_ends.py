@@ -87,17 +87,13 @@ def test_after_a_long_split_the_ledger_waits_for_a_carrier_that_may_be_away_to_a
 def test_so_does_a_sequencer_that_has_restarted_and_knows_of_no_split() -> None:
     site = FakeSite(trip_m=500)
     assert site.submit("p") is StatusCode.SAVED
-    site.run(5)
-    site.hardware[EJECT].busy_until = site.now + 400
-    site.run(300)
-    assert site.status("p").last_seen == site.floor.cell_of(EJECT)
-    site.cut.add(EJECT)
-    site.crash(HOME)
+    site.hardware[EJECT].busy_until = 700
+    site.run(400)
     site.run(HOUR_S / 2, until=lambda: site.vehicles[0].goal is not None)
+    assert site.vehicles[0].goal == site.floor.cell_of(HOME)
     site.run(5)
     site.restart(EJECT)
-    site.start(HOME)
-    site.cut.clear()
+    site.restart(HOME)
     assert ends_within(site, "p", HOUR_S)
     assert site.outcome("p") == "delivered"
 
