@@ -236,7 +236,8 @@ def test_so_does_one_that_is_passed_over_for_ever() -> None:
     site.start(0)
     for number in range(6):
         assert site.submit(f"p{number}") is StatusCode.SAVED
-        site.run(30)
+        assert number > 2 or site.outcome("shunned") == "waiting"
+        site.run(40)
     assert (site.outcome("shunned"), len(site.delivered)) == ("no_robot", 6)
 
 
