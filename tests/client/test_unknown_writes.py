@@ -10,6 +10,7 @@ from skerry.cli import skerry
 from skerry.client import Client, Refused, Unknown
 from skerry.client.outcome_stream import ledger_outcomes
 from skerry.model.errors import BadInput
+from skerry.model.tasks import NOT_SAVED_SO_FAR
 
 LOST, DOWN = httpx.ReadTimeout("timed out"), httpx.ConnectError("refused")
 
@@ -102,6 +103,17 @@ def test_a_mirror_s_404_does_not_speak_for_a_submission_that_may_yet_arrive(hub,
         replicas.remove("induct-0")
     with pytest.raises(Refused, match="404"):
         hub.task("P", "induct-0")
+
+
+def test_a_search_goes_on_without_a_dead_station_but_does_not_say_that_there_is_no_task(hub, answers):
+    task = {"id": "P", "induct": "induct-2", "eject": "eject-0", "state": "waiting", "attempt": 1, "uid": "P"}
+    so_far = httpx.Response(503, json={"detail": NOT_SAVED_SO_FAR})
+    answers |= {"induct-1": so_far, "induct-2": 404}
+    hub.transport.patience_s = 3600
+    assert hub.find("P", ["induct-0", "induct-2"]) == ([], ["induct-0"])
+    answers["induct-2"] = httpx.Response(200, json=task)
+    found = hub.find("P", ["induct-0", "induct-2"])
+    assert (len(found.tasks), found.unanswered) == (1, [])
 
 
 def test_a_station_that_is_removed_while_a_stream_waits_at_another_does_not_end_it(hub, answers, tmp_path):

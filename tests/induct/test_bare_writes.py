@@ -3,7 +3,8 @@
 import pytest
 
 from skerry.induct import refusals
-from skerry.model.tasks import BARE, NO_STAMP, StatusCode, TaskRequest
+from skerry.model.requests import Query
+from skerry.model.tasks import BARE, NO_STAMP, NOT_SAVED_SO_FAR, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
 from tests.induct.fakes import DiskFate
 from tests.induct.test_late_copies import P, stamp
@@ -31,20 +32,76 @@ def test_a_429_stays_true_through_a_restart_and_the_parcel_may_be_submitted_anew
     assert bare(site, "submit", P) is StatusCode.OK
 
 
-@known_issue(108, "what a station has refused is on its own disk only")
-def test_a_429_stays_true_though_the_station_loses_its_disk() -> None:
-    code = bare(refused_and_restarted("empty"), "submit", P)
-    expect(code is StatusCode.NEEDS_STAMP, code)
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_429_stays_true_though_the_station_loses_its_disk(disk: DiskFate) -> None:
+    site = refused_and_restarted(disk)
+    assert bare(site, "submit", P) is StatusCode.NEEDS_STAMP
+    assert bare(site, "submit", TaskRequest("new", EJECT)) is StatusCode.SAVED
 
 
-@known_issue(108, "what a station has refused is on its own disk only")
-def test_a_404_stays_true_though_the_disk_was_full_and_the_station_has_restarted() -> None:
-    site = FakeSite(robots=0)
+@pytest.mark.parametrize("verb", [("read", HOME), ("cancel",)])
+def test_a_404_stays_true_though_every_disk_is_replaced_in_turn(verb: tuple[str]) -> None:
+    site = FakeSite(6, robots=0, retention_s=1.0)
+    assert site.ask(HOME, *verb, "p").code is StatusCode.NOT_FOUND
+    site.submit("pruned")
+    site.ask(HOME, "cancel", "pruned")
+    for station in site.inducts:
+        site.run(12)
+        site.restart(station, "empty")
+    assert not site.get(HOME, "page", Query()).tasks
+    assert bare(site, "submit", P) is StatusCode.NEEDS_STAMP
+
+
+@pytest.mark.parametrize("inducts", [1, 3])
+def test_a_station_whose_disk_is_full_gives_no_404_that_it_would_forget(inducts: int) -> None:
+    site = FakeSite(inducts, robots=0)
+    site.submit("saved")
     site.hardware[HOME].failing = "unwritten"
-    assert site.ask(HOME, "read", HOME, "p").code is StatusCode.NOT_FOUND
+    codes = [site.ask(HOME, "read", HOME, barcode).code for barcode in ("p", "saved")]
+    assert codes == [StatusCode.UNAVAILABLE, StatusCode.OK]
     site.hardware[HOME].failing = ""
+    site.run(1)
+    assert site.ask(HOME, "read", HOME, "p").code is StatusCode.NOT_FOUND
     site.restart(HOME)
+    assert bare(site, "submit", P) is StatusCode.NEEDS_STAMP
+
+
+def test_a_first_submission_gets_no_428_if_room_comes_while_its_429_is_being_committed() -> None:
+    codes = set()
+    for after_ms in range(8):
+        site = FakeSite(robots=0, queue=1)
+        site.submit("q")
+        answers = site.send(HOME, "submit", P, stamp=BARE)
+        site.run(after_ms / 2000)
+        site.ask(HOME, "cancel", "q")
+        site.run(1)
+        codes.add(answers[0].code)
+    assert codes == {StatusCode.SAVED, StatusCode.FULL}
+
+
+def test_a_lone_station_that_finds_that_it_has_lost_its_disk_takes_no_bare_submission_for_a_while() -> None:
+    site = FakeSite(1, robots=0, queue=1)
+    site.submit("q")
+    assert bare(site, "submit", P) is StatusCode.FULL
+    site.restart(HOME, "empty")
+    assert site.ask(HOME, "cancel", "q").code is StatusCode.OK
+    assert bare(site, "submit", P) is StatusCode.NEEDS_STAMP
+    site.run(refusals.LATE_S)
+    assert bare(site, "submit", TaskRequest("new", EJECT)) is StatusCode.SAVED
+
+
+@known_issue(108, "a lone station that can't tell that its disk is empty or old has forgotten its refusals")
+def test_a_404_stays_true_though_a_lone_station_with_an_empty_belt_loses_its_disk() -> None:
+    site = FakeSite(1, robots=0)
+    assert site.ask(HOME, "read", HOME, "p").code is StatusCode.NOT_FOUND
+    site.restart(HOME, "empty")
     expect(bare(site, "submit", P) is StatusCode.NEEDS_STAMP, "the task is saved")
+
+
+def test_refusals_take_no_room_from_tasks() -> None:
+    site = FakeSite(robots=0, rows_max=1)
+    assert site.ask(HOME, "read", HOME, "q").code is StatusCode.NOT_FOUND
+    assert bare(site, "submit", P) is StatusCode.SAVED
 
 
 @pytest.mark.parametrize("question", [(HOME, "read", HOME), (FIRST, "read", HOME), (HOME, "cancel")])
@@ -116,7 +173,8 @@ def test_thousands_of_404s_stop_no_other_submission_even_after_a_restart() -> No
     site.ask(HOME, "read", HOME, "one more")
     assert bare(site, "submit", TaskRequest("q", EJECT)) is StatusCode.SAVED
     site.run(refusals.LATE_S + 10)
-    assert sum(key.startswith("refused:") for key in site.hardware[HOME].table) == 4096
+    ledger = site.nodes[HOME]._own.ledger
+    assert sum(len(ledger.committed[page].salt) for page in ledger.index.pages) == 4096 * 8
 
 
 @pytest.mark.parametrize("asked", [HOME, FIRST])
@@ -157,13 +215,13 @@ def test_a_mirror_does_not_deny_a_task_that_its_station_is_saving() -> None:
     assert site.ask(FIRST, "read", HOME, "p", stamp=BARE).code is StatusCode.UNAVAILABLE
 
 
-@known_issue(142, "a mirror tells a client with stamps that there is no such task, though it can't stop one")
 def test_a_mirrors_404_stops_a_late_copy_at_a_station_that_was_cut_off() -> None:
     site = FakeSite(6, robots=0)
     sent_with = stamp(site)
     cut(site, [HOME])
-    told = site.ask(FIRST, "read", HOME, "p", stamp=NO_STAMP).code
+    told = site.ask(FIRST, "read", HOME, "p", stamp=NO_STAMP)
     site.parted.clear()
     site.run(5)
     late = site.ask(HOME, "submit", P, stamp=sent_with).code
-    expect((told, late) != (StatusCode.NOT_FOUND, StatusCode.SAVED), "the task is saved after its 404")
+    assert (told.code, late) != (StatusCode.NOT_FOUND, StatusCode.SAVED), "the task is saved after its 404"
+    assert told.detail == NOT_SAVED_SO_FAR

@@ -5,6 +5,7 @@ A call returns its record, or raises `Refused` (the station said no; `Full` is o
 
 from collections.abc import Iterator, Sequence
 from datetime import datetime
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -83,18 +84,22 @@ class Client:
     ) -> Found:
         """Every task with this barcode, at every station, removed ones too, or at those named.
 
-        With `attempt`, only at stations that have that one, and none that came after it.
+        With `attempt`, only at stations that have that one, and none that came after it. A station that is
+        away, and has saved no such task so far, counts as unanswered only if none is found elsewhere.
         """
 
         def read(induct: str) -> Reply:
-            return self._read(induct, task_path(barcode, attempt), among)
+            return self._read(induct, task_path(barcode, attempt), among, is_search=True)
 
         replies = self.transport.each(read, inducts)
         if inducts is None:  # only now, since those reads have waited for stations that were starting
             removed = [name for name in self.transport.held_ledgers(among) if name not in replies]
             replies |= self.transport.each(read, removed)
         found = Found([], [])
+        is_found = any(reply.ok for reply in replies.values())
         for induct, reply in replies.items():
+            if is_found and reply.is_not_saved_so_far:
+                continue
             if reply.unknown:
                 found.unanswered.append(induct)
             elif reply.status != HTTPStatus.NOT_FOUND:
@@ -181,6 +186,6 @@ class Client:
         """A write names its attempt, or a repeat of it might find a newer one than its first try did."""
         return task_path(barcode, attempt or self.task(barcode, induct, among=[induct]).attempt, action)
 
-    def _read(self, induct: str, path: str, among: Among) -> Reply:
-        stop_at = self.transport.stop_at()
-        return self.transport.patiently(lambda: self.transport.ask_ledger(induct, path, among, stop_at))
+    def _read(self, induct: str, path: str, among: Among, *, is_search: bool = False) -> Reply:
+        ask = partial(self.transport.ask_ledger, induct, path, among, self.transport.stop_at())
+        return self.transport.patiently(ask, is_search=is_search)

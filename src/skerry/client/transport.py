@@ -29,7 +29,14 @@ import msgspec
 from skerry.api_schema import Station
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.task_id import NEWEST
-from skerry.model.tasks import NO_STAMP, RETENTION_HEADER, STAMP_HEADER, STATION_HEADER, WRITE_LIFE_S
+from skerry.model.tasks import (
+    NO_STAMP,
+    NOT_SAVED_SO_FAR,
+    RETENTION_HEADER,
+    STAMP_HEADER,
+    STATION_HEADER,
+    WRITE_LIFE_S,
+)
 
 T = TypeVar("T")
 
@@ -95,6 +102,11 @@ class Reply(NamedTuple):
     @property
     def detail(self) -> str:
         return str(self.body.get("detail", "")) if isinstance(self.body, dict) else ""
+
+    @property
+    def is_not_saved_so_far(self) -> bool:
+        """A mirror has no such task, but can't stop the absent station from saving one."""
+        return self.detail == NOT_SAVED_SO_FAR
 
     @property
     def phase(self) -> str:
@@ -217,9 +229,12 @@ class Transport:
         """When a call that begins now stops trying further stations, however many are silent."""
         return time.monotonic() + self.patience_s + _OVERTIME_S
 
-    def patiently(self, attempt: Callable[[], Reply]) -> Reply:
+    def patiently(self, attempt: Callable[[], Reply], *, is_search: bool = False) -> Reply:
+        """A search doesn't wait for a station that is away, if its mirror has no such task."""
         deadline = time.monotonic() + self.patience_s
         while (reply := attempt()).unknown and time.monotonic() < deadline:
+            if is_search and reply.is_not_saved_so_far:
+                break
             time.sleep(_PAUSE_S)
         return reply
 
@@ -276,6 +291,10 @@ class Transport:
                 replies.append(_not_asked(station))
                 break
             replies.append(reply := self.ask(station, "GET", path))
+            if reply.is_not_saved_so_far and (induct, subject) not in self._in_doubt:
+                return reply
+            if reply.is_not_saved_so_far:
+                return Reply.problem(NO_ANSWER, f"an earlier try at {induct} may still take effect")
             if reply.status == HTTPStatus.NOT_FOUND and (induct, subject) in self._in_doubt:
                 if station != induct and not self._is_retired(induct, station):
                     return self.unless_in_doubt(reply, [induct], subject)

@@ -1,16 +1,16 @@
 """What an answer of "no such task" entails: no late copy may then save or change that task.
 
-Only a ledger's owner can stop such a copy. So a mirror tells it, and for a client with no stamps it holds the
-answer back until the owner agrees. The owner doesn't agree while it has a row, even one that is uncommitted.
+Only a ledger's owner can stop such a copy. So a mirror tells it, and holds the answer back until the owner
+agrees. The owner agrees once the refusal is committed, and not while it has a row, even an uncommitted one.
 """
 
 from collections.abc import Iterator
 from itertools import count
 from math import inf
 
-from skerry.induct.refusals import Refusals
+from skerry.induct.ledger_roles import HeldLedger
+from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.request_stamps import Stamps
-from skerry.ledger.replica import Replica
 from skerry.model.node_names import NodeId
 from skerry.model.task_id import TaskId, is_barcode
 from skerry.net.wire.messages import SaidUnknown, Wire
@@ -19,18 +19,22 @@ _ASK_AGAIN_S = 0.2
 
 
 class Denials:
-    def __init__(self, wire: Wire, own: Replica, stamps: Stamps, refusals: Refusals) -> None:
+    def __init__(self, wire: Wire, own: HeldLedger, stamps: Stamps, pending: PendingRequests) -> None:
         self._wire = wire
         self._own = own
         self._stamps = stamps
-        self._refusals = refusals
+        self._pending = pending
         self._numbers = count()
         self._awaited: set[tuple[NodeId, int]] = set()  # owners and nonces, while their requests wait
 
-    def note(self, barcode: str) -> None:
-        """Of the station's own ledger."""
+    def note(self, barcode: str, subject: str | None = None) -> bool:
+        """Of the station's own ledger. Call it until it says that the refusal may be told."""
         self._stamps.mark(barcode)
-        self._refusals.add(barcode, self._wire.now)
+        refusals = self._own.refusals
+        return refusals is not None and refusals.commit(subject or barcode, self._wire.now)
+
+    def may_include(self, subject: str) -> bool:
+        return self._own.refusals is None or self._own.refusals.may_include(subject)
 
     def tell_owner(self, task: TaskId) -> Iterator[bool]:
         """Yields whether the owner has agreed."""
@@ -49,6 +53,10 @@ class Denials:
         if message.is_reply:
             self._awaited.discard((sender, message.nonce))
         elif is_barcode(message.barcode):
-            self.note(message.barcode)
-            if self._own.recovered and self._own.index.find(message.barcode, message.attempt) is None:
-                self._wire.send(sender, SaidUnknown(True, message.nonce, message.barcode, message.attempt))
+            self._pending.start(self._agree(sender, message), self._wire.now + _ASK_AGAIN_S)
+
+    def _agree(self, mirror: NodeId, said: SaidUnknown) -> Steps:
+        while not self.note(said.barcode):
+            yield
+        if self._own.ledger.index.find(said.barcode, said.attempt) is None:
+            self._wire.send(mirror, SaidUnknown(True, said.nonce, said.barcode, said.attempt))

@@ -63,7 +63,7 @@ class Readiness:
             return GAP
         if self.drained:
             return DRAINED
-        if len(ledger.rows) >= self._config.rows_max:
+        if ledger.task_count >= self._config.rows_max:
             return "the ledger is at its bound"
         if ledger.disk_failing or not ledger.in_touch:
             return self.trouble(self._own)

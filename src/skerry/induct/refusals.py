@@ -1,15 +1,16 @@
 """The barcodes of which a client has been told that they are not saved, by a 429, a 404 or a 422.
 
 A bare write has no stamp to say when it was sent (see `request_stamps`). If it is about one of these, it may
-be a late copy that would undo that answer. They are on the disk too, since a proxy can outlast a restart.
+be a late copy that would undo that answer. So a refusal is as safe as a task: its digest is committed in the
+station's ledger before it is told. The digests are on *pages*, which are rows that no client is shown.
 """
 
-from collections import OrderedDict
-from collections.abc import Mapping
-from contextlib import suppress
-from math import inf
+from collections import OrderedDict, defaultdict
+from hashlib import blake2b
+from itertools import count
 
-from skerry.model.ports import Disk, DiskError
+from skerry.ledger.replica import Replica
+from skerry.ledger.sequencer import Sequencer
 
 REFUSALS_KEPT = 4096
 """So many are remembered however old they are."""
@@ -18,46 +19,81 @@ REFUSALS_MAX = 65_536
 LATE_S = 600.0
 """No copy is taken to be later than this. If a younger refusal has to go, any barcode may be that one."""
 
-_PREFIX = "refused:"
-_OVERFLOWED = "refusals-overflowed"
+_DIGEST_BYTES = 8
+_DIGESTS_A_PAGE = 64
+_ANY = bytes(_DIGEST_BYTES)  # stands for refusals that have been lost
 
 
 class Refusals:
-    def __init__(self, disk: Disk, stored: Mapping[str, bytes]) -> None:
-        self._disk = disk
-        # The oldest first, each with when it may be forgotten. Those on the disk count from the first step.
-        self._kept_until = OrderedDict((key, inf) for key in stored if key.startswith(_PREFIX))
-        self._overflowed = _OVERFLOWED in stored
-        self._overflowed_until = inf
+    """For one epoch. Those that the ledger already has count from its start."""
 
-    def add(self, subject: str, now: float) -> None:
-        key = _PREFIX + subject
-        is_new = self._kept_until.pop(key, None) is None
-        self._kept_until[key] = now + LATE_S
-        self._write(self._forget(now) | ({key: b"1"} if is_new else {}))
+    def __init__(self, ledger: Replica, sequencer: Sequencer, now: float) -> None:
+        self._ledger = ledger
+        self._sequencer = sequencer
+        self._pages = defaultdict[str, list[bytes]](list)
+        for row in sorted((ledger.rows[key] for key in ledger.index.pages), key=lambda row: row.serial):
+            self._pages[row.task] = _digests_in(row.salt)
+        self._page_of = {digest: page for page, digests in self._pages.items() for digest in digests}
+        # The oldest first, each with when it may be forgotten.
+        self._kept_until = OrderedDict((one, now + LATE_S) for one in self._page_of if one != _ANY)
+        self._any_until = now + LATE_S
 
-    def may_include(self, subject: str, now: float) -> bool:
-        return _PREFIX + subject in self._kept_until or (self._overflowed and now < self._overflowed_until)
+    def may_include(self, subject: str) -> bool:
+        return _digest(subject) in self._page_of or _ANY in self._page_of
+
+    def commit(self, subject: str, now: float) -> bool:
+        """Call it until it says that the refusal is committed."""
+        digest, kept = _digest(subject), self._kept_until
+        if digest not in kept:
+            if not self._ledger.can_write:  # a write that is stuck would stop the reads too
+                return False
+            if len(kept) >= REFUSALS_MAX:
+                oldest, until = next(iter(kept.items()))
+                if now < until:
+                    self.include_any(now)
+                    if not self._is_committed(_ANY):
+                        return False
+                self._forget(oldest)
+            self._add(digest)
+        kept[digest] = now + LATE_S
+        kept.move_to_end(digest)
+        return self._is_committed(digest)
+
+    def include_any(self, now: float) -> None:
+        """Refusals have been lost, so for a while any barcode may have had one."""
+        self._any_until = now + LATE_S
+        if _ANY not in self._page_of:
+            self._add(_ANY)
 
     def step(self, now: float) -> None:
-        self._write(self._forget(now))
+        kept = self._kept_until
+        if _ANY in self._page_of and now >= self._any_until and self._ledger.can_write:
+            self._forget(_ANY)
+        while len(kept) > REFUSALS_KEPT and now >= next(iter(kept.values())) and self._ledger.can_write:
+            self._forget(next(iter(kept)))
 
-    def _forget(self, now: float) -> dict[str, bytes | None]:
-        """Returns the changes for the disk."""
-        kept, changes = self._kept_until, dict[str, bytes | None]()
-        if self._overflowed_until == inf:
-            self._overflowed_until = now + LATE_S
-            kept.update(dict.fromkeys(kept, now + LATE_S))
-        if self._overflowed and now >= self._overflowed_until:
-            self._overflowed, changes[_OVERFLOWED] = False, None
-        while len(kept) > REFUSALS_MAX or (len(kept) > REFUSALS_KEPT and now >= next(iter(kept.values()))):
-            key, until = kept.popitem(last=False)
-            changes[key] = None
-            if now < until:
-                self._overflowed, self._overflowed_until, changes[_OVERFLOWED] = True, until, b"1"
-        return changes
+    def _add(self, digest: bytes) -> None:
+        pages = (f"refusals/{number}" for number in count())
+        page = self._page_of[digest] = next(one for one in pages if len(self._pages[one]) < _DIGESTS_A_PAGE)
+        self._pages[page].append(digest)
+        self._write(page)
 
-    def _write(self, changes: Mapping[str, bytes | None]) -> None:
-        if changes:
-            with suppress(DiskError):  # a full station must still be able to say so
-                self._disk.commit(changes)
+    def _forget(self, digest: bytes) -> None:
+        self._kept_until.pop(digest, None)
+        self._pages[page := self._page_of.pop(digest)].remove(digest)
+        self._write(page)
+
+    def _write(self, page: str) -> None:
+        self._sequencer.write_page(page, b"".join(self._pages[page]))
+
+    def _is_committed(self, digest: bytes) -> bool:
+        row = self._ledger.committed.get(self._page_of[digest])
+        return row is not None and digest in _digests_in(row.salt)
+
+
+def _digest(subject: str) -> bytes:
+    return blake2b(subject.encode(), digest_size=_DIGEST_BYTES).digest()
+
+
+def _digests_in(page: bytes) -> list[bytes]:
+    return [page[start : start + _DIGEST_BYTES] for start in range(0, len(page), _DIGEST_BYTES)]

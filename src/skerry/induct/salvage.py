@@ -35,7 +35,7 @@ class SalvageSender:
         self._wire = wire
         self._placement = ledgers.placement
         self._batches = {
-            owner: deque(in_batches(_what_is_certain(ledger, task) for task in ledger.rows))
+            owner: deque(in_batches(_what_is_certain(ledger, task) for task in _tasks_of(ledger)))
             for owner, ledger in ledgers.replicas.items()
         }
         self._tries = 0
@@ -56,6 +56,10 @@ class SalvageSender:
                     if batches and station != self._me:
                         self._wire.send(station, Salvage(owner, batches[0]))
         return self._due if any(self._batches.values()) else inf
+
+
+def _tasks_of(ledger: Replica) -> list[str]:
+    return [task for task, row in ledger.rows.items() if not row.is_page]
 
 
 def _what_is_certain(ledger: Replica, task: str) -> Row:

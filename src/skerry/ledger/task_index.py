@@ -19,15 +19,21 @@ class TaskIndex:
 
     def __init__(self) -> None:
         self._uses: dict[str, list[_Use]] = {}  # by barcode, oldest first
+        self.pages: set[str] = set()  # the rows that are no tasks
 
     def add(self, row: Row) -> None:
         """Call it with every row that is new to the ledger. A repeat does no harm."""
-        if parts := parse_task(row.task):
+        if row.is_page:
+            self.pages.add(row.task)
+        elif parts := parse_task(row.task):
             uses = self._uses.setdefault(parts.barcode, [])
             if all(use.task != row.task for use in uses):
                 insort(uses, _Use(parts.attempt, row.serial, row.task))
 
     def discard(self, task: str) -> None:
+        if task in self.pages:
+            self.pages.remove(task)
+            return
         barcode = barcode_of(task)
         if uses := [use for use in self._uses.get(barcode, ()) if use.task != task]:
             self._uses[barcode] = uses

@@ -22,6 +22,9 @@ NO_STAMP = "none"
 BARE = "missing"
 """What the API passes on for a write that has no such header."""
 
+NOT_SAVED_SO_FAR = "no such task so far, but its station has not agreed, and may yet save one"
+"""The detail of a mirror's 503 for a task that its ledger doesn't have."""
+
 WRITE_LIFE_S = 5.0
 """A robot's drain or a retirement does nothing later than this after it was sent. So a client that has had no
 answer from one station waits so long before it asks another."""
