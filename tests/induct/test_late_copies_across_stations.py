@@ -1,13 +1,14 @@
 """A late copy of an operator's request undoes no answer that another station has given since."""
 
 import math
+from collections.abc import Callable
 from itertools import product
 
 import pytest
 
 from skerry.model.ledger_rows import ServiceMode
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import FIRST, HOME, FakeSite, on_time
+from tests.induct.fake_site import FIRST, HOME, SECOND, FakeSite, on_time
 from tests.induct.fakes import Point, PowerCut
 from tests.induct.test_late_copies import stamp
 from tests.known_issues import expect, known_issue
@@ -106,24 +107,48 @@ def test_an_undoing_that_a_station_learns_from_a_reply_stops_a_late_drain_too() 
     assert first_copy[0].code is StatusCode.STALE and not site.nodes[FIRST].drained_robots()
 
 
-@known_issue(143, "a retirement is decided on one disk, so another station can refuse what has been granted")
-def test_a_retirement_that_was_refused_does_not_take_effect() -> None:
+def is_retired_after_a_refusal(mishap: Callable[[FakeSite, Point], float]) -> bool:
+    """The mishap strikes once `HOME` has granted a retirement. Then its station comes back."""
     site, station = FakeSite(6, robots=0), HOME + 5
     site.crash(station)
     site.send(HOME, "retire", station, stamp=stamp(site))
-    site.fate = lambda point: dies_as_it_decides(site, point)
+    site.fate = lambda point: mishap(site, point) if site.counts["station_retired"] else 0.0
     site.run(GIVEN_UP_AFTER_S)
-    assert HOME not in site.nodes
+    assert site.parted or len(site.nodes) < 7
     site.fate = on_time
     site.start(station)
     site.run(5)
     told = site.ask(FIRST, "retire", station).code
-    site.start(HOME)
+    site.parted.clear()
+    for node in site.inducts:
+        site.start(node)
     site.run(30)
-    expect(told is not StatusCode.CONFLICT or site.get(station, "health").phase != "retired", "it is retired")
+    return told is StatusCode.CONFLICT and site.get(station, "health").phase == "retired"
 
 
-def dies_as_it_decides(site: FakeSite, point: Point) -> float:
-    if (point.node, point.what) == (HOME, "after disk") and site.counts["station_retired"]:
+def dies_as_it_writes(site: FakeSite, point: Point, node: int = HOME) -> float:
+    if (point.node, point.what) == (node, "after disk"):
         raise PowerCut("kept", math.inf)
     return 0.0
+
+
+def is_cut_off(site: FakeSite, point: Point) -> float:
+    cut(site, [HOME])
+    return math.inf if point.node == HOME else 0.0
+
+
+@pytest.mark.parametrize("mishap", [dies_as_it_writes, is_cut_off])
+def test_a_retirement_that_was_refused_does_not_take_effect(
+    mishap: Callable[[FakeSite, Point], float],
+) -> None:
+    assert not is_retired_after_a_refusal(mishap)
+
+
+@known_issue(143, "the one station that a grant has reached dies before it tells any other")
+def test_a_retirement_that_was_refused_does_not_take_effect_after_two_faults() -> None:
+    def mishap(site: FakeSite, point: Point) -> float:
+        if point.node == HOME and point.to != SECOND:
+            return math.inf
+        return dies_as_it_writes(site, point, SECOND)
+
+    expect(not is_retired_after_a_refusal(mishap), "it is retired")

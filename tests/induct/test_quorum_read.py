@@ -342,7 +342,6 @@ def test_a_mirror_that_lags_does_not_take_a_carrier_back_to_where_it_was_seen_be
     assert [site.status("p", at).last_seen for at in (HOME, LAST)] == [site.floor.cell_of(EJECT)] * 2
 
 
-@known_issue(115, "each replica that gets a receipt writes its own time into the outcome")
 def test_a_delivery_keeps_the_time_that_a_client_was_told() -> None:
     site = FakeSite(inducts=6)
     site.submit("p")
@@ -353,7 +352,7 @@ def test_a_delivery_keeps_the_time_that_a_client_was_told() -> None:
     assert told.state is State.DELIVERED
     site.parted.clear()
     site.run(10)
-    expect(site.status("p", FIRST) == told, site.status("p", FIRST))
+    assert site.status("p", FIRST) == told and told.ended_at
 
 
 class TestOldCopy:

@@ -40,6 +40,7 @@ class ReceiptEntry(Struct, frozen=True, array_like=True):
     unused: UnloadPermits = ()
     outlasted: tuple[int, ...] = ()  # incarnations that had ended when the parcel was seen on a robot
     seen_on: NodeId = NOBODY  # that robot, by its own word
+    taken_at: float = 0.0  # Unix time; 0 for a robot's report
 
     def is_taken_for(self, robot: NodeId) -> bool:
         """Whether this robot has nothing left to unload. Another robot's report is no proof of that."""
@@ -107,10 +108,11 @@ class ReceiptStore:
             self._unwritten[_INCARNATIONS_KEY] = msgpack.encode(incarnations)
             self._write()
 
-    def take(self, label: Label, robot: NodeId, now: float, *, reported_by_robot: bool = False) -> None:
+    def take(self, label: Label, robot: NodeId, now: float, *, taken_at: float | None) -> None:
+        """A robot's report has no time."""
         self.uncommitted[label] = _Uncommitted(robot)
-        taken = replace(self[label], taken_from=robot, reported_by_robot=reported_by_robot, committed=False)
-        self._put(taken, now)
+        taken = replace(self[label], taken_from=robot, reported_by_robot=taken_at is None, committed=False)
+        self._put(replace(taken, taken_at=taken_at or 0.0), now)
         self._write()
 
     def on_committed(self, label: Label, robot: NodeId, now: float) -> None:

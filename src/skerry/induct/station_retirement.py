@@ -7,6 +7,9 @@ then *written off*: a ledger that has too few replicas left may go on without it
 
 Silence proves nothing to a station that is itself cut off. So where another induct station could be asked
 instead, this one decides only if some station on the wire, of either kind, has answered it.
+
+A grant that only this station knew of could take effect long after another had refused a later request. So it
+offers the grant to all that have answered, while the request lasts, and learns of it only from their replies.
 """
 
 from collections.abc import Iterable, Iterator
@@ -19,11 +22,18 @@ from skerry.induct.readiness import in_words
 from skerry.induct.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.quorum import can_commit, commit_size
-from skerry.model.ledger_rows import ServiceMode
+from skerry.model.ledger_rows import ServiceMode, ServiceState
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.ports import NodeContext
 from skerry.model.tasks import StatusCode, TaskResponse
-from skerry.net.wire.messages import GENERATIONS_A_MESSAGE, AskGenerations, KnownGenerations, Ping, Wire
+from skerry.net.wire.messages import (
+    GENERATIONS_A_MESSAGE,
+    AskGenerations,
+    KnownGenerations,
+    Ping,
+    ServiceStates,
+    Wire,
+)
 from skerry.net.wire.replication import NO_BALLOT, Generation
 
 _PING_S = 0.1
@@ -74,15 +84,15 @@ class LedgerCensus:
         """Asks each station about the next ledgers on which it has not answered since that time."""
         self._since = since
         self.on_report(self._context.me, self.known_here(self._owners()), now)
-        for station in self._in_service():
+        for station in self.in_service():
             self._ask_next(station)
 
     def complete(self, since: float) -> bool:
-        stations = self._in_service()
+        stations = self.in_service()
         return all(self._has_answered(node, owner, since) for owner in self._owners() for node in stations)
 
     def reports(self, since: float) -> Iterator[LedgerReport]:
-        stations, placement = self._in_service(), self._ledgers.placement
+        stations, placement = self.in_service(), self._ledgers.placement
         for owner in self._owners():
             generation = self._latest.get(owner) or Generation(
                 NO_BALLOT, placement.choose(owner, self._registry.retired, stations.__contains__)
@@ -100,7 +110,7 @@ class LedgerCensus:
     def _has_answered(self, station: NodeId, owner: NodeId, since: float) -> bool:
         return self._answered_at.get((station, owner), -inf) >= since
 
-    def _in_service(self) -> list[NodeId]:
+    def in_service(self) -> list[NodeId]:
         return sorted(self._ledgers.placement.hosts.keys() - self._registry.retired)
 
     def _owners(self) -> list[NodeId]:
@@ -127,7 +137,7 @@ class Retirement:
         self._census = census
         self._induct = induct
         self._service = ServiceMode.WRITTEN_OFF if accept_loss else ServiceMode.RETIRED
-        self._granted = False
+        self._grant: ServiceState | None = None
         self._asked_at = self._ping_at = now
         self._pings = 0
         inducts = [n for n in context.floor.induct_ids if n not in (context.me, induct, *registry.retired)]
@@ -136,7 +146,9 @@ class Retirement:
 
     def poll(self, now: float) -> TaskResponse | None:
         induct, registry = self._induct, self._registry
-        if self._granted:
+        if self._grant:
+            if registry.about(induct).service < self._service:
+                self._offer(self._grant, now)
             return TaskResponse(StatusCode.OK) if self._is_saved() else None
         repeat = induct in registry.retired
         is_alive = induct == self._context.me or self._census.heard_at.get(induct, -inf) > self._asked_at
@@ -159,12 +171,24 @@ class Retirement:
     def _loss_is_accepted(self) -> bool:
         return self._service is ServiceMode.WRITTEN_OFF or self._induct in self._registry.written_off
 
+    def _offer(self, grant: ServiceState, now: float) -> None:
+        """Only a station that has nobody to tell saves the grant by itself."""
+        others = [node for node in self._census.in_service() if node not in (self._context.me, self._induct)]
+        heard = [node for node in others if self._census.heard_at.get(node, -inf) >= self._asked_at]
+        if not (heard if self._loss_is_accepted() else others):
+            self._registry.learn(grant)
+        elif now >= self._ping_at:
+            self._ping_at = now + _PING_S
+            for station in heard:
+                self._wire.send(station, ServiceStates(False, (grant,)))
+
     def _is_saved(self) -> bool:
         """It is on this disk and on a neighbour's. An operator who accepts a loss may have left no other."""
         echoes, heard_at = self._registry.echoes(), self._census.heard_at
         alive = [node for node in echoes if heard_at.get(node, -inf) >= self._asked_at]
         is_alone = not (alive if self._loss_is_accepted() else echoes)
-        return self._registry.written and (is_alone or any(echoes.values()))
+        is_known = self._registry.about(self._induct).service >= self._service
+        return is_known and self._registry.written and (is_alone or any(echoes.values()))
 
     def _decide(self, *, repeat: bool) -> TaskResponse | None:
         if self._needs_witness:
@@ -176,9 +200,9 @@ class Retirement:
         if self._registry.about(self._induct).service < self._service:
             written_off = self._service is ServiceMode.WRITTEN_OFF
             self._context.recorder.count("station_written_off" if written_off else "station_retired")
-            self._registry.post(self._induct, self._service)
-        self._granted = True
-        return None
+        self._grant = self._registry.about(self._induct).followed_by(self._service, self._context.me)
+        self._ping_at = -inf
+        return self.poll(self._wire.now)
 
     def _objection(self, *, repeat: bool) -> str:
         """Why the station can't be spared. Once it is retired, it only matters whether enough are left."""
