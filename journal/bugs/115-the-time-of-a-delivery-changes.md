@@ -1,19 +1,25 @@
 # 115. The time of a delivery changes
 
 ## How it showed
+
 A mirror told a delivered task's `ended_at`. After a split had healed, it was 0.15 s earlier. The outcome was the same.
 
 ## Cause
-Each replica that gets a receipt writes its own time, and the join keeps the one that the sequencer numbered.
+
+Each replica that got a receipt wrote its own time, and the join kept the one that the sequencer had numbered.
 
 ## Fix
-None yet.
+
+The eject station keeps the time of the drop with its receipt, and every replica writes that. A carrier's report has no time, and the join keeps a time in place of none.
 
 ## Test
-`test_a_delivery_keeps_the_time_that_a_client_was_told` in `tests/induct/test_quorum_read.py`, expected to fail.
+
+`test_a_delivery_keeps_the_time_that_a_client_was_told` in `tests/induct/test_quorum_read.py`, which was an expected failure.
 
 ## Cost
-None.
+
+One more field in the wire's `Receipt` and in an eject station's store. `ended_at` is null while only the carrier has reported a delivery, and for a receipt of an earlier release.
 
 ## What was tried and failed
-No mend was written. The receipt would have to carry the time, which changes the wire's format.
+
+Nothing.

@@ -22,7 +22,7 @@ A change of the wire's `SaidUnknown`. While a station is away and not retired, s
 
 ## What was tried and failed
 
-Reads with a stamp don't wait: see bug 142.
+Reads with a stamp did not wait at first: see bug 142.
 
 ## Attempt to break it
 In 885 random runs on the fake site, a bare submission raced a bare read at a mirror, with cuts, lost datagrams and crashes. In 190 the mirror said 404, and a later bare submission got 428 each time.

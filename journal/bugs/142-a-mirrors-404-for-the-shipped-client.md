@@ -6,20 +6,20 @@ A mirror of a station that was cut off answered a read that had a stamp with 404
 
 ## Cause
 
-Only the station can stop a late copy. The shipped client knows that, and hides such a 404 if it has a write in doubt, but it knows only its own writes.
+Only the station can stop a late copy, and a mirror waited for its word only if the read had no stamp.
 
 ## Fix
 
-None. It is open.
+It now waits for every read that names the station, unless the token can only read. Without that word it answers 503, "no such task so far". A search goes on at once after that answer, and counts the station as unanswered only if the barcode is found nowhere.
 
 ## Test
 
-`test_a_mirrors_404_stops_a_late_copy_at_a_station_that_was_cut_off` in `tests/induct/test_bare_writes.py`, expected to fail.
+`test_a_mirrors_404_stops_a_late_copy_at_a_station_that_was_cut_off` in `tests/induct/test_bare_writes.py`, which was an expected failure, and `test_a_search_goes_on_without_a_dead_station_but_does_not_say_that_there_is_no_task` in `tests/client/test_unknown_writes.py`.
 
 ## Cost
 
-None.
+While a station is away and not retired, a search takes 1.5 s longer. One that finds nothing ends as unknown, and not with 404.
 
 ## What was tried and failed
 
-The wait of bug 141 would mend it, and was not applied: a search for a barcode asks about every station, so one dead station would leave every search unanswered. Committing each 404 in the ledger was not tried.
+Nothing failed. An expiry of stamps would not do: the station may already hold the task's row, uncommitted, and commits it when it is back.

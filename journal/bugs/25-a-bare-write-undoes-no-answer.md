@@ -10,7 +10,7 @@ A write with no stamp was taken as new whenever it arrived.
 
 ## Fix
 
-It now gets 428, unless it is a submission or a cancel that can undo no answer. To tell, the station keeps the barcodes for which it has answered 429, 404 or 422 on its disk (`induct/refusals.py`). A mirror that answers 404 tells the station, once. A bare cancel must also be of a first attempt or name its attempt, and its task must not have been changed.
+It now gets 428, unless it is a submission or a cancel that can undo no answer. To tell, the station keeps the barcodes for which it has answered 429, 404 or 422 (`induct/refusals.py`). A mirror that answers 404 tells the station. A bare cancel must also be of a first attempt or name its attempt, and its task must not have been changed.
 
 ## Test
 
@@ -22,7 +22,7 @@ A change of protocol: a bare redirect, change of priority, drain, retirement or 
 
 ## What was tried and failed
 
-The refusals are on one disk, so a station that loses it forgets them. That is bug 108, and is open. A lone station on an empty disk can't tell such a copy from a first submission at all. With mirrors, the refusals could be committed, but every 429 and 404 would then need a commit quorum. That was not tried.
+At first the refusals were on one disk, so a station that lost it forgot them. That is [bug 108](108-a-station-forgets-its-refusals.md).
 
 ## Attempt to break it
 

@@ -1,25 +1,27 @@
 # 34. A repeat after the retention time is carried again
 
 ## How it showed
+
 The answer to a submission was lost. The client repeated it after the task had ended and been pruned, and the parcel was saved anew. And a replay left out the rows after `duration_s` without a word.
 
 ## Cause
-No bounded store can remember a task for ever, and the client did not know for how long a station does.
+
+No bounded store can remember a task for ever, and a repeat did not say how old it was.
 
 ## Fix
-Every answer has the header `Skerry-Retention`. The client notes when a submission was first left in doubt. After nine tenths of that time it only looks the task up, and says `Unknown` if it is not there. A replay warns of the rows that it leaves out.
 
-A new client or a later command knows nothing of the first try, and a ledger near its bound forgets sooner. docs/client.md says both.
+Every answer has the position of the station's ledger, in `Skerry-Position`. The client sends one from before its first try with every try. If the ledger has pruned a row beyond that position, and lacks the task, the answer is 503. No clock is involved. A replay warns of the rows that it leaves out.
+
+What is left is a new client, or a later command. Its repeat is the same request as a barcode's honest return, so only a station that remembered every barcode for ever could refuse it.
 
 ## Test
-`test_a_repeat_after_the_retention_time_does_not_save_the_parcel_again` and `test_a_run_says_that_it_leaves_rows_of_a_replay_out`, which were expected failures until this fix, and `tests/client/test_old_submissions.py`.
+
+`test_a_repeat_after_the_retention_time_does_not_save_the_parcel_again`, `test_no_repeat_saves_a_forgotten_task_again`, whose case of a new client is expected to fail, `test_a_run_says_that_it_leaves_rows_of_a_replay_out`, and `tests/client/test_old_submissions.py`.
 
 ## Cost
-One header. A submission that was in doubt for 54 minutes, and was never saved, has to be made again as the next attempt.
+
+Two headers, and a second round trip for a submission after 30 s without an answer from its station. A submission that was in doubt for as long as tasks are kept, and was never saved, has to be made again as the next attempt.
 
 ## What was tried and failed
-Nothing.
 
-## Attempt to break it
-A real station saved a cancelled task anew in three ways: for a new client, after `retention_s` had been shortened, and with the ledger at its bound. `test_no_repeat_saves_a_forgotten_task_again` shows all three, as an expected failure.
-No mend was written. A new client's repeat looks just like a barcode's honest return. The other two need the station to judge the age of a repeat, and so a new field in the request.
+At first the client judged the age itself, by `Skerry-Retention`. A real station still saved a cancelled task anew after `retention_s` had been shortened, and with the ledger at its bound.

@@ -147,11 +147,15 @@ def test_a_repeat_after_the_retention_time_does_not_save_the_parcel_again(tmp_pa
         assert site.insist("GET", "/v1/tasks/a").status_code == 404, "the ended task is saved anew"
 
 
-@known_issue(34, "a repeat is saved anew if the client can't know that its task has been forgotten")
 @pytest.mark.parametrize(
     ("setting", "is_new_client"),
     [
-        pytest.param({"retention_s": 1.0}, True, id="a new client"),
+        pytest.param(
+            {"retention_s": 1.0},
+            True,
+            id="a new client",
+            marks=known_issue(34, "a new client's repeat looks just like a barcode's return"),
+        ),
         pytest.param({"retention_s": 1.0}, False, id="a retention time that has been shortened"),
         pytest.param({"rows_max": 1}, False, id="a ledger at its bound"),
     ],

@@ -7,8 +7,8 @@ Until then the write is *in doubt* at that station: it may have acted, or may ye
 is reported as final meanwhile, and neither is a mirror's "no such task". A robot's drain or a
 retirement may be taken to another station, but only once the unanswered copy has expired.
 
-A station forgets a task some time after it has ended, and would save a repeat anew. So a submission that has
-been in doubt for nearly that long is no longer sent. The task is only looked up.
+A station forgets a task some time after it has ended, and would save a repeat anew. So every try of a
+submission has the position of the station's ledger from before the first, by which the station can tell.
 """
 
 import re
@@ -32,7 +32,7 @@ from skerry.model.task_id import NEWEST
 from skerry.model.tasks import (
     NO_STAMP,
     NOT_SAVED_SO_FAR,
-    RETENTION_HEADER,
+    POSITION_HEADER,
     STAMP_HEADER,
     STATION_HEADER,
     WRITE_LIFE_S,
@@ -49,7 +49,7 @@ _PAUSE_S = 0.5
 _OVERTIME_S = 15.0  # once its patience has ended, a call goes on to further stations for so long
 _STALE_TRIES = 4  # a second try fails only if another write about the same thing has come between
 _AT_ONCE = 64
-_REPEATABLE = 0.9  # of the retention time; the rest is for the request's way, and for clocks that drift
+_POSITION_FRESH_S = 30.0  # an older one would needlessly shorten the time in which a repeat can be saved
 _NETWORK_ERRORS = (httpx.HTTPError, httpx.InvalidURL, OSError, ValueError)
 _NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 # These are answered before the station's logic sees the request, so they say nothing of an earlier try.
@@ -147,8 +147,8 @@ class Transport:
         self._stamps: dict[str, str] = {}
         self._in_doubt: set[tuple[str, str]] = set()  # stations, each with the `_subject` of a write
         self._silent_at: dict[str, float] = {}  # these are asked last, so that others get their turn
-        self._retention_s: dict[str, float] = {}
-        self._unanswered_since: dict[tuple[str, str], float] = {}  # by station and the submitted task's path
+        self._positions: dict[str, tuple[str, float]] = {}  # each with when it was heard
+        self._first_tried_at: dict[tuple[str, str], str] = {}  # positions, by station and the task's path
 
     def close(self) -> None:
         for pool in list(self._pools.values()):
@@ -175,26 +175,24 @@ class Transport:
         return self.insist_at_any([induct], method, path, body)
 
     def submit(self, induct: str, barcode: str, attempt: int, fields: Mapping[str, object]) -> Reply:
-        """As `insist`, but it never repeats a submission whose task the station may have forgotten."""
+        """As `insist`, but no repeat saves a task again that the station has forgotten."""
         if induct not in self._endpoints.inducts:
             raise self._no_such_station(induct)
         path, body = task_path(barcode, attempt), {"id": barcode, "attempt": attempt, **fields}
 
-        def send_or_look_up() -> Reply:
-            since = self._unanswered_since.get((induct, path), now := time.monotonic())
-            if now - since > _REPEATABLE * self._retention_s.get(induct, inf):
-                if (found := self.ask(induct, "GET", path)).ok and found.body["eject"] == body["eject"]:
-                    return found
-                why = "the first try was so long ago that its task may have ended and been forgotten"
-                return Reply.problem(NO_ANSWER, f"{why}. If the parcel still waits, submit the next attempt")
-            reply = self.ask(induct, "POST", "/v1/tasks", body)
-            if (induct, _subject(path)) in self._in_doubt:
-                self._unanswered_since[induct, path] = since
-            elif not reply.unknown:
-                self._unanswered_since.pop((induct, path), None)
+        def headers() -> dict[str, str]:
+            position, heard_at = self._positions.get(induct, ("", -inf))
+            if (induct, path) in self._first_tried_at or time.monotonic() < heard_at + _POSITION_FRESH_S:
+                return {POSITION_HEADER: self._first_tried_at.setdefault((induct, path), position)}
+            return {STAMP_HEADER: NO_STAMP}  # this try can save nothing, and its answer brings a position
+
+        def send() -> Reply:
+            reply = self.ask(induct, "POST", "/v1/tasks", body, more_headers=headers)
+            if (induct, _subject(path)) not in self._in_doubt:
+                self._first_tried_at.pop((induct, path), None)
             return self.unless_in_doubt(reply, [induct], _subject(path))
 
-        return self.patiently(send_or_look_up)
+        return self.patiently(send)
 
     def insist_at_any(
         self, inducts: Sequence[str], method: str, path: str, body: Mapping[str, object] | None = None
@@ -247,6 +245,7 @@ class Transport:
         timeout_s: float = _ATTEMPT_S,
         stamp: str | None = None,
         token: str | None = None,
+        more_headers: Callable[[], dict[str, str]] = dict,
     ) -> Reply:
         """One attempt. If the station finds its stamp stale, it is sent again at once with the new one.
 
@@ -257,12 +256,13 @@ class Transport:
         try:
             for _ in range(_STALE_TRIES):
                 headers = self._headers(induct, token) | {STAMP_HEADER: stamp or self.last_stamp(induct)}
+                headers |= more_headers()
                 expired_at = time.monotonic() + WRITE_LIFE_S
                 answer = pool.request(method, url, headers=headers, json=body, timeout=timeout_s)
                 if STAMP_HEADER in answer.headers:  # the station itself has answered, and is done with it
                     expired_at = 0.0
-                if RETENTION_HEADER in answer.headers:
-                    self._retention_s[induct] = float(answer.headers[RETENTION_HEADER])
+                    if (position := answer.headers.get(POSITION_HEADER, "0")) != NO_STAMP:
+                        self._positions[induct] = position, time.monotonic()
                 self._stamps[induct] = answer.headers.get(STAMP_HEADER, NO_STAMP)
                 if stamp or answer.status_code != HTTPStatus.PRECONDITION_FAILED:
                     break

@@ -16,6 +16,10 @@ STAMP_HEADER = "Skerry-Stamp"
 RETENTION_HEADER = "Skerry-Retention"
 """In an answer: for how many seconds the station remembers a task that has ended."""
 
+POSITION_HEADER = "Skerry-Position"
+"""In an answer: how far the station's ledger has come, or `none` while it doesn't know. In a submission: one
+that its client had before the first try. By that the station tells if it may have forgotten the task."""
+
 NO_STAMP = "none"
 """What a client sends until it has seen a stamp. It is always stale."""
 

@@ -9,7 +9,7 @@ from starlette.types import ASGIApp, Message
 from skerry.http_server import new_app, problem
 from skerry.model.api_tokens import ApiToken
 from skerry.model.node_names import name_of
-from skerry.model.tasks import RETENTION_HEADER, STAMP_HEADER, STATION_HEADER
+from skerry.model.tasks import POSITION_HEADER, RETENTION_HEADER, STAMP_HEADER, STATION_HEADER
 from skerry.runtime.api import fleet_routes, outcome_stream, station_routes, task_routes
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.errors import ProblemDetails, documented
@@ -51,6 +51,7 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
         metrics=metrics,
         name=name_of(backend.context.me),
         stamp=lambda: backend.station.requests.stamps.latest,
+        position=lambda: backend.station.requests.position,
         retention_s=lambda: backend.config.retention_s,
         unconfirmed=partial(_unconfirmed, backend),
     )
@@ -67,7 +68,7 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
                 operation["x-role"] = role_for(method.upper(), path).value
                 operation.setdefault("parameters", []).append(_MEANT_FOR)
             for answer in operation["responses"].values():
-                for header in (STAMP_HEADER, RETENTION_HEADER):
+                for header in (STAMP_HEADER, RETENTION_HEADER, POSITION_HEADER):
                     answer.setdefault("headers", {})[header] = {"schema": {"type": "string"}}
     return app
 

@@ -12,7 +12,7 @@ from pydantic import AfterValidator, AwareDatetime, BaseModel, BeforeValidator, 
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NodeId, id_of
 from skerry.model.task_id import ATTEMPT_MAX
-from skerry.model.tasks import STAMP_HEADER, TaskRequest
+from skerry.model.tasks import POSITION_HEADER, STAMP_HEADER, TaskRequest
 
 _NUMBER = "-(0|[1-9][0-9]{0,4})$"
 _RFC_3339 = re.compile(r"\d{4}-\d\d-\d\d[Tt ]\d\d:\d\d:\d\d(\.\d+)?([Zz]|[+-]\d\d:\d\d)", re.ASCII)
@@ -42,6 +42,15 @@ RobotName = Annotated[str, Field(pattern="^robot" + _NUMBER, examples=["robot-0"
 DrainableName = Annotated[
     str, Field(pattern="^(robot|induct)" + _NUMBER, examples=["robot-0"]), AfterValidator(_named)
 ]
+Position = Annotated[
+    int | None,
+    Header(
+        alias=POSITION_HEADER,
+        description="The last that this station gave before the first try of this submission. With it, a"
+        " repeat gets 503 if the station may have forgotten the task.",
+    ),
+]
+
 Stamp = Annotated[
     str,
     Header(

@@ -26,6 +26,7 @@ from skerry.runtime.api.request_bodies import (
     NewPriority,
     NewRoute,
     NewTask,
+    Position,
     RobotName,
     Stamp,
     TaskId,
@@ -65,9 +66,11 @@ def _accepting(*parameters: str) -> list[Any]:
     response_description="Saved.",
     responses={200: {"model": Task, "description": "Saved earlier."}, **documented(409, 412, 428, 429)},
 )
-async def submit_task(backend: GivenBackend, task: NewTask, response: Response, stamp: Stamp = BARE) -> Task:
+async def submit_task(
+    backend: GivenBackend, task: NewTask, response: Response, stamp: Stamp = BARE, position: Position = None
+) -> Task:
     """Saves a task. It is safe to repeat the request, and after a 503 or no answer you must."""
-    call = partial(backend.station.requests.submit, task.task_request(), stamp=stamp)
+    call = partial(backend.station.requests.submit, task.task_request(), stamp=stamp, position=position)
     answer = await backend.runner.ask(call)
     response.status_code = int(answer.code)
     which = f"?attempt={task.attempt}" if task.attempt > 1 else ""
