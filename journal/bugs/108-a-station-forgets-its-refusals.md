@@ -24,4 +24,6 @@ The first 429, 404 or 422 about a barcode takes a commit, unless the token can o
 
 ## What was tried and failed
 
-Nothing failed. A 428 for every bare submission after any loss of a disk would be simpler, and would stop first submissions on a site that has all the evidence.
+At first a read without `induct=` committed its own station's 404 before it looked among the mirrored tasks, so a saved task got 503 while that station could not commit. `test_a_day_at_three_stations` found that. It now looks first.
+
+A 428 for every bare submission after any loss of a disk would be simpler, and would stop first submissions on a site that has all the evidence.

@@ -111,21 +111,22 @@ async def read_task(
     backend: GivenBackend, request: Request, id: TaskId, induct: Whose = None, attempt: Attempt = NEWEST
 ) -> TaskAndEarlier:
     """Looks among this station's tasks, then among those of the stations that it mirrors."""
-    # A 404 speaks for another station only if that is named, so only then does it wait for that one's word.
-    stamp = request.headers.get(STAMP_HEADER, BARE) if induct else None
-    may_write = request.scope.get(MAY_WRITE, False)
-    call = partial(backend.station.requests.read, attempt=attempt, stamp=stamp, may_write=may_write)
+    stamp, may_write = request.headers.get(STAMP_HEADER, BARE), request.scope.get(MAY_WRITE, False)
+    call = partial(backend.station.requests.read, attempt=attempt, stamp=stamp)
 
-    def read(whose: NodeId) -> Awaitable[TaskResponse]:
-        return backend.runner.ask(partial(call, whose, id))
+    def read(whose: NodeId, *, binds: bool = False) -> Awaitable[TaskResponse]:
+        """A 404 that binds a station is committed in its ledger. Only the one that is meant is bound."""
+        return backend.runner.ask(partial(call, whose, id, may_write=binds))
 
-    answer = await read(id_of(induct) if induct else backend.context.me)
+    answer = await (read(id_of(induct), binds=may_write) if induct else read(backend.context.me))
     if induct is None and answer.code is StatusCode.NOT_FOUND:
         for reading in asyncio.as_completed([read(other) for other in backend.station.requests.mirrored()]):
             if (copy := await reading).code in (StatusCode.OK, StatusCode.UNAVAILABLE):
                 answer = copy  # after a 503 it may be there, so "no such task" would be a guess
             if answer.code is StatusCode.OK:
                 break
+        if may_write and answer.code is StatusCode.NOT_FOUND:
+            answer = await read(backend.context.me, binds=True)
     earlier = tuple(map(backend.task_of, answer.earlier))
     return TaskAndEarlier(**vars(_task_in(backend, answer)), earlier=earlier)
 
