@@ -18,7 +18,7 @@ Two in `tests/induct/test_late_copies_across_stations.py`: `test_a_drain_that_wa
 The first drain at a station that has missed the last one takes another round trip. Of two at the same moment, one may get 503.
 
 ## What was tried and failed
-Nothing failed. By reasoning, two writes whose posts overlap exactly can still tie, and a cut can hide that from the one that is answered. No test has shown that, and the 5 s for which the client waits rule it out.
+Nothing failed. Two writes whose posts overlapped exactly could still tie. That is [bug 161](161-two-drains-tie.md), which is fixed. With that fix, 1,049 random races of one or two late copies with an undoing, on 3 to 6 stations with slow and dead links, undid no answer.
 
 ## Attempt to break it
 419 random runs with cuts and delays found nothing. Stories that were aimed at it found the tie ([bug 161](161-two-drains-tie.md)), and a stamp that stayed good ([bug 162](162-a-reply-leaves-a-stamp-good.md)). After each random run an honest drain got 200 at once.
