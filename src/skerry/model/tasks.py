@@ -16,11 +16,18 @@ STAMP_HEADER = "Skerry-Stamp"
 RETENTION_HEADER = "Skerry-Retention"
 """In an answer: for how many seconds the station remembers a task that has ended."""
 
+POSITION_HEADER = "Skerry-Position"
+"""In an answer: how far the station's ledger has come, or `none` while it doesn't know. In a submission: one
+that its client had before the first try. By that the station tells if it may have forgotten the task."""
+
 NO_STAMP = "none"
 """What a client sends until it has seen a stamp. It is always stale."""
 
 BARE = "missing"
 """What the API passes on for a write that has no such header."""
+
+NOT_SAVED_SO_FAR = "no such task so far, but its station has not agreed, and may yet save one"
+"""The detail of a mirror's 503 for a task that its ledger doesn't have."""
 
 WRITE_LIFE_S = 5.0
 """A robot's drain or a retirement does nothing later than this after it was sent. So a client that has had no
