@@ -2,18 +2,22 @@
 
 import itertools
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
-from skerry.model.node_names import NOBODY
-from skerry.site_plan import transfer
-from skerry.site_plan.signed_plan import digest_of
+from skerry.model.node_names import NOBODY, Kind
+from skerry.model.ports import Datagram
+from skerry.site_plan import LabelledDisk, PlanAcceptor, seal, transfer
+from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
+from skerry.site_plan.signed_plan import SignedPlan, digest_of
 from skerry.site_plan.transfer import Downloads, FetchPiece, Piece
 from tests.known_issues import expect, known_issue
 from tests.site_plan import test_exchange
-from tests.site_plan.sites import FIRST, signed
+from tests.site_plan.sites import FIRST, KEY, OTHER_KEY, signed
 from tests.site_plan.test_exchange import SECOND, nodes, on_the_air
+from tests.site_plan.test_labelled_disk import Table
 
 DATA = Random(0).randbytes(56_000)
 DIGEST = digest_of(DATA)
@@ -47,8 +51,76 @@ def test_a_download_ends_though_a_stranger_gets_in_before_every_piece(stranger):
     assert outcome == DATA
 
 
-@known_issue(130, "one large false download, which is never idle, pushes the true one out")
-def test_a_download_ends_though_a_stranger_keeps_filling_the_room():
+def pieces_of(data, digest=None):
+    fetches = (FetchPiece(digest or digest_of(data), index) for index in itertools.count())
+    return list(itertools.takewhile(bool, (transfer.cut(data, fetch) for fetch in fetches)))
+
+
+def flood_for(data):
+    """More than there is room for: made-up pieces, a seal by another key, and one with a false signature."""
+    messages, large = [], Random(1).randbytes(300_000)
+    for key in (OTHER_KEY, KEY):
+        false = seal.sealed(data[: len(seal.PLAN_MARK)], large, 99, 208, key)
+        messages += pieces_of(
+            false[: seal.SEAL_BYTES - 8] + bytes(8) + large if key is KEY else false, DIGEST
+        )
+    offers = [transfer.PlanStamp(FIRST.site, NOBODY, 99, DIGEST, "", True), transfer.RequestVote(DIGEST)]
+    return offers + messages
+
+
+@pytest.mark.parametrize("link", ["radio", "dock"])
+def test_a_plan_arrives_though_a_stranger_fills_the_room_before_every_piece(link):
+    (robot,) = nodes(("robot-0", FIRST))
+    flood = flood_for(SECOND.data)
+    for index in range(transfer.piece_of(SECOND, FetchPiece(SECOND.digest, 0)).count):
+        offer = transfer.stamp_of(SECOND, NOBODY, is_reply=True)
+        for message in (offer, *flood, offer, transfer.piece_of(SECOND, FetchPiece(SECOND.digest, index))):
+            datagram = Datagram(transfer.encode(message))
+            datagram.reply = len
+            if link == "radio":
+                robot.exchange.step(0.0, [datagram])
+            else:
+                robot.exchange.on_unauthentic(datagram)
+    robot.adopt()
+    assert robot.plan == SECOND
+
+
+def test_so_does_a_ballot():
+    acceptor = PlanAcceptor(Kind.INDUCT, LabelledDisk(Table(), FIRST.site, Kind.INDUCT), Mock(), Random(0))
+    ballot = SignedBallot.sign(PlanBallot(2, 1, Random(0).randbytes(3000)), KEY)
+    for piece in pieces_of(ballot.data):
+        for message in (*flood_for(ballot.data), transfer.RequestVote(ballot.digest), piece):
+            answer = acceptor.answer(message, FIRST)
+    assert answer.promised == ballot.digest
+
+
+def test_recordings_of_older_plans_do_not_take_the_room_of_the_newest():
+    downloads = Downloads(lambda _: True)
+    *old, new = (seal.sealed(seal.PLAN_MARK, DATA[n:], n, 208, KEY) for n in range(12))
+    first, *rest = pieces_of(new)
+    for piece in (first, *(piece for data in old for piece in pieces_of(data)[:-1]), *rest):
+        outcome = downloads.add(piece)
+        assert downloads._size <= 4097
+    assert outcome == new
+
+
+def test_pieces_that_overtake_their_seal_are_kept():
+    downloads, data = Downloads(lambda _: True), seal.sealed(seal.PLAN_MARK, DATA, 1, 1024, KEY)
+    downloads.resume(digest_of(data))
+    assert [downloads.add(piece) for piece in reversed(pieces_of(data))][-1] == data
+    assert downloads._size == 0
+
+
+def test_a_plan_that_an_earlier_release_signed_is_read_spread_and_signed_again_as_it_was():
+    old = SignedPlan.sign(replace(SECOND.plan, format=1), KEY)
+    assert old.data.startswith(b"skerry site plan\n\x01") and SignedPlan.sign_body(old.body, KEY) == old
+    robot, station = nodes(("robot-0", FIRST), ("eject-0", old))
+    robot.say(station, "hello")
+    assert robot.plan == old
+
+
+@known_issue(130, "without a seal, nothing tells the true download from a false one that is never idle")
+def test_a_download_without_a_seal_ends_though_a_stranger_keeps_filling_the_room():
     downloads, false_digest, indices, outcome = Downloads(), bytes(16), itertools.cycle(range(4096)), None
     for _ in range(300):
         true = transfer.cut(DATA, outcome or downloads.resume(DIGEST))

@@ -42,6 +42,7 @@ class LabelledDisk:
 
     def __init__(self, disk: Disk, site: str, node: NodeId, holds: str = "state", lost: bool = False) -> None:
         """`lost` says that a disk which is still empty takes the place of a corrupt one."""
+        self.site = site
         self._disk = disk
         self._unwritten: dict[str, bytes] = {}
         label, stored = _Label(FORMAT, site, node, holds), disk.load()

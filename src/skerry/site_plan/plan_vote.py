@@ -25,13 +25,13 @@ from msgspec import DecodeError, Struct, msgpack
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import DiskError, Link
-from skerry.site_plan import transfer
+from skerry.site_plan import seal, transfer
 from skerry.site_plan.labelled_disk import LabelledDisk
-from skerry.site_plan.signed_plan import SignedPlan, digest_of, read_body, site_of
+from skerry.site_plan.signed_plan import SignedPlan, digest_of, read_body
 from skerry.site_plan.succession import check_acceptable
 from skerry.site_plan.transfer import Downloads, Vote
 
-_PURPOSE = b"skerry ballot\n"  # signed with each ballot, so that its signature is never that of a plan
+_PURPOSE = b"skerry ballot\n"  # an earlier release signed this with each ballot, and made no seal
 _KEY_BYTES = 32
 _CONTENTS_AT = _KEY_BYTES + 64
 _ASK_EVERY_S = 0.25
@@ -50,23 +50,34 @@ class PlanBallot(Struct, frozen=True, array_like=True, order=True):
 class SignedBallot:
     ballot: PlanBallot
     digest: bytes
-    data: bytes  # the public key, the signature and the ballot
+    data: bytes  # a seal, and the ballot
 
     @classmethod
     def sign(cls, ballot: PlanBallot, key: Ed25519PrivateKey) -> "SignedBallot":
-        contents = msgpack.encode(ballot)
-        data = key.public_key().public_bytes_raw() + key.sign(_PURPOSE + contents) + contents
+        data = seal.sealed(
+            seal.BALLOT_MARK, msgpack.encode(ballot), ballot.version, seal.PIECE_BYTES_MAX, key
+        )
         return cls(ballot, digest_of(data), data)
 
     @classmethod
     def read(cls, data: bytes, site: str) -> "SignedBallot | None":
         """None unless it is a ballot of this site."""
-        signer, signature, contents = data[:_KEY_BYTES], data[_KEY_BYTES:_CONTENTS_AT], data[_CONTENTS_AT:]
-        if site_of(signer) == site:
-            with suppress(InvalidSignature, DecodeError):
-                Ed25519PublicKey.from_public_bytes(signer).verify(signature, _PURPOSE + contents)
+        if data.startswith(seal.BALLOT_MARK) and seal.is_sealed(data):
+            signer, contents = seal.seal_of(data).signer, seal.contents_of(data)
+        else:
+            signer, contents = data[:_KEY_BYTES], _contents_without_seal(data)
+        if seal.site_of(signer) == site and contents is not None:
+            with suppress(DecodeError):
                 return cls(msgpack.decode(contents, type=PlanBallot), digest_of(data), data)
         return None
+
+
+def _contents_without_seal(data: bytes) -> bytes | None:
+    signer, signature, contents = data[:_KEY_BYTES], data[_KEY_BYTES:_CONTENTS_AT], data[_CONTENTS_AT:]
+    with suppress(InvalidSignature, ValueError):
+        Ed25519PublicKey.from_public_bytes(signer).verify(signature, _PURPOSE + contents)
+        return contents
+    return None
 
 
 def majority(voters: int) -> int:
@@ -90,7 +101,7 @@ class PlanAcceptor:
         self._disk = disk
         self._wire = wire
         self._incarnation = 1 + random.getrandbits(62)
-        self._downloads = Downloads()
+        self._downloads = Downloads(lambda said: (said.mark, said.site) == (seal.BALLOT_MARK, disk.site))
         self._considered: set[bytes] = set()  # the digests of the ballots fetched while it catches up
         self._heard: set[NodeId] = set()  # the stations whose ballots it has taken over
         self._caught_up_for = b""  # a plan's digest

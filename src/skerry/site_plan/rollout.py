@@ -64,7 +64,7 @@ class Rollout:
         self.unproven: dict[NodeId, PlanStamp] = {}
         """What was said in a station's name with no proof. It may be shown, and is never acted on."""
         self._site = local.site
-        self._downloads = Downloads()
+        self._downloads = Downloads(lambda said: said.site == local.site)
         self._ballots: dict[bytes, SignedBallot] = {}
         self._votes: dict[bytes, dict[NodeId, _HeldVote]] = {}  # by the ballot's digest
         self._requests = 0  # for votes, so far
@@ -189,7 +189,8 @@ class Rollout:
                     self._ballots[ballot.digest] = ballot
                 else:
                     with suppress(BadInput):
-                        self.plans[message.digest] = SignedPlan.read(outcome, self._site)
+                        signed = SignedPlan.read(outcome, self._site)
+                        self.plans[signed.digest] = signed
         return None
 
     def _note(self, vote: Vote) -> None:

@@ -22,14 +22,17 @@ from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
 from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import Kind, NodeId, kind_of, number_of
+from skerry.site_plan import seal
+from skerry.site_plan.seal import site_of
 
-FORMAT = 1
+FORMAT = 2
 """Of a signed plan. A field may be added without raising it, since readers skip what they don't know."""
 
 _MAGIC = b"skerry site plan\n"
 _KEY_BYTES = 32
 _SIGNATURE_BYTES = 64
-_BODY_AT = len(_MAGIC) + 1 + _KEY_BYTES + _SIGNATURE_BYTES
+_BODY_AT = len(_MAGIC) + 1 + _KEY_BYTES + _SIGNATURE_BYTES  # in format 1
+_PIECE_OVERHEAD_BYTES = 48  # without its path
 
 
 class MemberStatus(StrEnum):
@@ -58,6 +61,11 @@ class RadioSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     channel: str  # a multicast or broadcast address, as HOST:PORT
     mtu: Annotated[int, Meta(ge=256, le=1472)] = 1200
     kbit_s: Annotated[float, Meta(gt=0, le=1e9)] = 6000.0
+
+    @property
+    def piece_room(self) -> int:
+        """The bytes that a frame has for a piece of a plan and its path."""
+        return self.mtu - _PIECE_OVERHEAD_BYTES
 
 
 class Settings(Struct, frozen=True, kw_only=True):
@@ -113,6 +121,9 @@ class SitePlan(Struct, frozen=True, kw_only=True):
     draft_id: str = ""  # a hash of all that `site.toml` and the map say (see `succession.id_of_draft`)
     replaces: tuple[tuple[int, bytes], ...] = ()  # the `identity` of each recent plan that came before it
     revoked: tuple[bytes, ...] = ()  # a hash of each token and node's key that the site has ever given up
+    format: int = (
+        1  # in which it is signed, so that an earlier release's ballot gives the same bytes as it did
+    )
 
     def identity(self) -> tuple[int, bytes]:
         """Its version, and a hash that tells it from any other plan of that version."""
@@ -158,7 +169,10 @@ class SitePlan(Struct, frozen=True, kw_only=True):
 
 @dataclass(frozen=True, slots=True)
 class SignedPlan:
-    """Its bytes are the magic line, the format, the public key, the signature, and the compressed plan."""
+    """Its bytes are a seal (`seal.py`), which begins with the magic line and the format, and the compressed plan.
+
+    Format 1 has only the public key and a signature in the seal's place.
+    """
 
     plan: SitePlan
     site: str
@@ -172,7 +186,7 @@ class SignedPlan:
     @property
     def body(self) -> bytes:
         """The compressed plan. Without the signature, no node would run it."""
-        return self.data[_BODY_AT:]
+        return self.data[seal.SEAL_BYTES if seal.is_sealed(self.data) else _BODY_AT :]
 
     @classmethod
     def sign(cls, plan: SitePlan, key: Ed25519PrivateKey) -> "SignedPlan":
@@ -181,25 +195,37 @@ class SignedPlan:
     @classmethod
     def sign_body(cls, body: bytes, key: Ed25519PrivateKey) -> "SignedPlan":
         """The same body always gives the same bytes, whoever signs it."""
-        head = _MAGIC + bytes([FORMAT])
+        if (plan := read_body(body)).format > 1:
+            return cls.read(
+                seal.sealed(seal.PLAN_MARK, body, plan.version, plan.settings.radio.piece_room, key)
+            )
+        head = _MAGIC + bytes([1])
         return cls.read(head + key.public_key().public_bytes_raw() + key.sign(head + body) + body)
 
     @classmethod
     def read(cls, data: bytes, site: str | None = None) -> "SignedPlan":
         """Nothing is decompressed or parsed before the site and the signature have been checked."""
-        key_at, body_at = len(_MAGIC) + 1, _BODY_AT
-        if not data.startswith(_MAGIC) or len(data) < body_at:
+        key_at = len(_MAGIC) + 1
+        if not data.startswith(_MAGIC) or len(data) < _BODY_AT:
             raise BadInput("not a site plan: expected the site.plan that `skerry init` wrote")
-        if data[key_at - 1] != FORMAT:
+        if data[key_at - 1] not in (1, FORMAT):
             raise BadInput(f"has format {data[key_at - 1]}, and this Skerry reads {FORMAT}: upgrade Skerry")
-        signer, signature = data[key_at:][:_KEY_BYTES], data[body_at - _SIGNATURE_BYTES : body_at]
+        signer = data[key_at:][:_KEY_BYTES]
         if site not in (None, site_of(signer)):
             raise BadInput(f"is a plan of site {site_of(signer)}, not of {site}: use that site's site.plan")
-        try:
-            Ed25519PublicKey.from_public_bytes(signer).verify(signature, data[:key_at] + data[body_at:])
-        except InvalidSignature:
-            raise BadInput("fails its signature, so it is damaged or forged: copy site.plan again") from None
-        return cls(read_body(data[body_at:]), site_of(signer), digest_of(data), data)
+        if (body := seal.contents_of(data) if seal.is_sealed(data) else _body_in_format_1(data)) is None:
+            raise BadInput("fails its signature, so it is damaged or forged: copy site.plan again")
+        return cls(read_body(body), site_of(signer), digest_of(data), data)
+
+
+def _body_in_format_1(data: bytes) -> bytes | None:
+    key_at, signature_at = len(_MAGIC) + 1, _BODY_AT - _SIGNATURE_BYTES
+    try:
+        signer = Ed25519PublicKey.from_public_bytes(data[key_at:signature_at])
+        signer.verify(data[signature_at:_BODY_AT], data[:key_at] + data[_BODY_AT:])
+    except InvalidSignature:
+        return None
+    return data[_BODY_AT:]
 
 
 def read_body(body: bytes) -> SitePlan:
@@ -208,10 +234,6 @@ def read_body(body: bytes) -> SitePlan:
         return msgpack.decode(zlib.decompress(body), type=SitePlan)
     except (DecodeError, zlib.error) as error:
         raise BadInput(f"is signed, but this Skerry can't read it ({error}): upgrade Skerry") from None
-
-
-def site_of(public_key: bytes) -> str:
-    return blake2b(public_key, digest_size=12, person=b"site id").hexdigest()
 
 
 def digest_of(data: bytes) -> bytes:

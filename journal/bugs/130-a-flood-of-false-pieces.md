@@ -1,0 +1,23 @@
+# 130. A flood of false pieces held up a plan
+
+## How it showed
+With some 80 false datagrams for each true piece, the download of a plan of 56 kB started again and again. So a stranger could put off a revocation.
+
+## Cause
+The Merkle root of [bug 37](37-false-pieces-block-a-plan.md) was not signed. Nothing told a true download from a false one before its end, so both competed for one room.
+
+## Fix
+A plan or ballot begins with a seal: the operator's signature over its version, its Merkle root and a hash of the whole (`site_plan/seal.py`). The seal is piece 0.
+A download with a true seal needs no offer, and gives way only to true ones of a version as high. All others get the room that is left over.
+
+## Test
+`tests/site_plan/test_false_pieces.py`: a stranger overfills the room before every piece of a plan, by radio and by dock, and of a ballot. Those three fail if no seal is heeded.
+
+## Cost
+Plans have format 2, which an earlier release can't read. Format 1 is still read and spread. A plan is 56 bytes and one piece longer. A false seal that names this site costs its hearer one check of a signature.
+
+## What was tried and failed
+Nothing was built and dropped. A seal around a plan of format 1 could be stripped off on its way, so the seal is the plan's only signature.
+
+## What is still open
+What an earlier release signed has no seal, and no node has the key to make one. A flood still holds up the download of such a plan, and of such a ballot by a station that has lost its disk. The old test shows that.
