@@ -16,7 +16,7 @@ Two in `tests/admin/test_commands.py`, `test_a_robot_s_revocation_is_not_done_wh
 While an induct station is dead and not removed, these commands never exit with 0, though the plan is made.
 
 ## What was tried and failed
-Nothing failed. The rule doesn't cover a later command that makes another change, a robot that `plan apply` removes, a node's new key, or the repeat of a lowered role on a site that has never revoked anything. Those name the stations that lack the plan, and exit with 0.
+Nothing failed. The rule didn't cover a later command that makes another change, a robot that `plan apply` removes, a node's new key, or the repeat of a lowered role on a site that has never revoked anything. Those named the stations that lack the plan, and exited with 0 until [bug 184](184-a-later-command-hides-a-revocation.md) was fixed.
 
 ## Attempt to break it
 The change was only read, and nothing was run against it. The reading found nothing.

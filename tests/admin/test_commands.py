@@ -292,3 +292,38 @@ def test_a_token_s_role_is_not_lowered_while_an_induct_station_could_grant_the_o
     site.edit("site.toml", 'role = "submit"', 'role = "read"')
     site.stations[id_of("induct-2")].hear = lambda *_: None
     assert site.run("plan", "apply", "--yes")[0] == 3
+
+
+def lower_a_role(site):
+    site.edit("site.toml", 'role = "submit"', 'role = "read"')
+
+
+TAKING_RIGHTS = {
+    "a lower role": lower_a_role,
+    "a removed robot": lambda site: site.run("plan", "remove", "robot-1"),
+    "a node's new key": lambda site: site.run("keys", "new", "robot-1"),
+}
+
+
+@pytest.mark.parametrize("change", TAKING_RIGHTS)
+def test_no_command_is_done_while_an_induct_station_could_grant_what_a_plan_has_taken(site, change):
+    apply = partial(site.run, "plan", "apply", "--yes", "--accept=stranded:robot-1")
+    site.run("token", "add", "former", "--role", "submit")
+    assert apply()[0] == 0
+    station = site.stations[id_of("induct-2")]
+    station.hear = lambda *_: None
+    TAKING_RIGHTS[change](site)
+    statuses = [apply()[0], apply()[0], site.run("keys", "rotate")[0]]
+    site.run("plan", "close", "eject-0")
+    assert [*statuses, apply()[0]] == [3, 3, 3, 3]
+    del station.hear
+    assert apply()[0] == 0
+
+
+def test_a_station_that_is_added_after_a_revocation_is_not_waited_for(site, monkeypatch):
+    assert site.revoke()[0] == 0
+    site.run("plan", "add", "induct", "--at", "1", "1")
+    wires = {int(member.wire.partition(":")[2]) for member in site.members.values()}
+    sock = wire_client.socket.socket()
+    monkeypatch.setattr(sock, "sendto", lambda data, to: to[1] in wires and site.sendto(data, to))
+    assert [site.run("plan", "apply", "--yes")[0] for _ in range(2)] == [0, 0]

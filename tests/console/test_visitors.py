@@ -27,6 +27,23 @@ def test_the_console_s_own_token_outlasts_an_outage_but_not_its_revocation(monke
     assert not asyncio.run(door._may_look("own"))
 
 
+def test_a_token_is_shut_out_as_soon_as_the_stations_refuse_it():
+    tokens = {"visitor"}
+    door = visitors(lambda token: SimpleNamespace(unknown=False, ok=token in tokens))
+    assert asyncio.run(door._may_look("visitor"))
+    tokens.clear()
+    assert not asyncio.run(door._may_look("visitor"))
+
+
+def test_an_outage_lets_a_revoked_token_in_only_while_no_station_can_say_so():
+    answers = [SimpleNamespace(unknown=False, ok=True), unknown := SimpleNamespace(unknown=True, ok=False)]
+    door = visitors(lambda _: answers.pop(0))
+    assert [asyncio.run(door._may_look("visitor")) for _ in range(3)] == [True] * 3
+    door._view.answering = ["induct-0", "induct-1", "induct-2"]
+    answers += [unknown, unknown, SimpleNamespace(unknown=False, ok=False)]
+    assert not asyncio.run(door._may_look("visitor"))
+
+
 def test_made_up_tokens_are_asked_about_one_at_a_time_though_their_senders_leave():
     asked, stations_answer = [], threading.Event()
 

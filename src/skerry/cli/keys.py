@@ -75,4 +75,4 @@ def _change_radio_key(change: SiteChange, revoked: list[NodeId], question: str |
     if revoked and not forget_robots(change.folder, map(name_of, revoked)):
         click.echo(f"{change.folder.draft_file} has a mistake. Mend it, and delete those robots' tables.")
     stale_from = "" if edited_from == old.draft_id else edited_from  # a stale draft stays stale
-    change.publish(signed, stale_from, revokes_robots=bool(revoked))
+    change.publish(signed, stale_from)

@@ -27,7 +27,7 @@ from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.client.transport import Transport
 from skerry.model.errors import BadInput
-from skerry.model.node_names import Kind, NodeId, name_of
+from skerry.model.node_names import Kind, NodeId, id_of, name_of
 from skerry.runtime.config_files import blaming
 from skerry.site_plan import Draft, SignedPlan, SitePlan, describe
 from skerry.site_plan.plan_vote import majority
@@ -131,7 +131,7 @@ class SiteChange:
             _fail(REFUSED, f"{why}. Your change was not made: repeat it")
         return own
 
-    def publish(self, signed: SignedPlan, edited_from: str = "", *, revokes_robots: bool = False) -> None:
+    def publish(self, signed: SignedPlan, edited_from: str = "") -> None:
         """`edited_from` is as for `SiteFolder.save`."""
         self.folder.save(signed, edited_from)
         spread = self._rollout.spread(signed, self.patience_s)
@@ -148,11 +148,8 @@ class SiteChange:
         if behind:
             names = ", ".join(map(name_of, behind))
             _fail(UNFINISHED, f"still without it: {names}. See their logs, and run `skerry plan apply`")
-        unsafe = _could_keep_a_token_alive(signed.plan, lacking)
-        if (
-            unsafe
-            and (revokes_robots or self._may_revoke_a_token(signed))
-            and not has_never_started(self.folder)
+        if (unsafe := _could_allow_what_was_revoked(signed.plan, lacking)) and not has_never_started(
+            self.folder
         ):
             why = f"what was revoked may work until {', '.join(unsafe)} can be given this plan"
             _fail(UNFINISHED, f"{why}. Start or reach them, and run `skerry plan apply`")
@@ -165,14 +162,6 @@ class SiteChange:
             _fail(REFUSED, "no station answers, and nothing was changed")
         newest = max(held, key=lambda signed: (signed.version, signed.digest))
         return self.running if descends_from(self.running.plan, newest.plan) else newest
-
-    def _may_revoke_a_token(self, signed: SignedPlan) -> bool:
-        """A command that is repeated can't tell a token from a key among those that the plan has revoked."""
-        if signed.digest == self.running.digest:
-            return bool(signed.plan.revoked)
-        roles = {token.sha256: token.role for token in signed.plan.tokens.values()}
-        before = self.running.plan.tokens.values()
-        return not all(old.sha256 in roles and roles[old.sha256].covers(old.role) for old in before)
 
     @cached_property
     def _rollout(self) -> Rollout:
@@ -225,10 +214,11 @@ class SiteChange:
         return [name for name in self._transport.inducts if name in names]
 
 
-def _could_keep_a_token_alive(plan: SitePlan, lacking: Sequence[str]) -> list[str]:
+def _could_allow_what_was_revoked(plan: SitePlan, lacking: Sequence[str]) -> list[str]:
     """Of the stations that lack the plan. An induct station may be running behind a cut, and a majority of
     the eject stations would confirm an old plan (`induct/plan_confirmation.py`)."""
     inducts, ejects = ({*map(name_of, plan.existing(kind))} for kind in (Kind.INDUCT, Kind.EJECT))
+    lacking = [name for name in lacking if id_of(name) in plan.stations_at_last_revocation()]
     ejects_count = len(ejects.intersection(lacking)) >= majority(len(ejects))
     return [name for name in lacking if name in inducts or ejects_count]
 

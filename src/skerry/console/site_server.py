@@ -30,7 +30,7 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.tasks import NO_STAMP, STAMP_HEADER, StatusCode
 
-_TRUST_S = 60.0  # a token that a station accepted is asked about again after this
+_TRUST_S = 60.0  # while no station answers, a token that was let in is asked about only this often
 _TOKENS_KEPT = 256
 
 
@@ -73,7 +73,8 @@ class _Visitors:
         self._ca_file = ca_file
         self._transport = client.transport
         self._view = view
-        self._accepted_at = {client.transport.token: -inf}  # so it gets in while no station answers
+        self._unanswered_at = {client.transport.token: -inf}
+        """The tokens that get in while no station answers, and when each was last asked about in vain."""
         self._strangers_turn = asyncio.Lock()
 
     async def admit(self, request: Request) -> None:
@@ -127,19 +128,19 @@ class _Visitors:
     async def _may_look(self, token: str) -> bool:
         if not token:
             return False
-        if time.monotonic() < self._accepted_at.get(token, -inf) + _TRUST_S:
+        if not self._view.answering and time.monotonic() < self._unanswered_at.get(token, -inf) + _TRUST_S:
             return True
         accepted = await self._ask_stations(token)
-        was_accepted = self._accepted_at.pop(token, None) is not None
+        was_accepted = self._unanswered_at.pop(token, None) is not None
         if accepted or (accepted is None and was_accepted):  # an outage shuts out nobody who was let in
-            self._accepted_at[token] = time.monotonic()
-            if len(self._accepted_at) > _TOKENS_KEPT:
-                del self._accepted_at[next(iter(self._accepted_at))]
-        return token in self._accepted_at
+            self._unanswered_at[token] = -inf if accepted else time.monotonic()
+            if len(self._unanswered_at) > _TOKENS_KEPT:
+                del self._unanswered_at[next(iter(self._unanswered_at))]
+        return token in self._unanswered_at
 
     async def _ask_stations(self, token: str) -> bool | None:
         """Unknown tokens take turns. A turn ends with its thread, which outlasts a closed connection."""
-        if token in self._accepted_at:
+        if token in self._unanswered_at:
             return await asyncio.to_thread(self._stations_accept, token)
         await self._strangers_turn.acquire()
         asking = asyncio.create_task(asyncio.to_thread(self._stations_accept, token))
@@ -150,7 +151,7 @@ class _Visitors:
         """None if no station answers."""
         accepted = None
         # No station counts as answering once the console's own token is revoked.
-        for station in (self._view.answering or self._transport.inducts)[:2]:
+        for station in self._view.answering or self._transport.inducts[:2]:
             try:
                 reply = self._transport.ask(station, "GET", "/v1/station", token=token)
             except BadInput:
@@ -158,6 +159,8 @@ class _Visitors:
             if reply.ok:
                 return True
             if not reply.unknown:
+                if accepted is False:  # the first to refuse it may have lacked a new plan
+                    break
                 accepted = False
         return accepted
 

@@ -121,9 +121,8 @@ class SitePlan(Struct, frozen=True, kw_only=True):
     draft_id: str = ""  # a hash of all that `site.toml` and the map say (see `succession.id_of_draft`)
     replaces: tuple[tuple[int, bytes], ...] = ()  # the `identity` of each recent plan that came before it
     revoked: tuple[bytes, ...] = ()  # a hash of each token and node's key that the site has ever given up
-    format: int = (
-        1  # in which it is signed, so that an earlier release's ballot gives the same bytes as it did
-    )
+    revoked_at: tuple[NodeId, ...] = ()  # see `stations_at_last_revocation`
+    format: int = 1  # an earlier release's ballot must be signed as that release would have signed it
 
     def identity(self) -> tuple[int, bytes]:
         """Its version, and a hash that tells it from any other plan of that version."""
@@ -148,6 +147,11 @@ class SitePlan(Struct, frozen=True, kw_only=True):
         number = number_of(station)
         named = min((count for count in self.induct_counts if count > number), default=number + 1)
         return {node for node in self.existing(Kind.INDUCT) if number_of(node) < named}
+
+    def stations_at_last_revocation(self) -> tuple[NodeId, ...]:
+        """Those that may hold a plan with a key, a token or a role that this one has taken away."""
+        is_unknown = self.format == 1 and self.revoked
+        return tuple(self.existing(Kind.INDUCT, Kind.EJECT)) if is_unknown else self.revoked_at
 
     def floor_key(self) -> Hashable:
         """Equal for two plans that have the same floor."""
