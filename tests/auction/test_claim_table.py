@@ -87,11 +87,11 @@ def test_within_a_round_the_lower_cost_wins_whoever_bids(
     assert cheap.pack() > dear.pack() > parcel.pack()
 
 
-def test_a_claim_longer_than_a_lease_or_for_an_unknown_station_is_ignored() -> None:
+def test_a_claim_longer_than_a_lease_or_for_a_station_that_no_near_plan_could_have_is_ignored() -> None:
     parcel = Claim(INDUCT, 0, 1, 1, eject=EJECT)
     odd = [
         parcel.claimed(1, 1, interval_at(NOW_S) + 5),
-        parcel._replace(induct=INDUCT + 9),
-        parcel._replace(eject=EJECT + 9),
+        parcel._replace(induct=INDUCT + 99),
+        parcel._replace(eject=INDUCT),
     ]
     assert not table_of(map(Claim.pack, odd)).store.records()

@@ -100,3 +100,19 @@ def test_a_new_key_changes_no_honest_claim(halted: bool) -> None:
         rig.run(0.3)
     rig.run(20)
     assert claims and rig.agreed() == claims and rig.view_changes == changes
+
+
+def test_parcels_of_stations_that_the_plan_lacks_are_relayed_draw_no_bid_and_end_with_the_key() -> None:
+    rig = hall(10, 50, halted=False)
+    rig.run(2)
+    honest, captured = rig.members[HONEST].participant, rig.members[CAPTURED]
+    gossip = captured.participant._gossip
+    for number in range(2, 100):
+        forged = Claim(INDUCT + number, 0, 1, 1, eject=EJECT + number)
+        rig.tasks[forged.task_key] = f"made up {number}"
+        gossip.publish(forged, gossip.clock.at(captured.now))
+    rig.run(5)
+    assert len(honest._table.epochs.keys() - {INDUCT, OTHER_INDUCT}) == 32 and rig.agreed() == {}
+    revoke(rig)
+    rig.run(5)
+    assert honest._table.epochs.keys() <= {INDUCT, OTHER_INDUCT}

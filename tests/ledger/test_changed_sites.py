@@ -71,6 +71,22 @@ class TestOldDisks:
         grow(site, grown - size)
         old_disks_wait_and_then_catch_up(site, site.inducts[:old], site.inducts[6:])
 
+    @pytest.mark.parametrize("size", [3, 4])
+    def test_a_proposal_for_a_generation_that_is_long_past_holds_up_no_recovery(self, size: int) -> None:
+        """The old disks propose in vain, ever more patiently. Then all stations run, but only for 3 s."""
+        site = site_of(size, room_for=size + 1)
+        site.back_up()
+        grow(site, 1)
+        *old, leaving, staying = site.inducts
+        for station in old:
+            site.crash(station, "old", 0.1)
+        for station in (leaving, staying):
+            site.crash(station, "kept", 9)
+        site.run(12)
+        site.crash(leaving)
+        site.run(20)
+        assert all_take_tasks(site, "p")
+
     def test_two_of_three_and_a_retired_third_that_is_switched_on_again(self) -> None:
         site = site_of(3, room_for=7)
         site.back_up()

@@ -16,7 +16,6 @@ import pytest
 from skerry.model.node_names import Kind
 from skerry.runtime.drivers.udp_link import UdpLink, bind_udp
 from skerry.runtime.drivers.udp_radio import UdpRadio
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import ENV, ROOT
 
 pytestmark = pytest.mark.full
@@ -88,7 +87,11 @@ def reaches_a_mirror_after_many_dead_hosts():
         wire.send(eject, bytes(100))
     wire.send(Kind.INDUCT + 1, b"row")
     time.sleep(1)
-    return mirror.drain() == [b"row"]
+    if (heard := mirror.drain()) != [b"row"]:
+        return False
+    heard[0].reply(b"stored")
+    time.sleep(0.1)
+    return wire.drain() == [b"stored"]
 
 
 def test_a_radio_works_again_after_its_interface_is_made_anew():
@@ -99,6 +102,5 @@ def test_a_radio_outlives_any_number_of_resets_and_logs_each_once():
     assert in_a_namespace(outlives_many_resets) == 22 * (2 * ["radio_down"] + 2 * ["radio_up"])
 
 
-@known_issue(58, "datagrams that wait for ARP fill the wire's one send buffer", strict=False)
 def test_hosts_that_are_switched_off_cost_a_mirror_no_datagram():
-    expect(in_a_namespace(reaches_a_mirror_after_many_dead_hosts), "the mirror's datagram was dropped")
+    assert in_a_namespace(reaches_a_mirror_after_many_dead_hosts), "the mirror's datagram was dropped"

@@ -94,7 +94,6 @@ def test_a_crowd_of_parked_robots_agrees_on_a_slow_radio():
         expect_agreement(simulation, 12)
 
 
-@known_issue(61, "a node drops the records of stations that its plan lacks")
 def test_the_fleet_agrees_while_a_plan_that_adds_stations_spreads():
     for seed in range(1, 9):
         toml = f"seed = {seed}\nfleet.robots = 30\nburst = [{{at_s = 7.5, tasks = 20}}]"

@@ -41,7 +41,10 @@ class Trips:
     def after(self, parcel: Claim) -> "Trips":
         """The same, once this parcel too has been fetched and delivered."""
         context = self._context
-        trips = Trips(context, context.floor.cell_of(parcel.eject), 0.0, self.speed_m_s)
+        end = (
+            parcel.eject if context.floor.knows(parcel.eject) else parcel.induct
+        )  # it may be in a later plan
+        trips = Trips(context, context.floor.cell_of(end), 0.0, self.speed_m_s)
         trips.free_in_s = self.cost_s(parcel.induct) + trips.drive_s(parcel.induct) + 2 * context.handling_s
         return trips
 

@@ -65,7 +65,25 @@ class UdpInbox:
 
     def _send(self, datagram: bytes, address: Address) -> None:
         with suppress(OSError):
-            self._sock.sendto(datagram, address)
+            try:
+                self._sock.sendto(datagram, address)
+            except BlockingIOError:
+                self._send_past_the_buffer(datagram, address)
+
+    def _send_past_the_buffer(self, datagram: bytes, address: Address) -> None:
+        """Datagrams for hosts that are switched off wait seconds for ARP, and fill the socket's send buffer.
+
+        A second socket has a buffer of its own. It borrows the address, so that answers come to the first.
+        """
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as second:
+            second.setblocking(False)
+            try:
+                for sock in (self._sock, second):
+                    sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                second.bind(self._sock.getsockname())
+            finally:
+                self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
+            second.sendto(datagram, address)
 
 
 class UdpLink(UdpInbox):
