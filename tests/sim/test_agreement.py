@@ -105,7 +105,6 @@ def test_the_fleet_agrees_while_a_plan_that_adds_stations_spreads():
         expect_agreement(simulation, 19)
 
 
-@known_issue(62, "nodes on either side of a new radio key don't hear each other until the plan has spread")
 def test_the_fleet_agrees_while_a_new_radio_key_spreads():
     for seed in range(1, 6):
         toml = f"seed = {seed}\nduration_s = 25\nfleet.robots = 30\nload = [{{per_hour = 2400}}]"
@@ -115,6 +114,18 @@ def test_the_fleet_agrees_while_a_new_radio_key_spreads():
         simulation.run_until(6)
         site.apply(site.draft._replace(new_radio_key=True))
         expect_agreement(simulation, 25)
+
+
+@pytest.mark.full
+@known_issue(62, "a radio key travels inside the whole plan, which takes seconds to cross a large hall")
+def test_a_large_fleet_agrees_on_parcels_that_are_listed_just_as_a_new_radio_key_sets_out():
+    toml = 'seed = 3\nfleet.robots = 330\nradio.mac = "csma"\nburst = [{at_s = 3.05, tasks = 40}]'
+    simulation = frozen_fleet(rows_of("hallbrook.map"), toml)
+    site = KeyedSite(simulation)
+    simulation.start()
+    simulation.run_until(3)
+    site.apply(site.draft._replace(new_radio_key=True))
+    expect_agreement(simulation, 7)
 
 
 @pytest.mark.full

@@ -180,7 +180,7 @@ def test_a_plan_crosses_ten_lossy_hops_to_robots_that_never_dock(seed):
 
 def test_a_crowd_does_not_answer_one_latecomer_all_at_once():
     def bytes_sent(latecomers_plan):
-        fleet = nodes(("robot-0", latecomers_plan), *[("robot-1", SECOND)] * 40)
+        fleet = nodes(("robot-0", latecomers_plan), *((f"robot-{n}", SECOND) for n in range(1, 41)))
         sent = on_the_air(fleet, lambda place: set(range(41)) - {place}, 2, loss=0.0)
         assert fleet[0].plan == SECOND
         return sent

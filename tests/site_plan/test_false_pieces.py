@@ -5,6 +5,7 @@ from random import Random
 from unittest.mock import Mock
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.model.node_names import NOBODY, Kind
@@ -119,6 +120,13 @@ def test_a_plan_that_an_earlier_release_signed_is_read_spread_and_signed_again_a
     assert robot.plan == old
 
 
+def test_so_is_its_ballot_read():
+    contents = msgpack.encode(ballot := PlanBallot(2, 1, b"a", SECOND.body))
+    data = KEY.public_key().public_bytes_raw() + KEY.sign(b"skerry ballot\n" + contents) + contents
+    assert SignedBallot.read(data, FIRST.site).ballot == ballot
+    assert SignedBallot.read(data + b"x", FIRST.site) is None
+
+
 @known_issue(130, "without a seal, nothing tells the true download from a false one that is never idle")
 def test_a_download_without_a_seal_ends_though_a_stranger_keeps_filling_the_room():
     downloads, false_digest, indices, outcome = Downloads(), bytes(16), itertools.cycle(range(4096)), None
@@ -185,3 +193,13 @@ def test_pieces_without_paths_from_an_earlier_release_still_come_together():
     while isinstance(outcome, FetchPiece):
         outcome = downloads.add(replace(transfer.cut(DATA, outcome), path=b""))
     assert outcome == DATA
+
+
+def test_a_stranger_s_requests_and_false_frames_cost_a_node_only_a_share_of_the_air():
+    (station,) = nodes(("induct-0", SECOND))
+    ask = transfer.encode(transfer.AskHolder(SECOND.digest, station.me, b""))
+    for tick in range(10_000):
+        station.exchange.on_unauthentic_frame(tick / 1000)
+        station.exchange.step(tick / 1000, [ask])
+    stamps = [frame for frame in station.frames if isinstance(transfer.decode(frame), transfer.PlanStamp)]
+    assert len(stamps) < 50 and sum(map(len, station.frames)) < 0.12 * 10 * 6e6 / 8

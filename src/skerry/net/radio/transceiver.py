@@ -83,6 +83,7 @@ class Transceiver:
             opened = self._open(frame) if len(frame) <= self._mtu else None
             if opened is None:
                 self._count("radio_oversized" if len(frame) > self._mtu else "radio_forged")
+                self._context.plan_port.on_unauthentic_frame(now)
                 continue
             head, sender, sent_s, payload = opened.head, opened.sender, opened.sent_s, opened.payload
             if sender == self._me:
