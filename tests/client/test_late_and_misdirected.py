@@ -103,9 +103,10 @@ def test_a_removed_station_s_tasks_are_read_and_its_address_serves_nobody_in_its
         site.await_state("P", "picked_up", at="induct-2")
         eventually(lambda: site.ask("GET", "/v1/tasks/P").json().get("state") == "picked_up")
         site.kill("induct-2")
-        for step in (("remove", "induct-2"), ("apply", "--yes", "--patience", 60)):
-            done = skerry("plan", *step, "--site", site.folder)
-            assert done.returncode == 0, done.stdout + done.stderr
+        assert skerry("plan", "remove", "induct-2", "--site", site.folder).returncode == 0
+        done = skerry("plan", "apply", "--yes", "--patience", 60, "--site", site.folder)
+        # The plan is made, but the eject station that is off would still believe the removed one's key.
+        assert (done.returncode, "may work until eject-0 can" in done.stderr) == (3, True), done
         site.await_ready()
 
         hub = Client(site.folder, patience_s=90)

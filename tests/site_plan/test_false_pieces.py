@@ -58,13 +58,14 @@ def pieces_of(data, digest=None):
 
 
 def flood_for(data):
-    """More than there is room for: made-up pieces, a seal by another key, and one with a false signature."""
-    messages, large = [], Random(1).randbytes(300_000)
+    """More than there is room for: the pieces of a seal by another key, and of one with a false signature."""
+    messages, random = [], Random(1)
     for key in (OTHER_KEY, KEY):
+        large = random.randbytes(160_000)
         false = seal.sealed(data[: len(seal.PLAN_MARK)], large, 99, 208, key)
         messages += pieces_of(
             false[: seal.SEAL_BYTES - 8] + bytes(8) + large if key is KEY else false, DIGEST
-        )
+        )[:-1]
     offers = [transfer.PlanStamp(FIRST.site, NOBODY, 99, DIGEST, "", True), transfer.RequestVote(DIGEST)]
     return offers + messages
 

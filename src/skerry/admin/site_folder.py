@@ -25,7 +25,7 @@ from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.runtime.config_files import blaming, read_keys, read_plan
 from skerry.site_plan import SignedPlan, SitePlan, successor
 from skerry.site_plan.link_keys import KEY_BYTES, public_key_of, with_radio_key
-from skerry.site_plan.signed_plan import site_of
+from skerry.site_plan.seal import site_of
 
 # Found without parsing the file, so that a mistake elsewhere in it can't hold up a revocation.
 _EDITED_FROM = re.compile(rb"""(?m)^[ \t]*edited_from[ \t]*=[ \t"']*([0-9A-Za-z]*).*$""")

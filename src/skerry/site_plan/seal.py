@@ -1,8 +1,8 @@
 """How the operator signs a plan or a ballot, so that each piece of it can be checked by itself.
 
-The contents are cut into pieces, which are the leaves of a Merkle tree. The *seal* stands before the contents,
-and is the operator's signature over that tree's root and over a hash of the whole. It travels as piece 0, and
-every other piece comes with the hashes that lead from it to the root.
+The contents are cut into pieces, which are the leaves of a Merkle tree. The *seal* stands before the
+contents, and is the operator's signature over that tree's root and over a hash of the whole. It travels as
+piece 0, and every other piece comes with the hashes that lead from it to the root.
 """
 
 import struct

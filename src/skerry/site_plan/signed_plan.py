@@ -173,7 +173,7 @@ class SitePlan(Struct, frozen=True, kw_only=True):
 
 @dataclass(frozen=True, slots=True)
 class SignedPlan:
-    """Its bytes are a seal (`seal.py`), which begins with the magic line and the format, and the compressed plan.
+    """Its bytes are a seal, which begins with the magic line and the format, and the compressed plan.
 
     Format 1 has only the public key and a signature in the seal's place.
     """
