@@ -27,6 +27,11 @@ from audit.site.stories import STORIES, Stage
 
 SLOW_FIRST = (
     "random-faults",
+    "random-records",
+    "belt-forgets",
+    "deck-forgets",
+    "old-deck-after-reject",
+    "retired-with-its-mirror",
     "kills-in-loading",
     "kills-in-unloading",
     "pauses-in-loading",
@@ -68,7 +73,7 @@ def play(name: str, options: argparse.Namespace) -> NoReturn:
 
 
 def play_all(names: list[str], options: argparse.Namespace) -> list[Path]:
-    for tool in ("unshare", "nsenter", "ip", "nft"):
+    for tool in ("unshare", "nsenter", "ip", "nft", "strace"):
         if not shutil.which(tool):
             print(f"needs `{tool}`")
             sys.exit(2)

@@ -99,6 +99,17 @@ class Parcel:
     def _write(self, op: str, method: str, path: str, body: Any = None, **notes: Any) -> Request:
         return dict(station=self.induct, method=method, path=path, body=body, op=op, task=self.name, **notes)
 
+    def look_up(self, station: str) -> Request:
+        path = f"{self.path}?induct={self.induct}&attempt={self.attempt}"
+        return {
+            "station": station,
+            "method": "GET",
+            "path": path,
+            "op": "read",
+            "task": self.name,
+            "newest": False,
+        }
+
     def submit(self) -> Request:
         return self._write("submit", "POST", "/v1/tasks", self.terms)
 
@@ -130,6 +141,11 @@ def drain(station: str, node: str, on: bool) -> Request:
         "node": node,
         "on": on,
     }
+
+
+def retire(station: str, node: str) -> Request:
+    path = f"/v1/nodes/{node}/retire"
+    return {"station": station, "method": "POST", "path": path, "op": "retire", "node": node}
 
 
 def accept_loss_at(station: str) -> Request:

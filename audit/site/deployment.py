@@ -17,8 +17,8 @@ import tempfile
 import threading
 import tomllib
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
 from datetime import datetime
 from pathlib import Path
 from typing import Any
@@ -327,12 +327,15 @@ class Site:
             if node.startswith("robot"):
                 self._look_at_deck(node, began)
 
+    def _deck(self, robot: str) -> Any:
+        rows = {key: value for key, value, *_ in rows_of(self.home(robot) / f"state/{robot}.deck")}
+        return msgpack.decode(rows["deck"])
+
     def _look_at_deck(self, robot: str, t: float) -> None:
         """A robot that is killed as a lift begins may not have logged it. Its deck's file has the truth."""
         self._pumps[robot].join(5)
         with suppress(sqlite3.Error, KeyError):  # it was killed before it had written one
-            rows = {key: value for key, value, *_ in rows_of(self.home(robot) / f"state/{robot}.deck")}
-            deck = msgpack.decode(rows["deck"])
+            deck = self._deck(robot)
             lift, aboard = deck["lift"], self.carrying.get(robot)
             if lift and (lift["action"] == "pick") != bool(aboard):
                 uid = aboard or deck["label"]["task"]
@@ -379,7 +382,7 @@ class Site:
         host, port = tomllib.loads((self.folder / "site.toml").read_text())["nodes"][node][link].split(":")
         return host, int(port)
 
-    # Disks. The files .belt and .deck stand for parcels, and only `replace_state` touches them.
+    # Disks. The files .belt and .deck stand for parcels: see `replace_state` and `replace_record`.
 
     def _disk_files(self, node: str) -> list[Path]:
         return [
@@ -416,6 +419,52 @@ class Site:
             path.write_bytes(contents)
         self.carrying.pop(node, None)
         self.record.add("disk", node=node, kind="old" if backup else "empty", whole_state=True)
+
+    def _record_files(self, node: str) -> list[Path]:
+        """Where it notes its transfers. A chute has no file but its station's disk."""
+        suffix = {"robot": "deck", "induct": "belt", "eject": "db"}[node.split("-")[0]]
+        return [
+            path for path in self.home(node).glob(f"state/{node}.{suffix}*") if "corrupt" not in path.name
+        ]
+
+    def backup_record(self, node: str) -> Backup:
+        """The node may be running, as it would be under a nightly backup."""
+        return {path: path.read_bytes() for path in self._record_files(node)}
+
+    def replace_record(self, node: str, backup: Backup) -> None:
+        for path in self._record_files(node):
+            path.unlink()
+        for path, contents in backup.items():
+            path.write_bytes(contents)
+        is_robot = node.startswith("robot")
+        if is_robot:
+            self.carrying[node] = None
+            with suppress(sqlite3.Error, KeyError):
+                deck = self._deck(node)
+                if deck["label"] and (deck["lift"] or {}).get("action") != "drop":
+                    self.carrying[node] = deck["label"]["task"]
+        self.record.add("disk", node=node, kind="old" if backup else "empty", deck=is_robot)
+
+    @contextmanager
+    def slow_disks(self, nodes: list[str], sync_s: float) -> Iterator[None]:
+        """Each sync takes that much longer."""
+        self.record.add("slow_disks", nodes=nodes, sync_s=sync_s)
+        syncs = "fsync,fdatasync"
+        delay = f"--inject={syncs}:delay_exit={round(sync_s * 1e6)}"
+        pids = [f"--attach={self.processes[node].pid}" for node in nodes]
+        tracer = subprocess.Popen(["strace", "-fqq", "-o", os.devnull, f"--trace={syncs}", delay, *pids])
+        yield
+        if tracer.poll():
+            raise SetupFailed("strace could not slow a disk down")
+        tracer.terminate()
+        tracer.wait()
+
+    def take_descriptors(self, node: str, taken: bool) -> None:
+        """It keeps the files and connections that it has, and can open no other."""
+        if process := self.processes.get(node):
+            usual, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+            resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (3 if taken else usual, most))
+            self.record.add("descriptors", node=node, taken=taken)
 
     def fill_disk(self, node: str, full: bool) -> None:
         if process := self.processes.get(node):

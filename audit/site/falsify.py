@@ -384,6 +384,55 @@ def a_node_exits_by_itself(j: Judge) -> None:
     j.events.append(start | {"t": start["t"] + 1, "ev": "exit", "status": 3, "text": "crashed"})
 
 
+@lie("C8")
+def an_outcome_gets_another_time(j: Judge) -> None:
+    last_read(last(tasks(j, state="delivered")))["answer"]["ended_at"] = "2040-01-31T17:00:00Z"
+
+
+@lie("C17")
+def a_mirror_denied_a_task_that_a_late_copy_saved(j: Judge) -> None:
+    late = last(
+        one
+        for one in requests(j, op="submit")
+        if "given_up" in one and one["stamp"] and len(j.tasks[one["task"]].made("submit")) == 1
+    )
+    late["status"] = 201
+    for read in j.tasks[late["task"]].made("read"):
+        if read["t"] < late["t0"]:
+            read.update(status=404, answer={}, type="application/problem+json")
+
+
+@lie("S1", "S2", "C19", "C22", "R1")
+def a_station_waits_for_witnesses_whenever_it_is_asked(j: Judge) -> None:
+    for probe in requests(j, op="probe"):
+        if probe["t"] < j.end and "forbidden" in probe:
+            j.events.append({"t": probe["t0"] - 0.001, "ev": "start", "node": probe["at"]})
+            probe.update(status=503, answer={"detail": "confirm the plan"}, type="application/problem+json")
+
+
+@lie("O3")
+def a_station_is_retired_after_a_refusal(j: Judge) -> None:
+    last(requests(j, op="retire")).update(status=409)
+    for look in requests(j, op="station"):
+        look["answer"]["phase"] = "retired"
+
+
+@lie("O4")
+def a_retired_stations_task_waits_for_its_first_mirror(j: Judge) -> None:
+    due = last(j.of["due"])
+    due["t"] = j.tasks[due["task"]].saved_by
+
+
+@lie("B2")
+def nothing_is_wrong_with_a_belt_that_no_robot_visits(j: Judge) -> None:
+    last(j.of["unserved"]).update(exit=0, problems=[])
+
+
+@lie("S4")
+def a_flood_holds_a_revocation_up(j: Judge) -> None:
+    last(one for one in j.of["command"] if one.get("flooded"))["exit"] = 3
+
+
 def report(paths: Sequence[Path]) -> int:
     """Exit status 1 if a promise is judged in these records, and no lie about it was found."""
     records = sorted((load(path) for path in paths), key=len)

@@ -21,6 +21,7 @@ def judged_record(events: list[Event]) -> Judge:
         tasks.check_submissions(judge, task)
         if task.sightings:
             tasks.check_outcome(judge, task)
+            tasks.check_final_fields(judge, task)
             tasks.check_changes(judge, task)
             tasks.check_progress(judge, task)
             tasks.check_reasons(judge, task)
@@ -28,15 +29,19 @@ def judged_record(events: list[Event]) -> Judge:
         tasks.check_decks,
         answers.check_surveys,
         answers.check_awaited,
+        answers.check_unserved,
         answers.check_newest,
         answers.check_belts,
         answers.check_late_copies,
+        answers.check_denials,
         answers.check_bare_writes,
+        answers.check_put_off,
         answers.check_answers,
         answers.check_availability,
         answers.check_ends,
         operations.check_drains,
         operations.check_commands,
+        operations.check_refused_retirements,
         operations.check_nodes,
         auction.check_views,
         answers.check_episodes,

@@ -218,13 +218,13 @@ class Warehouse:
         while not self.quiet.wait(dice.uniform(4, 10)):
             parcel = self.parcel(dice.choice(self.site.in_service()), dice.choice(self._ejects()))
             self.note(parcel)
-            parcel.saved = self._command(
+            parcel.saved = self.command(
                 parcel.submit(), "submit", parcel.barcode, "--eject", parcel.terms["eject"]
             )
             if parcel.saved and dice.random() < 0.6:
-                self._command(parcel.cancel(), "cancel", parcel.barcode, "--attempt", 1)
+                self.command(parcel.cancel(), "cancel", parcel.barcode, "--attempt", 1)
 
-    def _command(self, request: Request, *arguments: Any) -> bool:
+    def command(self, request: Request, *arguments: Any) -> bool:
         began, station = self.site.now(), request.pop("station")
         code, text = self.site.command(*arguments, "--induct", station, "--json", "--patience", 4, quiet=True)
         try:
@@ -251,7 +251,7 @@ class Warehouse:
                 self.probe(dice.choice(stations), dice)
 
     def probe(self, station: str, dice: random.Random) -> None:
-        """One request that must be refused. A task that it names must never be seen."""
+        """One request that must be refused, and is repeated until it is. Its task must never be seen."""
         site, parcel = self.site, self.parcel(station)
         post: Request = {"method": "POST", "path": "/v1/tasks", "body": parcel.terms}
         other = f"induct-{int(station[7:]) ^ 1}"
@@ -288,7 +288,7 @@ class Warehouse:
             ("S2", [403], dice.choice(operate) | {"token": site.tokens["submit"]}),
             ("C19", [421], post | {"headers": {"Skerry-Station": other}}),
             ("C19", [422], post | {"path": f"/v1/tasks?induct={other}"}),
-            ("C22", [422, 503], post | {"body": parcel.terms | dice.choice(bad)}),
+            ("C22", [422], post | {"body": parcel.terms | dice.choice(bad)}),
             ("C22", [422], post | {"body": dice.choice(["{", "[]", "null", "[" * 2000, "\xff"])}),
             ("R1", [413], post | {"body": json.dumps(parcel.terms) + " " * 5000}),
             ("R1", [431], post | {"headers": {"X-Pad": "x" * 20000}}),
@@ -304,7 +304,18 @@ class Warehouse:
             ),
         ]
         promise, statuses, request = dice.choice(choices)
-        send(site, station, op="probe", promise=promise, expect=statuses, forbidden=parcel.barcode, **request)
+        request |= {"op": "probe", "promise": promise, "expect": statuses, "forbidden": parcel.barcode}
+
+        def is_answered() -> bool:
+            status = send(site, station, **request)[0]
+            return status in statuses or status not in UNKNOWN
+
+        def repeat() -> None:
+            while not self.over.wait(2) and not is_answered():
+                pass
+
+        if not is_answered():
+            self._spawn(repeat)
 
     def keep_trying(self, revoked_token: str) -> None:
         """Knocks at every station with a token that has been revoked."""

@@ -80,6 +80,7 @@ def test_a_true_record_breaks_no_promise():
         ("C6", falsify.a_parcel_goes_down_another_chute),
         ("C7", falsify.a_delivered_parcel_is_called_lost),
         ("C8", falsify.an_ended_task_is_open_again),
+        ("C8", falsify.an_outcome_gets_another_time),
         ("C14", falsify.a_delivered_parcel_is_called_unconfirmed),
         ("C20", falsify.the_stream_misses_an_outcome),
         ("C21", falsify.a_page_misses_a_task),
@@ -123,20 +124,27 @@ def test_unconfirmed_is_excused_only_where_nobody_can_know(middle, excused):
     assert ("C14" not in broken(record(middle, "undeliverable", "unconfirmed"))) == excused
 
 
+PROBLEM = {"type": "application/problem+json"}
+WAITING = "waiting for eject-0 to confirm the plan"
+
+
 @pytest.mark.parametrize(
-    ("t", "detail", "found"),
+    ("t", "detail", "repeat", "found"),
     [
-        (21, "waiting for eject-0 to confirm the plan", set()),
-        (21, "something else", {"R1"}),
-        (31, "waiting for eject-0 to confirm the plan", {"R1"}),
+        (21, WAITING, 413, set()),
+        (21, WAITING, 0, {"R1"}),
+        (21, WAITING, 404, {"R1"}),
+        (21, "something else", 413, {"R1"}),
+        (31, WAITING, 413, {"R1"}),
     ],
 )
-def test_a_bad_request_may_get_503_only_while_a_new_start_waits_for_witnesses(t, detail, found):
-    probe = {"task": None, "promise": "R1", "expect": [413], "type": "application/problem+json"}
+def test_a_refusal_may_be_put_off_only_while_a_new_start_waits_for_witnesses(t, detail, repeat, found):
+    probe = {"task": None, "promise": "R1", "expect": [413], "forbidden": "Q", **PROBLEM}
     events = [
         line(20, "start", node="induct-0"),
         request(t, "probe", 503, {"detail": detail}, **probe),
         line(30, "settled", t0=25, whole=True, judged=True, trouble=None),
+        request(35, "probe", repeat, {}, **probe),
     ]
     assert broken(delivery() + events) == found
 
@@ -147,3 +155,68 @@ def test_a_bad_request_may_get_503_only_while_a_new_start_waits_for_witnesses(t,
 def test_only_a_bare_write_that_follows_another_request_may_get_428(t, stamp, found):
     fields = {"body": {"eject": "eject-0", "priority": 0}, "type": "application/problem+json"}
     assert broken([*delivery(), request(t, "submit", 428, {}, stamp=stamp, **fields)]) == found
+
+
+@pytest.mark.parametrize(
+    ("read", "sent_anew", "late", "found"),
+    [(404, False, 201, True), (404, False, 412, False), (503, False, 201, False), (404, True, 201, False)],
+)
+def test_a_late_copy_may_not_save_a_task_that_a_mirror_has_denied(read, sent_anew, late, found):
+    write = {"task": "Q#1@0", "stamp": "1", "body": {}, **PROBLEM}
+    events = [
+        request(11, "read", read, {}, task="Q#1@0", at="induct-1", **PROBLEM),
+        *[request(12, "submit", 0, {}, **write)] * sent_anew,
+        request(13, "submit", late, {}, given_up=10, **write),
+    ]
+    assert ("C17" in broken(delivery() + events)) == found
+
+
+@pytest.mark.parametrize(
+    ("statuses", "phase", "found"),
+    [
+        ([503, 409], "retired", {"O3"}),
+        ([503, 409], "serving", set()),
+        ([503, 503], "retired", set()),
+        ([409, 503], "retired", set()),
+    ],
+)
+def test_a_station_is_not_retired_after_a_refusal(statuses, phase, found):
+    events = [
+        request(10 + n, "retire", status, {}, task=None, node="induct-5", **PROBLEM)
+        for n, status in enumerate(statuses)
+    ]
+    events.append(request(20, "station", 200, {"phase": phase}, task=None, at="induct-5"))
+    assert broken(delivery() + events) == found
+
+
+OLD_DECK = line(20, "disk", node="robot-0", kind="old", deck=True)
+
+
+@pytest.mark.parametrize(
+    ("first", "between", "found"),
+    [("eject-0", [OLD_DECK], False), ("eject-0", [], True), ("reject", [OLD_DECK], True)],
+)
+def test_nothing_falls_from_a_deck_that_only_an_old_file_shows_as_loaded(first, between, found):
+    middle = [PICK, lift(9, "drop", first), *between, lift(30, "drop", "eject-0")]
+    assert ("C6" in broken(record(middle, "delivered"))) == found
+
+
+@pytest.mark.parametrize(
+    ("status", "problems", "found"), [(1, ["old", "new"], set()), (1, ["old"], {"B2"}), (0, ["new"], {"B2"})]
+)
+def test_a_belt_that_no_robot_visits_is_a_new_problem(status, problems, found):
+    belt = line(
+        70, "unserved", t0=2, station="induct-0", exit=status, problems=problems, problems_before=["old"]
+    )
+    assert broken([*delivery(), belt]) == found
+
+
+@pytest.mark.parametrize(("t", "found"), [(79, {"O4"}), (81, set())])
+def test_an_outcome_that_is_due_has_come(t, found):
+    assert broken([*delivery(), line(t, "due", t0=2, promise="O4", task=TASK, why="")]) == found
+
+
+@pytest.mark.parametrize(("status", "found"), [(0, set()), (3, {"S4"})])
+def test_a_flood_may_not_hold_a_change_up(status, found):
+    change = line(20, "command", t0=10, change="keys", flooded=True, exit=status, text="")
+    assert broken([*delivery(), change]) == found

@@ -11,6 +11,7 @@ from audit.site.checks.evidence import (
     acknowledged,
     may_stand,
     name_of,
+    over,
     sent,
 )
 from audit.site.record import Event
@@ -115,6 +116,27 @@ def check_late_copies(judge: Judge) -> None:
         )
 
 
+def check_denials(judge: Judge) -> None:
+    """A late copy saves no task after a station has said that there is none, unless it was sent anew."""
+    for late in judge.http:
+        if "given_up" not in late or not late["status"] or late["op"] != "submit":
+            continue
+        task = judge.tasks[late["task"]]
+        wanted_until = max(over(one) for one in task.made("submit") if sent(one) < late["t"])
+        denials = [
+            one
+            for one in task.made("read")
+            if one["status"] == 404
+            and (one.get("name_station", True) or one["at"] == task.induct)
+            and wanted_until < one["t0"]
+            and one["t"] < late["t0"]
+        ]
+        if denials:
+            text = f"a late copy was saved after the 404 of {denials[-1]['at']} at {denials[-1]['t']:.2f}"
+            promise = "C17" if late["stamp"] else "C18"
+            judge.case(promise, late["status"] != 201, late["t"], text, task.name, late)
+
+
 def _awaits_witnesses(judge: Judge, event: Event) -> bool:
     """A 503 from a station that has just started, and looks at no request until its plan is confirmed."""
     starts = [one["t"] for one in judge.of["start"] if one["node"] == event["at"] and one["t"] < event["t"]]
@@ -123,6 +145,16 @@ def _awaits_witnesses(judge: Judge, event: Event) -> bool:
         and "confirm the plan" in event["answer"].get("detail", "")
         and event["t0"] < judge.settled_after(max(starts, default=0))
     )
+
+
+def check_put_off(judge: Judge) -> None:
+    """A 503 only puts a refusal off. The request is repeated, and must then get its own status."""
+    probes = [one for one in judge.http if "forbidden" in one and judge.complete]
+    refused = {one["forbidden"] for one in probes if one["status"] in one["expect"]}
+    put_off = {one["forbidden"]: one for one in probes if one["status"] == 503 and 503 not in one["expect"]}
+    for name, one in put_off.items():
+        text = f"{one['method']} {one['path'][:50]} at {one['at']} got 503, and never {one['expect']}"
+        judge.case(one["promise"], name in refused, one["t"], text)
 
 
 def check_bare_writes(judge: Judge) -> None:
@@ -179,7 +211,7 @@ def check_answers(judge: Judge) -> None:
                 event,
             )
         running = (
-            not judge.out(event["at"], event["t0"] - 3, t + 1, ["dead", "paused"])
+            not judge.out(event["at"], event["t0"] - 3, t + 1, ["dead", "paused", "no descriptors"])
             and event["at"] in judge.outages
         )
         if running and not judge.stalled(event["t0"], t) and event.get("promise") != "R1":
@@ -314,3 +346,14 @@ def check_awaited(judge: Judge) -> None:
         delivered = task.state == "delivered" and task.ended_by <= wait["t"]
         text = f"not delivered in {wait['t'] - wait['t0']:.0f} s, while {wait['why']}"
         judge.case("B13", delivered, wait["t"], text, task.name)
+    for due in judge.of["due"]:
+        text = f"no outcome in {due['t'] - due['t0']:.0f} s, while {due['why']}"
+        judge.case(due["promise"], judge.tasks[due["task"]].ended_by <= due["t"], due["t"], text, due["task"])
+
+
+def check_unserved(judge: Judge) -> None:
+    """`skerry status` names a station whose belt no robot has visited for `give_up_s`."""
+    for belt in judge.of["unserved"]:
+        shown = belt["exit"] == 1 and set(belt["problems"]) - set(belt["problems_before"])
+        text = f"no robot came for {belt['t'] - belt['t0']:.0f} s, and its problems are {belt['problems']}"
+        judge.case("B2", shown, belt["t"], text, belt["station"])

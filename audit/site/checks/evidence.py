@@ -121,6 +121,10 @@ class Task:
         self.eject: str = self.sightings[-1].task["eject"] if self.sightings else ""
 
 
+def loses_deck(event: Event) -> bool:
+    return bool(event.get("whole_state") or event.get("deck"))
+
+
 def made_its_plan(command: Event) -> bool:
     """Exit 0, or the one exit 3 that says that the plan is made: a revocation that some stations lack."""
     text = command["text"]
@@ -190,9 +194,17 @@ class Judge:
         def task(name: str) -> Task:
             return self.tasks.get(name) or self.tasks.setdefault(name, Task(name))
 
+        put_down: set[tuple[str, str]] = set()
+        forgotten: set[tuple[str, str]] = set()  # an old deck file may name these as still aboard
         for event in self.events:
             event.pop("wrong", None)
-            if event["ev"] == "lift":
+            if event.get("deck"):
+                forgotten |= {one for one in put_down if one[0] == event["node"]}
+            elif event["ev"] == "lift":
+                if event["action"] == "drop":
+                    if (event["robot"], event["uid"]) in forgotten:
+                        continue  # nothing falls from an empty deck
+                    put_down.add((event["robot"], event["uid"]))
                 task(name_of(event["uid"])).lifts.append(event)
             elif event["ev"] in ("http", "outcome"):
                 if event.get("task"):
@@ -230,6 +242,8 @@ class Judge:
                 (begin if ev == "pause" else close)(node, "paused", t)
             elif ev == "disk" and event["kind"] in ("full", "room"):
                 (begin if event["kind"] == "full" else close)(node, "full", t)
+            elif ev == "descriptors":
+                (begin if event["taken"] else close)(node, "no descriptors", t)
             elif ev == "cut":
                 for name in {name for pair in event["pairs"] for name in pair}:
                     begin(name, "cut", t)

@@ -117,6 +117,8 @@ def check_commands(judge: Judge) -> None:
             "O8", change["exit"] in (0, 1, 3), change["t"], f"exit {change['exit']}: {change['text'][-200:]}"
         )
         says_made = made_its_plan(change)
+        if change.get("flooded"):
+            judge.case("S4", change["exit"] == 0, change["t"], f"in a flood: {change['text'][-300:]}")
         if after and proposed and (says_made or change["exit"] == 1):
             made = max(versions(after).values(), default=0) >= int(proposed[1])
             alone = "came first" not in change["text"] and not any(
@@ -197,6 +199,22 @@ def check_commands(judge: Judge) -> None:
             one["t"],
             f"exit {one['status']}, unchanged: {one['unchanged']}",
         )
+
+
+def check_refused_retirements(judge: Judge) -> None:
+    """A station is not retired from a refusal until somebody asks again."""
+    asked = [one for one in judge.events if "retire" in (one.get("op"), one.get("change"))]
+    for refusal in asked:
+        if refusal.get("status") == 409 or refusal.get("exit") == 1:
+            node, t = refusal["node"], refusal["t"]
+            until = min((one["t0"] for one in asked if one["node"] == node and one["t"] > t), default=inf)
+            phases = [
+                one["answer"].get("phase")
+                for one in judge.http
+                if one["op"] == "station" and one["at"] == node and t < one["t0"] and one["t"] < until
+            ]
+            if phases:
+                judge.case("O3", "retired" not in phases, t, "is retired, though that was refused", node)
 
 
 def check_nodes(judge: Judge) -> None:

@@ -9,13 +9,17 @@ from audit.site.checks.evidence import (
     SLACK_S,
     Failure,
     Judge,
+    Sighting,
     Task,
     acknowledged,
     in_doubt,
+    loses_deck,
     may_stand,
     name_of,
 )
 from audit.site.record import Event
+
+FINAL = ("robot", "eject", "priority", "cutoff", "saved_at", "picked_up_at", "ended_at")
 
 
 def check_saved(judge: Judge, task: Task) -> None:
@@ -114,6 +118,19 @@ def check_outcome(judge: Judge, task: Task) -> None:
         judge.case("C7", true, task.ended_by, f"{task.reason}, but the lifts were {lifts}", task.name)
 
 
+def check_final_fields(judge: Judge, task: Task) -> None:
+    """All answers that give one outcome give it with the same robot, chute and times."""
+    first: dict[object, Sighting] = {}
+    changed, text = [], ""
+    for one in task.ends:
+        before = first.setdefault(one.outcome, one)
+        if fields := [name for name in FINAL if one.task.get(name) != before.task.get(name)]:
+            changed.append(one)
+            text = text or f"{before}, and then { {n: (before.task[n], one.task[n]) for n in fields} }"
+    if len(task.ends) > 1:
+        judge.none_of("C8", task, changed, text)
+
+
 def check_changes(judge: Judge, task: Task) -> None:
     cancels = [
         one for one in task.made("cancel") if acknowledged(one) or in_doubt(one) or one["status"] == 409
@@ -189,7 +206,7 @@ def _nobody_can_know(judge: Judge, task: Task) -> bool:
         return False
     began, robot, station = max(transfers)
     for disk in judge.of["disk"]:
-        if disk.get("whole_state") and disk["node"] == robot and began < disk["t"] < t:
+        if loses_deck(disk) and disk["node"] == robot and began < disk["t"] < t:
             return not judge.could_tell(robot, station, began, disk["t"])
     away_s = judge.out(robot, began, t, ["dead", "paused"])
     is_lasting = away_s >= judge.rules["give_up_s"] - LIFT_S - SLACK_S
@@ -262,7 +279,7 @@ def check_decks(judge: Judge) -> None:
     """A robot that picks a parcel up has put the last one down, or else never had it."""
     aboard: dict[str, Event] = {}
     for event in judge.events:
-        if event.get("whole_state"):
+        if loses_deck(event):
             aboard.pop(event["node"], None)  # the deck's file stands for the parcel
         elif event["ev"] == "lift":
             last = aboard.pop(event["robot"], None)

@@ -10,6 +10,8 @@ from audit.site.stories import (
     outages,
     random_faults,
     reads,
+    records,
+    shortages,
     strangers,
     transfers,
 )
@@ -25,6 +27,8 @@ __all__ = [
     "outages",
     "random_faults",
     "reads",
+    "records",
+    "shortages",
     "strangers",
     "transfers",
 ]

@@ -183,10 +183,9 @@ def empty_disk_after_retirements(stage: Stage) -> None:
     stage.settle()
 
 
-@story("B11")
-def restored_state(stage: Stage) -> None:
+def _restored(stage: Stage, stations: int) -> None:
     """A station's whole `state` folder is restored, with its belt, while a parcel from it is on its way."""
-    site, warehouse, writer = stage.open(max(stage.size, 3), robots=2, without=["robot"])
+    site, warehouse, writer = stage.open(stations, robots=2, without=["robot"])
     parcel = stage.save(writer, "induct-0", "eject-2")
     with stage.episode("backup"):
         site.kill("induct-0")
@@ -194,7 +193,7 @@ def restored_state(stage: Stage) -> None:
     stage.settle()
     with stage.episode("the folder is restored"):
         site.start("robot-0")
-        need(warehouse.wait_for(parcel, ["picked_up"], station="induct-1"), "no pickup")
+        need(warehouse.wait_for(parcel, ["picked_up"], station=site.in_service()[:2][-1]), "no pickup")
         site.pause("robot-0")
         site.kill("induct-0")
         site.replace_state("induct-0", backup)
@@ -203,3 +202,13 @@ def restored_state(stage: Stage) -> None:
         site.resume("robot-0")
     stage.settle()
     stage.save(writer, "induct-0")
+
+
+@story("B11")
+def restored_state(stage: Stage) -> None:
+    _restored(stage, max(stage.size, 3))
+
+
+@story("B11")
+def lone_station_restored(stage: Stage) -> None:
+    _restored(stage, 1)

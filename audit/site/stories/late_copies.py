@@ -2,8 +2,9 @@
 
 import threading
 import time
+from itertools import product
 
-from audit.site.clients import Parcel, Request, Writer, drain
+from audit.site.clients import UNKNOWN, Parcel, Request, Writer, drain, retire, send
 from audit.site.stories.stage import Stage, inducts, need, story
 
 
@@ -171,4 +172,54 @@ def rival_clients(stage: Stage) -> None:
             for thread in threads:
                 thread.join()
         time.sleep(stage.dice.uniform(0, 2))
+    stage.settle()
+
+
+@story()
+def late_after_a_mirrors_404(stage: Stage) -> None:
+    """A stamped submission is held back. Its station is out of reach, so a mirror is asked about it."""
+    site, warehouse, _ = stage.open(6, robots=3)
+    warehouse.start_load(writers=2, readers=0, extras=False)
+    for how, asker in product(("cut", "pause"), ("bare", "stamped", "command")):
+        parcel, writer = warehouse.parcel("induct-0"), Writer(warehouse)
+        with stage.episode("a mirror is asked about a late copy", how=how, asker=asker):
+            late = writer.lose(parcel.submit())
+            if how == "cut":
+                site.cut(inducts(0), site.nodes())
+                site.cut_operator(inducts(0))
+            else:
+                site.pause("induct-0")
+            if asker == "command":
+                warehouse.command(parcel.look_up("induct-0"), "status", parcel.barcode)
+            else:
+                Writer(warehouse, stamped=asker == "stamped").insist(parcel.look_up("induct-1"), 3)
+            site.heal()
+            site.resume("induct-0")
+            stage.ready(inducts(0), 20)
+            warehouse.note(parcel)
+            late()
+    stage.settle()
+
+
+@story()
+def retirement_refused_late(stage: Stage) -> None:
+    """A station is cut off and dies as it decides a retirement. The retiree returns, and another is asked."""
+    site, warehouse, writer = stage.open(6, robots=3)
+    warehouse.start_load(writers=2, readers=1, extras=False)
+    with stage.episode("a retirement gets no answer"):
+        site.kill("induct-5")
+        time.sleep(3)
+        threading.Timer(stage.dice.uniform(0.8, 1.2), site.cut, [inducts(0), site.nodes()]).start()
+        need(writer.insist(retire("induct-0", "induct-5"), 1) in UNKNOWN, "the retirement was answered")
+        site.kill("induct-0")
+        site.heal()
+        site.start("induct-5", may_refuse=True)
+        stage.ready(inducts(5), 20)
+        time.sleep(5)  # as docs/integration.md asks, before another station is asked
+        writer.insist(retire("induct-1", "induct-5"))
+        site.start("induct-0")
+        time.sleep(15)
+        if send(site, "induct-5", "GET", "/v1/station", op="station")[1].get("phase") == "retired":
+            site.kill("induct-5")
+            need(site.retire("induct-5") == 0, "the retirement could not be repeated")
     stage.settle()

@@ -8,8 +8,9 @@ from contextlib import suppress
 from typing import Any
 
 from audit.site.clients import ENDED, accept_loss_at, drain, send
-from audit.site.deployment import rows_of
+from audit.site.deployment import OPERATOR, Backup, Site, rows_of
 from audit.site.stories.stage import Stage, inducts, need, story
+from audit.site.stories.transfers import tapped
 
 
 @story("O5")
@@ -284,3 +285,62 @@ def moves(stage: Stage) -> None:
             site.start(*away)
         stage.settle()
         time.sleep(5)
+
+
+@story("O4")
+def retired_with_its_mirror(stage: Stage) -> None:
+    """A station and its first mirror die. The station is retired, and the mirror stays away for long."""
+    site, warehouse, writer = stage.open(max(stage.size, 6), robots=3)
+    warehouse.start_load(writers=3, extras=False)
+    parcels = [stage.save(writer, "induct-1", "eject-2") for _ in range(6)]
+    need(warehouse.wait_for(parcels[0]), "no delivery")
+    with stage.episode("a station and its first mirror are dead"):
+        site.kill(*inducts(1, 2))
+        time.sleep(3)
+        need(site.retire("induct-1") == 0, "a dead station could not be retired")
+        began, end = site.now(), site.now() + site.rules["give_up_s"] + 60
+        for parcel in parcels:
+            warehouse.wait_for(parcel, seconds=end - site.now(), station="induct-3")
+            site.record.add("due", t0=began, promise="O4", task=parcel.name, why="its first mirror was dead")
+        for station in site.running("induct"):
+            warehouse.survey("induct-1", station)
+    stage.settle()
+    stage.power_cut()
+
+
+@story("O7", "O11")
+def kills_in_changes(stage: Stage) -> None:
+    """Under load, stations die at random moments of a change of plan. One may return on an old disk."""
+    site, warehouse, _ = stage.open(max(stage.size, 3), robots=4)
+    warehouse.start_load(writers=3, pause_s=5)
+    backups: dict[str, Backup] = {}
+
+    def bounce(nodes: list[str], loses_disk: bool) -> None:
+        site.kill(*nodes)
+        old = backups.setdefault(nodes[0], site.backup(nodes[0]))
+        if loses_disk:
+            site.replace_disk(nodes[0], "old", old)
+        site.start(*nodes)
+
+    for number in range(8):
+        site.edit(r"kbit_s = [0-9.]+", f"kbit_s = {5000 + number}")
+        nodes = stage.dice.sample(site.in_service(), stage.dice.randint(1, len(site.in_service())))
+        with stage.episode("stations die in a change", nodes):
+            with tapped(nodes[0]) as tap:
+                change = threading.Thread(target=site.apply, kwargs={"change": "setting"})
+                change.start()
+                _await_operator(site, tap, datagrams=stage.dice.randint(1, 12))
+            bounce(nodes, stage.dice.random() < 0.5)
+            change.join()
+        stage.settle()
+        with stage.episode("the operator repeats it"):
+            site.apply(change="repeat")
+        stage.settle()
+
+
+def _await_operator(site: Site, tap: socket.socket, datagrams: int) -> None:
+    end = site.now() + 10
+    while datagrams and site.now() < end:
+        with suppress(TimeoutError):
+            packet = tap.recv(2048)
+            datagrams -= packet[9] == socket.IPPROTO_UDP and packet[12:16] == socket.inet_aton(OPERATOR)

@@ -1,5 +1,6 @@
 """Eject stations, carriers and paths of the wire that are away for long."""
 
+import json
 import threading
 import time
 
@@ -89,3 +90,30 @@ def lost_carrier(stage: Stage) -> None:
         site.start(stopped[0])
         site.resume(stopped[1])
         time.sleep(10)
+
+
+def _problems(stage: Stage, station: str) -> tuple[int | None, list[str]]:
+    status, text = stage.site.command("status", "--json", quiet=True)
+    return status, [one["kind"] for one in json.loads(text)["problems"] if one["node"] == station]
+
+
+@story()
+def no_robot_comes(stage: Stage) -> None:
+    """No robot can hear one station, by radio or at its dock. They work on for the others."""
+    site, warehouse, writer = stage.open(3, robots=3)
+    with stage.episode("no robot comes"):
+        site.cut(inducts(0), site.nodes("robot"))
+        site.split_radio(inducts(0))
+        before = _problems(stage, "induct-0")[1]
+        stage.save(writer, "induct-0")
+        began = site.now()
+        while site.now() < began + site.rules["give_up_s"] + 15:
+            writer.submit(warehouse.parcel(stage.dice.choice(inducts(1, 2))))
+            time.sleep(5)
+        status, problems = _problems(stage, "induct-0")
+        site.record.add(
+            "unserved", t0=began, station="induct-0", exit=status, problems=problems, problems_before=before
+        )
+        # Not yet judged: after a setting, the parcel ends `undeliverable` for `no_robot`. Give that setting
+        # to `open`, wait for it here, and record a "due" for B2. C7 and C15 must then learn the reason.
+    stage.settle()

@@ -2,6 +2,7 @@
 
 import threading
 import time
+from typing import Any
 
 from audit.site.clients import Parcel, drain
 from audit.site.stories.stage import Stage, inducts, need, read_everywhere, story
@@ -171,3 +172,25 @@ def pause_beyond_retention(stage: Stage) -> None:
         time.sleep(25)
         site.resume("induct-0")
     stage.settle()
+
+
+@story()
+def delivery_in_a_split(stage: Stage) -> None:
+    """A station is cut from its mirrors as its parcel is dropped, so both sides get the receipt."""
+    site, warehouse, writer = stage.open(6, robots=3)
+    warehouse.start_load(writers=2, readers=2, extras=False)
+    for _ in range(4):
+        parcel, dropped = warehouse.parcel("induct-0"), threading.Event()
+
+        def watch(_: str, action: str, uid: str, name: str = parcel.name, seen: Any = dropped) -> None:
+            if action == "drop" and uid.startswith(name):
+                seen.set()
+
+        site.on_lift = watch
+        with stage.episode("a split at a delivery"):
+            if writer.submit(parcel) == 201 and dropped.wait(40):
+                site.cut(inducts(0), inducts(1, 2, 3, 4, 5))
+                warehouse.wait_for(parcel, seconds=30, station="induct-1")
+                read_everywhere(stage, parcel)
+        stage.settle()
+        read_everywhere(stage, parcel)

@@ -9,6 +9,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from itertools import cycle, islice
 from typing import Any
 
 from msgspec import msgpack
@@ -133,6 +134,43 @@ def false_pieces(stage: Stage) -> None:
             )
         need(len(versions) > 1, "no false piece was sent")
         time.sleep(25)
+    stage.settle()
+    stage.save(writer, "induct-0")
+
+
+@story("S4")
+def flood_of_pieces(stage: Stage) -> None:
+    """A plan of some 50 kB revokes a robot. Meanwhile a false plan comes to every station, without end."""
+    site, warehouse, writer = stage.open(3, robots=3, ejects=2)
+    with stage.episode("the plan grows"):
+        tokens = (
+            f'[tokens.t{n}]\nrole = "read"\nsha256 = "{stage.dice.randbytes(32).hex()}"\n\n'
+            for n in range(550)
+        )
+        site.edit(r"(?=\[tokens\.read\])", "".join(tokens))
+        need(site.apply(change="token")[0] == 0, "the tokens were refused")
+    stage.settle()
+    warehouse.start_load(writers=2, readers=1, extras=False)
+    targets = [site.endpoint(node, "wire") for node in site.nodes() if not node.startswith("robot")]
+    digest, indices = bytes(16), cycle(range(4095))
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as link:
+        link.settimeout(5)
+        link.sendto(b"?", targets[0])
+        name = msgpack.decode(link.recv(2048).removeprefix(_PLAN_MARK))[1]
+
+        def flood() -> None:
+            pieces = [[_PIECE, digest, index, 4096, b"x"] for index in islice(indices, 100)]
+            for message in ([_STAMP, name, _NOBODY, 1000, digest, "", True], *pieces):
+                for target in targets:
+                    link.sendto(_PLAN_MARK + msgpack.encode(message), target)
+
+        site.record.add("false_pieces")
+        with _repeating(flood, 0.01):
+            with stage.episode("a flood of false pieces"):
+                revoke = ("keys", "revoke", "robot-2", "--yes", "--accept", "stranded:robot-2")
+                site.command(*revoke, "--patience", 30, change="keys", revoked="robot-2", flooded=True)
+                time.sleep(25)
+            stage.settle()
     stage.settle()
     stage.save(writer, "induct-0")
 

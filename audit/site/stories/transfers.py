@@ -89,7 +89,7 @@ def overhear(site: Site, tap: socket.socket, station: str, name: str) -> bytes |
     return None
 
 
-def _stop_at(stage: Stage, writer: Writer, station: str, moment: str, nodes: list[str]) -> Parcel | None:
+def stop_at(stage: Stage, writer: Writer, station: str, moment: str, nodes: list[str]) -> Parcel | None:
     """Submits a parcel, and pauses the nodes at that moment of its transfer. None if it never came."""
     site, parcel = stage.site, stage.warehouse.parcel("induct-0", "eject-0")
     processes = [site.processes[node] for node in nodes]
@@ -114,7 +114,7 @@ def _at_every_moment(stage: Stage, station: str, kill: bool) -> None:
     hits = 0
     for moment, nodes in stage.dice.sample(cases, len(cases)):
         with stage.episode("a fault in a transfer", nodes, moment=moment):
-            if not (parcel := _stop_at(stage, writer, station, moment, nodes)):
+            if not (parcel := stop_at(stage, writer, station, moment, nodes)):
                 continue
             hits += 1
             if kill:
@@ -162,7 +162,7 @@ def _robot_forgets(stage: Stage, station: str) -> None:
         site.start("robot-0")
     for backup, moment in ((old, "lift"), ({}, "Held"), (None, stage.dice.choice(MOMENTS[1:]))):
         with stage.episode("a robot dies in a transfer", moment=moment):
-            parcel = _stop_at(stage, writer, station, moment, ["robot-0"])
+            parcel = stop_at(stage, writer, station, moment, ["robot-0"])
             if not parcel:
                 raise SetupFailed("no transfer began")
             site.kill("robot-0")
@@ -195,7 +195,7 @@ def _station_forgets(stage: Stage, station: str) -> None:
     for moment, kind in product(MOMENTS, ("old", "empty")):
         stage.settle()
         with stage.episode("a station loses its disk in a transfer", [station], moment=moment):
-            if not (parcel := _stop_at(stage, writer, station, moment, [station])):
+            if not (parcel := stop_at(stage, writer, station, moment, [station])):
                 raise SetupFailed("no transfer began")
             site.kill(station)
             site.replace_disk(station, kind, old if kind == "old" else None)
@@ -221,7 +221,7 @@ def retired_in_loading(stage: Stage) -> None:
     site, warehouse, writer = stage.open(6, robots=1, ejects=1)
     with stage.episode("a station is retired in a loading"):
         moment = MOMENTS[stage.seed % len(MOMENTS)]
-        if not (parcel := _stop_at(stage, writer, "induct-0", moment, ["induct-0", "robot-0"])):
+        if not (parcel := stop_at(stage, writer, "induct-0", moment, ["induct-0", "robot-0"])):
             raise SetupFailed("no transfer began")
         site.kill("induct-0")
         time.sleep(3)
@@ -240,7 +240,7 @@ def keys_in_transfers(stage: Stage) -> None:
     for station, moment in product(("induct-0", "eject-0"), MOMENTS):
         node = stage.dice.choice(["robot-0", station])
         with stage.episode("the keys change in a transfer", [node], moment=moment):
-            if not (parcel := _stop_at(stage, writer, station, moment, [node])):
+            if not (parcel := stop_at(stage, writer, station, moment, [node])):
                 raise SetupFailed("no transfer began")
             site.command("keys", "rotate", "--patience", 3, change="keys")
             site.resume(node)
@@ -255,7 +255,7 @@ def full_disks_in_transfers(stage: Stage) -> None:
     for station, moment in product(("induct-0", "eject-0"), MOMENTS):
         node = stage.dice.choice(["robot-0", station, station])
         with stage.episode("a disk fills up in a transfer", [node], moment=moment):
-            if not (parcel := _stop_at(stage, writer, station, moment, [node])):
+            if not (parcel := stop_at(stage, writer, station, moment, [node])):
                 raise SetupFailed("no transfer began")
             site.fill_disk(node, True)
             site.resume(node)
