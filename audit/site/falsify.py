@@ -253,7 +253,7 @@ def a_late_copy_acts(j: Judge) -> None:
             j.events.append(late | {"stamp": None})
 
 
-@lie("C19", "C22", "O3", "S1", "S2", "S3", "R1")
+@lie("C19", "C22", "O3", "S1", "S2", "S3", "S4", "R1")
 def requests_that_must_be_refused_get_200(j: Judge) -> None:
     for probe in requests(j, op="probe"):
         probe["status"] = 200
@@ -428,9 +428,9 @@ def nothing_is_wrong_with_a_belt_that_no_robot_visits(j: Judge) -> None:
     last(j.of["unserved"]).update(exit=0, problems=[])
 
 
-@lie("S4")
-def a_flood_holds_a_revocation_up(j: Judge) -> None:
-    last(one for one in j.of["command"] if one.get("flooded"))["exit"] = 3
+@lie("C15")
+def a_parcel_that_robots_could_fetch_is_given_up(j: Judge) -> None:
+    rewrite(last(tasks(j, state="delivered")), state="undeliverable", reason="no_robot")
 
 
 def report(paths: Sequence[Path]) -> int:

@@ -288,7 +288,7 @@ class Warehouse:
             ("S2", [403], dice.choice(operate) | {"token": site.tokens["submit"]}),
             ("C19", [421], post | {"headers": {"Skerry-Station": other}}),
             ("C19", [422], post | {"path": f"/v1/tasks?induct={other}"}),
-            ("C22", [422], post | {"body": parcel.terms | dice.choice(bad)}),
+            ("C22", [422], post | {"body": parcel.terms | dice.choice(bad), "may_wait": True}),
             ("C22", [422], post | {"body": dice.choice(["{", "[]", "null", "[" * 2000, "\xff"])}),
             ("R1", [413], post | {"body": json.dumps(parcel.terms) + " " * 5000}),
             ("R1", [431], post | {"headers": {"X-Pad": "x" * 20000}}),

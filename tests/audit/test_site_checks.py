@@ -216,7 +216,17 @@ def test_an_outcome_that_is_due_has_come(t, found):
     assert broken([*delivery(), line(t, "due", t0=2, promise="O4", task=TASK, why="")]) == found
 
 
-@pytest.mark.parametrize(("status", "found"), [(0, set()), (3, {"S4"})])
-def test_a_flood_may_not_hold_a_change_up(status, found):
-    change = line(20, "command", t0=10, change="keys", flooded=True, exit=status, text="")
-    assert broken([*delivery(), change]) == found
+@pytest.mark.parametrize(("since", "station", "found"), [(5, 0, False), (30, 0, True), (5, 1, True)])
+def test_no_robot_is_true_only_of_a_belt_that_robots_were_kept_from(since, station, found):
+    away = line(85, "episode", t0=since, kind="no robot comes", nodes=[f"induct-{station}"])
+    events = record([away], "undeliverable", "no_robot")
+    events[1]["rules"]["no_robot_s"] = 70
+    assert ("C15" in broken(events)) == found
+
+
+@pytest.mark.parametrize(("lost_at", "found"), [(3.5, False), (6, True)])
+def test_a_parcel_stays_on_its_belt_if_the_decks_file_is_lost_in_its_lift(lost_at, found):
+    refusal = request(10, "submit", 429, {}, task="Q#1@0", retry_after="1", **PROBLEM)
+    events = record([PICK, OLD_DECK | {"t": lost_at}, refusal], "undeliverable", "unconfirmed")
+    events[1]["rules"]["queue"] = 1
+    assert ("C5" in broken(events)) == found

@@ -40,7 +40,12 @@ def _known_to_have_left(judge: Judge, task: Task, t: float) -> bool:
     """Until its station can know that the lift has ended, a parcel may still be on the belt."""
     if any(one.task["state"] == "picked_up" and one.event["t"] < t - SLACK_S for one in task.sightings):
         return True
-    return any(judge.could_tell(pick["robot"], task.induct, pick["t"], t) for pick in task.picks)
+    for pick in task.picks:
+        losses = [one["t"] for one in judge.of["disk"] if one.get("deck") and one["node"] == pick["robot"]]
+        until = min([t, *(lost for lost in losses if lost > pick["t"])])
+        if judge.could_tell(pick["robot"], task.induct, pick["t"], until):
+            return True
+    return False
 
 
 def check_belts(judge: Judge) -> None:
@@ -200,8 +205,8 @@ def check_answers(judge: Judge) -> None:
             )
         if "expect" in event and status:
             saved = status == 201 or event.get("forbidden") in acted
-            refused = status in event["expect"] or _awaits_witnesses(judge, event)
-            ok = refused and not saved and not event["answer"].get("barcodes")
+            put_off = _awaits_witnesses(judge, event) or (status == 503 and event.get("may_wait"))
+            ok = (status in event["expect"] or put_off) and not saved and not event["answer"].get("barcodes")
             judge.case(
                 event["promise"],
                 ok,

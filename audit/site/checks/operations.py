@@ -117,8 +117,6 @@ def check_commands(judge: Judge) -> None:
             "O8", change["exit"] in (0, 1, 3), change["t"], f"exit {change['exit']}: {change['text'][-200:]}"
         )
         says_made = made_its_plan(change)
-        if change.get("flooded"):
-            judge.case("S4", change["exit"] == 0, change["t"], f"in a flood: {change['text'][-300:]}")
         if after and proposed and (says_made or change["exit"] == 1):
             made = max(versions(after).values(), default=0) >= int(proposed[1])
             alone = "came first" not in change["text"] and not any(

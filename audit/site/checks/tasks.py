@@ -113,6 +113,7 @@ def check_outcome(judge: Judge, task: Task) -> None:
         true = not task.chutes and {
             "carrier_lost": bool(task.picks),
             "eject_down": not task.picks,
+            "no_robot": not task.picks,
             "induct_retired": True,
         }.get(task.reason, False)
         judge.case("C7", true, task.ended_by, f"{task.reason}, but the lifts were {lifts}", task.name)
@@ -126,7 +127,9 @@ def check_final_fields(judge: Judge, task: Task) -> None:
         before = first.setdefault(one.outcome, one)
         if fields := [name for name in FINAL if one.task.get(name) != before.task.get(name)]:
             changed.append(one)
-            text = text or f"{before}, and then { {n: (before.task[n], one.task[n]) for n in fields} }"
+            text = (
+                text or f"{before}, and then { {n: (before.task.get(n), one.task.get(n)) for n in fields} }"
+            )
     if len(task.ends) > 1:
         judge.none_of("C8", task, changed, text)
 
@@ -253,6 +256,17 @@ def check_reasons(judge: Judge, task: Task) -> None:
             f"parcels in the last {give_up_s} s",
             task.name,
         )
+    elif reason == "no_robot":
+        alone_s = max(
+            (
+                t - max(one["t0"], task.requests[0]["t0"])
+                for one in judge.of["episode"]
+                if one["kind"] == "no robot comes" and task.induct in one["nodes"] and t < one["t"]
+            ),
+            default=0,
+        )
+        true = alone_s >= judge.rules.get("no_robot_s", 3600) - SLACK_S
+        judge.case("C15", true, t, f"no_robot, but robots were kept away for {alone_s:.0f} s", task.name)
     elif reason == "induct_retired":
         judge.case(
             "C15",

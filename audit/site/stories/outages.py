@@ -3,6 +3,7 @@
 import json
 import threading
 import time
+from typing import Any
 
 from audit.site.stories.stage import Stage, inducts, need, story
 
@@ -97,15 +98,14 @@ def _problems(stage: Stage, station: str) -> tuple[int | None, list[str]]:
     return status, [one["kind"] for one in json.loads(text)["problems"] if one["node"] == station]
 
 
-@story()
-def no_robot_comes(stage: Stage) -> None:
+def _no_robot(stage: Stage, **rules: Any) -> None:
     """No robot can hear one station, by radio or at its dock. They work on for the others."""
-    site, warehouse, writer = stage.open(3, robots=3)
-    with stage.episode("no robot comes"):
+    site, warehouse, writer = stage.open(3, robots=3, **rules)
+    with stage.episode("no robot comes", inducts(0)):
         site.cut(inducts(0), site.nodes("robot"))
         site.split_radio(inducts(0))
         before = _problems(stage, "induct-0")[1]
-        stage.save(writer, "induct-0")
+        parcel = stage.save(writer, "induct-0")
         began = site.now()
         while site.now() < began + site.rules["give_up_s"] + 15:
             writer.submit(warehouse.parcel(stage.dice.choice(inducts(1, 2))))
@@ -114,6 +114,17 @@ def no_robot_comes(stage: Stage) -> None:
         site.record.add(
             "unserved", t0=began, station="induct-0", exit=status, problems=problems, problems_before=before
         )
-        # Not yet judged: after a setting, the parcel ends `undeliverable` for `no_robot`. Give that setting
-        # to `open`, wait for it here, and record a "due" for B2. C7 and C15 must then learn the reason.
+        if "no_robot_s" in rules:
+            warehouse.wait_for(parcel, seconds=began + rules["no_robot_s"] + 15 - site.now())
+            site.record.add("due", t0=began, promise="B2", task=parcel.name, why="no robot came")
     stage.settle()
+
+
+@story()
+def no_robot_comes(stage: Stage) -> None:
+    _no_robot(stage)
+
+
+@story()
+def no_robot_ever_comes(stage: Stage) -> None:
+    _no_robot(stage, no_robot_s=stage.timers["give_up_s"] + 40)

@@ -43,6 +43,14 @@ def _deck_on_its_way(stage: Stage, lifts: queue.Queue[tuple[str, str]]) -> Backu
     return stage.site.backup_record("robot-0")
 
 
+def _restore_deck(stage: Stage, old: Backup, disk_is_lost: bool) -> None:
+    stage.site.kill("robot-0")
+    stage.site.replace_record("robot-0", old)
+    if disk_is_lost:
+        stage.site.replace_disk("robot-0", "empty")
+    stage.site.start("eject-2", "robot-0")
+
+
 @story("B11")
 def deck_forgets(stage: Stage) -> None:
     """A chute's station dies as a drop ends. The robot then gets back its deck's file from the way there."""
@@ -57,11 +65,7 @@ def deck_forgets(stage: Stage) -> None:
             time.sleep(0.7)
             site.kill("eject-2")
             time.sleep(1)
-            site.kill("robot-0")
-            site.replace_record("robot-0", old)
-            if disk_is_lost:
-                site.replace_disk("robot-0", "empty")
-            site.start("eject-2", "robot-0")
+            _restore_deck(stage, old, disk_is_lost)
             warehouse.wait_for(parcel, seconds=site.rules["give_up_s"] + 30)
         stage.settle()
 
@@ -71,24 +75,16 @@ def old_deck_after_reject(stage: Stage) -> None:
     """A chute is away until its parcel has been rejected. The robot then restarts on an earlier deck file."""
     site, warehouse, writer = stage.open(min(stage.size, 3), robots=1, ejects=3)
     warehouse.start_load(writers=0, extras=False)
-    for drop_is_ordered in (False, True):
+    for disk_is_lost in (False, True):
         lifts = _watch_lifts(stage)
         with stage.episode("an old deck file after a reject"):
-            if drop_is_ordered:
-                need(stop_at(stage, writer, "eject-0", "Held", ["eject-0"]), "no transfer began")
-                old = site.backup_record("robot-0")
-                site.kill("eject-0")
-                lifts = _watch_lifts(stage)
-            else:
-                site.kill("eject-0")
-                stage.save(writer, "induct-0")
-                old = _deck_on_its_way(stage, lifts)
+            site.kill("eject-2")
+            stage.save(writer, "induct-0", "eject-2")
+            old = _deck_on_its_way(stage, lifts)
             lifts.get(timeout=3 * site.rules["give_up_s"])
             time.sleep(stage.dice.uniform(1.1, 1.6))
-            site.kill("robot-0")
-            site.replace_record("robot-0", old)
-            site.start("eject-0", "robot-0")
-            time.sleep(25)
+            _restore_deck(stage, old, disk_is_lost)
+            time.sleep(20)
         stage.settle()
 
 

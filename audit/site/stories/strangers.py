@@ -140,39 +140,39 @@ def false_pieces(stage: Stage) -> None:
 
 @story("S4")
 def flood_of_pieces(stage: Stage) -> None:
-    """A plan of some 50 kB revokes a robot. Meanwhile a false plan comes to every station, without end."""
-    site, warehouse, writer = stage.open(3, robots=3, ejects=2)
-    with stage.episode("the plan grows"):
-        tokens = (
-            f'[tokens.t{n}]\nrole = "read"\nsha256 = "{stage.dice.randbytes(32).hex()}"\n\n'
-            for n in range(550)
-        )
-        site.edit(r"(?=\[tokens\.read\])", "".join(tokens))
+    """A plan of 56 kB revokes a token. One station must fetch it over a lossy wire, and in a flood."""
+    site, warehouse, _ = stage.open(6, robots=3)
+    with stage.episode("tokens are added"):
+        token = site.new_token("former", "operate")
+        for number in range(1300):
+            table = f'[tokens.t{number}]\nrole = "read"\nsha256 = "{stage.dice.randbytes(32).hex()}"\n\n'
+            site.edit(r"(?=\[tokens\.read\])", table)
         need(site.apply(change="token")[0] == 0, "the tokens were refused")
     stage.settle()
     warehouse.start_load(writers=2, readers=1, extras=False)
-    targets = [site.endpoint(node, "wire") for node in site.nodes() if not node.startswith("robot")]
-    digest, indices = bytes(16), cycle(range(4095))
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as link:
+    station, digest, indices = site.endpoint("induct-5", "wire"), bytes(16), cycle(range(4095))
+    with stage.episode("a flood of false pieces"), socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as link:
+        link.bind((CLIENTS, 0))
         link.settimeout(5)
-        link.sendto(b"?", targets[0])
+        link.sendto(b"?", station)
         name = msgpack.decode(link.recv(2048).removeprefix(_PLAN_MARK))[1]
 
         def flood() -> None:
             pieces = [[_PIECE, digest, index, 4096, b"x"] for index in islice(indices, 100)]
             for message in ([_STAMP, name, _NOBODY, 1000, digest, "", True], *pieces):
-                for target in targets:
-                    link.sendto(_PLAN_MARK + msgpack.encode(message), target)
+                link.sendto(_PLAN_MARK + msgpack.encode(message), station)
 
         site.record.add("false_pieces")
-        with _repeating(flood, 0.01):
-            with stage.episode("a flood of false pieces"):
-                revoke = ("keys", "revoke", "robot-2", "--yes", "--accept", "stranded:robot-2")
-                site.command(*revoke, "--patience", 30, change="keys", revoked="robot-2", flooded=True)
-                time.sleep(25)
-            stage.settle()
+        site.cut_operator(inducts(5))
+        site.cut(inducts(5), site.nodes("eject") + site.nodes("robot"))
+        site.split_radio(inducts(5))
+        site.lose_datagrams(30)
+        with _repeating(flood, 0.005):
+            site.edit(r"\[tokens\.former\][^\[]*", "")
+            need("Until then" in site.apply(change="token")[1], "the token was not revoked")
+            time.sleep(45)
+            send(site, "induct-5", "GET", "/v1/floor", token=token, op="probe", promise="S4", expect=[401])
     stage.settle()
-    stage.save(writer, "induct-0")
 
 
 @story("S4")
