@@ -41,6 +41,11 @@ _FILTER = """
 table bridge audit {
   set cable { type ifname . ifname; }
   set radio { type ifname . ifname; }
+  set operator { type ipv4_addr . ipv4_addr; }
+  chain output {
+    type filter hook output priority 0;
+    ip saddr . ip daddr @operator drop
+  }
   chain loss {
     type filter hook forward priority 1;
   }
@@ -506,6 +511,8 @@ class Site:
 
     def cut_operator(self, stations: list[str]) -> None:
         self.record.add("cut", pairs=[["operator", station] for station in stations])
+        self._drop("operator", [f"{OPERATOR} . {self.address(station)}" for station in stations])
+        # These rules miss datagrams, but make a connection fail at once.
         self._rules += [
             f"pref 10 from {OPERATOR} to {self.address(station)} unreachable" for station in stations
         ]
@@ -517,7 +524,8 @@ class Site:
         self._drop("radio", self._pairs([pair for a in island for b in others for pair in ((a, b), (b, a))]))
 
     def heal(self) -> None:
-        _run("nft", "-f", "-", text="".join(f"flush set bridge audit {n}\n" for n in ("cable", "radio")))
+        sets = ("cable", "radio", "operator")
+        _run("nft", "-f", "-", text="".join(f"flush set bridge audit {name}\n" for name in sets))
         _run("nft", "flush chain bridge audit loss")
         while self._rules:
             _run("ip", "rule", "del", *self._rules.pop().split())

@@ -6,7 +6,7 @@ from collections import defaultdict
 from itertools import product
 
 from audit.site.deployment import Backup, SetupFailed
-from audit.site.stories.stage import Stage, carried, need, story
+from audit.site.stories.stage import Stage, carried, story
 from audit.site.stories.transfers import stop_at
 
 

@@ -162,11 +162,11 @@ def flood_of_pieces(stage: Stage) -> None:
             for message in ([_STAMP, name, _NOBODY, 1000, digest, "", True], *pieces):
                 link.sendto(_PLAN_MARK + msgpack.encode(message), station)
 
-        site.record.add("false_pieces")
         site.cut_operator(inducts(5))
         site.cut(inducts(5), site.nodes("eject") + site.nodes("robot"))
         site.split_radio(inducts(5))
-        site.lose_datagrams(30)
+        site.lose_datagrams(20)
+        site.record.add("false_pieces")
         with _repeating(flood, 0.005):
             site.edit(r"\[tokens\.former\][^\[]*", "")
             need("Until then" in site.apply(change="token")[1], "the token was not revoked")
