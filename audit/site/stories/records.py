@@ -36,6 +36,25 @@ def _watch_lifts(stage: Stage) -> queue.Queue[tuple[str, str]]:
     return lifts
 
 
+@story("B11")
+def belt_forgets_a_lift(stage: Stage) -> None:
+    """A station with room for one parcel loses its belt's file in a lift. The chute is away meanwhile."""
+    site, warehouse, writer = stage.open(max(stage.size, 2), robots=1, queue=1)
+    old, lifts = site.backup_record("induct-0"), _watch_lifts(stage)
+    with stage.episode("a belt's file is lost in a lift"):
+        stage.save(writer, "induct-0", "eject-2")
+        lifts.get(timeout=40)
+        time.sleep(0.4)
+        site.kill("induct-0", "eject-2")
+        site.replace_record("induct-0", old)
+        time.sleep(2)
+        site.start("induct-0")
+        time.sleep(10)
+        writer.submit(warehouse.parcel("induct-0"))
+        site.start("eject-2")
+    stage.settle()
+
+
 def _deck_on_its_way(stage: Stage, lifts: queue.Queue[tuple[str, str]]) -> Backup:
     while lifts.get(timeout=40)[1] != "pick":
         pass
