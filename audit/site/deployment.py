@@ -458,9 +458,9 @@ class Site:
         delay = f"--inject={syncs}:delay_exit={round(sync_s * 1e6)}"
         pids = [f"--attach={self.processes[node].pid}" for node in nodes]
         tracer = subprocess.Popen(["strace", "-fqq", "-o", os.devnull, f"--trace={syncs}", delay, *pids])
+        with suppress(subprocess.TimeoutExpired):
+            raise SetupFailed(f"strace exited with {tracer.wait(1)}")
         yield
-        if tracer.poll():
-            raise SetupFailed("strace could not slow a disk down")
         tracer.terminate()
         tracer.wait()
 

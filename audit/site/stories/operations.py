@@ -290,7 +290,7 @@ def moves(stage: Stage) -> None:
 @story("O4")
 def retired_with_its_mirror(stage: Stage) -> None:
     """A station and its first mirror die. The station is retired, and the mirror stays away for long."""
-    site, warehouse, writer = stage.open(max(stage.size, 6), robots=3)
+    site, warehouse, writer = stage.open(6, robots=3)
     warehouse.start_load(writers=3, extras=False)
     parcels = [stage.save(writer, "induct-1", "eject-2") for _ in range(6)]
     need(warehouse.wait_for(parcels[0]), "no delivery")
