@@ -1,6 +1,6 @@
 # 99. Auditing the bug fixes, and what they cost
 
-`python -m audit.site` was run three times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
+`python -m audit.site` was run four times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
 Stories were added between the runs, so the counts are not of the same cases.
 
 | | commit | sites | requests | promises broken, of 64 that it judges |
@@ -9,7 +9,7 @@ Stories were added between the runs, so the counts are not of the same cases.
 | second | 82b5f1a and 2fab046 | 96 | 110,133 | 14 |
 | third | efcca47 | 66 | 89,947 | 4 |
 
-These are the failed cases of each promise that ever had one. B4, B14, B15 and S5 are not judged on such a site.
+These are the failed cases of each promise that had one in the first three. The fourth is [below](#the-fourth-run). B4, B14, B15 and S5 are not judged on such a site.
 
 | promise | first | second | third | cases judged in the third |
 | --- | --- | --- | --- | --- |
@@ -44,7 +44,38 @@ These are the failed cases of each promise that ever had one. B4, B14, B15 and S
 The second run found bugs [96](bugs/96-a-change-that-was-read-is-refused.md) and [97](bugs/97-a-drain-given-up-a-moment-ago.md). All failures of the third are four tasks that show bug 108, which is [open](../README.md#known-issues).
 
 **A clean line is not a kept promise.** The README lists open bugs that no story shows, and some checks had few cases: O13 and R2 one each, C13 three and O3 four.
-The promises of agreement were judged on small fleets only. One check was loosened: a bad request may get 503 in place of its 4xx from a station that waits for its plan to be confirmed.
+The promises of agreement were judged on small fleets only. One check was loosened: a bad request could get 503 in place of its 4xx from a station that waits for its plan to be confirmed.
+Since the fourth run, such a request is repeated and must then get its 4xx.
+
+## The fourth run
+It judged commit 7669aca: 198 sites of 1, 2, 3, 6 and 10 induct stations, 303,672 requests and 4,103 saved tasks, on a machine that was busy with other work.
+The 59 earlier stories broke only what bug 108 breaks. Then 16 were added, for the open bugs and for slow disks, lost descriptors and kills in a change of plan. With them, 20 of the 64 promises were broken.
+
+| promise | judged | failed | bug, and its story |
+| --- | --- | --- | --- |
+| B2 | 4,080 | 2 | 54, `no-robot-comes` |
+| B3, C12 | 3,194 and 6,256 | 2 and 2 | 79, `lone-station-restored` |
+| B5, B6, B9 | 8,441, 6,046 and 259,109 | 106, 64 and 214 | 225, `slow-disks` |
+| C4, C18 | 841 and 2,423 | 8 and 8 | 108, `late-bare-on-lost-disks` |
+| C5 | 989 | 5 | 227, `belt-forgets-a-lift` and `random-records` |
+| C6 | 3,144 | 6 | 179, `old-deck-after-reject` |
+| C8, C16 | 7,208 and 71,821 | 9 and 294 | 115, `delivery-in-a-split` |
+| C14 | 49 | 4 | 119, `belt-forgets` |
+| C17 | 1,823 | 4 | 142, `late-after-a-mirrors-404` |
+| O3 | 10 | 2 | 143, `retirement-refused-late` |
+| O4 | 172 | 3 | 182, `retired-with-its-mirror` |
+| O15 | 3,042 | 24 | 226, `no-descriptors` |
+| S4 | 67 | 2 | 130, `flood-of-pieces` |
+| B10, B11 | 5,203 and 19,737 | 34 and 42 | made up of those above |
+
+The README listed all but four. These are the smallest stories that showed those.
+
+- **182.** Of six stations, one saves a task. It and its first mirror die, and it is retired. The task still read `waiting` after 170 s, and ended 18 s after the mirror was retired too. With ten stations it ended in time.
+- **225. A slow disk stops the whole node.** A lone station whose syncs take 1 s answers one submission after 3 s, and with 2 s not within 6 s. `answer_s` is 2. Under load, 0.4 s a sync was enough for that and for views that differ, and 0.1 s was not. No answer was wrong.
+- **226. A node that can open no file exits when a new plan reaches it,** with status 3, since it can't read its key. An eject station and one change of a setting show it. It lost nothing, and ran on while no plan came.
+- **227. A station that gets back an old `.belt` file during a lift doesn't learn that the parcel has left,** until it is delivered. With `queue = 1` and the chute away, it read `waiting` and answered 429 for all of 15 s. With the file kept it did neither.
+
+`no-robot-ever-comes` needs the setting `no_robot_s`, which that commit lacks, so it could not be set up. `deck-forgets` and `kills-in-changes` broke nothing. No story jams a lift, which the first of bug 179's three ways needs, or makes a wall clock jump.
 
 ## What the fixes cost at full size
 real-burst.toml with seed 101 and `--drain 15`, as real processes on a quiet machine of 32 cores. The two commits took turns, three times each.
