@@ -49,7 +49,7 @@ Since the fourth run, such a request is repeated and must then get its 4xx.
 
 ## The fourth run
 It judged commit 7669aca: 198 sites of 1, 2, 3, 6 and 10 induct stations, 303,672 requests and 4,103 saved tasks, on a machine that was busy with other work.
-The 59 earlier stories broke only what bug 108 breaks. Then 16 were added, for the open bugs and for slow disks, lost descriptors and kills in a change of plan. With them, 20 of the 64 promises were broken.
+The 58 earlier stories broke only what bug 108 breaks. Then 16 were added, for the open bugs and for slow disks, lost descriptors and kills in a change of plan. With them, 20 of the 64 promises were broken.
 
 | promise | judged | failed | bug, and its story |
 | --- | --- | --- | --- |
@@ -71,7 +71,7 @@ The 59 earlier stories broke only what bug 108 breaks. Then 16 were added, for t
 The README listed all but four. These are the smallest stories that showed those.
 
 - **182.** Of six stations, one saves a task. It and its first mirror die, and it is retired. The task still read `waiting` after 170 s, and ended 18 s after the mirror was retired too. With ten stations it ended in time.
-- **225. A slow disk stops the whole node.** A lone station whose syncs take 1 s answers one submission after 3 s, and with 2 s not within 6 s. `answer_s` is 2. Under load, 0.4 s a sync was enough for that and for views that differ, and 0.1 s was not. No answer was wrong.
+- **225. A slow disk stops the whole node.** A lone station whose syncs take 1 s answers one submission after 3 s, and with 2 s not within 6 s. `answer_s` is 2. Under load, 0.4 s a sync was enough for that, and for views that differ. No answer was wrong.
 - **226. A node that can open no file exits when a new plan reaches it,** with status 3, since it can't read its key. An eject station and one change of a setting show it. It lost nothing, and ran on while no plan came.
 - **227. A station that gets back an old `.belt` file during a lift doesn't learn that the parcel has left,** until it is delivered. With `queue = 1` and the chute away, it read `waiting` and answered 429 for all of 15 s. With the file kept it did neither.
 
