@@ -199,6 +199,22 @@ def check_commands(judge: Judge) -> None:
         )
 
 
+def check_refused_retirements(judge: Judge) -> None:
+    """A station is not retired from a refusal until somebody asks again."""
+    asked = [one for one in judge.events if "retire" in (one.get("op"), one.get("change"))]
+    for refusal in asked:
+        if refusal.get("status") == 409 or refusal.get("exit") == 1:
+            node, t = refusal["node"], refusal["t"]
+            until = min((one["t0"] for one in asked if one["node"] == node and one["t"] > t), default=inf)
+            phases = [
+                one["answer"].get("phase")
+                for one in judge.http
+                if one["op"] == "station" and one["at"] == node and t < one["t0"] and one["t"] < until
+            ]
+            if phases:
+                judge.case("O3", "retired" not in phases, t, "is retired, though that was refused", node)
+
+
 def check_nodes(judge: Judge) -> None:
     for number, start in enumerate(judge.of["start"]):
         node = start["node"]

@@ -9,13 +9,17 @@ from audit.site.checks.evidence import (
     SLACK_S,
     Failure,
     Judge,
+    Sighting,
     Task,
     acknowledged,
     in_doubt,
+    loses_deck,
     may_stand,
     name_of,
 )
 from audit.site.record import Event
+
+FINAL = ("robot", "eject", "priority", "cutoff", "saved_at", "picked_up_at", "ended_at")
 
 
 def check_saved(judge: Judge, task: Task) -> None:
@@ -115,6 +119,21 @@ def check_outcome(judge: Judge, task: Task) -> None:
         judge.case("C7", true, task.ended_by, f"{task.reason}, but the lifts were {lifts}", task.name)
 
 
+def check_final_fields(judge: Judge, task: Task) -> None:
+    """All answers that give one outcome give it with the same robot, chute and times."""
+    first: dict[object, Sighting] = {}
+    changed, text = [], ""
+    for one in task.ends:
+        before = first.setdefault(one.outcome, one)
+        if fields := [name for name in FINAL if one.task.get(name) != before.task.get(name)]:
+            changed.append(one)
+            text = (
+                text or f"{before}, and then { {n: (before.task.get(n), one.task.get(n)) for n in fields} }"
+            )
+    if len(task.ends) > 1:
+        judge.none_of("C8", task, changed, text)
+
+
 def check_changes(judge: Judge, task: Task) -> None:
     cancels = [
         one for one in task.made("cancel") if acknowledged(one) or in_doubt(one) or one["status"] == 409
@@ -190,7 +209,7 @@ def _nobody_can_know(judge: Judge, task: Task) -> bool:
         return False
     began, robot, station = max(transfers)
     for disk in judge.of["disk"]:
-        if disk.get("whole_state") and disk["node"] == robot and began < disk["t"] < t:
+        if loses_deck(disk) and disk["node"] == robot and began < disk["t"] < t:
             return not judge.could_tell(robot, station, began, disk["t"])
     away_s = judge.out(robot, began, t, ["dead", "paused"])
     is_lasting = away_s >= judge.rules["give_up_s"] - LIFT_S - SLACK_S
@@ -238,7 +257,16 @@ def check_reasons(judge: Judge, task: Task) -> None:
             task.name,
         )
     elif reason == "no_robot":
-        judge.case("C15", False, t, "no_robot, but no story leaves a belt alone for an hour", task.name)
+        alone_s = max(
+            (
+                t - max(one["t0"], task.requests[0]["t0"])
+                for one in judge.of["episode"]
+                if one["kind"] == "no robot comes" and task.induct in one["nodes"] and t < one["t"]
+            ),
+            default=0,
+        )
+        true = alone_s >= judge.rules.get("no_robot_s", 3600) - SLACK_S
+        judge.case("C15", true, t, f"no_robot, but robots were kept away for {alone_s:.0f} s", task.name)
     elif reason == "induct_retired":
         judge.case(
             "C15",
@@ -265,7 +293,7 @@ def check_decks(judge: Judge) -> None:
     """A robot that picks a parcel up has put the last one down, or else never had it."""
     aboard: dict[str, Event] = {}
     for event in judge.events:
-        if event.get("whole_state"):
+        if loses_deck(event):
             aboard.pop(event["node"], None)  # the deck's file stands for the parcel
         elif event["ev"] == "lift":
             last = aboard.pop(event["robot"], None)
