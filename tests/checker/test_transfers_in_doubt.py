@@ -33,7 +33,6 @@ def unloading(*events: Event) -> Broken:
         fault("lift_fails", 21, 100),
         fault("signals_lost", 19, 100),
         (*crashed(0, 21, 22, "empty"), *fault("deck_file_lost", 21, 21.001)),
-        (*crashed(0, 21, 35), *fault("moved_in_a_lift", 35, 35.001)),
     ],
 )
 def test_a_vehicle_that_cannot_tell_excuses_it(events: tuple[Event, ...]) -> None:
@@ -62,6 +61,23 @@ def test_nor_does_a_record_that_was_lost_after_there_had_been_time_to_tell(
 ) -> None:
     lost = (*crashed(0, crashed_s, 36, "empty"), *fault("deck_file_lost", crashed_s, crashed_s + 0.001))
     assert unloading(Drop("a", 0, EJECT, t=23), *lost) == broken
+
+
+def test_being_pushed_clear_excuses_no_pick_that_a_sensor_shows_to_be_undone() -> None:
+    pushed = (*crashed(0, 21, 35), *fault("moved_in_a_lift", 35, 35.001))
+    assert (1, "unconfirmed") not in loading(*pushed, Handover("a", 0, "token", t=22)) | unloading(*pushed)
+    assert loading(*pushed) == UNCONFIRMED | FETCHABLE
+
+
+def test_the_time_for_which_the_station_was_stopped_is_no_silence_of_the_vehicle() -> None:
+    faults = (*crashed(0, 21, 23), *paused(INDUCT, 21, 57))
+    assert loading(*faults) == UNCONFIRMED | FETCHABLE
+
+
+def test_a_vehicle_with_a_sensor_takes_up_a_lift_that_it_had_given_up_once_it_is_restarted() -> None:
+    mended = (*fault("lift_fails", 20, 81), *crashed(0, 82, 83))
+    assert loading(*mended, read_s=120) == UNCONFIRMED | FETCHABLE
+    assert loading(*mended, Fault(2, "no_sensor", [0], t=82), FaultEnd(2, t=82.001), read_s=120) == set()
 
 
 def test_a_restart_without_a_sensor_excuses_only_a_pick_that_was_never_made() -> None:

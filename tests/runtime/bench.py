@@ -16,7 +16,7 @@ import httpx
 import tomlkit
 
 from skerry.admin.site_folder import SiteFolder
-from skerry.model.tasks import STAMP_HEADER
+from skerry.model.tasks import NO_STAMP, STAMP_HEADER
 
 ROOT = Path(__file__).parents[2]
 MAP = ROOT / "scenarios" / "bench.map"
@@ -110,13 +110,19 @@ class Bench:
         return self.http.request(method, self.urls[at] + path, **more)
 
     def insist(self, method: str, path: str, at: str = "induct-0", **more: Any) -> httpx.Response:
-        """As a client must: repeats while the answer is 503, and with its stamp if it is 428 or 412."""
+        """As a client must: repeats while the answer is 503."""
+        return eventually(lambda: (r := self.ask(method, path, at, **more)).status_code != 503 and r)
+
+    def insist_stamped(self, method: str, path: str, at: str = "induct-0", **more: Any) -> httpx.Response:
+        """For a write that needs a stamp. It also repeats after a 412, with the stamp of that answer."""
+        headers = {**more.pop("headers", {}), STAMP_HEADER: NO_STAMP}
 
         def attempt() -> httpx.Response | None:
-            answer = self.ask(method, path, at, **more)
-            if answer.status_code in (412, 428):
-                more["headers"] = {**more.get("headers", {}), STAMP_HEADER: answer.headers[STAMP_HEADER]}
-            return None if answer.status_code in (412, 428, 503) else answer
+            answer = self.insist(method, path, at, headers=headers, **more)
+            if answer.status_code != 412:
+                return answer
+            headers[STAMP_HEADER] = answer.headers[STAMP_HEADER]
+            return None
 
         return eventually(attempt)
 

@@ -34,7 +34,8 @@ def test_each_role_may_do_its_own_and_no_more_until_it_is_revoked(site):
     apply(site)
 
     def ask(token, method, path, body=None):
-        return site.insist(method, path, json=body, headers={"Authorization": f"Bearer {token}"})
+        insist = site.insist if path == "/v1/tasks" or method == "GET" else site.insist_stamped
+        return insist(method, path, json=body, headers={"Authorization": f"Bearer {token}"})
 
     requests = [
         ("POST", "/v1/tasks", {"id": "R/cancel", "eject": "eject-0"}),

@@ -56,7 +56,7 @@ def requests(site):
         "2031-05-06T05:08:09.123000Z",
     )
     assert (task["robot"], task["overdue"], task["reason"]) == (None, False, None)
-    assert site.insist("PATCH", path, json={"priority": 7}).json()["priority"] == 7
+    assert site.insist_stamped("PATCH", path, json={"priority": 7}).json()["priority"] == 7
     assert site.submit("a/b c?%", cutoff=cutoff).status_code == 200
     assert_problem(site.insist("GET", "/v1/tasks/unheard-of"), 404)
     assert_problem(site.insist("POST", "/v1/tasks/unheard-of/cancel"), 404)
@@ -173,21 +173,21 @@ def two_lost_disks(site):
     for name in ("induct-0", "induct-1"):
         eventually(lambda name=name: site.ask("GET", "/v1/station", name).json()["phase"] == "lost")
         assert_problem(site.ask("GET", "/v1/tasks/unheard-of", name), 503, "may be missing")
-        assert site.insist("POST", "/v1/station/accept-loss", name).is_success
+        assert site.insist_stamped("POST", "/v1/station/accept-loss", name).is_success
     site.await_ready()
 
 
 def a_station_that_never_returns(site):
     assert site.submit("orphan", at="induct-2").status_code == 201
-    assert_problem(site.insist("POST", "/v1/nodes/induct-2/retire"), 409)
+    assert_problem(site.insist_stamped("POST", "/v1/nodes/induct-2/retire"), 409)
     refused = skerry("retire", "induct-2", "--site", site.folder)
     assert refused.returncode == 1 and "its API answers" in refused.stderr
     site.kill("induct-2")
     for mirror in ("induct-0", "induct-1"):
         task = site.insist("GET", "/v1/tasks/orphan", mirror).json()
         assert (task["induct"], task["state"]) == ("induct-2", "waiting")
-    assert_problem(site.insist("POST", "/v1/nodes/induct-2/retire"), 409, "--accept-loss")
-    eventually(lambda: site.insist("POST", "/v1/nodes/induct-2/retire?accept_loss=true").is_success)
+    assert_problem(site.insist_stamped("POST", "/v1/nodes/induct-2/retire"), 409, "--accept-loss")
+    eventually(lambda: site.insist_stamped("POST", "/v1/nodes/induct-2/retire?accept_loss=true").is_success)
     assert skerry("retire", "induct-2", "--site", site.folder).returncode == 0
     site.await_state("orphan", "undeliverable")
     assert [task for _, task in outcomes(site, induct="induct-2")] == ["orphan"]

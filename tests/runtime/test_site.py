@@ -59,7 +59,7 @@ def test_the_integration_guide_and_the_runbook_are_true(tmp_path):
 
         # The runbook: a drained robot gets no parcel, and a saved one outlives a change of keys.
         time.sleep(3)  # it is back on the dock, where the station already counts on it
-        assert site.insist("PUT", "/v1/nodes/robot-0/drain").is_success
+        assert site.insist_stamped("PUT", "/v1/nodes/robot-0/drain").is_success
         assert site.submit("P-4").status_code == 201
         time.sleep(3)
         assert site.insist("GET", "/v1/tasks/P-4").json()["state"] in ("waiting", "claimed")

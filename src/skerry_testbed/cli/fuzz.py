@@ -10,6 +10,7 @@ from skerry.model.errors import BadInput
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
+from skerry_testbed.fuzz.harsh_cases import with_harsh_cases
 from skerry_testbed.fuzz.transfer_nemesis import with_slow_transfers
 from skerry_testbed.history.integrity import seal
 from skerry_testbed.machine import run_folder
@@ -28,6 +29,7 @@ _SEED = click.IntRange(-LARGEST_SEED, LARGEST_SEED)
 @click.option("--out", type=click.Path(path_type=Path), help="Where to keep it; by default runs/fuzz-SEED.")
 @click.option("--fixed-site", is_flag=True, help="Leave out the operator who changes the site.")
 @click.option("--no-late-copies", is_flag=True, help="Deliver no request after its client gave it up.")
+@click.option("--run-on", is_flag=True, help="With --seed: give its tasks two hours to end.")
 def fuzz(
     seeds: int,
     first: int,
@@ -37,25 +39,29 @@ def fuzz(
     out: Path | None,
     fixed_site: bool,
     no_late_copies: bool,
+    run_on: bool,
 ) -> None:
     """Run random small floors, loads and faults on virtual time, and judge each against the promises.
 
     Seeds from 100,000,000 on run the shipped drivers, whose transfers take time and can fail half way.
     For each odd seed below that, the seed 100,000,000 higher is run as well.
+    Those from 200,000,000 on have harsher clients, floors and faults, and one is run for every four.
+    Those from 300,000,000 on are harsher on the auction, and are run only if asked for.
     """
     chosen, tally = any_strategy(strategy), CampaignTotals()
     flag = " --fixed-site" * fixed_site + " --no-late-copies" * no_late_copies
     if seed is None:
-        if out:
-            raise BadInput("--out: expected only with --seed")
+        if out or run_on:
+            raise BadInput(f"{'--out' if out else '--run-on'}: expected only with --seed")
         jobs = jobs or os.cpu_count() or 1
-        chosen_seeds = with_slow_transfers(range(first, first + seeds))
+        chosen_seeds = with_harsh_cases(with_slow_transfers(range(first, first + seeds)))
         for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):
             tally.add(trial)
-            if trial.failures:
+            if failures := trial.later_failures or trial.failures:
+                again = flag + " --run-on" * bool(trial.later_failures)
                 verdict = "OPEN WITH CENTRAL TOO," if trial.beyond_central else "FAILED"
-                click.echo(f"{verdict} seed {trial.seed}: {trial.failures[0].story}")
-                click.echo(f"    replay: skerry fuzz --seed {trial.seed} --strategy {strategy}{flag}")
+                click.echo(f"{verdict} seed {trial.seed}: {failures[0].story}")
+                click.echo(f"    replay: skerry fuzz --seed {trial.seed} --strategy {strategy}{again}")
             if tally.trials % _PROGRESS_EVERY == 0:
                 click.echo(
                     f"{tally.trials:,} of {len(chosen_seeds):,} seeds, {len(tally.failed)} failed", err=True
@@ -64,7 +70,7 @@ def fuzz(
         out = out or Path(f"runs/fuzz-{seed}")
         with run_folder.locked(out):
             run_folder.clear(out)
-            trial = run_trial(seed, chosen, out, not fixed_site, not no_late_copies)
+            trial = run_trial(seed, chosen, out, not fixed_site, not no_late_copies, run_on)
             seal(out)
         tally.add(trial)
     click.echo("\n".join(tally.lines()))

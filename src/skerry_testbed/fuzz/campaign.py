@@ -1,7 +1,8 @@
 """Many seeds on many cores, with totals that show which rare paths they reached.
 
 Some cases have more work than their robots can do in the time. So a seed that fails only by leaving tasks
-open is replayed with the central dispatcher, and is counted apart if that leaves tasks open too.
+open is replayed with the central dispatcher, and is counted apart if that leaves tasks open too. Any seed
+that is still open at its usual end is also *run on*, for two hours more, and fails if its tasks never end.
 """
 
 import signal
@@ -23,6 +24,8 @@ class CampaignTotals:
     trials: int = 0
     failed: list[int] = field(default_factory=list)
     beyond_central: list[int] = field(default_factory=list)  # these are not among the failed
+    overran: list[int] = field(default_factory=list)  # still open at their usual end
+    endless: list[int] = field(default_factory=list)  # of those, still open when they had been run on
     broken: bool = False  # a seed failed by more than a node's exception, which leaves it unjudged
     virtual_s: float = 0.0
     cpu_s: float = 0.0
@@ -37,10 +40,13 @@ class CampaignTotals:
         self.reached.update(trial.reached)
         self.reached_by.update(trial.reached.keys())
         self.judged.update(trial.judged)
-        self.broken |= any(failure.clause != "exception" for failure in trial.failures)
+        clauses = {failure.clause for failure in (*trial.failures, *trial.later_failures)}
+        self.broken |= bool(clauses - {"exception"})
+        self.overran += [trial.seed] * trial.overran
+        self.endless += [trial.seed] * ("never ends" in clauses)
         if trial.beyond_central:
             self.beyond_central.append(trial.seed)
-        elif trial.failures:
+        elif clauses:
             self.failed.append(trial.seed)
 
     def lines(self) -> Iterator[str]:
@@ -60,6 +66,8 @@ class CampaignTotals:
                 f"{len(self.failed):,} failed, and {len(self.beyond_central):,} more left tasks open"
                 " where central does too"
             )
+        if self.overran:
+            yield f"{len(self.overran):,} were open at their usual end, and {len(self.endless):,} never ended"
 
 
 def campaign(
@@ -74,6 +82,10 @@ def campaign(
 def _run(strategy: str, site_changes: bool, late_copies: bool, seed: int) -> Trial:
     try:
         trial = run_trial(seed, any_strategy(strategy), site_changes=site_changes, late_copies=late_copies)
+        if trial.overran and not trial.ran_on:
+            longer = run_trial(seed, any_strategy(strategy), None, site_changes, late_copies, run_on=True)
+            if longer.failures:
+                return replace(trial, later_failures=longer.failures)
         if strategy == CENTRAL.name or {failure.clause for failure in trial.failures} != {"no outcome"}:
             return trial
         central = run_trial(seed, CENTRAL, site_changes=site_changes, late_copies=late_copies)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from skerry.induct import InductNode
 from skerry.model.node_names import NodeId
 from skerry.model.task_id import NEWEST
-from skerry.model.tasks import StatusCode, TaskResponse
+from skerry.model.tasks import BARE, StatusCode, TaskResponse
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.sim import Simulation
@@ -24,13 +24,19 @@ from skerry_testbed.world.load import Arrival
 from skerry_testbed.world.load_client import ANSWER_S, Request
 
 _GIVEN_UP_MS = ms_of(ANSWER_S) + 1
-_LATE_S = ((0, 0.5), (0.5, 5), (0.5, 5), (5, 30), (5, 30), (60, 240))  # after it was given up
+LATE_S = ((0, 0.5), (0.5, 5), (0.5, 5), (5, 30), (5, 30), (60, 240))  # after it was given up
 
 
 class LateCopies:
     def __init__(
-        self, simulation: Simulation, operator: TaskOperator, reuse: BarcodeReuse, counts: Counter[str]
+        self,
+        simulation: Simulation,
+        operator: TaskOperator,
+        reuse: BarcodeReuse,
+        counts: Counter[str],
+        bare: bool,
     ) -> None:
+        self._bare = bare
         self.held = 0
         self.undone: list[str] = []
         """The tasks whose acknowledged priority a late copy has replaced."""
@@ -82,7 +88,8 @@ class LateCopies:
             stamp = station.requests.stamps.latest
 
             def late_copy(station: InductNode, now: float) -> None:
-                station.requests.prioritise(arrival.barcode, 1, now, judge, arrival.attempt, stamp)
+                late_stamp = BARE if self._bare else stamp
+                station.requests.prioritise(arrival.barcode, 1, now, judge, arrival.attempt, late_stamp)
 
             def answered(answer: TaskResponse) -> None:
                 if answer.code is StatusCode.OK:
@@ -100,7 +107,7 @@ class LateCopies:
 
     def _hold(self, induct: NodeId, call: Call) -> None:
         simulation, host = self._simulation, self._simulation.hosts[induct]
-        late_s, addressee = self._rng.uniform(*self._rng.choice(_LATE_S)), host.node
+        late_s, addressee = self._rng.uniform(*self._rng.choice(LATE_S)), host.node
 
         def arrive() -> None:
             self.held -= 1
@@ -115,4 +122,4 @@ class LateCopies:
         simulation.timeline.after(_GIVEN_UP_MS + ms_of(late_s), arrive)
 
     def _count(self, verb: str, answer: TaskResponse) -> None:
-        self._counts[f"late copy: {verb}, {int(answer.code)}"] += 1
+        self._counts[f"late copy: {'bare ' * self._bare}{verb}, {int(answer.code)}"] += 1

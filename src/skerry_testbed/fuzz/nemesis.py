@@ -13,7 +13,10 @@ from random import Random
 from typing import Literal
 
 from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.tasks import TaskResponse
+from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
+from skerry_testbed.fuzz.drain_operator import DrainOperator
 from skerry_testbed.fuzz.late_copies import LateCopies
 from skerry_testbed.fuzz.random_scenario import DISK_FATES, Case, outage_s
 from skerry_testbed.history import events
@@ -62,6 +65,9 @@ class Nemesis(Failpoints):
     def __init__(self, rng: Random) -> None:
         self.counts: Counter[str] = Counter()
         self.late_copies: LateCopies | None = None
+        self.witness: AnswerWitness | None = None
+        self.drains: DrainOperator | None = None
+        self.ages_s: Sequence[float] = ()
         self._rng = rng
         self._traps: dict[Port, list[_Trap]] = {}
         self._failing: dict[NodeId, float] = {}  # the share of commits that fail
@@ -101,7 +107,18 @@ class Nemesis(Failpoints):
         ]
 
     def requests_held(self) -> int:
-        return self.late_copies.held if self.late_copies else 0
+        return sum(sender.held for sender in (self.late_copies, self.drains) if sender)
+
+    def on_answer(self, request: Request, answer: TaskResponse | None, sent_s: float) -> None:
+        if self.witness:
+            self.witness.on_answer(request, answer, sent_s)
+
+    def age_s(self, node: NodeId) -> float:
+        """Not of a carrier, whose patience would seem to have run out."""
+        is_free = node < Kind.INDUCT and not self._simulation.physics.parcels.deck(node)
+        if age_s := self._rng.choice(self.ages_s) if self.ages_s and is_free else 0.0:
+            self.counts["logical clock: far ahead"] += 1
+        return age_s
 
     def holds_back(self, request: Request) -> bool:
         return self.late_copies is not None and self.late_copies.holds_back(request)

@@ -58,6 +58,12 @@ class Case:
     floor: Floor
     config: ConfigOverrides
     retires_rashly: bool  # the operator retires a station that is only away for a while
+    # The rest is drawn by `harsh_cases`.
+    slow_transfers: bool = False
+    has_deadline: bool = True  # its tasks have to end within the scenario's `drain_s`
+    cross_examined: bool = False  # by an `AnswerWitness` and a `DrainOperator`
+    judged_in_full: bool = False  # on every promise, even while the site is changed
+    ages_s: tuple[float, ...] = ()  # by which robots' clocks may be ahead when they start
 
     @property
     def loses_a_station(self) -> bool:
@@ -66,7 +72,7 @@ class Case:
 
 def draw_case(seed: int) -> Case:
     rng = Random(f"case/{seed}")
-    floor = _floor(rng)
+    floor = draw_floor(rng, (6, 32), (3, 12))
     duration_s = rng.uniform(15, 40)
     robots = rng.choice((1, 2, 3, 3, 4, 4, 5, 6, 8, 12))
     slowest = rng.uniform(1.5, 3)
@@ -145,9 +151,9 @@ def _ends_an_induct(scenario: Scenario) -> bool:
     return any(f.for_s is None and f.kind in ABSENCES and f.target == "induct" for f in scenario.fault)
 
 
-def _floor(rng: Random) -> Floor:
+def draw_floor(rng: Random, widths: tuple[int, int], heights: tuple[int, int]) -> Floor:
     inducts, ejects = rng.choice((1, 2, 3, 3, 4, 5, 6, 7)), rng.randint(1, 3)
-    width, height = rng.randint(6, 32), rng.randint(3, 12)
+    width, height = rng.randint(*widths), rng.randint(*heights)
     while True:
         rows = [["."] * width for _ in range(height)]
         for _ in range(rng.randint(0, 4)):

@@ -29,6 +29,8 @@ class TaskOperator:
                     delay_ms = rng.randint(1, rng.choice((8, 200, 15_000)))
                     after(ms_of(arrival.at_s) + delay_ms, partial(act, arrival))
         for node in rng.sample(fleet_setup.radios, rng.choice((0, 0, 1, 2))):
+            if case.cross_examined and node in fleet_setup.robots:
+                continue  # a `DrainOperator` drains those
             from_ms = rng.randrange(ms_of(fleet_setup.scenario.duration_s))
             after(from_ms, partial(self._want, node, True))
             after(from_ms + rng.randint(2, 20_000), partial(self._want, node, False))

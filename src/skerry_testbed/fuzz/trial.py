@@ -14,30 +14,35 @@ from skerry.model.strategy import Strategy
 from skerry.model.tasks import StatusCode
 from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.checker import Violation, judge
+from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
+from skerry_testbed.fuzz.drain_operator import DrainOperator
+from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from skerry_testbed.fuzz.late_copies import LateCopies
 from skerry_testbed.fuzz.nemesis import Nemesis, plan_wire_split
 from skerry_testbed.fuzz.plan_command_operator import CommandOperator, uses_commands
-from skerry_testbed.fuzz.random_scenario import draw_case
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.task_operator import TaskOperator
-from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED, TransferNemesis
+from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
 from skerry_testbed.history import FileWriter, History, MemoryWriter, events, read_history
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.node_process import NodeFailed
 from skerry_testbed.world.fleet_setup import FleetSetup
 
 _KEPT = (1, 2, 6)
-"""The promises that hold while a site is changed. Nodes on different plans may have different views."""
+"""The promises that are judged while a site is changed, unless the case is `judged_in_full`."""
 
 _LINGER_S = 5
 """When the last fault ends, a task whose client was told "unknown" may yet turn out to have been saved."""
 
+RUN_ON_S = 7500.0
+"""How long a seed may drain once it is run on: over twice the hour for which a belt waits for a robot."""
+
 
 class Failure(Struct, frozen=True):
-    clause: str  # a violation's, or "exception", or "stuck"
+    clause: str  # a violation's, or "exception", "stuck", "never ends" and the like
     story: str
 
 
@@ -50,6 +55,9 @@ class Trial(Struct, frozen=True):
     cpu_s: float
     settled: bool  # every saved task got an outcome; a fleet that ran flat passes without that
     beyond_central: bool = False  # it failed only by open tasks, and central leaves tasks open too
+    overran: bool = False  # tasks were still open at its usual end
+    ran_on: bool = False  # it had `RUN_ON_S` to end them
+    later_failures: list[Failure] = []  # of a second run, in which it was run on
 
 
 def run_trial(
@@ -58,6 +66,7 @@ def run_trial(
     out: Path | None = None,
     site_changes: bool = False,
     late_copies: bool = False,
+    run_on: bool = False,
 ) -> Trial:
     """With `out`, the history is kept in that folder, and an exception comes with its traceback.
 
@@ -65,23 +74,28 @@ def run_trial(
     others one who rebuilds it and restores backups. The rest are the same. Central gets the same load and
     faults but no such operator, since plans travel by radio, which a dispatcher's fleet doesn't have.
     With `late_copies`, in half of the seeds some requests arrive long after their client gave them up.
-    From `FIRST_SEED` on, the shipped drivers make the transfers, and the site never changes.
+    With `run_on`, or in a case that has no deadline, tasks have `RUN_ON_S` to end, and nothing excuses one
+    that doesn't. `harsh_cases` says what the seeds from 100,000,000 on add.
     """
     started_s = time.process_time()
-    case = draw_case(seed)
-    slow_transfers = seed >= FIRST_SEED
-    site_changes &= not slow_transfers
+    case = draw_any_case(seed)
+    run_on |= not case.has_deadline
+    site_changes &= not (case.slow_transfers or case.cross_examined)
     if restoring := site_changes and restores_backups(case):
         case = with_time_to_rebuild(case)
-    nemesis = (TransferNemesis if slow_transfers else Nemesis)(case.scenario.rng("gremlins"))
+    nemesis = (TransferNemesis if case.slow_transfers else Nemesis)(case.scenario.rng("gremlins"))
     writer = partial(FileWriter, out, "sim") if out else MemoryWriter
     simulation = Simulation(FleetSetup(case.scenario, case.floor), strategy, writer, case.config, nemesis)
     bound = DiskLossLimit(simulation, case)
     nemesis.attach(simulation, bound)
     operator = TaskOperator(simulation, case)
     reuse = BarcodeReuse(simulation, nemesis.counts)
-    late = LateCopies(simulation, operator, reuse, nemesis.counts) if late_copies else None
-    nemesis.late_copies = late
+    bare = case.config.client.bare
+    late = LateCopies(simulation, operator, reuse, nemesis.counts, bare) if late_copies else None
+    nemesis.late_copies, nemesis.ages_s = late, case.ages_s
+    if case.cross_examined:
+        nemesis.witness = AnswerWitness(simulation, case, nemesis.counts)
+        nemesis.drains = DrainOperator(simulation, case, nemesis.counts, late_copies)
     site_operator = None
     if not (restoring or (site_changes and changes_the_site(case))):
         plan_wire_split(simulation, case, nemesis.counts)
@@ -89,16 +103,24 @@ def run_trial(
         kind = BackupOperator if restoring else CommandOperator if uses_commands(case) else SiteOperator
         site_operator = kind(simulation, case, bound)
 
+    usual_end_s = case.scenario.duration_s + case.scenario.drain_s
+    open_at_s = 0.0  # when the client last lacked an outcome, before its last reading
+
     def watch(second: int) -> None:
+        nonlocal open_at_s
+        if not simulation.client.settled:
+            open_at_s = second
         bound.watch()
         operator.watch()
+        if nemesis.drains:
+            nemesis.drains.watch()
         if site_operator:
             site_operator.watch(second)
             site_operator.confirm_plans()
 
     reached, judged = nemesis.counts, {}
     try:
-        drained = simulation.run(each_second=watch, linger_s=_LINGER_S)
+        drained = simulation.run(drain_s=RUN_ON_S if run_on else None, each_second=watch, linger_s=_LINGER_S)
     except NodeFailed as error:
         trace = "\n" + "".join(traceback.format_exception(error.__cause__)) if out else ""
         failures = [Failure("exception", f"{error}{trace}")]
@@ -108,11 +130,18 @@ def run_trial(
         judgement = judge(history)
         violations = judgement.violations
         if site_operator:
-            judgement.findings[:] = [finding for finding in judgement.findings if finding.promise in _KEPT]
+            judgement.findings[:] = [
+                finding for finding in judgement.findings if case.judged_in_full or finding.promise in _KEPT
+            ]
             violations = list(_through_changes(judgement.violations, history, site_operator))
             reached += site_operator.counts
         failures = [Failure(violation.clause, str(violation)) for violation in violations]
-        failures += [Failure(*complaint) for complaint in site_operator.complaints] if site_operator else []
+        for onlooker in (site_operator, nemesis.witness, nemesis.drains):
+            failures += [Failure(*complaint) for complaint in onlooker.complaints] if onlooker else []
+        if open_at_s >= case.scenario.duration_s + RUN_ON_S:
+            failures.insert(0, Failure("never ends", _why_open(simulation)))
+        elif open_at_s >= usual_end_s and not (run_on or case.config.client.polls or failures):
+            failures += [Failure("not streamed", "only a read told an outcome")] * simulation.client.settled
         still_open = {violation.task for violation in violations if violation.clause == "no outcome"}
         last_loaded = {handover.robot: handover.task for handover in history.of(events.Handover)}
         failures += [
@@ -131,8 +160,21 @@ def run_trial(
             for what, count in finding.judged.items()
         }
     cpu_s = time.process_time() - started_s
+    virtual_s, settled = simulation.timeline.now, simulation.client.settled
+    overran = open_at_s >= usual_end_s
     return Trial(
-        seed, failures, dict(reached), judged, simulation.timeline.now, cpu_s, simulation.client.settled
+        seed, failures, dict(reached), judged, virtual_s, cpu_s, settled, overran=overran, ran_on=run_on
+    )
+
+
+def _why_open(simulation: Simulation) -> str:
+    if simulation.client.settled:
+        return "an outcome was told only at the last reading"
+    physics = simulation.physics
+    running = sum(map(physics.active_faults.running, simulation.fleet_setup.robots))
+    on_belts = sum(map(len, physics.parcels.belts.values()))
+    return (
+        f"tasks are open after {RUN_ON_S:g} s, with {on_belts} parcels on belts and {running} robots running"
     )
 
 

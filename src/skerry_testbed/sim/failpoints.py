@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Literal
 
 from skerry.model.node_names import NodeId
+from skerry.model.tasks import TaskResponse
 from skerry_testbed.world.load_client import Request
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import OLD_DISK_S, DiskFate, FaultSpec
@@ -35,6 +36,13 @@ class Failpoints:
     def holds_back(self, request: Request) -> bool:
         """True: the request does not arrive before its client has given it up."""
         return False
+
+    def on_answer(self, request: Request, answer: TaskResponse | None, sent_s: float) -> None:
+        """What the load's client is about to get."""
+
+    def age_s(self, node: NodeId) -> float:
+        """For how long a node that starts now is to have run already, by its own clock."""
+        return 0.0
 
     def touch(self, node: NodeId, port: Port) -> None:
         """Called before and after each effect that a node has on the world. May raise `PowerCut`."""

@@ -98,6 +98,8 @@ class SimFleet:
         context = self._fleet_setup.node_context(node, self._site_key, rng, self._wall(node), recorder)
         context.memo = self._memo
         self._network.hosts[node].boot(partial(self._build, context), rng.uniform(0, _LATEST_CLOCK_START_S))
+        if age_s := self._failpoints.age_s(node):
+            self._network.hosts[node].age(age_s)
 
     def stop(self, change: FaultChange) -> None:
         for node in change.nodes:

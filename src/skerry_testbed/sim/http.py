@@ -26,8 +26,10 @@ class SimHttp:
     failpoints: Failpoints
     _replied: bool = False
     _over: bool = False
+    _sent_s: float = 0.0
 
     def start(self) -> None:
+        self._sent_s = self.timeline.now
         if self.host.node is None or not self.active_faults.wired(self.request.to):
             self.timeline.after(1, self._end)
         else:
@@ -50,6 +52,7 @@ class SimHttp:
     def _end(self, answer: TaskResponse | None = None, stamp: str | None = None) -> None:
         if not self._over:
             self._over = True
+            self.failpoints.on_answer(self.request, answer, self._sent_s)
             self.client.on_answer(self.request, answer, self.timeline.now, stamp=stamp)
 
 
@@ -62,7 +65,7 @@ def deliver(request: Request, reply: Reply, station: InductNode, now: float) -> 
         task_request = TaskRequest(arrival.barcode, arrival.eject, cutoff, attempt=arrival.attempt)
         station.requests.submit(task_request, now, reply, stamp)
     elif request.verb == "read":
-        station.requests.read(request.induct, arrival.barcode, now, reply, arrival.attempt)
+        station.requests.read(request.induct, arrival.barcode, now, reply, arrival.attempt, stamp)
     elif request.verb == "redirect":
         station.requests.redirect(arrival.barcode, request.eject, now, reply, arrival.attempt, stamp)
     else:

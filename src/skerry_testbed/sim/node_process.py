@@ -73,6 +73,12 @@ class Host:
             self._fail(error)
         self.step()
 
+    def age(self, seconds: float) -> None:
+        """Puts its monotonic clock forward, and with that its logical clock."""
+        self._origin_s += seconds
+        self._wake_s = None
+        self.step()
+
     def split_off(self) -> "Host":
         """Another host, on which this one's node goes on running."""
         self.twin = twin = Host(

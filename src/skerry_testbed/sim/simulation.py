@@ -60,6 +60,10 @@ class Simulation:
         )
         self.client = LoadClient(self.load, self.fleet.mirrors, self.writer, config.client)
 
+    @property
+    def wire_is_split(self) -> bool:
+        return bool(self._network.far_side)
+
     def run(
         self,
         drain_s: float | None = None,
@@ -80,7 +84,7 @@ class Simulation:
             if each_second:
                 each_second(second)
             idle = drained(timeline.now, self.client, self._faults, self.physics)
-            idle = idle and not (self._failpoints.requests_held() or self._network.far_side)
+            idle = idle and not (self._failpoints.requests_held() or self.wire_is_split)
             idle_s = idle_s + 1 if idle else 0
             done = idle_s > linger_s
         self.client.read_all(timeline.now)

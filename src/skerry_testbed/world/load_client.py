@@ -8,12 +8,13 @@ it, with None if the connection failed or nothing came within `ANSWER_S`. A task
     last reading once the run has drained, to test that the outcome was final
 
 A task whose submission was never answered may have been saved all the same, so it is read too.
-Each request has its station's last stamp, and a write that gets 412 is sent again at once.
+Each request has its station's last stamp, and a write that gets 412 or 428 is sent again at once.
 """
 
 import heapq
 import itertools
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal, Self
 
@@ -22,7 +23,7 @@ from msgspec.structs import replace
 
 from skerry.ledger.placement import Mirrors
 from skerry.model.node_names import NOBODY, NodeId
-from skerry.model.tasks import NO_STAMP, OUTCOMES, StatusCode, TaskResponse, TaskStatus
+from skerry.model.tasks import BARE, NO_STAMP, OUTCOMES, StatusCode, TaskResponse, TaskStatus
 from skerry_testbed.history import Writer, events
 from skerry_testbed.world.fault_schedule import FaultSchedule
 from skerry_testbed.world.load import Arrival, Load
@@ -43,6 +44,8 @@ class LoadClientConfig(Struct, frozen=True, kw_only=True):
     retire_after_s: float = 300.0
     reread_every_s: float = math.inf  # how often a task that has its outcome is read again
     retention_s: float = 1800.0  # stations may forget a finished task after this, so it isn't asked for
+    bare: bool = False  # as with plain curl: a request has no stamp, unless it has just been asked for one
+    polls: bool = True  # if not, it has only `on_streamed` until the last reading
 
     def within(self, retention_s: float) -> Self:
         """Where stations forget sooner, the last reading finds fewer tasks, so each is read again in time."""
@@ -118,7 +121,9 @@ class LoadClient:
             request = heapq.heappop(self._agenda)[2]
             if request.verb == "retire" and now < self._retire_s.get(request.induct, math.inf):
                 continue
-            requests.append(replace(request, stamp=self._stamps.get(request.to, NO_STAMP)))
+            is_bare = self._config.bare and not request.stale_tries
+            stamp = BARE if is_bare else self._stamps.get(request.to, NO_STAMP)
+            requests.append(replace(request, stamp=stamp))
             if (arrival := request.arrival) and arrival.task not in self._tasks:
                 self._tasks[arrival.task] = _Task(now)
                 self._write(events.Submit(arrival.task, arrival.induct, arrival.eject, arrival.cutoff_s))
@@ -200,7 +205,7 @@ class LoadClient:
         """`retry_after`: whether a 429 came with its header."""
         if stamp is not None:
             self._stamps[request.to] = stamp
-        if answer and answer.code is StatusCode.STALE:
+        if answer and answer.code in (StatusCode.STALE, StatusCode.NEEDS_STAMP):
             if request.stale_tries < _STALE_TRIES:
                 self._plan(now, replace(request, stale_tries=request.stale_tries + 1))
                 return
@@ -235,6 +240,16 @@ class LoadClient:
         elif answer and answer.code is StatusCode.OK and answer.status:
             self._learn(request.arrival.task, answer.status, now)
 
+    def on_streamed(self, induct: NodeId, statuses: Sequence[TaskStatus], asked_s: float, now: float) -> None:
+        """The next outcomes of a station's stream. If there are none, its other tasks were still open."""
+        told = {(status.task_request.barcode, status.task_request.attempt): status for status in statuses}
+        for arrival in self._arrivals:
+            if arrival.induct == induct and (task := self._tasks.get(arrival.task)):
+                if status := told.get((arrival.barcode, arrival.attempt)):
+                    self._learn(arrival.task, status, now)
+                elif not told and task.finished_s > now:
+                    task.open_s = max(task.open_s, asked_s)
+
     def _submitted(
         self, request: Request, arrival: Arrival, answer: TaskResponse | None, now: float, retry_after: bool
     ) -> None:
@@ -252,7 +267,7 @@ class LoadClient:
             self._write(events.Refuse(arrival.task, int(code), retry_after))
             if not task.saved:
                 self._unsettled.discard(arrival.task)
-        if task.saved or unknown:
+        if (task.saved or unknown) and self._config.polls:
             self._plan(self._next_reading_s(request.induct, now), replace(request, verb="read"))
 
     def _read(self, request: Request, arrival: Arrival, answer: TaskResponse | None, now: float) -> None:

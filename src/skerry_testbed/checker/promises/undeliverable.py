@@ -115,19 +115,29 @@ class UndeliverableCauses:
 
     def _never_told(self, agreed: Agreed) -> bool:
         loading = agreed.at == self._submit.induct
-        if self._by - agreed.t < (self._patience_s if loading else self._evidence.start.grace_s):
+        stops = (outage.span for outage in self._outages.of(agreed.at) if outage.kind in STOPS)
+        asked_s = covered_s(gaps(stops), agreed.t, self._by)  # a station that is stopped asks nothing
+        if asked_s < (self._patience_s if loading else self._evidence.start.grace_s):
             return False
         lifts = self._parcel.handovers if loading else self._parcel.drops
         lifted = min((lift.t for lift in lifts if lift.t >= agreed.t), default=math.inf)
         faults = [f for f in self._outages.during(agreed.robot, agreed.t, self._by) if f.kind != "drain"]
-        if any(f.kind in _LOSES_ITS_RECORD and f.start <= self._told_by(agreed, lifted) for f in faults):
-            return True
-        if loading and lifted == math.inf and any(f.kind == "no_sensor" for f in faults):
+        never_picked, no_sensor = loading and lifted == math.inf, any(f.kind == "no_sensor" for f in faults)
+        if never_picked and no_sensor:
             return True  # it has restarted, and nothing bears out its record that it lifted nothing
-        failing = (f.span for f in faults if f.kind == "lift_fails")
-        if covered_s(failing, agreed.t, min(lifted, self._by)) >= _LIFT_PATIENCE_S:
+        # Wherever it has been pushed, an empty deck bears out a record of a pick that is still to be made.
+        losses = ("deck_file_lost",) if never_picked else _LOSES_ITS_RECORD
+        if any(f.kind in losses and f.start <= self._told_by(agreed, lifted) for f in faults):
             return True
-        return bool(faults) and self._told_by(agreed, agreed.t) >= self._since
+        able_from = agreed.t
+        failing = [f.span for f in faults if f.kind == "lift_fails"]
+        if covered_s(failing, agreed.t, min(lifted, self._by)) >= _LIFT_PATIENCE_S:
+            if no_sensor:
+                return True
+            restarts = (f.end for f in faults if f.kind == "crash")
+            given_up = (t for t in restarts if covered_s(failing, agreed.t, t) >= _LIFT_PATIENCE_S)
+            able_from = min(given_up, default=math.inf)
+        return bool(faults) and self._told_by(agreed, able_from) >= self._since
 
     def _told_by(self, agreed: Agreed, start: float) -> float:
         """The end of the first stretch in which no fault kept a transfer from being finished and told."""

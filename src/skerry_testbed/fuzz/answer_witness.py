@@ -1,0 +1,200 @@
+"""Holds each answer about a task against all that clients had been told before its request was sent.
+
+It hears what the load's client gets, and adds reads, lists and repeats of its own, at any station. It also
+follows each station's stream. If the load's client doesn't poll, the stream is all that either of them has.
+No answer may show a task in an earlier state, or with another final outcome, or leave out one that is still
+retained. Nor may it show one that its station has denied since its submission was given up.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import partial
+
+from skerry.induct import InductNode
+from skerry.model.node_names import NodeId, name_of
+from skerry.model.requests import PAGE_MAX, OutcomeListing, Query, TaskListing
+from skerry.model.task_id import NEWEST, TaskId
+from skerry.model.tasks import OUTCOMES, State, StatusCode, TaskResponse, TaskStatus
+from skerry_testbed.fuzz.random_scenario import Case
+from skerry_testbed.fuzz.side_requests import ask
+from skerry_testbed.sim import Simulation
+from skerry_testbed.sim.http import deliver
+from skerry_testbed.world.load_client import Request
+
+_BUSY_S = 150.0  # after this, faults are mostly over, and it asks less often
+_SLOW_CLOCKS = 0.99  # a station measures its retention time by a clock of its own
+_STREAM_LOOKS = 16  # for news, before an idle stream asks again
+_LOOK_MS = 250
+_RECONNECT_MS = 1000
+_ON_THE_BELT, _CARRIED, _UNCONFIRMED, _FINAL = range(4)
+
+
+@dataclass(frozen=True)
+class _Told:
+    at_s: float
+    status: TaskStatus
+    by: str
+
+
+class AnswerWitness:
+    def __init__(self, simulation: Simulation, case: Case, counts: Counter[str]) -> None:
+        self.complaints: list[tuple[str, str]] = []
+        self._simulation = simulation
+        self._counts = counts
+        self._polls = case.config.client.polls
+        self._retained_s = _SLOW_CLOCKS * case.scenario.stations.retention_s
+        self._rng = case.scenario.rng("witness")
+        self._every_ms = self._rng.choice((100, 300, 1000))
+        self._told: defaultdict[TaskId, list[_Told]] = defaultdict(list)  # each step forward
+        self._open_s: dict[TaskId, float] = {}  # it had not ended before this
+        self._denied: set[TaskId] = set()
+        self._saved: list[Request] = []
+        for induct in simulation.fleet_setup.inducts if not self._polls or self._rng.random() < 0.5 else ():
+            simulation.timeline.after(1, partial(self._follow, induct, 0, 0))
+        if self._polls:
+            simulation.timeline.after(self._every_ms, self._question)
+
+    def on_answer(self, request: Request, answer: TaskResponse | None, sent_s: float) -> None:
+        if (arrival := request.arrival) is None:
+            return
+        task = TaskId(arrival.barcode, arrival.attempt, request.induct)
+        if request.verb == "submit":
+            self._open_s.setdefault(task, sent_s)
+        if answer is None:
+            return
+        if answer.code is StatusCode.SAVED:
+            self._saved.append(request)
+        if answer.code is StatusCode.NOT_FOUND and request.verb == "read" and task not in self._told:
+            self._denied.add(task)  # the load's client reads only what it has stopped submitting
+        self._judge(request.verb, request.to, task, sent_s, answer)
+
+    def _question(self) -> None:
+        simulation, rng, now = self._simulation, self._rng, self._simulation.timeline.now
+        simulation.timeline.after(self._every_ms if now < _BUSY_S else 10_000, self._question)
+        if not self._saved:
+            return
+        submission = rng.choice(self._saved)
+        assert submission.arrival
+        barcode, induct = submission.arrival.barcode, submission.induct
+        task = TaskId(barcode, submission.arrival.attempt, induct)
+        to, kind = rng.choice((induct, *simulation.fleet.mirrors[induct])), rng.random()
+        if kind < 0.3:
+            query = Query(induct=induct, limit=PAGE_MAX)
+            on_list = partial(self._on_list, to, induct, now)
+            ask(simulation, to, lambda at, now, reply: at.requests.page(query, now, reply), on_list)
+        elif kind < 0.8:
+            attempt = rng.choice((task.attempt, NEWEST))
+            on_read = partial(self._judge, "read", to, TaskId(barcode, attempt, induct), now)
+            ask(
+                simulation,
+                to,
+                lambda at, now, reply: at.requests.read(induct, barcode, now, reply, attempt),
+                on_read,
+            )
+        elif now < self._open_s[task] + self._retained_s:
+            # With a stamp that has been used, a repeat of a task that has been forgotten saves nothing.
+            on_repeat = partial(self._judge, "repeat", induct, task, now)
+            ask(simulation, induct, lambda at, now, reply: deliver(submission, reply, at, now), on_repeat)
+
+    def _follow(self, induct: NodeId, cursor: int, failures: int) -> None:
+        """As `/v1/outcomes` and its client do. A mirror serves the stream of a station that is retired."""
+        simulation, sent_s = self._simulation, self._simulation.timeline.now
+        sources = (induct, *simulation.fleet.mirrors[induct])
+        source = failures % len(sources)
+
+        def on_batch(batch: OutcomeListing | None) -> None:
+            if batch is None or batch.code is not StatusCode.OK:
+                simulation.timeline.after(_RECONNECT_MS, partial(self._follow, induct, cursor, source + 1))
+                return
+            statuses = [outcome.status for outcome in batch.outcomes]
+            self._shown("stream", sources[source], sent_s, statuses)
+            if not self._polls:
+                simulation.client.on_streamed(induct, statuses, sent_s, simulation.timeline.now)
+            wait(batch.outcomes[-1].cursor if batch.outcomes else cursor, _STREAM_LOOKS)
+
+        def wait(cursor: int, looks: int) -> None:
+            station = simulation.hosts[sources[source]].node
+            if (
+                looks
+                and isinstance(station, InductNode)
+                and not station.requests.has_outcomes(cursor, induct)
+            ):
+                simulation.timeline.after(_LOOK_MS, partial(wait, cursor, looks - 1))
+            else:
+                self._follow(induct, cursor, source)
+
+        def request(station: InductNode, now: float, reply: Callable[[OutcomeListing], None]) -> None:
+            station.requests.outcomes(cursor, PAGE_MAX, now, reply, induct)
+
+        ask(simulation, sources[source], request, on_batch)
+
+    def _on_list(self, by: NodeId, induct: NodeId, sent_s: float, listing: TaskListing | None) -> None:
+        if listing and listing.code is StatusCode.OK:
+            owed = [task for task in self._told if task.induct == induct]
+            self._shown("list", by, sent_s, listing.tasks, owed)
+
+    def _judge(self, verb: str, by: NodeId, task: TaskId, sent_s: float, answer: TaskResponse | None) -> None:
+        if answer is None or not (answer.status or answer.code is StatusCode.NOT_FOUND):
+            return
+        owed = [task]
+        if verb == "read" and (answer.status or task.attempt == NEWEST):
+            attempts = (one for one in self._told if (one.barcode, one.induct) == (task.barcode, task.induct))
+            owed = [one for one in attempts if task.attempt == NEWEST or one.attempt <= task.attempt]
+        self._counts["answer: with earlier attempts"] += bool(answer.earlier)
+        self._shown(verb, by, sent_s, [answer.status, *answer.earlier] if answer.status else [], owed)
+
+    def _shown(
+        self,
+        verb: str,
+        by: NodeId,
+        sent_s: float,
+        statuses: Iterable[TaskStatus],
+        owed: Iterable[TaskId] = (),
+    ) -> None:
+        """An answer has these tasks, and should have those that are `owed`."""
+        now, answer = self._simulation.timeline.now, f"a {verb} at {name_of(by)}"
+        shown = {TaskId(s.task_request.barcode, s.task_request.attempt, s.induct): s for s in statuses}
+        for task in dict.fromkeys((*shown, *owed)):
+            status = shown.get(task)
+            self._counts[f"answer: {verb}{' at a mirror' * (by != task.induct)}"] += 1
+            earlier = [told for told in self._told.get(task, ()) if told.at_s < sent_s]
+            if earlier and self._goes_back(task, earlier[-1].status, status):
+                told = earlier[-1]
+                before = f"{told.by} had said {_words(told.status)} at {told.at_s:.3f} s"
+                self._complain("goes back", task, f"{answer} said {_words(status)}, but {before}")
+            if status is None:
+                continue
+            if task in self._denied:
+                self._complain("404 undone", task, f"{answer} said {_words(status)}, after a 404")
+            if _stage(status) < _UNCONFIRMED:
+                self._open_s[task] = max(self._open_s[task], sent_s)
+            if task not in self._told or _stage(status) > _stage(self._told[task][-1].status):
+                self._told[task].append(_Told(now, status, answer))
+
+    def _goes_back(self, task: TaskId, before: TaskStatus, status: TaskStatus | None) -> bool:
+        if status is None:
+            return self._simulation.timeline.now < self._open_s[task] + self._retained_s
+        if _stage(before) == _FINAL:
+            return _words(status) != _words(before)
+        is_rerouted = status.task_request.eject != before.task_request.eject
+        return _stage(status) < _stage(before) or (_stage(before) == _CARRIED and is_rerouted)
+
+    def _complain(self, clause: str, task: TaskId, story: str) -> None:
+        if all(clause != other for other, _ in self.complaints):
+            self.complaints.append(
+                (clause, f"{clause} at {self._simulation.timeline.now:.3f} s: {task.name}: {story}")
+            )
+
+
+def _stage(status: TaskStatus) -> int:
+    if status.state in OUTCOMES:
+        return _UNCONFIRMED if status.reason == "unconfirmed" else _FINAL
+    return _CARRIED if status.state is State.PICKED_UP else _ON_THE_BELT
+
+
+def _words(status: TaskStatus | None) -> str:
+    if status is None:
+        return "that there is no such task"
+    reason = f" ({status.reason})" if status.reason else ""
+    return f"{status.state.value}{reason} for {name_of(status.task_request.eject)}"

@@ -1,0 +1,100 @@
+"""What the later ranges of seeds add to a `random_scenario`. A seed keeps the case that it has always had.
+
+from 100,000,000   the shipped drivers make the transfers
+from 200,000,000   every answer is cross-examined, and robots are drained through the stations. Some cases
+                   have the shipped drivers, a client with no stamps or one that only follows the stream,
+                   faults that never heal, or a few robots on a large floor
+from 300,000,000   promises 3, 4 and 5 are judged while the site is changed too. Some cases have a crowd,
+                   or logical clocks that are far apart
+"""
+
+import dataclasses
+from collections.abc import Sequence
+from random import Random
+
+from msgspec.structs import replace
+
+from skerry_testbed.fuzz.random_scenario import Case, draw_case, draw_floor
+from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED
+from skerry_testbed.world.scenario import FaultKind, FaultSpec, Target
+
+FIRST_HARSH_SEED = 200_000_000
+FIRST_AUCTION_SEED = 300_000_000
+
+# An induct station's radio may die, but not the station: `draw_case` already loses the one that may be lost.
+_FOR_GOOD: tuple[tuple[FaultKind, Target], ...] = (
+    ("crash", "robot"),
+    ("pause", "robot"),
+    ("mute", "robot"),
+    ("deaf", "robot"),
+    ("split", "robot"),
+    ("mute", "induct"),
+    ("deaf", "induct"),
+    ("crash", "eject"),
+    ("pause", "eject"),
+)
+_AGES_S = (0.0, 1e3, 1e6, 1e8)
+
+
+def with_harsh_cases(seeds: Sequence[int]) -> list[int]:
+    """These seeds, and a harsh one for every fourth of those in the first range."""
+    return [*seeds, *(FIRST_HARSH_SEED + seed for seed in seeds if seed % 4 == 2 and 0 <= seed < FIRST_SEED)]
+
+
+def draw_any_case(seed: int) -> Case:
+    case, rng = draw_case(seed), Random(f"harshness/{seed}")
+    if seed >= FIRST_AUCTION_SEED:
+        return _for_the_auction(case, rng)
+    if seed >= FIRST_HARSH_SEED:
+        return _for_the_stations(case, rng)
+    return dataclasses.replace(case, slow_transfers=seed >= FIRST_SEED)
+
+
+def _for_the_stations(case: Case, rng: Random) -> Case:
+    client = replace(case.config.client, bare=rng.random() < 0.5, polls=rng.random() < 0.75)
+    config, slow_transfers = replace(case.config, client=client), rng.random() < 0.3
+    case = dataclasses.replace(case, config=config, slow_transfers=slow_transfers, cross_examined=True)
+    for share, worsen in ((0.15, _far_apart), (0.25, _never_healing)):
+        if rng.random() < share:
+            case = dataclasses.replace(worsen(case, rng), has_deadline=False)
+    return case
+
+
+def _far_apart(case: Case, rng: Random) -> Case:
+    """Two or three robots, which seldom hear each other or any station."""
+    scenario, floor = case.scenario, case.floor
+    while len((large := draw_floor(rng, (80, 250), (3, 40))).inducts) != len(floor.inducts):
+        pass  # the faults were drawn for so many
+    robots = min(scenario.fleet.robots, rng.randint(2, 3))
+    scenario = replace(scenario, fleet=replace(scenario.fleet, robots=robots), battery=None)
+    return dataclasses.replace(case, scenario=scenario, floor=large)
+
+
+def _never_healing(case: Case, rng: Random) -> Case:
+    """Unlike those of `draw_case`, these may hit every robot, every radio or every chute."""
+    scenario = case.scenario
+    most = {
+        "robot": scenario.fleet.robots,
+        "induct": len(case.floor.inducts),
+        "eject": len(case.floor.ejects),
+    }
+    faults = (
+        FaultSpec(
+            at_s=rng.uniform(0, scenario.duration_s),
+            kind=kind,
+            target=target,
+            count=rng.choice((most[target], rng.randint(1, most[target]))),
+        )
+        for kind, target in rng.sample(_FOR_GOOD, rng.randint(1, 2))
+    )
+    return dataclasses.replace(case, scenario=replace(scenario, fault=(*scenario.fault, *faults)))
+
+
+def _for_the_auction(case: Case, rng: Random) -> Case:
+    scenario, ages_s = case.scenario, _AGES_S if rng.random() < 0.4 else ()
+    if rng.random() < 0.2:  # the load stays as it is, so most of them stand idle
+        scenario = replace(scenario, fleet=replace(scenario.fleet, robots=rng.randint(25, 60)))
+    if ages_s:  # so that a clock can be ahead of a fleet that is at work
+        restart = FaultSpec(at_s=rng.uniform(0, scenario.duration_s), kind="crash", target="robot", for_s=1.0)
+        scenario = replace(scenario, fault=(*scenario.fault, restart))
+    return dataclasses.replace(case, scenario=scenario, judged_in_full=True, ages_s=ages_s)
