@@ -20,7 +20,7 @@ from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.fuzz.side_requests import ask
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.http import deliver
-from skerry_testbed.world.load_client import Request
+from skerry_testbed.world.load_client import ANSWER_S, Request
 
 _BUSY_S = 150.0  # after this, faults are mostly over, and it asks less often
 _SLOW_CLOCKS = 0.99  # a station measures its retention time by a clock of its own
@@ -47,7 +47,7 @@ class AnswerWitness:
         self._rng = case.scenario.rng("witness")
         self._every_ms = self._rng.choice((100, 300, 1000))
         self._told: defaultdict[TaskId, list[_Told]] = defaultdict(list)  # each step forward
-        self._open_s: dict[TaskId, float] = {}  # it had not ended before this
+        self._open_s: defaultdict[TaskId, float] = defaultdict(float)  # it had not ended before this
         self._denied: set[TaskId] = set()
         self._saved: list[Request] = []
         for induct in simulation.fleet_setup.inducts if not self._polls or self._rng.random() < 0.5 else ():
@@ -92,8 +92,7 @@ class AnswerWitness:
                 lambda at, now, reply: at.requests.read(induct, barcode, now, reply, attempt),
                 on_read,
             )
-        elif now < self._open_s[task] + self._retained_s:
-            # With a stamp that has been used, a repeat of a task that has been forgotten saves nothing.
+        elif now + ANSWER_S < self._open_s[task] + self._retained_s:  # or it might be saved anew
             on_repeat = partial(self._judge, "repeat", induct, task, now)
             ask(simulation, induct, lambda at, now, reply: deliver(submission, reply, at, now), on_repeat)
 
