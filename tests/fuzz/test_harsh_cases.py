@@ -25,7 +25,7 @@ def a_bare_write_that_is_taken_for_new(patch):
     patch.setattr(
         Stamps, "admit", lambda self, what, stamp: admit(self, what, None if stamp == BARE else stamp)
     )
-    patch.setattr(Refusals, "may_include", lambda self, subject, now: False)
+    patch.setattr(Refusals, "may_include", lambda *_: False)
 
 
 def asking_no_quorum(patch, is_hasty):

@@ -45,9 +45,9 @@ class DrainOperator:
         self._serving: list[InductNode] = []
         self._serving_since_s = 0.0
         robots = simulation.fleet_setup.robots
-        for robot in rng.sample(robots, min(rng.choice((0, 1, 1, 2)), len(robots))):
-            wishes = [*(rng.random() < 0.7 for _ in range(rng.randint(1, 4))), False]
-            self._later(rng.uniform(0, case.scenario.duration_s), partial(self._want, robot, wishes))
+        self._chosen = rng.sample(robots, min(rng.choice((0, 1, 2, 3)), len(robots)))
+        for _ in self._chosen:
+            self._later(rng.uniform(0.5, 1) * case.scenario.duration_s, self._begin)
 
     @property
     def held(self) -> int:
@@ -58,6 +58,8 @@ class DrainOperator:
     def watch(self) -> None:
         """Call it every second."""
         simulation, inducts = self._simulation, self._simulation.fleet_setup.inducts
+        if simulation.wire_is_split:  # which is when stations can be played off against each other
+            self._begin()
         serving = {induct: station for induct in inducts if (station := self._if_serving(induct))}
         if list(serving.values()) != self._serving or simulation.wire_is_split:
             self._serving, self._serving_since_s = list(serving.values()), self._now
@@ -75,6 +77,12 @@ class DrainOperator:
                     if (robot in station.drained_robots()) != wish.drained:
                         story = f"{wanted} was acknowledged at {wish.since_s:.3f} s"
                         self._complain("drain undone", f"{story}, but {name_of(induct)} says otherwise")
+
+    def _begin(self) -> None:
+        """On the next of its robots, if any is left. Each ends up in service."""
+        if self._chosen:
+            rng = self._rng
+            self._want(self._chosen.pop(), [*(rng.random() < 0.7 for _ in range(rng.randint(1, 4))), False])
 
     def _want(self, robot: NodeId, wishes: list[bool]) -> None:
         self._wishes[robot] = _Wish(wishes[0], self._now)
@@ -98,7 +106,7 @@ class DrainOperator:
             if answer and answer.code is StatusCode.OK:
                 self._wishes[robot] = _Wish(wishes[0], self._now, acknowledged=True)
                 if wishes[1:]:
-                    self._later(rng.uniform(0, rng.choice((1, 40))), partial(self._want, robot, wishes[1:]))
+                    self._later(rng.uniform(0, rng.choice((1, 1, 40))), partial(self._want, robot, wishes[1:]))
             elif answer and answer.code in (StatusCode.STALE, StatusCode.NEEDS_STAMP):
                 self._send(robot, wishes, induct, stamp_of_answer)
             else:

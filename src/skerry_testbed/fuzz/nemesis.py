@@ -176,7 +176,7 @@ def plan_wire_split(simulation: Simulation, case: Case, counts: Counter[str]) ->
     """Splits the stations' wire in two, often for longer than any timeout, and then heals it. Not where a
     station is lost, since an operator who retires one across a split has a loss to accept."""
     rng, fleet_setup = case.scenario.rng("wire split"), simulation.fleet_setup
-    if case.loses_a_station or rng.random() >= _SHARE_WITH_WIRE_SPLIT:
+    if case.loses_a_station or rng.random() >= _SHARE_WITH_WIRE_SPLIT * (2 if case.cross_examined else 1):
         return
     side = rng.sample(fleet_setup.inducts, max(len(fleet_setup.inducts) // 2, 1))
     side += [eject for eject in fleet_setup.ejects if rng.random() < 0.5]
