@@ -106,7 +106,9 @@ class DrainOperator:
             if answer and answer.code is StatusCode.OK:
                 self._wishes[robot] = _Wish(wishes[0], self._now, acknowledged=True)
                 if wishes[1:]:
-                    self._later(rng.uniform(0, rng.choice((1, 1, 40))), partial(self._want, robot, wishes[1:]))
+                    self._later(
+                        rng.uniform(0, rng.choice((1, 1, 40))), partial(self._want, robot, wishes[1:])
+                    )
             elif answer and answer.code in (StatusCode.STALE, StatusCode.NEEDS_STAMP):
                 self._send(robot, wishes, induct, stamp_of_answer)
             else:

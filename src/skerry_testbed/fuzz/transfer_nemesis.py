@@ -23,7 +23,7 @@ from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import DiskFate, FaultKind, FaultSpec
 
 FIRST_SEED = 100_000_000
-"""Seeds from here on are this nemesis's. Those below keep the cases that they have always had."""
+"""The first of this nemesis's seeds. Those below keep the cases that they have always had."""
 
 _REPAIR_AFTER_S = 40.0
 _STEPS: tuple[tuple[Kind, Port], ...] = (
