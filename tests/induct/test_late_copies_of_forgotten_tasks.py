@@ -1,0 +1,25 @@
+"""A late copy of a submission saves nothing, even if its task has ended and been forgotten meanwhile."""
+
+from skerry.model.tasks import BARE, StatusCode
+from tests.induct.fake_site import HOME, FakeSite
+from tests.induct.test_late_copies import P, stamp
+from tests.known_issues import expect, known_issue
+
+
+def late_copy_after_two_minutes(*, stamped: bool) -> StatusCode:
+    site = FakeSite(robots=0, retention_s=30.0)
+    sent_with = stamp(site) if stamped else BARE
+    assert site.ask(HOME, "submit", P, stamp=sent_with).code is StatusCode.SAVED
+    assert site.ask(HOME, "cancel", "p").code is StatusCode.OK
+    site.run(120)
+    return site.ask(HOME, "submit", P, stamp=sent_with).code
+
+
+def test_a_stamped_copy_is_stale() -> None:
+    assert late_copy_after_two_minutes(stamped=True) is StatusCode.STALE
+
+
+@known_issue(216, "a task that is pruned leaves nothing by which to know a bare copy of its submission")
+def test_a_bare_copy_needs_a_stamp() -> None:
+    code = late_copy_after_two_minutes(stamped=False)
+    expect(code is not StatusCode.SAVED, code)
