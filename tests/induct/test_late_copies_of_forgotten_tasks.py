@@ -3,7 +3,6 @@
 from skerry.model.tasks import BARE, StatusCode
 from tests.induct.fake_site import HOME, FakeSite
 from tests.induct.test_late_copies import P, stamp
-from tests.known_issues import expect, known_issue
 
 
 def late_copy_after_two_minutes(*, stamped: bool) -> StatusCode:
@@ -19,7 +18,5 @@ def test_a_stamped_copy_is_stale() -> None:
     assert late_copy_after_two_minutes(stamped=True) is StatusCode.STALE
 
 
-@known_issue(216, "a task that is pruned leaves nothing by which to know a bare copy of its submission")
 def test_a_bare_copy_needs_a_stamp() -> None:
-    code = late_copy_after_two_minutes(stamped=False)
-    expect(code is not StatusCode.SAVED, code)
+    assert late_copy_after_two_minutes(stamped=False) is StatusCode.NEEDS_STAMP

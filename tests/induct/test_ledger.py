@@ -338,7 +338,8 @@ def test_a_mirror_whose_disk_keeps_failing_stops_taking_copies_and_recovers(
     site.hardware[SECOND].failing = ""
     site.submit("last")
     site.run(40)
-    assert [barcode_of(key) for key in site.hardware[SECOND].table if key[-1] != "/"] == [f"{HOME}/last"]
+    tasks = [key for key in site.hardware[SECOND].table if key[-1] != "/" and "/refusals/" not in key]
+    assert list(map(barcode_of, tasks)) == [f"{HOME}/last"]
 
 
 def test_idle_stations_send_only_heartbeats_and_write_nothing() -> None:
