@@ -9,9 +9,11 @@ and it then shows the same damage again. Any other failure ends the start, and t
 
 SQLite takes a damaged log for one that a crash has cut short, and a file of no bytes for a new one. So each
 commit stores its number, and once it is synced, that number is also written to a *count file* beside it.
-A file with fewer commits than that has lost some, and is corrupt. A crash or a power cut can only leave the
-count file behind or torn, and then it proves nothing. So it is synced only where a loss has to be noticed.
-Nor does it prove anything of a file that an older release has made, whose entries come with no number.
+A file with fewer commits than that has lost some, and is corrupt. The count proves nothing of a file that
+an older release has made, whose entries come with no number, so such a file takes no change until it has one.
+
+A power cut can leave a count behind or torn. So the count file holds it twice, in two *slots*. Where a loss
+has to be noticed, one slot is synced before the other is written, and two bad slots are corruption too.
 """
 
 import glob
@@ -45,6 +47,7 @@ _KEPT_ASIDE = 3
 _READ_BYTES = 1 << 20
 _COMMITS_KEY = "disk/commits"
 _COUNT_BYTES = 8
+_SLOTS = (0, 4096)  # in blocks of their own, so that one torn write can't spoil both
 _PROBE_EVERY_S = 5.0
 _SETUP = """
 PRAGMA locking_mode = EXCLUSIVE;
@@ -69,11 +72,14 @@ class SqliteDisk:
     def __init__(self, path: Path, *, syncs_count: bool = False) -> None:
         self._path, self._syncs_count = path, syncs_count
         self._failing, self._tried_at = False, -inf
+        self._is_counting = False
+        self._slots = list(_SLOTS)  # the first may not have been synced
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
-            self._db = _open_or_replace(path)
-            self._commits = max(_commits_in(self._db), _read_count(path))
-            self._number_the_file()
+            self._db = _open_or_replace(path, syncs_count)
+            self._commits = max(_commits_in(self._db), _read_count(path) or 0)
+            with suppress(DiskError):
+                self._begin_counting()
             self.follows_corrupt_file = bool(_files_set_aside(path))
         except (OSError, sqlite3.Error, _Corrupt) as error:
             hint = " (is this node running already?)" if "locked" in str(error) else ""
@@ -88,8 +94,42 @@ class SqliteDisk:
             raise RunFailed(f"{self._path}: can't read the node's disk: {error}") from None
 
     def commit(self, changes: Mapping[str, bytes | None]) -> None:
-        self._commits += 1
         self._failing, self._tried_at = True, time.monotonic()
+        if not self._is_counting:
+            self._begin_counting()
+        self._write(changes)
+        try:
+            self._write_count()
+        except OSError as error:
+            if self._syncs_count:
+                raise DiskError(str(error)) from error
+        self._failing = False
+
+    def is_writable(self) -> bool:
+        """Unless a recent commit has shown it, it tries one that holds only its own number."""
+        if time.monotonic() - self._tried_at >= _PROBE_EVERY_S:
+            with suppress(DiskError):
+                self.commit({})
+        return not self._failing
+
+    def close(self) -> None:
+        self._db.close()
+
+    def _begin_counting(self) -> None:
+        """With its number only in its log, a file that lost the log would pass for an older release's."""
+        try:
+            if _is_unnumbered(self._db):
+                self._write({})
+            if self._commits:
+                self._db.execute("PRAGMA wal_checkpoint")
+            if self._syncs_count:
+                _replace_count_file(self._path, _commits_in(self._db))
+        except (OSError, sqlite3.Error) as error:
+            raise DiskError(str(error)) from error
+        self._is_counting = True
+
+    def _write(self, changes: Mapping[str, bytes | None]) -> None:
+        self._commits += 1
         db, count = self._db, self._commits.to_bytes(_COUNT_BYTES)
         try:
             db.execute("BEGIN IMMEDIATE")
@@ -104,31 +144,23 @@ class SqliteDisk:
             with suppress(sqlite3.Error):
                 db.rollback()
             raise DiskError(str(error)) from error
-        self._failing = False
-        _write_count(self._path, count, self._syncs_count)
 
-    def is_writable(self) -> bool:
-        """Unless a recent commit has shown it, it tries one that holds only its own number."""
-        if time.monotonic() - self._tried_at >= _PROBE_EVERY_S:
-            with suppress(DiskError):
-                self.commit({})
-        return not self._failing
-
-    def close(self) -> None:
-        self._db.close()
-
-    def _number_the_file(self) -> None:
-        """With its number only in its log, a file that lost the log would pass for an older release's."""
-        with suppress(DiskError, sqlite3.Error):
-            if _is_unnumbered(self._db):
-                self.commit({})
-            if self._commits:
-                self._db.execute("PRAGMA wal_checkpoint")
+    def _write_count(self) -> None:
+        """The slots take turns at being first, so that one sync a commit keeps one of them out of danger."""
+        descriptor = os.open(_count_file(self._path), os.O_WRONLY | os.O_CREAT, 0o644)
+        try:
+            os.pwrite(descriptor, _slot(self._commits), self._slots[0])
+            if self._syncs_count:
+                os.fsync(descriptor)
+            self._slots.reverse()
+            os.pwrite(descriptor, _slot(self._commits), self._slots[0])
+        finally:
+            os.close(descriptor)
 
 
-def _open_or_replace(path: Path) -> sqlite3.Connection:
+def _open_or_replace(path: Path, count_is_synced: bool) -> sqlite3.Connection:
     try:
-        return _open(path)
+        return _open(path, count_is_synced)
     except _Corrupt as damage:
         why = str(damage)
     except sqlite3.Error as error:
@@ -137,12 +169,12 @@ def _open_or_replace(path: Path) -> sqlite3.Connection:
         raise
     _read_through(path)
     try:
-        return _open(path)
+        return _open(path, count_is_synced)
     except _Corrupt as damage:
         if str(damage) != why:
             raise
     log.error("disk_corrupt", extra={"why": why, "set_aside": str(_set_aside(path))})
-    return _open(path)
+    return _open(path, count_is_synced)
 
 
 def _read_through(path: Path) -> None:
@@ -153,13 +185,17 @@ def _read_through(path: Path) -> None:
                 os.pread(file.fileno(), _READ_BYTES, offset)
 
 
-def _open(path: Path) -> sqlite3.Connection:
+def _open(path: Path, count_is_synced: bool) -> sqlite3.Connection:
     db = sqlite3.connect(path, isolation_level=None, timeout=1.0)
     try:
         db.executescript(_SETUP)
         verdict = _inspect(db)
-        if verdict == "ok" and (found := _commits_in(db)) < (made := _read_count(path)):
-            verdict = "ok" if _is_unnumbered(db) else f"it holds only {found} of its {made} commits"
+        if verdict == "ok" and not _is_unnumbered(db):
+            found, made = _commits_in(db), _read_count(path)
+            if made is None and count_is_synced:
+                verdict = "its count file is damaged, so it may have lost commits"
+            elif found < (made or 0):
+                verdict = f"it holds only {found} of its {made} commits"
     except OSError:
         db.close()
         raise
@@ -208,27 +244,36 @@ def _count_file(path: Path) -> Path:
     return Path(f"{path}-count")
 
 
-def _with_checksum(count: bytes) -> bytes:
+def _slot(commits: int) -> bytes:
+    count = commits.to_bytes(_COUNT_BYTES)
     return count + zlib.crc32(count).to_bytes(4)
 
 
-def _read_count(path: Path) -> int:
-    """0 if the count file is missing or torn."""
-    with suppress(FileNotFoundError):
+def _read_count(path: Path) -> int | None:
+    """None if both slots are bad. With no count file, as an older release leaves it, the count is 0."""
+    try:
         data = _count_file(path).read_bytes()
-        if data.startswith(_with_checksum(count := data[:_COUNT_BYTES])):
-            return int.from_bytes(count)
-    return 0
+    except FileNotFoundError:
+        return 0
+    counts = {offset: int.from_bytes(data[offset : offset + _COUNT_BYTES]) for offset in _SLOTS}
+    return max((n for offset, n in counts.items() if data.startswith(_slot(n), offset)), default=None)
 
 
-def _write_count(path: Path, count: bytes, sync: bool) -> None:
-    """In place, so that a kill leaves the old count or the new. If it fails, the commit still stands."""
-    flags = os.O_WRONLY | os.O_CREAT
-    with suppress(OSError), os.fdopen(os.open(_count_file(path), flags, 0o644), "wb") as file:
-        file.write(_with_checksum(count))
-        if sync:
-            file.flush()
-            os.fsync(file.fileno())
+def _replace_count_file(path: Path, commits: int) -> None:
+    """In one step, so that no power cut leaves a new count file with two bad slots."""
+    draft = Path(f"{path}-count.new")
+    with draft.open("wb") as file:
+        for offset in _SLOTS:
+            file.seek(offset)
+            file.write(_slot(commits))
+        file.flush()
+        os.fsync(file.fileno())
+    draft.rename(_count_file(path))
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
 
 
 def _files_set_aside(path: Path) -> list[Path]:
