@@ -7,7 +7,7 @@ import pytest
 
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Query
-from skerry.model.tasks import State, StatusCode, TaskRequest
+from skerry.model.tasks import State, StatusCode, TaskRequest, TaskResponse
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite, on_time
 from tests.induct.fakes import FakeHardware
 from tests.known_issues import expect, known_issue
@@ -68,9 +68,30 @@ class TestLists:
         site = FakeSite(inducts=2, robots=0)
         site.submit("p")
         site.crash(HOME)
-        site.ask(FIRST, "retire", HOME, accept_loss=True)
+        assert site.ask(FIRST, "retire", HOME, accept_loss=True).code is StatusCode.OK
         site.run(60)
         assert listed(site, FIRST) == {"p": "undeliverable"}
+        assert site.outcome("p", FIRST) == "induct_retired"
+
+    def test_until_then_it_gives_no_list_and_says_whom_it_waits_for(self) -> None:
+        site = FakeSite(inducts=2, robots=0)
+        site.submit("p")
+        assert listed(site, FIRST) == {"p": "waiting"}
+        site.crash(HOME)
+        for wait_s in (0, 60):
+            site.run(wait_s)
+            page = site.get(FIRST, "page", Query(induct=HOME))
+            assert (page.code, page.tasks) == (503, ()) and "waiting for induct-0" in page.detail
+        site.start(HOME)
+        site.run(1)
+        assert listed(site, FIRST) == {"p": "waiting"}
+
+    def test_of_two_mirrors_each_lists_the_tasks_of_their_dead_station_at_once(self) -> None:
+        site = FakeSite(inducts=3, robots=0)
+        site.submit("p")
+        site.run(2)
+        site.crash(HOME)
+        assert listed(site, FIRST) == listed(site, HOME + 2) == {"p": "waiting"}
 
 
 class TestStream:
@@ -312,6 +333,53 @@ def test_tasks_can_be_read_while_every_disk_is_full(inducts: int, dead: int) -> 
         assert site.outcome("p") == "waiting"
 
 
+@pytest.mark.parametrize("inducts", [1, 2, 3, 6])
+@pytest.mark.parametrize("full", [slice(None), slice(1), slice(1, None)], ids=["all", "its own", "mirrors"])
+def test_a_write_that_waits_for_room_holds_up_only_the_reads_of_its_own_task(
+    inducts: int, full: slice
+) -> None:
+    site = FakeSite(inducts, robots=0)
+    assert site.submit("p") == site.submit("cancelled") == StatusCode.SAVED
+    site.run(10)
+    for station in site.inducts[full]:
+        site.hardware[station].failing = "unwritten"
+    is_stuck = bool(site.inducts[full])
+    assert site.ask(HOME, "cancel", "cancelled").code == (503 if is_stuck else 200)
+    for _ in range(10):
+        site.run(3.3)
+        assert {site.outcome("p", at) for at in site.inducts} == {"waiting"}
+        assert site.ask(HOME, "read", HOME, "cancelled").code == (503 if is_stuck else 200)
+    for station in site.inducts:
+        site.hardware[station].failing = ""
+    site.run(5)
+    assert site.outcome("cancelled") == "cancelled"
+
+
+def test_a_row_that_is_on_no_disk_is_not_committed_by_the_probes_of_reads() -> None:
+    site = FakeSite(inducts=3, robots=0)
+    site.submit("p")
+    site.run(2)
+    for mirror in site.inducts[1:]:
+        site.hardware[mirror].failing = "unwritten"
+    assert site.ask(HOME, "cancel", "p").code is StatusCode.UNAVAILABLE
+    assert {site.ask(at, "read", HOME, "p").code for at in site.inducts * 2} == {StatusCode.UNAVAILABLE}
+
+
+def test_a_station_that_restarts_with_a_full_disk_says_so_and_its_mirrors_answer() -> None:
+    """It can't promise to a new generation, and so can't know that its disk is not an old one."""
+    site = FakeSite(inducts=6, robots=0)
+    site.submit("p")
+    site.hardware[HOME].failing = "unwritten"
+    site.restart(HOME)
+    for _ in range(10):
+        site.run(3.3)
+        assert "disk is full" in site.ask(HOME, "read", HOME, "p").detail
+        assert site.outcome("p", FIRST) == "waiting"
+    site.hardware[HOME].failing = ""
+    site.run(5)
+    assert site.outcome("p") == "waiting"
+
+
 def test_a_read_does_not_make_a_station_ready_whose_mirror_has_a_full_disk() -> None:
     site = FakeSite(inducts=3, robots=0)
     assert site.submit("p") is StatusCode.SAVED
@@ -377,10 +445,18 @@ class TestOldCopy:
         assert site.ask(HOME, "read", HOME, "saved").code is StatusCode.UNAVAILABLE
         assert site.submit("cancelled") is StatusCode.UNAVAILABLE
 
-    def test_it_hands_out_no_cancelled_parcel(self, site: FakeSite) -> None:
-        belt = site.hardware[HOME]
-        load = belt.hand_over
-        belt.hand_over = lambda task, *more: task in belt.parcels and load(task, *more)  # type: ignore[method-assign]
-        site.start(0)
-        site.run(10)
-        assert site.counts["belt_refused"] and not site.handovers
+    def test_the_belt_has_no_cancelled_parcel_left_for_it(self) -> None:
+        """Nothing can keep it from ordering a loading, so the parcel has to be gone before the 200."""
+        site = FakeSite(inducts=6, robots=0)
+        site.submit("p")
+        site.restart(HOME, "empty")
+        site.run(1)
+        belt, seen = site.hardware[HOME], []
+
+        def look(answer: TaskResponse) -> None:
+            seen.append((answer.code, list(belt.belt)))
+
+        assert list(belt.belt) == ["p"]
+        site.call(HOME, lambda spare, now: spare.requests.cancel("p", now, look))
+        site.run(1)
+        assert seen == [(200, [])]

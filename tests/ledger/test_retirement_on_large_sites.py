@@ -1,8 +1,9 @@
 """A retirement works however many stations a site has, or has had."""
 
+import pytest
+
 from skerry.model.tasks import OUTCOMES, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
-from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import retire
 
 
@@ -34,7 +35,6 @@ def test_and_across_stations_that_are_dead() -> None:
     assert status.state in OUTCOMES, f"the retired station's task is still {status.state}"
 
 
-@known_issue(176, "the ring does not close over stations that die when nobody has news for them")
 def test_a_new_disk_learns_of_a_retirement_though_its_neighbours_have_died_since() -> None:
     site, lonely, retired = FakeSite(20, robots=0, trip_m=30, replace_after_s=10.0), HOME + 5, HOME + 15
     site.crash(retired)
@@ -46,7 +46,41 @@ def test_a_new_disk_learns_of_a_retirement_though_its_neighbours_have_died_since
     site.restart(lonely, "empty")
     site.run(30)
     assert site.get(lonely, "health").ready
-    expect(retired in site.nodes[lonely]._registry.retired, "it takes the retired station to be in service")
+    assert retired in site.nodes[lonely]._registry.retired, "it takes the retired station to be in service"
+
+
+@pytest.mark.parametrize("stations", [6, 7])
+def test_a_retired_station_s_tasks_end_though_its_first_mirror_is_dead_too(stations: int) -> None:
+    site, left = FakeSite(stations, robots=0), HOME + 2
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(2)
+    site.crash(HOME)
+    site.crash(HOME + 1)
+    assert retire(site, HOME, left).code is StatusCode.OK
+    site.run(60)
+    assert site.outcome("p", left) == "induct_retired"
+    site.start(HOME + 1)
+    site.run(10)
+    assert site.outcome("p", HOME + 1) == "induct_retired"
+    assert len(site.get(left, "outcomes", 0, 9, induct=HOME).outcomes) == 1
+
+
+@pytest.mark.parametrize(("stations", "dead"), [(6, [1]), (7, [1]), (14, [10, 11, 12, 13, 1])])
+def test_and_though_that_mirror_dies_after_it_has_taken_over(stations: int, dead: list[int]) -> None:
+    """On the largest site, no other ledger gives the second mirror a reason to ask the first anything."""
+    site, left = FakeSite(stations), HOME + 2
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(3)
+    site.crash(0)
+    site.crash(HOME)
+    assert retire(site, HOME, left).code is StatusCode.OK
+    site.run(10)
+    assert site.outcome("p", left) == "picked_up"
+    site.run(2)
+    for number in dead:
+        site.crash(HOME + number)
+    site.run(360)
+    assert site.outcome("p", left) == "carrier_lost"
 
 
 def test_one_dead_station_of_250_can_be_retired() -> None:

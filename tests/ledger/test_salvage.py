@@ -11,6 +11,7 @@ from tests.ledger.test_changed_sites import cut, retire
 from tests.ledger.test_saved_retirements import losing_service_states
 
 FAR, NEAR = [HOME + number for number in range(4)], HOME + 4
+STALE, LEFT = FAR[1], NEAR + 1
 
 
 def read(site: FakeSite, at: int, barcode: str) -> str:
@@ -31,10 +32,10 @@ def write_off(site: FakeSite) -> None:
     site.run(10)
 
 
-def heal(site: FakeSite) -> None:
+def heal(site: FakeSite, at: int = NEAR) -> None:
     site.parted.clear()
     site.run(60)
-    assert site.ask(NEAR, "accept_loss").code is StatusCode.OK
+    assert site.ask(at, "accept_loss").code is StatusCode.OK
 
 
 @pytest.mark.parametrize("acknowledged", ["a task", "a cancel"])
@@ -115,6 +116,115 @@ def test_a_task_that_was_refused_is_not_revived_from_a_mirror_that_was_off() -> 
     site.start(stale)
     heal(site)
     assert read(site, NEAR, "refused") == "NOT_FOUND"
+
+
+def written_off_after_a_refusal() -> FakeSite:
+    """Only `STALE`, which is off, has the row of the task that was refused. `LEFT` knows of none of this."""
+    site = FakeSite(6, robots=0, queue=1)
+    site.run(1)
+    cut(site, [LEFT])
+    lasting_cut = set(site.parted)
+    cut(site, FAR[:2])
+    assert site.submit("refused") is StatusCode.UNAVAILABLE
+    site.crash(STALE)
+    site.parted = lasting_cut
+    site.restart(HOME, "empty")
+    site.run(5)
+    assert (site.submit("saved"), site.submit("refused")) == (201, 429)
+    for station in (*FAR, NEAR):
+        assert retire(site, station, LEFT, accept_loss=True).code is StatusCode.OK
+    return site
+
+
+@pytest.mark.parametrize("stale_is", ["first", "with the others", "after a restart"])
+def test_a_task_that_was_refused_behind_a_cut_is_not_revived(stale_is: str) -> None:
+    site = written_off_after_a_refusal()
+    if stale_is == "first":
+        site.run(10)
+        site.parted = {frozenset((one, other)) for one in (STALE, LEFT) for other in site.inducts}
+        site.parted.remove(frozenset((STALE, LEFT)))
+    elif stale_is == "after a restart":
+        heal(site, LEFT)
+        site.restart(LEFT)
+    site.start(STALE)
+    site.run(2 if stale_is == "first" else 0)
+    heal(site, LEFT)
+    assert [read(site, LEFT, barcode) for barcode in ("refused", "saved")] == ["NOT_FOUND", "undeliverable"]
+
+
+def test_a_station_with_a_later_epoch_that_dies_half_way_keeps_no_saved_task_out() -> None:
+    site = FakeSite(6, robots=0)
+    site.run(1)
+    cut(site, [LEFT])
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(1)
+    site.crash(STALE)
+    site.restart(HOME)
+    assert site.submit("later") is StatusCode.SAVED
+    for station in (*FAR, NEAR):
+        assert retire(site, station, LEFT, accept_loss=True).code is StatusCode.OK
+    site.run(10)
+    site.parted.clear()
+    site.start(STALE)
+    site.run(3)
+    for station in {*FAR, NEAR} - {STALE}:
+        site.crash(station)
+    heal(site, LEFT)
+    assert read(site, LEFT, "p") == "undeliverable"
+
+
+def test_a_task_is_taken_back_however_long_the_cut_has_lasted() -> None:
+    site = FakeSite(6, robots=0, retention_s=20.0)
+    assert site.submit("before") is StatusCode.SAVED
+    cut(site, FAR)
+    assert site.submit("behind") is StatusCode.SAVED
+    write_off(site)
+    site.run(120)
+    site.parted.clear()
+    site.run(60)
+    assert read(site, NEAR, "behind") == "undeliverable"
+
+
+@pytest.mark.parametrize("stations", [8, 12])
+def test_a_ledger_whose_replicas_were_all_written_off_is_taken_back(stations: int) -> None:
+    site, far, heir = FakeSite(stations, robots=0), range(HOME, HOME + 6), HOME + 6
+    assert site.submit("before") is StatusCode.SAVED
+    cut(site, list(far))
+    assert (site.submit("behind"), site.ask(HOME, "cancel", "behind").code) == (201, 200)
+    for station in far:
+        assert retire(site, station, heir, accept_loss=True).code is StatusCode.OK
+    site.run(10)
+    site.parted.clear()
+    site.run(60)
+    told = [read(site, heir, barcode) for barcode in ("before", "behind", "other")]
+    assert told == ["undeliverable", "cancelled", "UNAVAILABLE"]
+    assert len(site.get(heir, "outcomes", 0, 9, induct=HOME).outcomes) == 2
+
+
+def test_a_ledger_that_lives_on_is_not_begun_again_by_an_heir_that_knows_nothing_of_it() -> None:
+    site, heir = FakeSite(12, robots=0), HOME + 1
+    assert site.submit("p") is StatusCode.SAVED
+    site.crash(HOME)
+    assert retire(site, HOME, heir, accept_loss=True).code is StatusCode.OK
+    site.run(10)
+    others = [HOME + number for number in range(2, 7)]
+    cut(site, others)
+    site.restart(heir, "empty")
+    site.start(HOME)
+    site.run(20)
+    assert site.nodes[heir]._ledgers.replicas[HOME].generation is None
+    site.parted.clear()
+    site.run(20)
+    assert [read(site, heir, barcode) for barcode in ("p", "other")] == ["undeliverable", "NOT_FOUND"]
+
+
+def test_a_404_says_so_if_the_ledger_has_lost_tasks() -> None:
+    site = behind_a_cut()
+    assert site.submit("behind") is StatusCode.SAVED
+    write_off(site)
+    assert read(site, NEAR, "behind") == "UNAVAILABLE"
+    assert site.ask(NEAR, "accept_loss").code is StatusCode.OK
+    assert "lost" in site.ask(NEAR, "read", HOME, "behind").detail
 
 
 def test_a_parcel_that_has_had_a_permit_since_is_not_called_lost() -> None:

@@ -6,7 +6,8 @@ rows, a batch at a time, until the present sequencer of each ledger has committe
 
 A row on a disk may never have been committed, and may have been contradicted since. So an outcome is sent
 only if it is certain: the station has seen it committed, or it is a delivery, which only a receipt causes.
-And the sequencer takes nothing that its own ledger contradicts.
+And the sequencer takes nothing that its own ledger contradicts. It hears the stations with the latest epoch
+first: a task from an earlier epoch that those lack was never saved, and may have been refused since.
 """
 
 from collections import deque
@@ -25,6 +26,7 @@ from skerry.model.node_names import NodeId
 from skerry.net.wire.messages import Salvage, Salvaged, Wire
 
 _RETRY_S = 0.5
+_GATHER_S = 5.0  # for the others behind a cut that has healed to learn that they are retired
 
 
 class SalvageSender:
@@ -34,19 +36,16 @@ class SalvageSender:
         self._me = me
         self._wire = wire
         self._placement = ledgers.placement
-        self._batches = {
-            owner: deque(in_batches(_what_is_certain(ledger, task) for task in ledger.rows))
-            for owner, ledger in ledgers.replicas.items()
-        }
+        self._batches = {owner: _batches_of(ledger) for owner, ledger in ledgers.replicas.items()}
         self._tries = 0
         self._due = -inf
 
     def on_salvaged(self, sender: NodeId, message: Salvaged) -> None:
         batches = self._batches.get(message.owner)
-        if batches and batches[0][0].task == message.first_task:
+        if batches and batches[0].first_task == message.first_task:
             batches.popleft()
             if batches:
-                self._wire.send(sender, Salvage(message.owner, batches[0]))
+                self._wire.send(sender, batches[0])
 
     def step(self, now: float) -> float:
         if now >= self._due:
@@ -54,8 +53,14 @@ class SalvageSender:
             for owner, batches in self._batches.items():
                 for station in self._placement.whom_to_ask(owner, EVERYWHERE + self._tries):
                     if batches and station != self._me:
-                        self._wire.send(station, Salvage(owner, batches[0]))
+                        self._wire.send(station, batches[0])
         return self._due if any(self._batches.values()) else inf
+
+
+def _batches_of(ledger: Replica) -> deque[Salvage]:
+    header, rows = ledger.header, (_what_is_certain(ledger, task) for task in ledger.rows)
+    batches = (*in_batches(rows), ()) if ledger.rows or header.epoch else ()
+    return deque(Salvage(ledger.owner, batch, 0 if header.gap_epoch else header.epoch) for batch in batches)
 
 
 def _what_is_certain(ledger: Replica, task: str) -> Row:
@@ -65,26 +70,53 @@ def _what_is_certain(ledger: Replica, task: str) -> Row:
     return ledger.committed.get(task) or replace(row, end=RowOutcome())
 
 
-def take_back(held: HeldLedger, sender: NodeId, rows: tuple[Row, ...], registry: ServiceRegistry) -> bool:
-    """The sequencer's part, once the ledger has left the sender. True when all that it takes is committed.
+class SalvageReceiver:
+    """The sequencer's part."""
 
-    A ledger that was never marked as damaged lacks nothing, and nor does a living owner lack a task. An
-    outcome replaces none but `unconfirmed`, and gets a new cursor, so that readers of the stream are told.
-    """
-    ledger = held.ledger
-    if not (isinstance(held.role, Primary) and ledger.generation) or sender in ledger.generation.members:
-        return False
-    is_retired = ledger.owner in registry.retired
-    for row in rows if ledger.header.doubt_epoch and sender in registry.written_off else ():
+    def __init__(self, registry: ServiceRegistry) -> None:
+        self._registry = registry
+        self._first_heard_at: dict[tuple[NodeId, NodeId], float] = {}  # by owner and sender
+        self._latest: dict[NodeId, tuple[int, float]] = {}  # by owner: an epoch, and when it was last offered
+
+    def take_back(self, held: HeldLedger, sender: NodeId, batch: Salvage, now: float) -> bool:
+        """Once the ledger has left the sender. True when all that it takes is committed.
+
+        A ledger that was never marked as damaged lacks nothing, and nor does a living owner lack a task.
+        """
+        ledger = held.ledger
+        if not (isinstance(held.role, Primary) and ledger.generation) or sender in ledger.generation.members:
+            return False
+        if sender in self._registry.written_off and ledger.header.doubt_epoch:
+            if not self._has_its_turn(sender, batch, now):
+                return False
+            _take(ledger, batch)
+        is_committed = all(ledger.rows.get(row.task) == ledger.committed.get(row.task) for row in batch.rows)
+        return is_committed and ledger.header == ledger.committed_header
+
+    def _has_its_turn(self, sender: NodeId, batch: Salvage, now: float) -> bool:
+        """A sender with a later epoch holds the others up until it has finished, or has fallen silent."""
+        epoch, offered_at = self._latest.get(batch.owner, (0, -inf))
+        if batch.epoch < epoch and now < offered_at + _GATHER_S:
+            return False
+        self._latest[batch.owner] = batch.epoch, now
+        return now >= self._first_heard_at.setdefault((batch.owner, sender), now) + _GATHER_S
+
+
+def _take(ledger: Replica, batch: Salvage) -> None:
+    """An outcome replaces none but `unconfirmed`, and gets a new cursor, so that the stream tells of it."""
+    is_retired, header = ledger.owner_is_retired, ledger.header
+    for row in batch.rows:
         known = ledger.rows.get(row.task)
         unnumbered = replace(row, end=row.end._replace(cursor=0), renewed=0)
-        if known is None and is_retired and _may_be_missing(row, ledger.header):
+        if known is None and is_retired and _may_be_missing(row, header):
             # This copy may lack facts too, so a task that is still open is to end `unconfirmed`.
             ledger.write_header(LedgerHeader(doubt_epoch=row.serial >> EPOCH_SHIFT))
             ledger.write(unnumbered)
         elif known and _corrects(row, known, owner_is_retired=is_retired):
             ledger.write(unnumbered)
-    return all(ledger.rows.get(row.task) == ledger.committed.get(row.task) for row in rows)
+    if not batch.rows and is_retired and header.gap_epoch:  # the gap is filled up to the sender's epoch
+        accepted = 0 if header.has_gap else batch.epoch
+        ledger.write_header(LedgerHeader(gap_epoch=batch.epoch, accepted_epoch=accepted))
 
 
 def _may_be_missing(row: Row, header: LedgerHeader) -> bool:

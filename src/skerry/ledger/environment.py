@@ -52,6 +52,11 @@ class ReplicaEnvironment:
         gone = self.retired - self.written_off
         return self.is_stranded(generation) and can_commit(generation, set(generation.members) - gone)
 
+    def inherits(self, owner: NodeId, generation: Generation) -> bool:
+        """No member is left, their loss is accepted, and the plan now puts this station first."""
+        is_orphan = self.retired >= {owner, *generation.members} and self.may_abandon(generation)
+        return is_orphan and self.planned_replicas(owner)[:1] == (self.me,)
+
     def wanted_replicas(
         self, owner: NodeId, current: tuple[NodeId, ...], willing: set[NodeId] | None = None
     ) -> tuple[NodeId, ...]:

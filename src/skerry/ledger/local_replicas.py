@@ -19,7 +19,7 @@ from skerry.ledger.witnesses import PlanWitnesses, one_may_be_silent
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, NodeContext
 from skerry.net.wire.messages import Wire
-from skerry.net.wire.replication import Hello, HelloReply, LedgerMessage, Replicate
+from skerry.net.wire.replication import NO_BALLOT, Generation, Hello, HelloReply, LedgerMessage, Replicate
 
 _GREETINGS_AT_ONCE = 32
 _GREET_AGAIN_S = 0.05
@@ -115,6 +115,11 @@ class LocalReplicas:
             self._env.written_off.update(stations)
             for replica in self._replicas.values():
                 replica.on_retired()
+
+    def on_salvage(self, sender: NodeId, owner: NodeId) -> None:
+        """A former replica offers its rows. If the ledger has none left in service, it has to begin again."""
+        if self._env.inherits(owner, former := Generation(NO_BALLOT, (sender,))):
+            (self._replicas.get(owner) or self._open(owner, {})).allow_inheriting(former)
 
     def on_heard(self, station: NodeId) -> None:
         if self._env.plan_witnesses.on_heard(station):
