@@ -10,12 +10,16 @@ The rows were still on their disks, but a retired station is ignored.
 A station that learns that it is retired sends its rows to each ledger's sequencer, until that has committed what it lacked (`induct/salvage.py`).
 Only a damaged ledger takes any, and only from a station that was written off. [The ledger](../../docs/ledger.md#stations-that-were-written-off-and-return) has the rules.
 
+A task that was older than a pruned row looked like one that had been pruned. Now a retired station's ledger with a gap is never pruned.
+A ledger whose replicas were all written off had no sequencer. Now the station that the plan puts first forms a generation for it, as for any stranded ledger: with every station in service, and marked as `lost`.
+
 ## Test
-`tests/ledger/test_salvage.py`, whose first test was expected to fail before. What is left has a test in `tests/ledger/test_open_losses.py`.
+`tests/ledger/test_salvage.py`, whose first test was expected to fail before. `test_a_task_is_taken_back_however_long_the_cut_has_lasted` and `test_a_ledger_whose_replicas_were_all_written_off_is_taken_back` were seen to fail without those two rules. What is left has a test in `tests/ledger/test_open_losses.py`.
 
 ## Cost
 Two new messages on the wire. `unconfirmed` can now be corrected to another outcome than `delivered`, namely to one that was committed behind the cut.
 The key of a written-off station can add rows to a damaged ledger until the plan removes that station.
+A retired station's ledger with a gap keeps its rows for good.
 
 ## What was tried and failed
 These are beyond mending, since nothing crosses the cut:
@@ -24,10 +28,10 @@ These are beyond mending, since nothing crosses the cut:
   the operator were right, when it must give the tasks outcomes. So one client can be told `cancelled` and another `unconfirmed`. Only the first was a claim about the parcel.
 - **A cancel on a station that has restarted since.** Its disk doesn't say whether that was committed, or dropped and followed by a pickup. The task stays `unconfirmed`.
 
-These were not attempted:
+A ledger that knows of a gap says "unknown" (503) for every id that it lacks, and says 404 only after an operator's second word, `accept-loss`. It can't tell a lost id from one that never was.
+To go on with 503 would leave a search for any id at all open for good, so the 404 stays, and its detail now says that the task may have been lost.
 
-- A task that is older than a row which the ledger has pruned looks like one that it has pruned itself, so it is left out.
-- A ledger whose replicas were all written off has no sequencer to take its rows.
+A ledger can't always know of its gap. A grown site's first station was restored to when it stood alone, and both its mirrors were written off. It answered 404, having lost three disks of three.
 
 ## Attempt to break it
 Rows were given back from mirrors that had long been off, after a pruning, after permits on the near side, after each side had retired the other, and while a near station had a new disk.

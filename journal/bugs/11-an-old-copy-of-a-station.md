@@ -17,7 +17,7 @@ The handover depends on the belt:
 **One case is open:** two computers both drive one such belt, and the old copy loads while the successor's cancel is being committed. So a real belt has to obey only the latest copy that has scanned it.
 
 ## Test
-`TestOldCopy` in `tests/induct/test_quorum_read.py`. `test_it_denies_no_saved_task` fails without the fix. `test_it_hands_out_no_cancelled_parcel` used to give each copy a belt of its own, with the same parcel on both. With one belt it passes.
+`TestOldCopy` in `tests/induct/test_quorum_read.py`. `test_it_denies_no_saved_task` fails without the fix. `test_the_belt_has_no_cancelled_parcel_left_for_it` looks at the belt in the instant of the cancel's 200. It replaces a test that passed only because it had taught its belt to refuse.
 `test_an_old_copy_off_the_wire_loads_nothing_from_a_stand_in_belt` is in `tests/runtime/test_transfers.py`. The open case is in `tests/ledger/test_open_losses.py`, and is expected to fail.
 
 ## Cost

@@ -11,6 +11,7 @@ The exception is gone.
 
 ## Test
 `test_an_only_mirror_that_was_written_off_behind_a_cut_denies_no_saved_task` in `tests/induct/test_quorum_read.py`. It fails without the fix. The test that had an only mirror list its dead station's tasks now writes that station off first.
+Two beside it hold the rest of what it held: until then there is no list at all, the list is whole once the station is back, and with two mirrors each lists at once.
 
 ## Cost
 With two replicas, a mirror whose station is down tells only final outcomes of named attempts. Other reads and lists get 503 until the station is back or retired.

@@ -9,12 +9,15 @@ The sequencer took any row that it lacked, though a row on one disk may never ha
 ## Fix
 An epoch begins with all that was committed before it. So the sequencer takes no new row from before the epoch in which its gap arose.
 
+For the same reason, a station that has given back all its rows fills the gap up to its own epoch, and the header then says so. The sequencer waits 5 s for others to return, and hears those with the latest epoch first.
+One that falls silent half way holds nobody up.
+
 ## Test
-`test_a_task_that_was_refused_is_not_revived_from_a_mirror_that_was_off` in `tests/ledger/test_salvage.py`. What is left has a test in `tests/ledger/test_open_losses.py`.
+`test_a_task_that_was_refused_is_not_revived_from_a_mirror_that_was_off` and `test_a_task_that_was_refused_behind_a_cut_is_not_revived` in `tests/ledger/test_salvage.py`. The second was expected to fail before. What is left has a test in `tests/ledger/test_open_losses.py`.
 
 ## Cost
-A ledger that has had two gaps takes back only the tasks of the later. If the first was accepted in the very epoch of the second, it takes back none from that epoch.
+Rows are taken back 5 s later, and `Salvage` has a new field. A ledger that has had two gaps takes back only the tasks of the later. If the first was accepted in the very epoch of the second, it takes back none from that epoch.
 
 ## What was tried and failed
-If the replicas that are left were cut off before the station lost its disk, the stale row is from the latest epoch that they know of. To them it looks like a task that was saved
+If the replicas that are left were cut off before the station lost its disk, and the stale mirror returns alone, its row is from the latest epoch that they know of. To them it looks like a task that was saved
 behind the cut and is held by that mirror alone. Leaving such rows out would lose saved tasks, which is worse than an `unconfirmed` for a parcel that was never picked up.

@@ -19,4 +19,4 @@ A station that is cut off while it has such news ends up sending one datagram a 
 Nothing.
 
 ## Attempt to break it
-Run on a fake site of 20: the ten neighbours of a station died after they had echoed a retirement, and it then started on a new disk. Nobody told it of the retirement, since a station counts as silent only once it has been sent news. It answered rightly for the retired station's task. That stays open as known issue 176.
+Run on a fake site of 20: the ten neighbours of a station died after they had echoed a retirement, and it then started on a new disk. Nobody told it of the retirement, since a station counts as silent only once it has been sent news. It answered rightly for the retired station's task. That is [bug 176](176-a-new-disk-with-no-living-neighbour.md), which is fixed.

@@ -13,11 +13,11 @@ The count proves nothing of a file that has entries and no number. Such a file i
 `test_a_file_that_an_older_release_made_beside_a_count_file_is_sound` and `test_a_log_that_is_lost_soon_after_an_upgrade_hides_no_loss` in `tests/runtime/test_sqlite_disk.py`. The second holds what the fix must not break.
 
 ## Cost
-One checkpoint at each start. If the disk is full at the first start after an upgrade, the loss of the whole log can go unnoticed until the next checkpoint.
+One checkpoint at each start.
 
 ## What was tried and failed
 Nothing.
 
 ## Attempt to break it
 Run on real files: a new one, an older release's with and without a count file, and one that went through a downgrade and an upgrade. Each was reopened as after a kill, whole, without its count file and without its log. No sound file was set aside.
-One loss stayed hidden, the one that Cost names. It is now known issue 175, with a test.
+One loss stayed hidden, if the disk was full at the upgrade. That is [bug 175](175-a-file-that-could-not-be-numbered.md), which is fixed.

@@ -1,4 +1,4 @@
-# 71. A grown site's first stations and most of its eject stations all go back to before the growth (open)
+# 71. A grown site's first stations and most of its eject stations all go back to before the growth (partly fixed)
 
 ## How it showed
 It is what is left of [bug 4](04-a-grown-site-with-old-plan-files.md). A site grew from one host. Its first induct station and its eject station were restored with their old plan files while the newer stations were off, and a saved task read 404.
@@ -7,7 +7,10 @@ It is what is left of [bug 4](04-a-grown-site-with-old-plan-files.md). A site gr
 Every node that answers is just as it was before the growth.
 
 ## Fix
-None is possible in the nodes. Take two histories that are the same until the backups are made.
+The station also answered 404 for a moment while the added stations, or one eject station of three, were running with the newer plan: it had its majority before their word came.
+So on one or two hosts a station now listens for 0.75 s as it starts. Stations that have missed it greet it twice a second. After a stop of under 7 s they may not have missed it yet.
+
+If no such station runs, no fix is possible in the nodes. Take two histories that are the same until the backups are made.
 
 1. The power fails, and the site never grows. The first stations and most eject stations start again, and the other nodes stay off.
 2. The site grows and saves a task. The same nodes start from the backups, and the others are off.
@@ -19,10 +22,10 @@ Waiting for all eject stations, or for robots, only moves the case to where thos
 the newest `site.plan`, or clients whose [API tokens were changed](../../docs/runbook.md#change-the-keys) after the growth.
 
 ## Test
-`test_a_whole_site_that_is_restored_to_before_it_grew_gives_no_wrong_answer` in `tests/site_plan/test_grown_sites.py`, which is expected to fail.
+`test_a_whole_site_that_is_restored_to_before_it_grew_gives_no_wrong_answer` in `tests/site_plan/test_grown_sites.py`, which is expected to fail. The test before it fails without the 0.75 s.
 
 ## Cost
-None.
+On one or two hosts, each start of an induct station takes 0.75 s at least.
 
 ## What was tried and failed
 A majority of the eject stations as witnesses, in bug 4, which leaves this case. An operator's confirmation at every start would shut it out, but then no small site would restart by itself. That was not built.

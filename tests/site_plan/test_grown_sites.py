@@ -138,7 +138,22 @@ def test_a_ledger_that_went_on_under_an_old_plan_never_outranks_the_true_one():
     assert site.read("P").code is StatusCode.OK, "the true ledger was deleted"
 
 
-@known_issue(71, "a grown site's first stations and most of its eject stations all go back to an old plan")
+@pytest.mark.parametrize("ejects", [1, 3], ids=["the added stations run", "one eject station of three runs"])
+def test_a_restored_site_hears_of_its_growth_from_any_station_that_runs_before_it_answers(ejects):
+    site = GrowingSite(ejects)
+    restored = [HOME, *site.ejects[:2]]
+    site.backups = {node: site.simulation.fleet.disks[node].copy(node) for node in restored}
+    site.grow()
+    site.save_and_cancel()
+    site.stop(*restored, *(ADDED if ejects > 1 else ()), for_s=20)
+    site.run(10)
+    site.restore(*restored)
+    assert (answer := site.read("P")) is None or answer.code is not StatusCode.NOT_FOUND
+    site.run(15)
+    assert site.read("P").status.state == "cancelled"
+
+
+@known_issue(71, "every station that runs has gone back to an old plan")
 def test_a_whole_site_that_is_restored_to_before_it_grew_gives_no_wrong_answer():
     site = GrowingSite(1)
     site.grow()

@@ -44,6 +44,7 @@ class LocalReplicas:
         witnesses = PlanWitnesses(context, wire, self.placement, retired)
         self._env = ReplicaEnvironment(context, wire, self.placement, detector, witnesses, retired, set())
         self._disk = disk
+        self._listen_until: float | None = None
         self._replicas: dict[NodeId, Replica] = {}
         self.replicas: Mapping[NodeId, Replica] = self._replicas
         """By owner. Some hold only a promise, or the generation to which their ledger has moved."""
@@ -153,11 +154,15 @@ class LocalReplicas:
             (self._replicas.get(owner) or self._open(owner, {})).on_message(sender, incarnation, message, now)
 
     def step(self, now: float) -> float:
+        if self._listen_until is None:
+            self._listen_until = now + self._env.plan_witnesses.listen_s
         awaited_to_start = self.awaited_to_start
         if (self._awaited or awaited_to_start) and now >= self._greet_at:
             self._greet(now)
         if awaited_to_start:
             return self._greet_at
+        if now < self._listen_until:
+            return self._listen_until
         wake = min(replica.step(now) for replica in self._replicas.values())
         revision, wake = self._env.detector.revision, min(wake, self._env.detector.step(now))
         if self._env.detector.revision != revision:

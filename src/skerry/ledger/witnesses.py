@@ -26,6 +26,7 @@ from skerry.net.wire.messages import Ping, Wire
 from skerry.net.wire.replication import NO_BALLOT, Generation, ReplicaStatus
 
 _PINGS_AT_ONCE = 32
+_LISTEN_S = 0.75  # a station that misses this one greets it twice a second
 
 
 def one_may_be_silent(hosts: Hosts, as_old: Collection[NodeId], retired: Set[NodeId]) -> bool:
@@ -81,12 +82,14 @@ class PlanWitnesses:
             self._unheard[eject] = self._unheard.pop(eject)
             self._wire.send(eject, Ping())
 
+    @property
+    def listen_s(self) -> float:
+        """Most eject stations may have gone back too, so any other station gets this long to speak up."""
+        return _LISTEN_S if self._are_needed() else 0.0
+
     def awaited_to_start(self) -> list[NodeId]:
-        if self.confirmed_by_operator or not self._context.plan_port.can_change:
-            return []
-        on_few_hosts = len(set(self._hosts_of(self._placement.hosts))) <= LOST_DISKS_BORNE
         too_few_heard = 2 * len(self._unheard) >= len(self._context.floor.eject_ids)
-        return sorted(self._unheard) if on_few_hosts and too_few_heard else []
+        return sorted(self._unheard) if too_few_heard and self._are_needed() else []
 
     def awaited_to_move(self, current: Collection[NodeId], wanted: Collection[NodeId]) -> list[NodeId]:
         """Replicas that share a host may be from such a site too, if the growth has moved some of them."""
@@ -99,6 +102,11 @@ class PlanWitnesses:
             if 2 * len(unheard := self._unheard.keys() & ejects) > len(ejects):
                 return sorted(unheard)
         return []
+
+    def _are_needed(self) -> bool:
+        if self.confirmed_by_operator or not self._context.plan_port.can_change:
+            return False
+        return len(set(self._hosts_of(self._placement.hosts))) <= LOST_DISKS_BORNE
 
     def _hosts_of(self, stations: Collection[NodeId]) -> list[str]:
         hosts = self._placement.hosts
