@@ -8,7 +8,7 @@ Every node that answers is just as it was before the growth.
 
 ## Fix
 The station also answered 404 for a moment while the added stations, or one eject station of three, were running with the newer plan: it had its majority before their word came.
-So on one or two hosts a station now listens for 0.75 s as it starts. Stations that have missed it greet it twice a second. After a stop of under 7 s they may not have missed it yet.
+So on one or two hosts a station now listens for 0.75 s as it starts. Its ledgers recover meanwhile, but answer nothing. Stations that have missed it greet it twice a second. After a stop of under 7 s they may not have missed it yet.
 
 If no such station runs, no fix is possible in the nodes. Take two histories that are the same until the backups are made.
 
@@ -28,4 +28,5 @@ the newest `site.plan`, or clients whose [API tokens were changed](../../docs/ru
 On one or two hosts, each start of an induct station takes 0.75 s at least.
 
 ## What was tried and failed
+Listening before the recovery made a start on a lossy wire take over 2 s. About 2 such starts in 100 do so with no listening at all.
 A majority of the eject stations as witnesses, in bug 4, which leaves this case. An operator's confirmation at every start would shut it out, but then no small site would restart by itself. That was not built.

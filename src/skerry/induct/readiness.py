@@ -54,7 +54,9 @@ class Readiness:
 
     @property
     def serving(self) -> bool:
-        return self._own.intake is not None and not self._fence.up and not self.retired
+        return self._own.intake is not None and not (
+            self._fence.up or self._ledgers.is_listening or self.retired
+        )
 
     def obstacle(self) -> str | None:
         """Why a station that is serving can't save a new task, if it can't."""
@@ -94,7 +96,7 @@ class Readiness:
                 + (f"Start {silent}, which may hold a newer copy. " if silent else "")
                 + "If the ledger has not moved on, `skerry retire --accept-loss` lets it go on without them"
             )
-        if not ledger.recovered:
+        if not ledger.recovered or self._ledgers.is_listening:
             return f"catching up: waiting for {silent or 'the other replicas'}"
         if held is self._own and self._fence.up:
             return "woken from a pause: waiting for the mirrors"

@@ -44,7 +44,6 @@ class LocalReplicas:
         witnesses = PlanWitnesses(context, wire, self.placement, retired)
         self._env = ReplicaEnvironment(context, wire, self.placement, detector, witnesses, retired, set())
         self._disk = disk
-        self._listen_until: float | None = None
         self._replicas: dict[NodeId, Replica] = {}
         self.replicas: Mapping[NodeId, Replica] = self._replicas
         """By owner. Some hold only a promise, or the generation to which their ledger has moved."""
@@ -84,6 +83,12 @@ class LocalReplicas:
     def awaited_to_start(self) -> list[NodeId]:
         """Eject stations that have yet to show that they have no newer plan."""
         return [] if self.own.recovered else self._env.plan_witnesses.awaited_to_start()
+
+    @property
+    def is_listening(self) -> bool:
+        """For news of a later plan. Its ledgers recover meanwhile, but the station serves nobody."""
+        now = self._env.wire.now
+        return now < self._env.plan_witnesses.listens_until(now)
 
     @property
     def disk_failing(self) -> bool:
@@ -154,17 +159,16 @@ class LocalReplicas:
             (self._replicas.get(owner) or self._open(owner, {})).on_message(sender, incarnation, message, now)
 
     def step(self, now: float) -> float:
-        if self._listen_until is None:
-            self._listen_until = now + self._env.plan_witnesses.listen_s
+        listens_until = self._env.plan_witnesses.listens_until(now)
         awaited_to_start = self.awaited_to_start
         if (self._awaited or awaited_to_start) and now >= self._greet_at:
             self._greet(now)
         if awaited_to_start:
             return self._greet_at
-        if now < self._listen_until:
-            return self._listen_until
         wake = min(replica.step(now) for replica in self._replicas.values())
         revision, wake = self._env.detector.revision, min(wake, self._env.detector.step(now))
+        if self.own.recovered and now < listens_until:
+            wake = min(wake, listens_until)
         if self._env.detector.revision != revision:
             return now
         return min(wake, self._greet_at) if self._awaited else wake

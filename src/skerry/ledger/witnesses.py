@@ -65,6 +65,7 @@ class PlanWitnesses:
         self._wire = wire
         self._placement = placement
         self._retired = retired
+        self._listen_until: float | None = None
         self.on_plan()
 
     def on_plan(self) -> None:
@@ -82,10 +83,11 @@ class PlanWitnesses:
             self._unheard[eject] = self._unheard.pop(eject)
             self._wire.send(eject, Ping())
 
-    @property
-    def listen_s(self) -> float:
-        """Most eject stations may have gone back too, so any other station gets this long to speak up."""
-        return _LISTEN_S if self._are_needed() else 0.0
+    def listens_until(self, now: float) -> float:
+        """Most eject stations may have gone back too, so at a start any station gets a moment to speak up."""
+        if self._listen_until is None:
+            self._listen_until = now + _LISTEN_S * self._are_needed()
+        return self._listen_until
 
     def awaited_to_start(self) -> list[NodeId]:
         too_few_heard = 2 * len(self._unheard) >= len(self._context.floor.eject_ids)
