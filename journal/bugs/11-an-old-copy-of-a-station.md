@@ -13,7 +13,7 @@ A loading waits for the ledger to commit the carrier ([18](18-a-second-pickup-fr
 A belt with a scanner used to be let off that, so two computers that drove one could load a parcel while its cancel was being committed. Now a real station refuses to start with such a belt ([83](83-no-sensor-and-no-belt.md)).
 
 ## Test
-`TestOldCopy` in `tests/induct/test_quorum_read.py`. `test_it_denies_no_saved_task` fails without the fix. `test_it_hands_out_no_cancelled_parcel` used to give each copy a belt of its own, with the same parcel on both. With one belt it passes.
+`TestOldCopy` in `tests/induct/test_quorum_read.py`. `test_it_denies_no_saved_task` fails without the fix. `test_the_belt_has_no_cancelled_parcel_left_for_it` looks at the belt in the instant of the cancel's 200. It replaces a test that passed only because it had taught its belt to refuse.
 `test_an_old_copy_off_the_wire_loads_nothing_from_a_stand_in_belt` is in `tests/runtime/test_transfers.py`. The two tests after it have the cancel, and the refusal to start.
 
 ## Cost

@@ -19,7 +19,7 @@ from skerry.ledger.witnesses import PlanWitnesses, one_may_be_silent
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, NodeContext
 from skerry.net.wire.messages import Wire
-from skerry.net.wire.replication import Hello, HelloReply, LedgerMessage, Replicate
+from skerry.net.wire.replication import NO_BALLOT, Generation, Hello, HelloReply, LedgerMessage, Replicate
 
 _GREETINGS_AT_ONCE = 32
 _GREET_AGAIN_S = 0.05
@@ -85,6 +85,12 @@ class LocalReplicas:
         return [] if self.own.recovered else self._env.plan_witnesses.awaited_to_start()
 
     @property
+    def is_listening(self) -> bool:
+        """For news of a later plan. Its ledgers recover meanwhile, but the station serves nobody."""
+        now = self._env.wire.now
+        return now < self._env.plan_witnesses.listens_until(now)
+
+    @property
     def disk_failing(self) -> bool:
         return any(replica.disk_failing for replica in self._replicas.values())
 
@@ -115,6 +121,11 @@ class LocalReplicas:
             self._env.written_off.update(stations)
             for replica in self._replicas.values():
                 replica.on_retired()
+
+    def on_salvage(self, sender: NodeId, owner: NodeId) -> None:
+        """A former replica offers its rows. If the ledger has none left in service, it has to begin again."""
+        if self._env.inherits(owner, former := Generation(NO_BALLOT, (sender,))):
+            (self._replicas.get(owner) or self._open(owner, {})).allow_inheriting(former)
 
     def on_heard(self, station: NodeId) -> None:
         if self._env.plan_witnesses.on_heard(station):
@@ -148,6 +159,7 @@ class LocalReplicas:
             (self._replicas.get(owner) or self._open(owner, {})).on_message(sender, incarnation, message, now)
 
     def step(self, now: float) -> float:
+        listens_until = self._env.plan_witnesses.listens_until(now)
         awaited_to_start = self.awaited_to_start
         if (self._awaited or awaited_to_start) and now >= self._greet_at:
             self._greet(now)
@@ -155,6 +167,8 @@ class LocalReplicas:
             return self._greet_at
         wake = min(replica.step(now) for replica in self._replicas.values())
         revision, wake = self._env.detector.revision, min(wake, self._env.detector.step(now))
+        if self.own.recovered and now < listens_until:
+            wake = min(wake, listens_until)
         if self._env.detector.revision != revision:
             return now
         return min(wake, self._greet_at) if self._awaited else wake
