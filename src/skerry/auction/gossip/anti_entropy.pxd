@@ -2,7 +2,7 @@ from skerry.auction.consensus.records cimport RecordStore
 from skerry.auction.gossip.naps cimport Naps
 from skerry.auction.gossip.neighbours cimport Neighbours
 
-cdef double inf, _LATELY_S, _AT_ONCE_S, _AGAIN_S, _FORGOTTEN_AFTER_S
+cdef double inf, _LATELY_S, _JAMMED_AFTER_S, _AT_ONCE_S, _AGAIN_S, _FORGOTTEN_AFTER_S
 cdef int SALTS, BUSY, REPLY, FEW, _DIGESTS_REMEMBERED, _TRIES_IN_A_ROW
 
 cdef class AntiEntropy:

@@ -9,7 +9,8 @@ Only one neighbour is asked at a time, because when all answered, the answers to
 A summary or its reply is lost every other time on a bad link, so it is sent again after a round trip. A deaf
 neighbour never replies, so those that have been asked in vain the least go first. A node that hears few
 senders has no other way to get what it lacks, and on shared air it is seldom heard. So it asks at once, and
-again without waiting for a whole round trip.
+again without waiting for a whole round trip. But if many neighbours differ and then none is heard at all, the
+air is jammed, and questions would keep it so. The node then waits until it hears of a difference again.
 """
 
 from dataclasses import dataclass
@@ -26,6 +27,7 @@ from skerry.model.node_names import NodeId
 
 _DIGESTS_REMEMBERED = 128
 _LATELY_S = 0.1
+_JAMMED_AFTER_S = 0.3
 _AT_ONCE_S = 0.02
 _AGAIN_S = 0.025
 _TRIES_IN_A_ROW = 12
@@ -87,6 +89,9 @@ class AntiEntropy:
         """Whom to send a summary now, if anybody, and the summary."""
         if logical_now_s < self.ask_s:
             return None, b""
+        is_crowd = len(self.differences) > self._config.few_senders
+        if is_crowd and logical_now_s > max(self._heard_s.values()) + _JAMMED_AFTER_S:
+            self.differences.clear()
         self.differences = differences = {
             node: difference
             for node, difference in self.differences.items()

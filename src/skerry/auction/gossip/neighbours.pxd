@@ -6,11 +6,12 @@ cdef class Neighbours:
     cdef public set weak, strong
     cdef public double _airtime_bytes_s, bytes_s
     cdef public object _config, _random
-    cdef public dict _known
+    cdef public dict _known, _relays_heard
 
-    cpdef on_hello(self, sender, bytes hello, bint quiet, double logical_now_s)
+    cpdef on_hello(self, sender, bytes hello, bint quiet, double now)
+    cpdef on_relay_heard(self, sender, double now)
     cpdef bint is_quiet(self, neighbour)
     cpdef bint is_deaf(self, neighbour)
-    cpdef bytes hello(self, most_bytes, double logical_now_s)
+    cpdef bytes hello(self, most_bytes, double now)
 
 cdef bint _are_connected(dict relays)

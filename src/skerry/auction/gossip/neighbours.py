@@ -11,6 +11,9 @@ byte of the name of each *relay* that it hears. From the hellos a node works out
   form a connected dominating set, as in Dai and Wu's rule, with several ways in to every node.
 - Its share of the air: an equal part of what its most crowded neighbour can hear. A quiet node has a full
   share too, since it may be the one that meets another island.
+
+A full air hides hellos. Were that taken for an empty air, everyone would send all the more. So a node also
+counts the *strangers*: relays from which it has heard frames, but no hello.
 """
 
 from random import Random
@@ -24,6 +27,9 @@ FEW = 4
 """A node with this many neighbours or fewer has the air to itself, and few chances to hear of anything."""
 
 _REMEMBERED_S = 1.6
+"""On the node's own clock, so that a jump of logical time makes it forget nobody."""
+_HIDDEN = 3
+"""A stranger counts for this many relays: where its hellos are lost, others are not heard at all."""
 _RESIGNING_CHANCE = 0.3
 """Of two relays that each make the other needless, only one should go quiet."""
 
@@ -49,9 +55,14 @@ class Neighbours:
         self._config = config
         self._random = random
         self._known: dict[NodeId, _Neighbour] = {}
+        self._relays_heard: dict[NodeId, float] = {}
+        """When a frame of any kind was last heard from each relay."""
 
-    def on_hello(self, sender: NodeId, hello: bytes, quiet: bool, logical_now_s: float) -> None:
-        self._known[sender] = tuple.__new__(_Neighbour, (logical_now_s, hello[0], hello[1:], quiet))
+    def on_relay_heard(self, sender: NodeId, now: float) -> None:
+        self._relays_heard[sender] = now
+
+    def on_hello(self, sender: NodeId, hello: bytes, quiet: bool, now: float) -> None:
+        self._known[sender] = tuple.__new__(_Neighbour, (now, hello[0], hello[1:], quiet))
 
     def is_quiet(self, neighbour: NodeId) -> bool:
         known = self._known.get(neighbour)
@@ -62,14 +73,16 @@ class Neighbours:
         known = self._known.get(neighbour)
         return known is not None and not known.relays
 
-    def hello(self, most_bytes: int, logical_now_s: float) -> bytes:
+    def hello(self, most_bytes: int, now: float) -> bytes:
         """Draws the conclusions anew, and returns what to tell the neighbours."""
-        since_s, config = logical_now_s - _REMEMBERED_S, self._config
+        since_s, config = now - _REMEMBERED_S, self._config
         self._known = known = {node: other for node, other in self._known.items() if other[0] > since_s}
         relays = {(node ^ node >> 8) & 0xFF: other for node, other in known.items() if not other[3]}
         tags = bytes(relays)
         shared = {node: len(other[2]) - len(other[2].translate(None, tags)) for node, other in known.items()}
-        self.count = len(known)
+        self._relays_heard = {node: at for node, at in self._relays_heard.items() if at > since_s}
+        strangers = len(self._relays_heard.keys() - known.keys())
+        self.count = len(known) + strangers
         self.weak = {node for node, count in shared.items() if count < config.shared_relays}
         self.strong = known.keys() - self.weak
         if self.quiet:
@@ -80,7 +93,7 @@ class Neighbours:
         self.quiet = needless and _are_connected(relays)
         if not self._is_station:
             self.hops = min([UNREACHABLE_HOPS] + [other[1] + 1 for other in relays.values()])
-        crowd = max([FEW, len(tags)] + [len(other[2]) for other in relays.values()])
+        crowd = max([FEW, len(tags) + _HIDDEN * strangers] + [len(other[2]) for other in relays.values()])
         self.bytes_s = self._airtime_bytes_s / crowd
         return (bytes([self.hops]) + tags)[:most_bytes]
 
