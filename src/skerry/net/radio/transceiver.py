@@ -4,6 +4,7 @@ A frame is recent if its logical time is within FRESH_S of the hearer's, and the
 remembered, so a replay is either stale or a repeat. A node that has just started has no clock worth trusting:
 it sends *greetings* with a random nonce, and believes nothing until a neighbour has echoed the nonce. A time
 that is far ahead could be a recording from before the whole fleet restarted, and is challenged likewise.
+Only nodes that are ahead answer that, so the others still have their greetings when the jump reaches them.
 
 A greeting has to be answered whatever its time, so a recorded one can't be told from a new one. A frame of
 its own is therefore spent on a greeting only while a token bucket allows. But the bucket must not delay a
@@ -25,6 +26,8 @@ _GREETINGS_IN_A_BURST = 16
 _MOST_ECHOES = 32
 _NONCE_BYTES = 8
 _NO_NONCE = bytes(_NONCE_BYTES)
+_GREETED = 1
+"""A bit of a nonce's first byte: its sender has been answered before, and asks only those who are ahead."""
 
 Heard = tuple[NodeId, bytes, float]
 """A sender, its payload, and the logical time at which it was sent."""
@@ -123,6 +126,8 @@ class Transceiver:
             self._greeted, self._asking = True, False
         if len(packed) < _NONCE_BYTES or nonces[0] == _NO_NONCE:
             return False
+        if nonces[0][0] & _GREETED and sent_s > self.clock.at(now) - FRESH_S / 2:
+            return False
         if len(self._to_echo) >= _MOST_ECHOES:
             del self._to_echo[next(iter(self._to_echo))]
         self._to_echo[nonces[0]] = now + FRESH_S
@@ -139,7 +144,9 @@ class Transceiver:
 
     def _challenge(self, now: float) -> None:
         if self._nonce == _NO_NONCE or now >= self._nonce_until:
-            self._nonce, self._nonce_until = self._random.randbytes(_NONCE_BYTES), now + FRESH_S
+            nonce = bytearray(self._random.randbytes(_NONCE_BYTES))
+            nonce[0] = nonce[0] & ~_GREETED | _GREETED * self._greeted
+            self._nonce, self._nonce_until = bytes(nonce), now + FRESH_S
         self._asking = True
         self._greet_if_allowed(now)
 
