@@ -85,7 +85,6 @@ class KeyedSite(Deployment):
         context.site_key = context.keyring.radio_key()
 
 
-@known_issue(60, "on a full air a node hears few neighbours, and so sends all the more")
 def test_a_crowd_of_parked_robots_agrees_on_a_slow_radio():
     rows = [".E" * 6 + ".", *["." * 13] * 7, ".S" * 6 + "."]
     for seed in (1, 2, 3):
@@ -119,7 +118,6 @@ def test_the_fleet_agrees_while_a_new_radio_key_spreads():
 
 
 @pytest.mark.full
-@known_issue(63, "a jump of the logical clock ends every lease, and needs a greeting at every hop")
 def test_the_fleet_agrees_when_a_robot_whose_logical_clock_is_ahead_joins_it():
     """The site is restarted, but for one robot near the west wall that is out of reach and runs on."""
     for seed in range(21, 29):
@@ -133,7 +131,6 @@ def test_the_fleet_agrees_when_a_robot_whose_logical_clock_is_ahead_joins_it():
         expect_agreement(simulation, 28)
 
 
-@known_issue(67, "a station sees a halt only if a robot stands at a dock")
 def test_the_views_of_a_long_frozen_fleet_stay_the_same_while_a_chute_is_down():
     rows = ["E.........", "..........", "S........S"]
     toml = "burst = [{at_s = 1, tasks = 1}]" + FROZEN

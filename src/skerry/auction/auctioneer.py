@@ -110,7 +110,7 @@ class DefaultAuctioneer:
     def open(self, epoch: int, now: float) -> None:
         self._ledger_epoch, self._opening = epoch, True
         late = not self._opened and now >= self._started + _JUST_STARTED_S
-        if late and self._fleet_halted(self._gossip.clock.at(now)):
+        if late and self.fleet_halted(now):
             self._recorder.count("auction_opening_put_off")
             self._deferring = True
         else:
@@ -129,11 +129,7 @@ class DefaultAuctioneer:
                 # An island may still have it in its old slot, and no view may hold a parcel twice.
                 self._begin_epoch(now)
             self._parcels[task] = _Parcel(eject, rank_s)
-        elif (
-            parcel.awarded is None
-            and parcel.rank_s != rank_s
-            and self._fleet_halted(self._gossip.clock.at(now))
-        ):
+        elif parcel.awarded is None and parcel.rank_s != rank_s and self.fleet_halted(now):
             parcel.rank_s, parcel.reranked, self._deferring = rank_s, True, True
         elif parcel.awarded is not None or parcel.rank_s != rank_s:
             self._end_unlisted_award(parcel)
@@ -198,7 +194,7 @@ class DefaultAuctioneer:
         if logical_now_s >= LAST_TIME_S:
             self._start_again(now)
             return now
-        if self._deferring and not self._fleet_halted(logical_now_s):
+        if self._deferring and not self.fleet_halted(now):
             self._resume(now)
         changes = self._table.take_changes()
         self._started = min(self._started, now)
@@ -358,11 +354,10 @@ class DefaultAuctioneer:
 
     # Waiting out an emergency stop
 
-    def _fleet_halted(self, logical_now_s: float) -> bool:
-        """Whether there is word of robots, and all of it says that they are halted."""
+    def fleet_halted(self, now: float) -> bool:
         claims = (claim for listing in self._table.listings.values() for claim in listing.in_order())
         halted = [claim.halted for claim in claims if claim.robot != NOBODY]
-        halted += [intent.halted for intent in self._adverts.recent_intents(logical_now_s)]
+        halted += [intent.halted for intent in self._adverts.recent_intents(self._gossip.clock.at(now))]
         return bool(halted) and all(halted)
 
     def _resume(self, now: float) -> None:

@@ -4,7 +4,7 @@ A strategy is a `Bidder` in each robot and an `Auctioneer` in each induct statio
 node's view. Safety does not rest on them: whatever they decide, the station's ledger gives one token.
 
 A class that inherits from `Bidder` or `Auctioneer` may leave out the methods that return nothing, and
-`dock_sync` and `take_reports`. docs/research.md has a worked example.
+`dock_sync`, `fleet_halted` and `take_reports`. docs/research.md has a worked example.
 """
 
 from collections.abc import Callable, Sequence
@@ -89,6 +89,10 @@ class Auctioneer(Participant, Protocol):
         """The parcel has left the belt, or may not be fetched any more. Unknown tasks are ignored."""
 
     def claimant(self, task: str) -> NodeId | None: ...
+
+    def fleet_halted(self, now: float) -> bool:
+        """Whether there is word of robots, and all of it says that they are halted."""
+        return False
 
     def take_reports(self) -> list[bytes]:
         """The robots' status reports that have arrived since the last call. The station calls it about twice

@@ -84,6 +84,9 @@ class CbbaAuctioneer:
         robot = self._beliefs.claims.get(parcel.serial, UNCLAIMED).robot
         return None if robot == NOBODY else robot
 
+    def fleet_halted(self, now: float) -> bool:
+        return False
+
     def take_reports(self) -> list[bytes]:
         return []
 

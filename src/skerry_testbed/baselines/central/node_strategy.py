@@ -144,6 +144,9 @@ class CentralAuctioneer(_NoDockSync):
     def claimant(self, task: str) -> NodeId | None:
         return self._parcels[task].awarded_to if task in self._parcels else None
 
+    def fleet_halted(self, now: float) -> bool:
+        return False
+
     def take_reports(self) -> list[bytes]:
         return []
 
