@@ -25,6 +25,7 @@ class Member:
     def __init__(self, rig: "Rig", me: NodeId) -> None:
         self.rig, self.me = rig, me
         self.context = NodeContext(me, rig.floor, 3.0, b"key", Random(rig.rng.random()), self.wall, self)
+        self.context.robots = rig.robots
         self.origin = rig.rng.uniform(0, 1e6)
         self.inbox: list[bytes] = []
         self.views: dict[int, NodeId] = {}
@@ -81,6 +82,7 @@ class Rig:
         self.floor, self.loss, self.rng = floor, loss, Random(seed)
         self.hears: Callable[[NodeId, NodeId], bool] = lambda sender, hearer: True
         self.members: dict[NodeId, Member] = {}
+        self.robots: set[NodeId] = set()
         self.in_flight: list[tuple[Member, bytes]] = []
         self.tasks: dict[int, str] = {}
         self.counts: Counter[str] = Counter()
@@ -88,6 +90,7 @@ class Rig:
         self.sent_bytes = self.view_changes = 0
 
     def robot(self, me: NodeId, cell: Cell, *, halted: bool = True) -> Bidder:
+        self.robots.add(me)
         member = self.members[me] = Member(self, me)
         member.participant = bidder = self.strategy.bidder(member.context, member)
         self.place(me, cell, halted=halted)

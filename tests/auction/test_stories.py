@@ -404,6 +404,22 @@ def test_the_stations_of_a_large_site_take_turns_to_begin_listing() -> None:
     assert max(later - earlier for earlier, later in pairwise(listed)) <= 3
 
 
+def test_a_station_lists_nothing_while_a_large_fleet_starts_but_soon_after_its_own_restart() -> None:
+    rig = Rig()
+    rig.robots.update(range(600))
+    rig.robot(0, 10)
+    rig.station()
+    rig.offer("a")
+    rig.run(5.5)
+    assert rig.agreed() == {}
+    rig.run(1.5)
+    assert rig.agreed() == {"a": 0}
+    rig.station(epoch=2)
+    rig.offer("b")
+    rig.run(1)
+    assert rig.agreed() == {"b": 0}
+
+
 def test_a_loaded_robot_that_runs_flat_in_a_halt_changes_no_view() -> None:
     """Found by the fuzzer: the vehicle lost its route, and the longer estimate passed for a pickup."""
     rig = hall(10)

@@ -30,7 +30,7 @@ from skerry.auction.slots import Slots
 from skerry.auction.trip_times import basis_of_bids
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext, Radio
-from skerry.net.radio.logical_clock import LAST_TIME_S
+from skerry.net.radio.logical_clock import FIRST_TIME_S, LAST_TIME_S
 
 _UNLISTED = 1 << 56
 """Marks the task key of a parcel that is awarded before it is listed: only the station ever names it."""
@@ -47,6 +47,10 @@ _LISTEN_S = 0.4
 _OPENINGS_A_SECOND = 80.0
 """When a whole site starts, every robot has news and every station has parcels waiting. So stations take
 turns to begin listing, at this rate, after leaving half as long again to the robots."""
+_ROBOTS_MEETING_A_SECOND = 100.0
+_LONGEST_MEETING_S = 6.0
+"""When a whole fleet starts, its clocks have yet to meet, and until then no listing could reach everyone.
+So nothing is listed in the first seconds of logical time. A station that restarts alone is past those."""
 _GOLDEN_RATIO = (5**0.5 - 1) / 2
 
 
@@ -244,6 +248,9 @@ class DefaultAuctioneer:
         self._admission.observe(len(self._parcels), self._saving, logical_now_s)
         self._damping.observe(self._table.renamings, logical_now_s)
         self._list_at = max(self._list_at, self._started + self._listen_s)
+        meeting_s = min(_LONGEST_MEETING_S, len(self._context.robots) / _ROBOTS_MEETING_A_SECOND)
+        if meeting_s > _LISTEN_S and logical_now_s < FIRST_TIME_S + meeting_s:
+            self._list_at = max(self._list_at, now + _LISTEN_S / 4)  # the clock may jump at any time
         if now >= self._list_at or (self._holding_back and self._admission.allows(logical_now_s)):
             self._list(now, logical_now_s)
         if self._demand.is_due(logical_now_s):
