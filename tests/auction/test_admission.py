@@ -24,6 +24,14 @@ def test_a_station_lists_the_head_of_its_belt_and_little_more_than_the_robots_ha
     assert listed(rig) == FLOOD[: 2 * CONFIG.bundle + CONFIG.most_unclaimed]
 
 
+@pytest.mark.parametrize(("most_listed", "expected"), [(12, 12), (2, CONFIG.most_unclaimed)])
+def test_once_the_table_is_full_only_the_head_of_the_belt_is_listed(most_listed: int, expected: int) -> None:
+    rig = hall(*range(10, 30), halted=False, most_listed=most_listed)
+    rig.offer(*FLOOD[:20])
+    rig.run(5)
+    assert listed(rig) == FLOOD[:expected]
+
+
 def test_a_burst_is_listed_as_fast_as_it_is_claimed() -> None:
     rig = hall(*range(10, 40), halted=False)
     rig.run(1)  # so that the burst comes and goes in the middle of a heartbeat interval

@@ -9,6 +9,9 @@ being saved. A large backlog is the first sign of a flood, so it is *paced*: lis
 the saving is soon over, it was only a burst, and the rest are listed together. Saving a backlog of twice
 that size fills the processors, so then only the head of the belt is listed until the saving is over.
 
+When islands meet, every node has to learn all that the other side has listed. So once the table is large,
+a station lists only the head of its belt.
+
 None of this delays a pickup, since the parcels at the head of the belt are listed first.
 
 The views of a fleet that stands still must come to rest, so there listing ends soon after the last arrival.
@@ -67,7 +70,12 @@ class Admission:
         is_paced = logical_now_s >= self._flooded_since_s + grace_s
         if is_paced and logical_now_s < self._listed_s + self._config.pace_s:
             return False
+        if listing.count >= self._config.most_unclaimed and self._is_table_full():
+            return False
         claims = [claim for claim in listing.in_order() if claim.robot != NOBODY]
         if logical_now_s > self._belt_changed_s + _HALTED_LISTING_S and all(claim.halted for claim in claims):
             return False
         return listing.count - len(claims) < self._config.most_unclaimed
+
+    def _is_table_full(self) -> bool:
+        return sum(listing.count for listing in self._table.listings.values()) >= self._config.most_listed

@@ -20,6 +20,8 @@ class BiddingConfig:
     mostly heard before the others are made."""
     most_unclaimed: int = 8
     """A station lists no more parcels while this many of its own have no claimant."""
+    most_listed: int = 450
+    """While a station knows of this many listed parcels, it lists only `most_unclaimed` of its own."""
     large_backlog: int = 15
     pace_s: float = 0.8
     """A station with more parcels than the first still to list may list only one in each such period."""
