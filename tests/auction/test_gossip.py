@@ -59,6 +59,26 @@ def test_a_node_that_goes_quiet_keeps_its_share_of_the_air() -> None:
     assert shares[True] == pytest.approx(6000 * 125 * CONFIG.airtime_share / 8)
 
 
+def test_relays_whose_hellos_are_lost_still_count_against_a_nodes_share_of_the_air() -> None:
+    neighbours = Neighbours(0, CONFIG, 1000, Random(1))
+    for other in range(1, 41):
+        neighbours.on_relay_heard(other, 0.0)
+    neighbours.hello(100, 0.0)
+    assert neighbours.count == 40 and 40 * neighbours.bytes_s < 1000 * 125 * CONFIG.airtime_share
+    neighbours.hello(100, 2.0)
+    assert neighbours.count == 0
+
+
+def test_a_node_stops_asking_a_crowd_of_which_it_hears_nothing_more() -> None:
+    random = Random(1)
+    neighbours = Neighbours(0, CONFIG, 1000, random)
+    anti_entropy = AntiEntropy(RecordStore(), neighbours, Naps(CONFIG, random), CONFIG, random)
+    for neighbour in range(1, 41):
+        anti_entropy.compare(neighbour, codec.Message(digest=neighbour), 100.0, to_me=False)
+    asked = [ms for ms in range(2000) if anti_entropy.question(100, 100 + ms / 1000)[0] is not None]
+    assert asked and max(asked) < 500
+
+
 def questions(hellos: dict[int, bytes], seed: int) -> list[tuple[int, int]]:
     """In which millisecond a node asks whom, if all these neighbours differ from it and none replies."""
     random, asked = Random(seed), []

@@ -12,6 +12,7 @@ from skerry.auction.consensus.leases import INTERVAL_S, interval_at
 from skerry.model.ports import LEASE_S
 from tests.auction.rig import CORRIDOR, EJECT, INDUCT, OTHER_INDUCT, Member, Rig
 from tests.auction.test_stories import hall
+from tests.known_issues import expect, known_issue
 
 NOW_S = 300.0
 ROBOTS = (0, 1, 255, 256, 599)
@@ -202,3 +203,52 @@ def test_a_lonely_robot_is_not_left_to_a_quiet_neighbour() -> None:
     rig.hears = lambda a, b: 12 not in (a, b) or quiet[0] in (a, b)
     rig.run(2)
     assert not rig.members[quiet[0]].participant._gossip.neighbours.quiet
+
+
+def jump(rig: Rig, node: int, by_s: float) -> None:
+    """As if the node had met an island whose logical clock is that far ahead."""
+    member = rig.members[node]
+    clock = member.participant._gossip.clock
+    clock.catch_up(clock.at(member.now) + by_s, member.now)
+
+
+@pytest.mark.parametrize("halted", [False, True])
+@pytest.mark.parametrize("by_s", [5.0, 11.9, 12.1, 3600.0])
+def test_a_jump_of_the_logical_clock_ends_no_lease(by_s: float, halted: bool) -> None:
+    rig = hall(50, 60, 190, halted=halted)
+    rig.offer(*"ab")
+    rig.run(4)
+    claims, changes = rig.agreed(), rig.view_changes
+    jump(rig, 2, by_s)
+    rig.run(LEASE_S)
+    assert len(claims) == 2 and (rig.agreed(), rig.view_changes) == (claims, changes)
+
+
+@pytest.mark.parametrize("halted", [False, True])
+@pytest.mark.parametrize("after_s", [0.0, 1.0, 2.0])
+def test_a_dead_robots_lease_ends_in_time_though_the_clock_jumps_twice(after_s: float, halted: bool) -> None:
+    rig = hall(50, halted=halted)
+    rig.run(after_s)
+    rig.offer("a")
+    rig.run(0.2)
+    assert rig.agreed() == {"a": 0}
+    rig.members[0].running = False
+    for _ in range(2):
+        rig.run(1)
+        jump(rig, INDUCT, 62.05 - halted)
+    rig.run(LEASE_S)
+    assert rig.agreed() == {}
+
+
+@known_issue(210, "a node can't tell that its own clock stood still from a jump of the others'")
+def test_a_node_whose_clock_stood_still_revives_no_claim() -> None:
+    rig = hall(50, 190, bundle=1)
+    rig.offer("a")
+    rig.run(1)
+    assert rig.agreed() == {"a": 0}
+    rig.members[0].running = rig.members[1].running = False
+    rig.run(30)
+    rig.members[1].origin -= 30
+    rig.members[1].running = True
+    rig.run(2.5)
+    expect(0 not in rig.agreed().values(), "the dead robot is named again")

@@ -1,6 +1,8 @@
 from collections import Counter
 from random import Random
 
+import pytest
+
 from skerry.model.floor import parse_floor
 from skerry.model.ports import NodeContext
 from skerry.net.radio import Transceiver
@@ -91,6 +93,18 @@ def test_the_clock_follows_the_latest_and_never_goes_back() -> None:
     before = a.link.clock.at(501.0)
     a.hear([End(3).say(b"", 0.0)], 501.0)
     assert a.link.clock.at(501.0) == before
+
+
+def test_a_node_that_asks_about_a_later_time_is_answered_only_by_those_who_are_ahead() -> None:
+    """The others spent their ration of greetings on it, and had none left to follow the jump themselves."""
+    (ahead, asking), (beside, _) = acquainted(), acquainted(seed=7)
+    asking.hear([ahead.say(b"claim", 500.0)], 10.0)
+    beside.sent.clear()
+    beside.hear(asking.sent[-1:], 10.0)
+    assert beside.sent == []
+    ahead.hear(asking.sent[-1:], 500.0)
+    asking.hear(ahead.sent[-1:], 10.0)
+    assert asking.link.clock.at(10.0) == pytest.approx(ahead.link.clock.at(500.0), abs=0.002)
 
 
 def test_islands_meet_though_a_deaf_neighbour_has_used_up_the_ration_of_greetings() -> None:

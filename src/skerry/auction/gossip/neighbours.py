@@ -82,6 +82,8 @@ class Neighbours:
         shared = {node: len(other[2]) - len(other[2].translate(None, tags)) for node, other in known.items()}
         self._relays_heard = {node: at for node, at in self._relays_heard.items() if at > since_s}
         strangers = len(self._relays_heard.keys() - known.keys())
+        if strangers <= FEW:  # they have only just come
+            strangers = 0
         self.count = len(known) + strangers
         self.weak = {node for node, count in shared.items() if count < config.shared_relays}
         self.strong = known.keys() - self.weak

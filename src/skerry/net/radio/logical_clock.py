@@ -5,6 +5,8 @@ the node hears, as a Lamport clock does. Every frame carries its sender's logica
 logical time is in effect a time remaining: the hearer's clock is at least the sender's, and what is left can
 only have shrunk on the way. Unlike a count-down, it needs no rewriting at each hop, and neither an echo nor
 a pause can stretch it.
+
+A large jump means that islands have met, and whoever holds a deadline may move it along.
 """
 
 FIRST_TIME_S = 10_000.0
