@@ -66,6 +66,14 @@ def test_a_dead_robot_and_eject_station_are_flagged_though_a_last_report_arrives
     assert hub.at(158, ALL) == []
 
 
+def test_a_silent_robot_is_not_said_to_be_dead_for_sure():
+    hub = Hub()
+    hub.at(100, ALL)
+    hub.at(156, ["robot-0", "eject-0"])
+    (problem,) = hub.poller.status().problems
+    assert problem.text.endswith("it is dead, or out of the stations' radio reach")
+
+
 def test_nodes_that_were_never_heard_are_given_time_and_then_flagged():
     hub = Hub()
     assert hub.at(10, ["robot-0"]) == []

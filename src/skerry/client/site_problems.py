@@ -123,6 +123,7 @@ def _of_robot(robot: Robot) -> Iterator[Problem]:
         yield Problem(Trouble.ROBOT_FLAT, robot.name, f"has a flat battery, {where}")
     elif robot.silent:
         text = _silence(robot.age_s) + (f"; last seen {where}" if where else "")
+        text += "; it is dead, or out of the stations' radio reach"
         yield Problem(Trouble.ROBOT_SILENT, robot.name, text)
     elif robot.activity is Activity.ESTOPPED:
         yield Problem(Trouble.ROBOT_ESTOPPED, robot.name, f"is under an emergency stop, {where}")
