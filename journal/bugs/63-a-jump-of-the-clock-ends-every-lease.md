@@ -17,7 +17,8 @@ Each hop needs three frames in a row, and a lost one was not repeated until the 
 still ends in time. `tests/net/test_transceiver.py` holds the rule for greetings. On 32 seeds of that story, with jumps of 12 to 15 s, the longest disagreement was 1.46 s. On 8 with a moving fleet it was 0.58 s.
 
 ## Cost
-The rounding may lengthen a lease by 1 s, or by 2 s in a halt. Promise 5 has room for two such jumps within one lease.
+The rounding may lengthen a lease by 1 s, or by 2 s in a halt. A node allows that once in a lease's time. Promise 5 has room for two such gains.
+A third would need a dead robot's claim to pass through four islands in one lease, each with a later clock than the last. That was not seen.
 A node can't tell a jump from a time in which its own monotonic clock stood still, as in a suspend. That is [bug 210](210-a-suspended-node-revives-a-claim.md).
 
 ## What was tried and failed

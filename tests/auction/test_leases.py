@@ -226,17 +226,19 @@ def test_a_jump_of_the_logical_clock_ends_no_lease(by_s: float, halted: bool) ->
 
 @pytest.mark.parametrize("halted", [False, True])
 @pytest.mark.parametrize("after_s", [0.0, 1.0, 2.0])
-def test_a_dead_robots_lease_ends_in_time_though_the_clock_jumps_twice(after_s: float, halted: bool) -> None:
+def test_a_dead_robots_lease_ends_in_time_though_the_clock_keeps_jumping(
+    after_s: float, halted: bool
+) -> None:
     rig = hall(50, halted=halted)
     rig.run(after_s)
     rig.offer("a")
     rig.run(0.2)
     assert rig.agreed() == {"a": 0}
     rig.members[0].running = False
-    for _ in range(2):
+    for _ in range(11):
         rig.run(1)
         jump(rig, INDUCT, 62.05 - halted)
-    rig.run(LEASE_S)
+    rig.run(0.5)
     assert rig.agreed() == {}
 
 
