@@ -118,17 +118,17 @@ def test_the_fleet_agrees_while_a_new_radio_key_spreads():
 
 
 @pytest.mark.full
-def test_the_fleet_agrees_when_a_robot_whose_logical_clock_is_ahead_joins_it():
+@pytest.mark.parametrize("seed", range(21, 29))
+def test_the_fleet_agrees_when_a_robot_whose_logical_clock_is_ahead_joins_it(seed):
     """The site is restarted, but for one robot near the west wall that is out of reach and runs on."""
-    for seed in range(21, 29):
-        toml = f'seed = {seed}\nfleet.robots = 330\nradio.mac = "csma"\nburst = [{{at_s = 18, tasks = 165}}]'
-        (simulation := frozen_fleet(rows_of("hallbrook.map"), toml)).start()
-        simulation.run_until(0.1)
-        early = int(np.argsort(simulation.physics.motion.positions(0)[0][0])[2])
-        simulation.inject(FaultSpec(kind="mute", for_s=23), [early])
-        others = [node for node in simulation.fleet_setup.radios if node != early]
-        simulation.inject(FaultSpec(kind="crash", for_s=12), others)
-        expect_agreement(simulation, 28)
+    toml = f'seed = {seed}\nfleet.robots = 330\nradio.mac = "csma"\nburst = [{{at_s = 18, tasks = 165}}]'
+    (simulation := frozen_fleet(rows_of("hallbrook.map"), toml)).start()
+    simulation.run_until(0.1)
+    early = int(np.argsort(simulation.physics.motion.positions(0)[0][0])[2])
+    simulation.inject(FaultSpec(kind="mute", for_s=23), [early])
+    others = [node for node in simulation.fleet_setup.radios if node != early]
+    simulation.inject(FaultSpec(kind="crash", for_s=12), others)
+    expect_agreement(simulation, 28)
 
 
 def test_the_views_of_a_long_frozen_fleet_stay_the_same_while_a_chute_is_down():
