@@ -30,7 +30,7 @@ from skerry.auction.slots import Slots
 from skerry.auction.trip_times import basis_of_bids
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext, Radio
-from skerry.net.radio.logical_clock import LAST_TIME_S
+from skerry.net.radio.logical_clock import FIRST_TIME_S, LAST_TIME_S
 
 _UNLISTED = 1 << 56
 """Marks the task key of a parcel that is awarded before it is listed: only the station ever names it."""
@@ -47,6 +47,10 @@ _LISTEN_S = 0.4
 _OPENINGS_A_SECOND = 80.0
 """When a whole site starts, every robot has news and every station has parcels waiting. So stations take
 turns to begin listing, at this rate, after leaving half as long again to the robots."""
+_ROBOTS_MEETING_A_SECOND = 100.0
+_LONGEST_MEETING_S = 6.0
+"""When a whole fleet starts, its clocks have yet to meet, and until then no listing could reach everyone.
+So nothing is listed in the first seconds of logical time. A station that restarts alone is past those."""
 _GOLDEN_RATIO = (5**0.5 - 1) / 2
 
 
@@ -110,7 +114,7 @@ class DefaultAuctioneer:
     def open(self, epoch: int, now: float) -> None:
         self._ledger_epoch, self._opening = epoch, True
         late = not self._opened and now >= self._started + _JUST_STARTED_S
-        if late and self._fleet_halted(self._gossip.clock.at(now)):
+        if late and self.fleet_halted(now):
             self._recorder.count("auction_opening_put_off")
             self._deferring = True
         else:
@@ -129,11 +133,7 @@ class DefaultAuctioneer:
                 # An island may still have it in its old slot, and no view may hold a parcel twice.
                 self._begin_epoch(now)
             self._parcels[task] = _Parcel(eject, rank_s)
-        elif (
-            parcel.awarded is None
-            and parcel.rank_s != rank_s
-            and self._fleet_halted(self._gossip.clock.at(now))
-        ):
+        elif parcel.awarded is None and parcel.rank_s != rank_s and self.fleet_halted(now):
             parcel.rank_s, parcel.reranked, self._deferring = rank_s, True, True
         elif parcel.awarded is not None or parcel.rank_s != rank_s:
             self._end_unlisted_award(parcel)
@@ -198,7 +198,7 @@ class DefaultAuctioneer:
         if logical_now_s >= LAST_TIME_S:
             self._start_again(now)
             return now
-        if self._deferring and not self._fleet_halted(logical_now_s):
+        if self._deferring and not self.fleet_halted(now):
             self._resume(now)
         changes = self._table.take_changes()
         self._started = min(self._started, now)
@@ -248,6 +248,9 @@ class DefaultAuctioneer:
         self._admission.observe(len(self._parcels), self._saving, logical_now_s)
         self._damping.observe(self._table.renamings, logical_now_s)
         self._list_at = max(self._list_at, self._started + self._listen_s)
+        meeting_s = min(_LONGEST_MEETING_S, len(self._context.robots) / _ROBOTS_MEETING_A_SECOND)
+        if meeting_s > _LISTEN_S and logical_now_s < FIRST_TIME_S + meeting_s:
+            self._list_at = max(self._list_at, now + _LISTEN_S / 4)  # the clock may jump at any time
         if now >= self._list_at or (self._holding_back and self._admission.allows(logical_now_s)):
             self._list(now, logical_now_s)
         if self._demand.is_due(logical_now_s):
@@ -358,11 +361,10 @@ class DefaultAuctioneer:
 
     # Waiting out an emergency stop
 
-    def _fleet_halted(self, logical_now_s: float) -> bool:
-        """Whether there is word of robots, and all of it says that they are halted."""
+    def fleet_halted(self, now: float) -> bool:
         claims = (claim for listing in self._table.listings.values() for claim in listing.in_order())
         halted = [claim.halted for claim in claims if claim.robot != NOBODY]
-        halted += [intent.halted for intent in self._adverts.recent_intents(logical_now_s)]
+        halted += [intent.halted for intent in self._adverts.recent_intents(self._gossip.clock.at(now))]
         return bool(halted) and all(halted)
 
     def _resume(self, now: float) -> None:
