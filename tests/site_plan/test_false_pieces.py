@@ -204,3 +204,11 @@ def test_a_stranger_s_requests_and_false_frames_cost_a_node_only_a_share_of_the_
         station.exchange.step(tick / 1000, [ask])
     stamps = [frame for frame in station.frames if isinstance(transfer.decode(frame), transfer.PlanStamp)]
     assert len(stamps) < 50 and sum(map(len, station.frames)) < 0.12 * 10 * 6e6 / 8
+
+
+def test_no_stamp_makes_a_node_send_a_frame_that_is_too_long():
+    """A radio raises at such a frame, as this one does."""
+    (robot,) = nodes(("robot-0", FIRST))
+    stamp = transfer.PlanStamp(FIRST.site, NOBODY, 99, bytes(1300), "", True)
+    robot.exchange.step(0.0, [transfer.encode(stamp)])
+    assert max(map(len, robot.frames)) < 100
