@@ -212,3 +212,33 @@ def test_no_stamp_makes_a_node_send_a_frame_that_is_too_long():
     stamp = transfer.PlanStamp(FIRST.site, NOBODY, 99, bytes(1300), "", True)
     robot.exchange.step(0.0, [transfer.encode(stamp)])
     assert max(map(len, robot.frames)) < 100
+
+
+def share_of_the_air(crowd, forged, seconds):
+    """That nodes with one large plan take, which all hear each other, and these messages once a second."""
+    large = SignedPlan.sign(replace(SECOND.plan, wrapper_key=DATA[:30_000]), KEY)
+    fleet, sent = nodes(*((f"robot-{n}", large) for n in range(crowd))), 0
+    for tick in range(10 * seconds):
+        air = [(node, frame) for node in fleet for frame in node.frames]
+        sent += sum(len(frame) for _, frame in air)
+        air += [(None, transfer.encode(message)) for message in forged(large) if tick % 10 == 0]
+        for node in fleet:
+            node.frames.clear()
+            node.exchange.step(tick / 10, [frame for sender, frame in air if sender is not node])
+    return sent / (seconds * 6e6 / 8)
+
+
+def test_a_crowd_shares_that_part_of_the_air_though_a_stranger_asks_each_of_them():
+    assert (
+        share_of_the_air(10, lambda plan: [transfer.AskHolder(plan.digest, n, b"") for n in range(10)], 5)
+        < 0.14
+    )
+
+
+def test_pieces_of_one_plan_are_not_taken_for_those_of_the_next_when_a_node_asks():
+    third = signed(SECOND, eject_2=3, eject_3=4)
+    (robot,) = nodes(("robot-0", FIRST))
+    seal_of_second = transfer.piece_of(SECOND, FetchPiece(SECOND.digest, 0))
+    for now, message in enumerate((seal_of_second, transfer.stamp_of(third, 1, is_reply=False))):
+        robot.exchange.step(now, [transfer.encode(message)])
+    assert transfer.AskHolder(third.digest, 1, b"") in map(transfer.decode, robot.frames)
