@@ -6,6 +6,7 @@ what matters. Nothing here trusts a sender's address: messages are authenticated
 
 import errno
 import socket
+from collections import deque
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
@@ -47,6 +48,7 @@ class UdpInbox:
         sock.setblocking(False)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
         self._sock = sock
+        self._strays: deque[tuple[bytes, Address]] = deque(maxlen=DRAIN_LIMIT)
 
     def fileno(self) -> int:
         return self._sock.fileno()
@@ -55,8 +57,11 @@ class UdpInbox:
         datagrams: list[bytes] = []
         with suppress(OSError):
             for _ in range(DRAIN_LIMIT):
-                datagrams.append(self._answerable(*self._sock.recvfrom(DATAGRAM_BYTES)))
+                datagrams.append(self._answerable(*self._receive()))
         return datagrams
+
+    def _receive(self) -> tuple[bytes, Address]:
+        return self._strays.popleft() if self._strays else self._sock.recvfrom(DATAGRAM_BYTES)
 
     def _answerable(self, data: bytes, source: Address) -> Datagram:
         datagram = Datagram(data)
@@ -74,6 +79,7 @@ class UdpInbox:
         """Datagrams for hosts that are switched off wait seconds for ARP, and fill the socket's send buffer.
 
         A second socket has a buffer of its own. It borrows the address, so that answers come to the first.
+        For that moment it gets what comes in, which is kept for the next `drain`.
         """
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as second:
             second.setblocking(False)
@@ -83,7 +89,12 @@ class UdpInbox:
                 second.bind(self._sock.getsockname())
             finally:
                 self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
-            second.sendto(datagram, address)
+            with suppress(OSError):
+                second.sendto(datagram, address)
+            second.connect(second.getsockname())  # so that nothing more comes to it
+            with suppress(BlockingIOError):
+                while True:
+                    self._strays.append(second.recvfrom(DATAGRAM_BYTES))
 
 
 class UdpLink(UdpInbox):
