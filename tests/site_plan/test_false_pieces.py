@@ -242,3 +242,7 @@ def test_pieces_of_one_plan_are_not_taken_for_those_of_the_next_when_a_node_asks
     for now, message in enumerate((seal_of_second, transfer.stamp_of(third, 1, is_reply=False))):
         robot.exchange.step(now, [transfer.encode(message)])
     assert transfer.AskHolder(third.digest, 1, b"") in map(transfer.decode, robot.frames)
+
+
+def test_a_crowd_takes_turns_to_answer_a_false_older_stamp_that_goes_on():
+    assert share_of_the_air(60, lambda _: 20 * [transfer.stamp_of(FIRST, 0, is_reply=False)], 20) < 0.15
