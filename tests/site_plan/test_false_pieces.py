@@ -216,8 +216,11 @@ def test_no_stamp_makes_a_node_send_a_frame_that_is_too_long():
 
 def share_of_the_air(crowd, forged, seconds):
     """That nodes with one large plan take, which all hear each other, and these messages once a second."""
+    test_exchange._random.seed(0)
     large = SignedPlan.sign(replace(SECOND.plan, wrapper_key=DATA[:30_000]), KEY)
     fleet, sent = nodes(*((f"robot-{n}", large) for n in range(crowd))), 0
+    for node in fleet:
+        node.exchange.on_neighbours(crowd - 1)
     for tick in range(10 * seconds):
         air = [(node, frame) for node in fleet for frame in node.frames]
         sent += sum(len(frame) for _, frame in air)
@@ -245,4 +248,6 @@ def test_pieces_of_one_plan_are_not_taken_for_those_of_the_next_when_a_node_asks
 
 
 def test_a_crowd_takes_turns_to_answer_a_false_older_stamp_that_goes_on():
-    assert share_of_the_air(60, lambda _: 20 * [transfer.stamp_of(FIRST, 0, is_reply=False)], 20) < 0.15
+    """The stranger's piece passes for a neighbour's answer, so only the nodes that insist are left."""
+    stamps = 20 * [transfer.stamp_of(FIRST, 0, is_reply=False)]
+    assert share_of_the_air(60, lambda plan: [*stamps, Piece(plan.digest, 0, 1, b"")], 20) < 0.1
