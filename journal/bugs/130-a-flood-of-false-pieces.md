@@ -21,3 +21,6 @@ Nothing was built and dropped. A seal around a plan of format 1 could be strippe
 
 ## What is still open
 What an earlier release signed has no seal, and no node has the key to make one. A flood still holds up the download of such a plan, and of such a ballot by a station that has lost its disk. The old test shows that.
+
+## Attempt to break it
+A site of real processes was sent thousands of malformed, false and replayed plan messages by radio, dock and wire. A revocation reached every node within 3 s meanwhile. A site that 17072dd had made and run opened with its tasks, and took new plans. Nothing was found in the seal.

@@ -17,3 +17,6 @@ Each request of a page on another machine costs a station one small read.
 
 ## What was tried and failed
 Nothing failed. While no station answers, the tokens that were last let in still look at what the console has already read, or it would be of no use in an outage. One of those may have been revoked since its last request.
+
+## Attempt to break it
+A real console was flooded with made-up tokens from 300 threads. A known visitor was served in 0.03 s, and was refused as soon as the revoking command had ended, also with two of five stations killed. A visitor's first look, from the flood's own host, was dropped.

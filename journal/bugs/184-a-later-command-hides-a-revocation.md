@@ -17,3 +17,6 @@ Once a site has revoked anything or removed a node, a change exits with 3 while 
 
 ## What was tried and failed
 Nothing failed. Exit status 3 whenever any station lacks the plan was passed over, since a station that is being added always does. So on a site that has never taken a right away, a change names the stations that lack it and exits with 0.
+
+## Attempt to break it
+After a completed revocation, `plan apply --accept site-stopped` exits with 3, as plan.md says. The runbook's recipe didn't say so, and now does.

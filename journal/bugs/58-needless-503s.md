@@ -25,3 +25,6 @@ While the buffer is full, each datagram costs a few more system calls, and one t
 
 ## What was tried and failed
 Nothing was built and dropped. A socket for the mirrors alone would still be filled by dead mirrors, and would leave the living eject stations unheard.
+
+## Attempt to break it
+The second socket did lose datagrams: [bug 255](255-the-second-socket-takes-datagrams.md). Seed 91004007 passes, and the test that replaced it fails without the fix.

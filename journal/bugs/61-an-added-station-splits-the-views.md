@@ -18,3 +18,6 @@ A captured robot can fill the tables of 32 more belts, until it is revoked. For 
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+On a site of real processes, a robot's key forged some 7,000 records for stations that exist and that don't, with extreme fields. No node stopped, and after the revocation every parcel was delivered.

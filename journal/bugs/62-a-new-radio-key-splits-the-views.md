@@ -23,3 +23,6 @@ Accepting both keys for a while was passed over, since a revoked robot would be 
 ## What is still open
 A plan of 39 kB still takes seconds to cross Hallbrook. With 330 parked robots and 40 parcels listed at the very moment of the change, promise 3 broke in 4 seeds of 4, for 2.3 to 7.2 s, and promise 4 in two.
 A full fix has to pass the key from neighbour to neighbour without the plan, which needs a key for each pair of robots and a signed list of who may have it. That was not built.
+
+## Attempt to break it
+The new request let a stranger [stop every node](253-a-long-stamp-stops-every-node.md) and [fill the air](254-a-crowd-answers-a-stranger.md), and could [name the wrong pieces](256-a-request-names-another-plans-pieces.md). The slower way [could fill the air too](257-a-whole-crowd-insists.md). With 330 parked robots, some still lacked the plan after 11 s in one seed of three.

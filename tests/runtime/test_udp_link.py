@@ -20,7 +20,8 @@ def test_a_datagram_that_comes_while_the_second_socket_is_open_is_heard_and_answ
         with monkeypatch.context() as patch:
             patch.setattr(socket.socket, "sendto", with_a_full_buffer)
             link.send(1, b"row")
-        assert (heard := link.drain()) == [b"stored"]
+        heard = link.drain()
+        assert heard == [b"stored"]
         heard[0].reply(b"thanks")
         assert [peer.recvfrom(99) for _ in range(2)] == [
             (b"row", own.getsockname()),
