@@ -20,3 +20,6 @@ Believing only induct stations was ruled out: nobody could stop the old copy of 
 
 ## Attempt to break it
 The fix was only read, and no way round it was seen.
+
+## On real processes
+One eject station's key answered every packet that it got with the word of a second copy, 3,272 times. No node stopped.

@@ -20,3 +20,6 @@ Nothing.
 
 ## Attempt to break it
 The fix was only read, and no way round it was seen.
+
+## On real processes
+One eject station's key sent 13,800 requests for permits in 10 s, half with numbers over 2^62. No submission got 503, and after its key was changed the parcel was delivered.

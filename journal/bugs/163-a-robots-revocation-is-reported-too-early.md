@@ -20,3 +20,6 @@ Nothing failed. The rule didn't cover a later command that makes another change,
 
 ## Attempt to break it
 The change was only read, and nothing was run against it. The reading found nothing.
+
+## On real processes
+With one of three induct stations paused, `keys revoke` and the next `plan apply` exited with 3. Once it ran again, `plan apply` exited with 0.

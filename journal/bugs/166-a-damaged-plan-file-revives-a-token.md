@@ -20,3 +20,6 @@ Nothing.
 
 ## Attempt to break it
 The change was only read, and nothing was run against it. The reading found nothing.
+
+## On real processes
+A token was revoked on a stopped site, and `site.plan` was damaged in six ways. The station exited with 2 each time, and with the sound file it answered 401.

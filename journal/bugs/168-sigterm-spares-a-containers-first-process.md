@@ -20,3 +20,6 @@ Nothing.
 
 ## Attempt to break it
 The change was only read, and nothing was run against it. The reading found nothing.
+
+## On real processes
+An eject station that was process 1 of its namespace exited with 143 at SIGTERM.

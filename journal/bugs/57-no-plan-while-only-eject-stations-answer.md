@@ -20,3 +20,6 @@ Nothing.
 
 ## Attempt to break it
 By reading only. Two commands that both say that every station is off can make rival plans, as docs/plan.md says. Nothing else was found.
+
+## On real processes
+With all three induct stations killed and the eject stations running, the plan was refused without the `off:NAME`s, and made with them. The induct stations then started on it.
