@@ -79,6 +79,18 @@ def test_a_first_submission_gets_no_428_if_room_comes_while_its_429_is_being_com
     assert codes == {StatusCode.SAVED, StatusCode.FULL}
 
 
+def test_a_steady_flood_holds_no_429_up() -> None:
+    site = FakeSite(6, robots=0, queue=1)
+    site.submit("q")
+    site.fate = lambda point: 0.02  # as with slow disks, a commit takes longer than the next request
+    answers = []
+    for number in range(100):
+        answers.append(site.send(HOME, "submit", TaskRequest(str(number), EJECT), stamp=BARE))
+        site.run(0.04)
+        assert all(answers[:-5]), "a request has waited for more than five commits"
+    assert {answer.code for told in answers for answer in told} == {StatusCode.FULL}
+
+
 def test_a_lone_station_that_finds_that_it_has_lost_its_disk_takes_no_bare_submission_for_a_while() -> None:
     site = FakeSite(1, robots=0, queue=1)
     site.submit("q")

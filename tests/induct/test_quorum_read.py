@@ -367,6 +367,59 @@ def test_a_delivery_keeps_the_time_that_a_client_was_told() -> None:
     assert site.status("p", FIRST) == told and told.ended_at
 
 
+def delivered_by_its_carriers_word(*unaware: NodeId) -> FakeSite:
+    """The eject station lost its wire as it took the parcel, and still has the receipt."""
+    site = FakeSite(inducts=6)
+    site.submit("p")
+    site.run(
+        60, until=lambda: site.hardware[EJECT].commits and site.vehicles[0].cell == site.floor.cell_of(EJECT)
+    )
+    site.fate = lambda point: (
+        math.inf if site.delivered and (point.node, point.what) == (EJECT, "wire") else 0.0
+    )
+    site.run(60, until=lambda: site.delivered)
+    for station in unaware:
+        part(site, station)
+    site.run(60)
+    assert (site.outcome("p"), site.status("p").ended_at) == ("delivered", None)
+    return site
+
+
+def test_a_delivery_that_its_carrier_reported_gets_its_time_from_the_receipt() -> None:
+    site = delivered_by_its_carriers_word()
+    site.fate = on_time
+    site.run(30)
+    assert site.status("p").ended_at
+
+
+def test_a_mirror_that_lags_does_not_take_the_time_of_a_delivery_back() -> None:
+    site = delivered_by_its_carriers_word(FIRST)
+    site.parted = {frozenset((EJECT, station)) for station in site.inducts if station != FIRST}
+    part(site, FIRST)
+    site.fate = on_time
+    site.run(30)
+    site.parted.clear()
+    part(site, LAST)
+    site.parted.add(frozenset((EJECT, LAST)))
+    site.run(10)
+    told = site.status("p")
+    assert told.ended_at and site.ask(LAST, "read", HOME, "p", attempt=1).status in (told, None)
+
+
+def test_a_mirror_that_lags_does_not_take_the_time_of_a_pickup_back() -> None:
+    site = FakeSite(inducts=6, late=[0])
+    site.submit("p")
+    part(site, HOME)
+    site.start(0)
+    site.run(60)
+    assert site.outcome("p", LAST) == "delivered"
+    site.parted.clear()
+    part(site, LAST)
+    site.run(10)
+    told = site.status("p")
+    assert told.picked_up_at and site.ask(LAST, "read", HOME, "p", attempt=1).status in (told, None)
+
+
 class TestOldCopy:
     """A spare has taken over from a station that lost its wire. Clients and robots reach the old copy."""
 
