@@ -37,6 +37,8 @@ class Refusals:
         # The oldest first, each with when it may be forgotten.
         self._kept_until = OrderedDict((one, now + LATE_S) for one in self._page_of if one != _ANY)
         self._any_until = now + LATE_S
+        self._unwritten: dict[str, None] = {}  # pages
+        self._carried_over: dict[str, set[bytes]] = {}  # to each page as last written, from the committed one
 
     def may_include(self, subject: str) -> bool:
         return _digest(subject) in self._page_of or _ANY in self._page_of
@@ -57,6 +59,7 @@ class Refusals:
             self._add(digest)
         kept[digest] = now + LATE_S
         kept.move_to_end(digest)
+        self._write()
         return self._is_committed(digest)
 
     def include_any(self, now: float) -> None:
@@ -64,6 +67,7 @@ class Refusals:
         self._any_until = now + LATE_S
         if _ANY not in self._page_of:
             self._add(_ANY)
+            self._write()
 
     def step(self, now: float) -> None:
         kept = self._kept_until
@@ -71,24 +75,33 @@ class Refusals:
             self._forget(_ANY)
         while len(kept) > REFUSALS_KEPT and now >= next(iter(kept.values())) and self._ledger.can_write:
             self._forget(next(iter(kept)))
+        self._write()
 
     def _add(self, digest: bytes) -> None:
         pages = (f"refusals/{number}" for number in count())
         page = self._page_of[digest] = next(one for one in pages if len(self._pages[one]) < _DIGESTS_A_PAGE)
         self._pages[page].append(digest)
-        self._write(page)
+        self._unwritten[page] = None
 
     def _forget(self, digest: bytes) -> None:
         self._kept_until.pop(digest, None)
         self._pages[page := self._page_of.pop(digest)].remove(digest)
-        self._write(page)
+        self._unwritten[page] = None
 
-    def _write(self, page: str) -> None:
-        self._sequencer.write_page(page, b"".join(self._pages[page]))
+    def _write(self) -> None:
+        """A page waits for its last write to be committed. In a flood, each would overtake the one before."""
+        for page in list(self._unwritten):
+            if (row := self._ledger.rows.get(page)) == self._ledger.committed.get(page):
+                del self._unwritten[page]
+                digests = self._pages[page]
+                self._carried_over[page] = set(_digests_in(row.salt if row else b"")).intersection(digests)
+                self._sequencer.write_page(page, b"".join(digests))
 
     def _is_committed(self, digest: bytes) -> bool:
-        row = self._ledger.committed.get(self._page_of[digest])
-        return row is not None and digest in _digests_in(row.salt)
+        row = self._ledger.rows.get(page := self._page_of[digest])
+        if row and row == self._ledger.committed.get(page):
+            return digest in _digests_in(row.salt)
+        return digest in self._carried_over.get(page, ())
 
 
 def _digest(subject: str) -> bytes:
