@@ -7,7 +7,7 @@ import httpx
 import pytest
 
 from skerry.client import Client, Refused, Unknown
-from skerry.model.tasks import NO_STAMP, POSITION_HEADER, STAMP_HEADER
+from skerry.model.tasks import MAY_BE_FORGOTTEN, NO_STAMP, POSITION_HEADER, STAMP_HEADER
 
 TASK = {"id": "a", "induct": "induct-0", "eject": "eject-0", "state": "waiting", "attempt": 1, "uid": "a/1"}
 
@@ -54,8 +54,9 @@ class ForgetfulStation(Station):
         headers = {STAMP_HEADER: "stamp", POSITION_HEADER: str(self.now)}
         if request.method == "GET":
             return httpx.Response(404, json={"detail": "no such task"}, headers=headers)
-        is_old = int(request.headers.get(POSITION_HEADER, self.now)) < self.horizon
-        status = 503 if is_old else 412 if request.headers[STAMP_HEADER] == NO_STAMP else self.status
+        if int(request.headers.get(POSITION_HEADER, self.now)) < self.horizon:
+            return httpx.Response(503, json={"detail": MAY_BE_FORGOTTEN}, headers=headers)
+        status = 412 if request.headers[STAMP_HEADER] == NO_STAMP else self.status
         self.saved += status == 200
         return httpx.Response(status, json=TASK if status == 200 else {"detail": "no"}, headers=headers)
 

@@ -30,6 +30,7 @@ from skerry.api_schema import Station
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.task_id import NEWEST
 from skerry.model.tasks import (
+    MAY_BE_FORGOTTEN,
     NO_STAMP,
     NOT_SAVED_SO_FAR,
     POSITION_HEADER,
@@ -187,8 +188,13 @@ class Transport:
             return {STAMP_HEADER: NO_STAMP}  # this try can save nothing, and its answer brings a position
 
         def send() -> Reply:
+            is_first = (induct, path) not in self._first_tried_at
             reply = self.ask(induct, "POST", "/v1/tasks", body, more_headers=headers)
-            if (induct, _subject(path)) not in self._in_doubt:
+            if is_first and reply.detail == MAY_BE_FORGOTTEN:  # only the position was old
+                self._first_tried_at.pop((induct, path), None)
+                reply = self.ask(induct, "POST", "/v1/tasks", body, more_headers=headers)
+            is_settled = not (reply.unknown or reply.status in _TURNED_AWAY)
+            if is_settled or (is_first and (induct, _subject(path)) not in self._in_doubt):
                 self._first_tried_at.pop((induct, path), None)
             return self.unless_in_doubt(reply, [induct], _subject(path))
 

@@ -29,6 +29,12 @@ BARE = "missing"
 NOT_SAVED_SO_FAR = "no such task so far, but its station has not agreed, and may yet save one"
 """The detail of a mirror's 503 for a task that its ledger doesn't have."""
 
+MAY_BE_FORGOTTEN = (
+    "the first try was so long ago that its task may have ended and been forgotten. If the parcel still "
+    "waits, submit the next attempt"
+)
+"""The detail of the 503 for a submission whose position is behind the ledger's horizon."""
+
 WRITE_LIFE_S = 5.0
 """A robot's drain or a retirement does nothing later than this after it was sent. So a client that has had no
 answer from one station waits so long before it asks another."""
