@@ -152,3 +152,30 @@ def test_a_retirement_that_was_refused_does_not_take_effect_after_two_faults() -
         return dies_as_it_writes(site, point, SECOND)
 
     expect(not is_retired_after_a_refusal(mishap), "it is retired")
+
+
+def granted_behind_a_cut() -> FakeSite:
+    """Only `HOME` and `SECOND` know that the last station is retired, and that one is back."""
+    site, station = FakeSite(6, robots=0), HOME + 5
+    site.crash(station)
+    site.send(HOME, "retire", station, stamp=stamp(site))
+    holders = (HOME, SECOND)
+    site.fate = lambda point: (
+        math.inf if site.counts["station_retired"] and (point.node in holders) != (point.to in holders) else 0
+    )
+    site.run(GIVEN_UP_AFTER_S)
+    site.start(station)
+    site.run(5.1)
+    return site
+
+
+def test_a_retirement_is_not_refused_just_as_the_holders_of_its_grant_are_connected_again() -> None:
+    site = granted_behind_a_cut()
+    site.fate = on_time
+    assert site.ask(FIRST, "retire", HOME + 5).code is StatusCode.OK
+
+
+def test_a_refusal_names_the_silent_stations_that_may_hold_a_grant() -> None:
+    told = granted_behind_a_cut().ask(FIRST, "retire", HOME + 5)
+    assert told.code is StatusCode.CONFLICT and "induct-0, induct-2 did not answer" in told.detail
+    assert FakeSite(6, robots=0).ask(FIRST, "retire", HOME).detail == "induct-0 is alive: drain it instead"
