@@ -158,7 +158,10 @@ class Client:
         own = self.transport.ask(induct, "GET", "/v1/station") if induct in self.inducts else None
         path = f"/v1/nodes/{induct}/retire"
         if own and own.phase not in ("", "retired") and own.body["name"] == induct:
-            detail = f"{induct} is alive, for its API answers: drain it, or switch it off"
+            detail = (
+                f"{induct} is alive, for its API answers: drain it, or switch it off. If an earlier request "
+                "to retire it got no clear answer, that one may yet take effect"
+            )
             return self.transport.unless_in_doubt(Reply.problem(409, detail), others, path)
         query = "?accept_loss=true" if accept_loss else ""
         return self.transport.insist_at_any(others, "POST", path + query)

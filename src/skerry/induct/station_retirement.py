@@ -10,6 +10,7 @@ instead, this one decides only if some station on the wire, of either kind, has 
 
 A grant that only this station knew of could take effect long after another had refused a later request. So it
 offers the grant to all that have answered, while the request lasts, and learns of it only from their replies.
+Nor does it refuse before it has asked every station for such a grant. Its refusal names those that are silent.
 """
 
 from collections.abc import Iterable, Iterator
@@ -66,11 +67,14 @@ class LedgerCensus:
 
     def known_here(self, owners: Iterable[NodeId]) -> KnownGenerations:
         replicas = self._ledgers.replicas
-        return KnownGenerations({o: replicas[o].generation if o in replicas else None for o in owners})
+        latest = {owner: replicas[owner].generation if owner in replicas else None for owner in owners}
+        return KnownGenerations(latest, tuple(sorted(self._registry.retired.intersection(latest))))
 
     def on_report(self, station: NodeId, report: KnownGenerations, now: float) -> None:
         """An answer that brings news earns the next question, so no number of ledgers is too many."""
         owners = report.latest.keys() & self._owners()
+        for retired in owners.intersection(report.retired):
+            self._registry.learn(ServiceState(retired, 1, ServiceMode.RETIRED))
         is_news = not all(self._has_answered(station, owner, self._since) for owner in owners)
         for owner in owners:
             self._answered_at[station, owner] = now
@@ -91,14 +95,16 @@ class LedgerCensus:
         stations = self.in_service()
         return all(self._has_answered(node, owner, since) for owner in self._owners() for node in stations)
 
+    def silent_about(self, owner: NodeId, since: float) -> set[NodeId]:
+        return {node for node in self.in_service() if not self._has_answered(node, owner, since)}
+
     def reports(self, since: float) -> Iterator[LedgerReport]:
         stations, placement = self.in_service(), self._ledgers.placement
         for owner in self._owners():
             generation = self._latest.get(owner) or Generation(
                 NO_BALLOT, placement.choose(owner, self._registry.retired, stations.__contains__)
             )
-            heard = {node for node in stations if self._has_answered(node, owner, since)}
-            yield LedgerReport(owner, generation, heard)
+            yield LedgerReport(owner, generation, set(stations) - self.silent_about(owner, since))
 
     def _ask_next(self, station: NodeId) -> None:
         unanswered = (
@@ -152,11 +158,11 @@ class Retirement:
             return TaskResponse(StatusCode.OK) if self._is_saved() else None
         repeat = induct in registry.retired
         is_alive = induct == self._context.me or self._census.heard_at.get(induct, -inf) > self._asked_at
-        if is_alive and not repeat:
-            return TaskResponse(StatusCode.CONFLICT, detail=f"{name_of(induct)} is alive: drain it instead")
         if repeat or max(self._census.heard_at.values(), default=-inf) > self._asked_at:
             self._needs_witness = False
         waited = now >= self._asked_at + RETIRE_S and self._pings >= RETIRE_S / _PING_S / 2
+        if is_alive and not repeat and (waited or not self._census.silent_about(induct, self._asked_at)):
+            return self._refusal(f"{name_of(induct)} is alive: drain it instead")
         if waited or (repeat and self._census.complete(self._asked_at)):
             return self._decide(repeat=repeat)
         if now >= self._ping_at:
@@ -196,13 +202,22 @@ class Retirement:
             return TaskResponse(StatusCode.UNAVAILABLE, detail=detail)
         if not self._loss_is_accepted() and (objection := self._objection(repeat=repeat)):
             self._context.recorder.count("retirement_refused")
-            return TaskResponse(StatusCode.CONFLICT, detail=objection)
+            return self._refusal(objection)
         if self._registry.about(self._induct).service < self._service:
             written_off = self._service is ServiceMode.WRITTEN_OFF
             self._context.recorder.count("station_written_off" if written_off else "station_retired")
         self._grant = self._registry.about(self._induct).followed_by(self._service, self._context.me)
         self._ping_at = -inf
         return self.poll(self._wire.now)
+
+    def _refusal(self, why: str) -> TaskResponse:
+        silent = self._census.silent_about(self._induct, self._asked_at) - {self._induct}
+        if silent and self._induct not in self._registry.retired:
+            why += (
+                f". {in_words(silent)} did not answer, so if an earlier request to retire "
+                f"{name_of(self._induct)} got no clear answer, that one may yet take effect"
+            )
+        return TaskResponse(StatusCode.CONFLICT, detail=why)
 
     def _objection(self, *, repeat: bool) -> str:
         """Why the station can't be spared. Once it is retired, it only matters whether enough are left."""
