@@ -23,3 +23,7 @@ While a station is away and not retired, a search takes 1.5 s longer. One that f
 ## What was tried and failed
 
 Nothing failed. An expiry of stamps would not do: the station may already hold the task's row, uncommitted, and commits it when it is back.
+
+## Attempt to break it
+
+The code was read for a way round the word of the station, and none was found. The test of the search fails if the client always passes over a station that is away, and if it never does.

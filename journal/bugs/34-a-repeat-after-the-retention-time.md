@@ -25,3 +25,7 @@ Two headers, and a second round trip for a submission after 30 s without an answ
 ## What was tried and failed
 
 At first the client judged the age itself, by `Skerry-Retention`. A real station still saved a cancelled task anew after `retention_s` had been shortened, and with the ledger at its bound.
+
+## Attempt to break it
+
+Two faults in how the client keeps its position were found: see bug 248. With the check at the station taken out, the three tests with real stations fail.
