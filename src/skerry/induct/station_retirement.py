@@ -10,7 +10,7 @@ instead, this one decides only if some station on the wire, of either kind, has 
 
 A grant that only this station knew of could take effect long after another had refused a later request. So it
 offers the grant to all that have answered, while the request lasts, and learns of it only from their replies.
-Nor does it refuse before it has asked every station for such a grant. Its refusal names those that are silent.
+Nor does it refuse before it has asked every station for such a grant. Its refusal names the silent ones.
 """
 
 from collections.abc import Iterable, Iterator
