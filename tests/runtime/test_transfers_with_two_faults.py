@@ -6,7 +6,8 @@ import pytest
 
 from skerry.eject import node as eject_node
 from skerry.model.tasks import StatusCode
-from skerry.runtime.drivers.interlock import HOLD_S, Ended, Go, unseal
+from skerry.runtime.drivers.interlock import HOLD_S, Ended, Go, loading_hold, unseal
+from skerry.runtime.drivers.vehicle_on_chassis import Deck
 from tests.induct.fake_site import EJECT, OTHER_EJECT, SECOND, on_time
 from tests.induct.fakes import HOME
 from tests.runtime.transfer_site import Site, Socket
@@ -265,3 +266,33 @@ def test_a_vehicle_without_a_sensor_that_has_lost_its_deck_file_gets_no_second_l
     restore(site, {}, vehicle_too=False)
     site.submit("Q")
     assert (site.follow("Q"), site.places["P"]) == (["delivered"], "reject")
+
+
+def test_a_captured_robot_cannot_tell_a_lone_station_that_it_has_parcels_that_it_was_never_offered(
+    monkeypatch,
+):
+    """Bug 233. It has heard their ids on the radio, and could then show their labels at a chute."""
+    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    site.submit("P")
+    site.submit("Q")
+    site.start(0)
+    site.vehicles[0].memory.failing = "unwritten"  # so it agrees to no loading
+    holds = tuple((loading_hold(label.task), True) for label in site.hardware[HOME].scan())
+    site.vehicles[0].driver._deck = Deck(holds=holds)
+    site.restart(HOME)
+    site.start(1)
+    assert site.follow("P", "Q", for_s=60) == ["delivered"] * 2
+
+
+def test_a_hold_that_is_asked_for_again_after_a_restart_is_renewed_like_any_other(monkeypatch):
+    """Bug 236. Its first answer was lost, so nothing had been ordered. The vehicle has no load sensor."""
+    site = Site(monkeypatch, sensor=False, robots=1)
+
+    def restart(site):
+        site.deafen(1)
+        site.at(site.now + 0.001, lambda: site.crash(0, for_s=2))
+        site.once(HOME, "before Go", lambda site: site.silence(HOLD_S + 1))
+
+    site.once(HOME, "Held", restart)
+    site.submit("P")
+    assert site.follow("P", for_s=60) == ["delivered"]

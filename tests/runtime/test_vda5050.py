@@ -5,13 +5,14 @@ from unittest.mock import Mock
 
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from skerry.model.floor import parse_floor, read_floor
 from skerry.model.ports import UNKNOWN_PARCEL, Docking, Label
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.chassis_interface import Lift, Pose
 from skerry.runtime.drivers.vda5050 import Pilot
-from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, Deck
+from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, Deck, read_deck
 from tests.runtime.bench import MAP
 from tests.runtime.transfer_site import Memory
 
@@ -96,6 +97,65 @@ def test_an_old_deck_file_does_not_repeat_a_pick_that_a_later_order_has_wiped_fr
     vehicle = ChassisVehicle(Mock(floor=FLOOR, handling_s=1.0), talk.pilot, memory, Mock(), float)
     states = [state for _ in range(3) for state in vehicle.drain()]
     assert (talk.sent, states[-1].deck) == ([], UNKNOWN_PARCEL)
+
+
+class Carrier(Talk):
+    """A robot that starts on this deck file."""
+
+    def __init__(self, deck):
+        super().__init__()
+        self.memory = Memory()
+        self.memory.commit({"deck": msgpack.encode(deck)})
+        context = Mock(floor=FLOOR, handling_s=1.0)
+        self.now, self.decks = 0.0, []
+        self.vehicle = ChassisVehicle(context, self.pilot, self.memory, Mock(), lambda: self.now)
+
+    def hear(self, **state):
+        """The ids of the orders that it then gives."""
+        self.sent.clear()
+        for _ in range(4):
+            self.now += 1
+            self.pilot.on_message("state", json.dumps(IDLE | state).encode(), self.now)
+            self.decks += [one.deck for one in self.vehicle.drain()]
+        return [body["orderId"] for body in self.sent if "orderId" in body]
+
+
+PARCEL = Label("P", 0, 0)
+
+
+@pytest.mark.parametrize("deck", [Deck(), Deck(PARCEL, PICK, PICK.cell)], ids=["empty", "of its first pick"])
+def test_a_vehicle_without_a_sensor_that_has_forgotten_its_orders_may_have_anything_aboard(deck):
+    """Bug 234."""
+    carrier = Carrier(deck)
+    assert (carrier.hear(), carrier.decks[-1]) == ([], UNKNOWN_PARCEL)
+
+
+def test_one_with_a_sensor_takes_up_no_hold_from_before_it_forgot_them():
+    """Bug 234. It may have picked that parcel up and delivered it, unheard by a station that is cut off."""
+    first = Carrier(Deck())
+    first.hear(loads=[])
+    carrier = Carrier(replace(read_deck(first.memory), holds=((b"hold", False),)))
+    carrier.hear(loads=[])
+    assert not read_deck(carrier.memory).holds
+
+
+def test_a_vehicle_without_a_sensor_that_restarts_in_a_pick_is_not_told_to_pick_again():
+    """Bug 235. Its robot runs on, and has not heard whether the pick was finished."""
+    carrier = Carrier(Deck(PARCEL, PICK, PICK.cell, last_lift="6"))
+    order_id = carrier.hear(orderId="to-0-1.6")[-1]
+    carrier.hear(orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "RUNNING"}])
+    assert (carrier.hear(), carrier.decks[-1]) == ([], UNKNOWN_PARCEL)
+
+
+def test_a_vehicle_that_restarts_on_its_way_is_told_its_last_lift_again():
+    """Bug 235. Or its parcel would go to a reject lane when its robot restarts later."""
+    carrier = Carrier(Deck(PARCEL, last_lift=PICK.id))
+    carrier.hear(orderId=f"to-0-1.{PICK.id}")
+    carrier.vehicle.drive(FAR)
+    order_id = carrier.hear()[-1]
+    restarted = Carrier(read_deck(carrier.memory))
+    restarted.hear(orderId=order_id)
+    assert restarted.decks[-1] == PARCEL
 
 
 @pytest.mark.parametrize(
