@@ -1,12 +1,14 @@
 """A transfer meets a second fault, a stranger or a stolen key. Single faults are in `test_transfers.py`."""
 
 from math import inf
+from unittest.mock import Mock
 
 import pytest
 
 from skerry.eject import node as eject_node
 from skerry.model.tasks import StatusCode
-from skerry.runtime.drivers.interlock import HOLD_S, Ended, Go, loading_hold, unseal
+from skerry.runtime.drivers.interlock import HOLD_S, Ended, Go, unseal
+from skerry.runtime.drivers.transfer_stand import TransferStand
 from skerry.runtime.drivers.vehicle_on_chassis import Deck
 from tests.induct.fake_site import EJECT, OTHER_EJECT, SECOND, on_time
 from tests.induct.fakes import HOME
@@ -277,7 +279,8 @@ def test_a_captured_robot_cannot_tell_a_lone_station_that_it_has_parcels_that_it
     site.submit("Q")
     site.start(0)
     site.vehicles[0].memory.failing = "unwritten"  # so it agrees to no loading
-    holds = tuple((loading_hold(label.task), True) for label in site.hardware[HOME].scan())
+    its_own = TransferStand(site.context(0), {0: ("", 0)}, Mock)
+    holds = tuple((its_own.loading_hold(label.task, 0), True) for label in site.hardware[HOME].scan())
     site.vehicles[0].driver._deck = Deck(holds=holds)
     site.restart(HOME)
     site.start(1)

@@ -61,6 +61,9 @@ class NodeKeyring:
             key = self._keys[link, peer] = _derive(shared, b"link " + ends + link.encode())
         return key
 
+    def own_key(self) -> bytes:
+        return _derive(self._secret.private_bytes_raw(), b"own")
+
     def answer_key(self, public_key: bytes) -> bytes:
         return answer_key(self._secret.private_bytes_raw(), public_key)
 
