@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from skerry.eject import node as eject_node
 from skerry.model.tasks import StatusCode
+from skerry.runtime.drivers.chassis_interface import unknown_lift
 from skerry.runtime.drivers.interlock import HOLD_S, Ended, Go, unseal
 from skerry.runtime.drivers.transfer_stand import TransferStand
 from skerry.runtime.drivers.vehicle_on_chassis import Deck
@@ -190,7 +191,7 @@ def restore(site, table, vehicle_too, disk="kept"):
     site.crash(0, disk, for_s=1)
     site.vehicles[0].memory.table = table
     if vehicle_too:
-        site.vehicles[0]._last_lift = ""
+        site.vehicles[0]._last_lift = unknown_lift()
 
 
 @pytest.mark.parametrize("vehicle_too", [False, True])
@@ -251,7 +252,8 @@ def test_an_old_deck_file_does_not_make_a_delivered_parcel_read_carrier_lost(mon
 
 
 @pytest.mark.parametrize(
-    "vehicle_too", [False, pytest.param(True, marks=known_issue(238, "only the load's name is left to go by"))]
+    "vehicle_too",
+    [False, pytest.param(True, marks=known_issue(238, "only the load's name is left to go by"))],
 )
 def test_an_old_deck_file_is_not_believed_because_a_later_load_has_the_same_name(monkeypatch, vehicle_too):
     """Bug 238. The vehicle names its load by a tote, or by a barcode that has come again."""

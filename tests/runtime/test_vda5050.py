@@ -139,6 +139,12 @@ def test_one_with_a_sensor_takes_up_no_hold_from_before_it_forgot_them():
     assert not read_deck(carrier.memory).holds
 
 
+def test_one_that_names_its_load_keeps_its_parcel_through_a_power_cut():
+    carrier = Carrier(Deck(PARCEL, load_id="4711", last_lift=PICK.id))
+    carrier.hear(loads=[{"loadId": "4711"}])
+    assert carrier.decks[-1] == PARCEL
+
+
 def test_a_vehicle_without_a_sensor_that_restarts_in_a_pick_is_not_told_to_pick_again():
     """Bug 235. Its robot runs on, and has not heard whether the pick was finished."""
     carrier = Carrier(Deck(PARCEL, PICK, PICK.cell, last_lift="6"))
