@@ -13,6 +13,7 @@ from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.chassis_interface import Lift, Pose
 from skerry.runtime.drivers.vda5050 import Pilot
 from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, Deck, read_deck
+from tests.known_issues import expect, known_issue
 from tests.runtime.bench import MAP
 from tests.runtime.transfer_site import Memory
 
@@ -121,13 +122,37 @@ class Carrier(Talk):
 
 
 PARCEL = Label("P", 0, 0)
+DROP = Lift("8", "drop", 0, "eject-0")
 
 
-@pytest.mark.parametrize("deck", [Deck(), Deck(PARCEL, PICK, PICK.cell)], ids=["empty", "of its first pick"])
+def after_a_drop(**state):
+    carrier = Carrier(Deck(PARCEL, DROP, DROP.cell, last_lift="7"))
+    order_id = carrier.hear(orderId="to-0-1.7")[-1]
+    carrier.hear(orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "FINISHED"}], **state)
+    assert carrier.decks[-1] is None
+    return read_deck(carrier.memory)
+
+
+@pytest.mark.parametrize(
+    "deck",
+    [
+        pytest.param(after_a_drop, id="after a drop"),
+        pytest.param(lambda: Deck(PARCEL, PICK, PICK.cell), id="of its first pick"),
+        pytest.param(Deck, id="empty", marks=known_issue(234, "it can't be told from a new vehicle")),
+    ],
+)
 def test_a_vehicle_without_a_sensor_that_has_forgotten_its_orders_may_have_anything_aboard(deck):
     """Bug 234."""
-    carrier = Carrier(deck)
-    assert (carrier.hear(), carrier.decks[-1]) == ([], UNKNOWN_PARCEL)
+    carrier = Carrier(deck())
+    assert not carrier.hear()
+    expect(carrier.decks[-1] == UNKNOWN_PARCEL, "it is taken for empty")
+
+
+def test_one_that_reports_no_loads_until_its_first_pick_is_not_sent_to_drop_nothing():
+    """As vda-5050-lib's does, whose drop would fail."""
+    for deck in (Deck(), after_a_drop(loads=[])):
+        carrier = Carrier(deck)
+        assert (carrier.hear(), carrier.decks[-1]) == ([], None)
 
 
 def test_one_with_a_sensor_takes_up_no_hold_from_before_it_forgot_them():
