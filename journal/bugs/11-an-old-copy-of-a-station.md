@@ -26,3 +26,4 @@ And it would still leave the case open: the old copy may be paused between looki
 
 ## Attempt to break it
 The random clients of [28](28-answers-go-back.md) got no wrong answer from a station that was retired behind a cut. An only mirror gave some: see [112](112-a-written-off-mirror-answers-alone.md). Two copies at once were not tried again.
+The test of the cancel was compared with the expected failure that it replaces. It has the same story, with the stand-in belt, and demands both the 200 and that the parcel stays.

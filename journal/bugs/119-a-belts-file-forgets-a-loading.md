@@ -17,3 +17,6 @@ The belt's port has one more method.
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+The named holds gave [236](236-a-hold-that-is-asked-for-again.md). A barcode that comes again has another id, and so another hold. Random stories with old belt files, redirects, cancels and cuts gave no second pickup.

@@ -20,3 +20,4 @@ Nothing else was tried.
 
 ## Attempt to break it
 Eighteen runs on the fake site restarted the station a second time, up to 2 s after the first, in half of them with the belt's file still failing. The parcel reached its new chute each time.
+The belt's file was also put back to before a redirect, at each moment of the loading. The parcel reached its new chute.

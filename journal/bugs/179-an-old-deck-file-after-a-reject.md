@@ -34,3 +34,4 @@ Distrusting those two files as well failed with the virtual AGV. It reports no `
 ## Attempt to break it
 335 random stories of the kind that had shown it gave no false outcome. Nor did 339 with up to seven faults each: old and empty deck files, belt files and disks, jams, lost signals, and vehicles that forget, with and without sensors.
 Those left out a vehicle with no sensor that forgets and gets a file with no last lift.
+A second attack found [234](234-a-vehicle-that-has-forgotten-its-orders.md), which narrows the case above, [235](235-a-vehicle-restarts-under-its-robot.md) and [238](238-a-loads-name-comes-again.md). After those mends, 90 random stories that left out the rest of 234 gave no false outcome.

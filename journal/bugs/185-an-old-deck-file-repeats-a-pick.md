@@ -17,3 +17,6 @@ That parcel goes to a reject lane.
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+A restart of the vehicle wipes the list too: see [235](235-a-vehicle-restarts-under-its-robot.md).

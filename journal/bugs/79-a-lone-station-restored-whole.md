@@ -7,7 +7,7 @@ It is what is left of [bug 18](18-a-second-pickup-from-an-old-belt-file.md), and
 With one induct station and the stand-in belt, the ledger and the belt's list are two files on one machine. If both come back from before a loading, the station is in exactly the state that it was in then.
 
 ## Fix
-At its start a lone station asks every vehicle which holds it has used (`RollCall`). A loading's hold is named after its task, so the answers show which parcels of its list have gone.
+At its start a lone station asks every vehicle which holds it has used (`RollCall`). A loading's hold is named after its task and robot, so the answers show which parcels of its list have gone.
 Such a loading is in doubt with that robot. It ends `delivered` if the parcel then reaches its chute, and otherwise `unconfirmed`. Nor does a vehicle ever lift a parcel that it remembers having picked.
 
 The bug is left where the carrier doesn't answer within 0.25 s, has lost its record or has made 64 transfers since, and where the ledger is old and the belt's file doesn't list the parcel.
@@ -21,9 +21,12 @@ A second induct station on another computer prevents it, and so does a belt with
 `test_a_lone_station_whose_whole_state_is_restored_orders_no_second_pickup` in `tests/runtime/test_transfers.py`, and the test after it. They fail without the fix. With the carrier off, the first is expected to fail.
 
 ## Cost
-Two new signals. A lone station with parcels on its belt starts up to 0.25 s later. A captured robot can then claim those parcels, whose tasks end `unconfirmed`, as it could by agreeing to load them.
+Two new signals. A lone station with parcels on its belt starts up to 0.25 s later. A captured robot can then claim those that it has been asked to load, whose tasks end `unconfirmed`, as it could by agreeing to load them.
 
 ## What was tried and failed
 A vehicle that simply refused a parcel that it had picked before blocked the belt, since the station offered it for ever.
 Waiting for every robot at each start would leave the belt standing for as long as any one of them is off. Having the parcel's eject station record each loading first is untried. It would narrow the bug to where that station's disk goes back too.
 But no parcel could be loaded while its chute is out of reach, and since a backup may be of any age, the chute would need a rule for what it has had to forget.
+
+## Attempt to break it
+A captured robot could claim parcels that it had never been offered: see [233](233-a-false-answer-to-the-roll-call.md).

@@ -20,3 +20,6 @@ None with the stand-in belt. With a belt that has a scanner, each loading waits 
 
 ## What was tried and failed
 Nothing else was tried in code. The emulated belts could wait too, which would take `belts_hold_loadings` away. But a row's carrier can't be changed, so the emulated vehicle would need the interlock's hold, and every figure would have to be measured again.
+
+## Attempt to break it
+Every real station has a keyring, and is started through the check. But the check takes a driver's word that it holds its loadings. No test showed that a started station's mirrors rely on that, so one was added. A captured robot that has agreed to load a parcel can still claim both its pick and its drop, where there are no sensors.

@@ -18,3 +18,6 @@ Such a robot claims nothing until the stop ends.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+The vehicle was halted at each moment of a loading, with and without a sensor and a restart of its robot. No parcel was offered anew, and all were delivered.

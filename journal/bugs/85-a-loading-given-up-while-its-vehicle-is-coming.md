@@ -18,3 +18,6 @@ A captured robot can put off the outcome of a parcel that it agreed to load by 3
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+The time in which the vehicle picked another parcel still counted: see [237](237-a-pick-counts-against-another-loading.md).

@@ -17,3 +17,6 @@ After a split of the wire that lasts over 3 s, robots have to drive back to such
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+The station was restarted behind the cut, with its belt's file kept, old or empty. Robots looked elsewhere, and all parcels were delivered afterwards.
