@@ -1,14 +1,20 @@
 """A transfer meets a second fault, a stranger or a stolen key. Single faults are in `test_transfers.py`."""
 
 from math import inf
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.eject import node as eject_node
 from skerry.model.tasks import StatusCode
+from skerry.runtime.drivers.chassis_interface import unknown_lift
 from skerry.runtime.drivers.interlock import HOLD_S, Ended, Go, unseal
+from skerry.runtime.drivers.transfer_stand import TransferStand
+from skerry.runtime.drivers.vehicle_on_chassis import Deck
 from tests.induct.fake_site import EJECT, OTHER_EJECT, SECOND, on_time
 from tests.induct.fakes import HOME
+from tests.known_issues import expect, known_issue
 from tests.runtime.transfer_site import Site, Socket
 
 
@@ -185,7 +191,7 @@ def restore(site, table, vehicle_too, disk="kept"):
     site.crash(0, disk, for_s=1)
     site.vehicles[0].memory.table = table
     if vehicle_too:
-        site.vehicles[0]._last_lift = ""
+        site.vehicles[0]._last_lift = unknown_lift()
 
 
 @pytest.mark.parametrize("vehicle_too", [False, True])
@@ -245,6 +251,27 @@ def test_an_old_deck_file_does_not_make_a_delivered_parcel_read_carrier_lost(mon
     assert (site.follow("P", for_s=200), site.places["P"]) == (["unconfirmed"], "eject-0")
 
 
+@pytest.mark.parametrize(
+    "vehicle_too",
+    [False, pytest.param(True, marks=known_issue(238, "only the load's name is left to go by"))],
+)
+def test_an_old_deck_file_is_not_believed_because_a_later_load_has_the_same_name(monkeypatch, vehicle_too):
+    """Bug 238. The vehicle names its load by a tote, or by a barcode that has come again."""
+    site = Site(monkeypatch, robots=1)
+    pursue = site.vehicles[0].pursue
+    site.vehicles[0].pursue = lambda *args: replace(pose := pursue(*args), load_id="tote" * pose.loaded)
+    site.submit("P")
+    site.run(5)
+    old = site.vehicles[0].memory.table
+    site.crash(EJECT, for_s=70)
+    assert (site.follow("P", for_s=80), site.places["P"]) == (["unconfirmed"], "reject")
+    site.submit("Q", OTHER_EJECT)
+    site.run(30, until=lambda: site.places["Q"] == 0)
+    restore(site, old, vehicle_too)
+    site.run(60)
+    expect((site.outcome("P"), site.places["Q"]) == ("unconfirmed", "reject"), "Q was delivered as P")
+
+
 def test_a_drop_from_before_a_restart_goes_on_only_if_its_station_still_orders_it(monkeypatch):
     """Bug 179. The file may be old, and the task may have ended since."""
     site = Site(monkeypatch, robots=1)
@@ -265,3 +292,34 @@ def test_a_vehicle_without_a_sensor_that_has_lost_its_deck_file_gets_no_second_l
     restore(site, {}, vehicle_too=False)
     site.submit("Q")
     assert (site.follow("Q"), site.places["P"]) == (["delivered"], "reject")
+
+
+def test_a_captured_robot_cannot_tell_a_lone_station_that_it_has_parcels_that_it_was_never_offered(
+    monkeypatch,
+):
+    """Bug 233. It has heard their ids on the radio, and could then show their labels at a chute."""
+    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    site.submit("P")
+    site.submit("Q")
+    site.start(0)
+    site.vehicles[0].memory.failing = "unwritten"  # so it agrees to no loading
+    its_own = TransferStand(site.context(0), {0: ("", 0)}, Mock)
+    holds = tuple((its_own.loading_hold(label.task, 0), True) for label in site.hardware[HOME].scan())
+    site.vehicles[0].driver._deck = Deck(holds=holds)
+    site.restart(HOME)
+    site.start(1)
+    assert site.follow("P", "Q", for_s=60) == ["delivered"] * 2
+
+
+def test_a_hold_that_is_asked_for_again_after_a_restart_is_renewed_like_any_other(monkeypatch):
+    """Bug 236. Its first answer was lost, so nothing had been ordered. The vehicle has no load sensor."""
+    site = Site(monkeypatch, sensor=False, robots=1)
+
+    def restart(site):
+        site.deafen(1)
+        site.at(site.now + 0.001, lambda: site.crash(0, for_s=2))
+        site.once(HOME, "before Go", lambda site: site.silence(HOLD_S + 1))
+
+    site.once(HOME, "Held", restart)
+    site.submit("P")
+    assert site.follow("P", for_s=60) == ["delivered"]

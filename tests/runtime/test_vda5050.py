@@ -1,17 +1,19 @@
 """The pilot, told what a vehicle says, on explicit time."""
 
 import json
-from unittest.mock import Mock
+from unittest.mock import ANY, Mock
 
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from skerry.model.floor import parse_floor, read_floor
 from skerry.model.ports import UNKNOWN_PARCEL, Docking, Label
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.chassis_interface import Lift, Pose
 from skerry.runtime.drivers.vda5050 import Pilot
-from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, Deck
+from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, Deck, read_deck
+from tests.known_issues import expect, known_issue
 from tests.runtime.bench import MAP
 from tests.runtime.transfer_site import Memory
 
@@ -99,6 +101,95 @@ def test_an_old_deck_file_does_not_repeat_a_pick_that_a_later_order_has_wiped_fr
     assert (talk.sent, states[-1].deck) == ([], UNKNOWN_PARCEL)
 
 
+class Carrier(Talk):
+    """A robot that starts on this deck file."""
+
+    def __init__(self, deck):
+        super().__init__()
+        self.memory = Memory()
+        self.memory.commit({"deck": msgpack.encode(deck)})
+        context = Mock(floor=FLOOR, handling_s=1.0)
+        self.now, self.decks = 0.0, []
+        self.vehicle = ChassisVehicle(context, self.pilot, self.memory, Mock(), lambda: self.now)
+
+    def hear(self, **state):
+        """The ids of the orders that it then gives."""
+        self.sent.clear()
+        for _ in range(4):
+            self.now += 1
+            self.pilot.on_message("state", json.dumps(IDLE | state).encode(), self.now)
+            self.decks += [one.deck for one in self.vehicle.drain()]
+        return [body["orderId"] for body in self.sent if "orderId" in body]
+
+
+PARCEL = Label("P", 0, 0)
+DROP = Lift("8", "drop", 0, "eject-0")
+
+
+def after_a_drop(**state):
+    carrier = Carrier(Deck(PARCEL, DROP, DROP.cell, last_lift="7"))
+    order_id = carrier.hear(orderId="to-0-1.7")[-1]
+    carrier.hear(orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "FINISHED"}], **state)
+    assert carrier.decks[-1] is None
+    return read_deck(carrier.memory)
+
+
+@pytest.mark.parametrize(
+    "deck",
+    [
+        pytest.param(after_a_drop, id="after a drop"),
+        pytest.param(lambda: Deck(PARCEL, PICK, PICK.cell), id="of its first pick"),
+        pytest.param(Deck, id="empty", marks=known_issue(234, "it can't be told from a new vehicle")),
+    ],
+)
+def test_a_vehicle_without_a_sensor_that_has_forgotten_its_orders_may_have_anything_aboard(deck):
+    """Bug 234."""
+    carrier = Carrier(deck())
+    assert not carrier.hear()
+    expect(carrier.decks[-1] == UNKNOWN_PARCEL, "it is taken for empty")
+
+
+def test_one_that_reports_no_loads_until_its_first_pick_is_not_sent_to_drop_nothing():
+    """As vda-5050-lib's does, whose drop would fail."""
+    for deck in (Deck(), after_a_drop(loads=[])):
+        carrier = Carrier(deck)
+        assert (carrier.hear(), carrier.decks[-1]) == ([], None)
+
+
+def test_one_with_a_sensor_takes_up_no_hold_from_before_it_forgot_them():
+    """Bug 234. It may have picked that parcel up and delivered it, unheard by a station that is cut off."""
+    first = Carrier(Deck())
+    first.hear(loads=[])
+    carrier = Carrier(replace(read_deck(first.memory), holds=((b"hold", False),)))
+    carrier.hear(loads=[])
+    assert not read_deck(carrier.memory).holds
+
+
+def test_one_that_names_its_load_keeps_its_parcel_through_a_power_cut():
+    carrier = Carrier(Deck(PARCEL, load_id="4711", last_lift=PICK.id))
+    carrier.hear(loads=[{"loadId": "4711"}])
+    assert carrier.decks[-1] == PARCEL
+
+
+def test_a_vehicle_without_a_sensor_that_restarts_in_a_pick_is_not_told_to_pick_again():
+    """Bug 235. Its robot runs on, and has not heard whether the pick was finished."""
+    carrier = Carrier(Deck(PARCEL, PICK, PICK.cell, last_lift="6"))
+    order_id = carrier.hear(orderId="to-0-1.6")[-1]
+    carrier.hear(orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "RUNNING"}])
+    assert (carrier.hear(), carrier.decks[-1]) == ([], UNKNOWN_PARCEL)
+
+
+def test_a_vehicle_that_restarts_on_its_way_is_told_its_last_lift_again():
+    """Bug 235. Or its parcel would go to a reject lane when its robot restarts later."""
+    carrier = Carrier(Deck(PARCEL, last_lift=PICK.id))
+    carrier.hear(orderId=f"to-0-1.{PICK.id}")
+    carrier.vehicle.drive(FAR)
+    order_id = carrier.hear()[-1]
+    restarted = Carrier(read_deck(carrier.memory))
+    restarted.hear(orderId=order_id)
+    assert restarted.decks[-1] == PARCEL
+
+
 @pytest.mark.parametrize(
     "state",
     [
@@ -114,7 +205,7 @@ def test_a_vehicle_that_cannot_drive_is_halted_and_gets_no_order(state):
     talk = Talk()
     talk.turn(0, None)
     assert talk.turn(1, FAR, **state) is None
-    assert talk.pose == Pose(0, done=False, halted=True)
+    assert talk.pose == Pose(0, done=False, halted=True, last_lift=ANY)
 
 
 def test_so_is_one_that_falls_silent_or_loses_its_connection():
@@ -155,7 +246,7 @@ def test_on_a_charger_it_charges_until_it_is_full():
     assert talk.turn(9, None, actionStates=running, **battery(3)) is None
     assert talk.turn(40, None, **battery(9, charging=True)) is None
     assert talk.turn(900, None, **battery(99.5)) is None
-    assert talk.pose == Pose(0, True, False, 0.995, Docking.ON_CHARGER)
+    assert talk.pose == Pose(0, True, False, 0.995, Docking.ON_CHARGER, last_lift=ANY)
 
 
 def test_it_gets_no_order_until_it_has_stopped_charging_even_from_a_restarted_pilot():
