@@ -1,9 +1,11 @@
 """Every saved task gets a true outcome in the end, whatever has become of its chute, belt or robot."""
 
+from itertools import cycle
+
 import pytest
 
 from skerry.model.equipment import Equipment
-from skerry.model.ports import Transfer
+from skerry.model.ports import Label, Transfer
 from skerry.model.tasks import OUTCOMES, StatusCode
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
 from tests.known_issues import expect, known_issue
@@ -307,7 +309,6 @@ def test_a_parcel_that_comes_onto_the_belt_late_is_not_taken_for_picked_up() -> 
     assert site.outcome("p") == "delivered"
 
 
-@known_issue(200, "a station's waits are not on its disk, so each restart begins them anew")
 def test_a_lost_parcel_gets_an_outcome_though_its_induct_station_keeps_restarting() -> None:
     site = FakeSite(overdue_s=5.0, grace_s=10.0, give_up_s=28.0, standstill_max_s=30.0)
     assert site.submit("p") is StatusCode.SAVED
@@ -316,4 +317,120 @@ def test_a_lost_parcel_gets_an_outcome_though_its_induct_station_keeps_restartin
     for _ in range(30):
         site.restart(HOME)
         site.run(25)
-    expect(has_ended(site, "p"), site.status("p"))
+    assert site.outcome("p") == "carrier_lost"
+
+
+def keep_restarting(site: FakeSite, times: int) -> None:
+    for _ in range(times):
+        site.restart(HOME)
+        site.run(25)
+
+
+@pytest.mark.parametrize("mishap", ["no robot comes", "its chute dies", "its loading gets no result"])
+def test_so_does_any_other_task(mishap: str) -> None:
+    late = [0] if mishap == "no robot comes" else []
+    site = FakeSite(late=late, give_up_s=28.0, standstill_max_s=30.0, no_robot_s=100.0)
+    belt = site.hardware[HOME]
+    if mishap == "its loading gets no result":
+        doubts: dict[Label, int] = {}
+        belt.hand_over = lambda task, robot, _: doubts.setdefault(belt.parcels.pop(task), robot) == robot
+        belt.in_doubt, belt.result = lambda: doubts, lambda _: Transfer.IN_DOUBT
+    assert site.submit("p") is StatusCode.SAVED
+    if mishap == "its chute dies":
+        site.crash(EJECT)
+    site.run(3)
+    keep_restarting(site, 3)
+    assert not has_ended(site, "p")
+    keep_restarting(site, 12)
+    assert site.outcome("p") == ("no_robot" if late else "unconfirmed")
+
+
+def test_an_old_disk_brings_back_no_wait_that_a_pickup_has_renewed() -> None:
+    site = FakeSite(late=[0], no_robot_s=100.0)
+    assert (site.submit("p"), site.submit("q")) == (StatusCode.SAVED, StatusCode.SAVED)
+    site.restart(HOME)
+    site.run(90)
+    site.back_up(HOME)
+    site.start(0)
+    site.run(5)
+    site.pause(0)
+    site.restart(HOME, "old")
+    site.run(60)
+    assert (site.outcome("p"), site.outcome("q")) == ("picked_up", "waiting")
+
+
+def test_a_parcel_that_a_scan_misses_at_a_restart_is_not_taken_for_picked_up() -> None:
+    """Where belts hold their loadings, a parcel whose row has no carrier can't have been loaded."""
+    site = FakeSite(late=[0])
+    belt = site.hardware[HOME]
+    assert site.submit("p") is StatusCode.SAVED
+    belt.scan = list
+    site.crash(HOME)
+    site.start(HOME)
+    site.nodes[HOME]._context.belts_hold_loadings = True
+    site.run(30)
+    assert site.outcome("p") == "waiting"
+    del belt.scan
+    site.start(0)
+    site.run(60)
+    assert site.outcome("p") == "delivered"
+
+
+def test_a_task_ends_though_its_held_loading_is_resumed_in_vain_for_ever() -> None:
+    site = FakeSite(no_robot_s=60.0, standstill_max_s=30.0, give_up_s=28.0)
+    belt, results = site.hardware[HOME], cycle([Transfer.HELD, Transfer.IN_DOUBT, Transfer.NOT_MOVED])
+    belt.hand_over = belt.resume = lambda *_: True
+    belt.result = lambda _: next(results)
+    assert site.submit("p") is StatusCode.SAVED
+    assert ends_within(site, "p", 300), site.status("p")
+
+
+def test_a_parcel_that_an_emergency_stop_keeps_from_its_belt_is_waited_for() -> None:
+    site = FakeSite(give_up_s=28.0)
+    belt, vehicle, late = site.hardware[HOME], site.vehicles[0], []
+    belt.admit, vehicle.halted = late.append, True
+    vehicle.report()
+    site.run(3)
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(60)
+    belt.parcels[late[0].task], vehicle.halted = late[0], False
+    vehicle.report()
+    site.run(60)
+    assert site.outcome("p") == "delivered"
+
+
+@pytest.mark.parametrize(
+    "in_range", [True, pytest.param(False, marks=known_issue(240, "the station hears nothing of the stop"))]
+)
+def test_nor_does_a_stop_that_catches_no_robot_at_a_dock_use_up_the_hour(in_range: bool) -> None:
+    site = FakeSite(late=[0], no_robot_s=100.0, standstill_max_s=100.0)
+    vehicle = site.vehicles[0]
+    vehicle.cell, vehicle.halted = 10, True
+    site.start(0)
+    site.bidders[0].goal = None
+    vehicle.stop()
+    assert site.submit("p") is StatusCode.SAVED
+    for _ in range(25):
+        site.run(6)
+        site.auctioneers[HOME].reports += [site.bidders[0].reported] * in_range
+    site.bidders[0].goal, vehicle.halted = HOME, False
+    vehicle.report()
+    site.run(60)
+    expect(site.outcome("p") == "delivered", site.outcome("p"))
+
+
+@pytest.mark.parametrize(("lifts_s", "outcome"), [(3 * 63, "delivered"), (600, "carrier_lost")])
+def test_the_line_at_a_chute_may_take_a_stuck_lift_for_each_robot(lifts_s: int, outcome: str) -> None:
+    """One robot stands in for the three that are ahead of the carrier."""
+    site = FakeSite(robots=4, late=[1, 2, 3], overdue_s=5.0, grace_s=10.0, give_up_s=28.0)
+    site.nodes[EJECT]._context.equipment = Equipment(swap_s=3.0)
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(5)
+    site.pause(0)
+    stuck = site.vehicles[1]
+    stuck.cell, stuck.busy_until = site.floor.cell_of(EJECT), site.now + lifts_s
+    site.start(1)
+    site.run(lifts_s)
+    site.resume(0)
+    site.run(60)
+    assert site.outcome("p") == outcome

@@ -344,6 +344,16 @@ def test_but_its_own_dead_cable_costs_no_parcel_until_then() -> None:
     assert site.outcome("p") == "delivered"
 
 
+@known_issue(239, "any request counts as a sign that the wire works")
+def test_nor_while_a_client_on_its_own_computer_keeps_asking() -> None:
+    site = FakeSite(inducts=1, robots=0, give_up_s=28.0)
+    site.submit("p")
+    site.parted |= {frozenset((HOME, eject)) for eject in (EJECT, OTHER_EJECT)}
+    for _ in range(20):
+        site.run(4)
+        expect(site.outcome("p") == "waiting", site.outcome("p"))
+
+
 def test_a_mirror_that_lags_does_not_take_a_carrier_back_to_where_it_was_seen_before() -> None:
     site = FakeSite(inducts=6)
     site.hardware[EJECT].take = lambda *_: False

@@ -1,18 +1,23 @@
-"""The UDP drivers on real interfaces that fail.
+"""The UDP drivers and the HTTP server on real interfaces that fail.
 
 Each story is a function that runs in a new process and network namespace, and returns its verdict.
 """
 
+import asyncio
 import io
 import json
 import logging
 import shutil
+import socket
 import subprocess
 import sys
 import time
+from contextlib import suppress
 
 import pytest
+from starlette.responses import StreamingResponse
 
+from skerry.http_server import HttpServer, server
 from skerry.model.node_names import Kind
 from skerry.runtime.drivers.udp_link import UdpLink, bind_udp
 from skerry.runtime.drivers.udp_radio import UdpRadio
@@ -102,3 +107,39 @@ def test_a_radio_outlives_any_number_of_resets_and_logs_each_once():
 @known_issue(58, "datagrams that wait for ARP fill the wire's one send buffer", strict=False)
 def test_hosts_that_are_switched_off_cost_a_mirror_no_datagram():
     expect(in_a_namespace(reaches_a_mirror_after_many_dead_hosts), "the mirror's datagram was dropped")
+
+
+def ends_a_stream_whose_cable_is_dead():
+    ip("link set lo up")
+    server._UNACKNOWLEDGED_S = 1
+
+    async def story():
+        began, ended = asyncio.Event(), asyncio.Event()
+
+        async def events():
+            try:
+                while True:
+                    yield ": still here\n\n"
+                    began.set()
+                    await asyncio.sleep(0.1)
+            finally:
+                ended.set()
+
+        listener = socket.create_server(("127.0.0.1", 0))
+        serving = asyncio.create_task(
+            HttpServer(StreamingResponse(events()), listener).serve_until_cancelled()
+        )
+        _, client = await asyncio.open_connection(*listener.getsockname())
+        client.write(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n")
+        await began.wait()
+        ip("link set lo down")
+        with suppress(TimeoutError):
+            await asyncio.wait_for(ended.wait(), 30)
+        return ended.is_set() and not serving.done()
+
+    return asyncio.run(story())
+
+
+def test_a_stream_ends_when_its_cable_dies():
+    """For as long as it is open, a lone station takes it as a sign that its wire works."""
+    assert in_a_namespace(ends_a_stream_whose_cable_is_dead), "it is still open"

@@ -1,6 +1,7 @@
 """No task and no robot is left waiting for ever, on whole sites with bodies, berths and batteries."""
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.model.ports import Docking
 from skerry.model.tasks import StatusCode, TaskRequest
@@ -47,6 +48,18 @@ def test_a_carrier_gets_away_from_an_unplugged_chute_on_an_idle_site(robots: int
     is_free = site.run(600, lambda: not site.physics.carriers())
     assert site.has_ended("p")
     assert is_free, "it still has the parcel"
+
+
+def test_also_if_its_task_has_been_pruned_by_the_time_that_it_asks() -> None:
+    rows = ["E" + "." * 18 + "S", "." * 20, "E" + "." * 18 + "S"]
+    bodies = BODIES.replace("berths = 2", "berths = 1")
+    config = replace(HASTY, induct={**HASTY.induct, "retention_s": 10.0})
+    site = SimSite(fleet_setup_of(rows, f"fleet.robots = 3\n{bodies}"), config)
+    site.run(30)
+    site.save("p")
+    assert site.run(60, site.physics.carriers)
+    site.simulation.inject(FaultSpec(kind="wire_cut"), [EJECT])
+    assert site.run(600, lambda: not site.physics.carriers()), "it still has the parcel"
 
 
 def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:
