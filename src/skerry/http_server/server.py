@@ -21,6 +21,7 @@ _HANDSHAKES = 128  # of them; OpenSSL makes room for whatever length a hello ann
 _ACCEPTED_AT_ONCE = 16
 _KERNEL_BUFFER_BYTES = 65_536  # for each connection and direction; Linux doubles it
 _ACCEPT_AGAIN_S = 0.1
+_UNACKNOWLEDGED_S = 75  # or a stream would outlive a dead cable by a quarter of an hour
 
 
 class HttpServer(uvicorn.Server):
@@ -54,6 +55,8 @@ class HttpServer(uvicorn.Server):
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         for buffer in (socket.SO_SNDBUF, socket.SO_RCVBUF):
             listener.setsockopt(socket.SOL_SOCKET, buffer, _KERNEL_BUFFER_BYTES)
+        if hasattr(socket, "TCP_USER_TIMEOUT"):  # only Linux has it
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * _UNACKNOWLEDGED_S)
 
     async def serve_until_cancelled(self) -> None:
         self._listener.setblocking(False)
