@@ -1,6 +1,7 @@
-"""What this station has heard of robots and eject stations (`model.telemetry`). Only the API reads it.
+"""What this station has heard of robots and eject stations (`model.telemetry`). The API reads it.
 
 There is one entry for each node at most, and nothing is stored: after a restart the table fills again.
+It decides nothing, but a report of an emergency stop may make the belt wait longer for a robot.
 """
 
 from collections.abc import Mapping
@@ -10,7 +11,7 @@ from typing import NamedTuple
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.model.strategy import Auctioneer
-from skerry.model.telemetry import SILENT_AFTER_S, Sighting, collectors_of, latest, unpack_report
+from skerry.model.telemetry import SILENT_AFTER_S, Activity, Sighting, collectors_of, latest, unpack_report
 from skerry.net.wire.messages import EjectStatus
 
 _COLLECT_EVERY_S = 0.5
@@ -31,7 +32,7 @@ class Telemetry:
         self._ejects: dict[NodeId, HeardEject | None] = dict.fromkeys(self._collected())
         self._hand_over_at = inf
         self._started_at = inf
-        self._collect_at = -inf
+        self._collect_at = self._stop_reported_at = -inf
 
     @property
     def robots(self) -> Mapping[NodeId, Sighting]:
@@ -44,6 +45,10 @@ class Telemetry:
 
     def listening_s(self, now: float) -> float:
         return max(0.0, now - self._started_at)
+
+    def hears_of_a_stop(self, now: float) -> bool:
+        """It may be only one vehicle's."""
+        return now < self._stop_reported_at + SILENT_AFTER_S
 
     def on_plan(self, now: float) -> None:
         """The plan may give an eject station other collectors. The earlier ones go on saying when they last
@@ -85,3 +90,5 @@ class Telemetry:
         if report and report.robot in self._context.robots and report.cell < self._context.floor.free.size:
             sighting, known = Sighting(report, made_by), self._robots.get(report.robot)
             self._robots[report.robot] = sighting if known is None else latest(known, sighting)
+            if report.activity is Activity.ESTOPPED:
+                self._stop_reported_at = max(self._stop_reported_at, made_by)

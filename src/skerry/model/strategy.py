@@ -67,7 +67,7 @@ class Bidder(Participant, Protocol):
     def report(self, packed: bytes, now: float) -> None:
         """Sends the robot's status report (`model.telemetry`) towards the nearest induct station, as best it
         can. The first two bytes name the robot, and the next two are a big-endian serial that wraps.
-        The rest is opaque, and no decision may depend on it. A strategy may drop every report."""
+        The rest is opaque, and no bid may depend on it. A strategy may drop every report."""
 
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         """The robot has stood at this station for some seconds and it doesn't answer, or is drained."""

@@ -1,4 +1,4 @@
-"""What robots and eject stations report about themselves, for people to look at. No decision depends on it.
+"""What robots and eject stations report about themselves, for people to look at. No promise depends on it.
 
 A robot packs a `RobotReport` every few seconds. Its strategy relays that by radio to the nearest induct
 station, and the robot also hands it to every station at which it docks. So each induct station has a part of
