@@ -1,5 +1,7 @@
 """No task and no robot is left waiting for ever, on whole sites with bodies, berths and batteries."""
 
+from itertools import count
+
 import pytest
 from msgspec.structs import replace
 
@@ -143,3 +145,23 @@ def test_a_carrier_that_was_fit_to_be_loaded_does_not_run_flat_at_a_dead_chute()
     assert site.run(20, site.physics.carriers)
     site.crash(EJECT + 1)
     assert not site.run(900, lambda: site.physics.flat), f"it was flat at {site.now:.0f} s"
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("gap_m", [8, 18], ids=["in radio range", "out of it"])
+def test_the_highest_priority_at_one_belt_leaves_no_other_without_robots_for_an_hour(gap_m: int) -> None:
+    rows = ["E" + "." * 10 + "S" + "." * gap_m + "E", *["." * (13 + gap_m)] * 2]
+    site, other, numbers = SimSite(fleet_setup_of(rows, "fleet.robots = 2\n" + BODIES)), HOME + 1, count()
+
+    def fill_the_belt() -> None:
+        while site.ask(HOME, "submit", TaskRequest(f"P-{next(numbers)}", EJECT, priority=9)).status:
+            pass
+
+    site.run(5)
+    fill_the_belt()
+    site.run(200)
+    site.save("low", at=other)
+    while not site.has_ended("low", at=other):
+        fill_the_belt()
+        site.run(30)
+    assert site.ask(other, "read", other, "low").status.reason is None
