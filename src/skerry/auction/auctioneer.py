@@ -34,6 +34,8 @@ from skerry.net.radio.logical_clock import LAST_TIME_S
 
 _UNLISTED = 1 << 56
 """Marks the task key of a parcel that is awarded before it is listed: only the station ever names it."""
+_LISTED_WAIT_MAX_S = 1800.0
+"""No priority counts for more against another belt, which would give its parcels up after an hour."""
 _UNTOLD_AWARD_S = 0.05
 _REORDER_EVERY_S = 0.2
 _LATE_DOCK_SYNC_S = 4.0
@@ -280,7 +282,7 @@ class DefaultAuctioneer:
         parcel, logical_now_s = self._parcels[task], self._gossip.clock.at(now)
         self._end_unlisted_award(parcel)
         parcel.reranked = False
-        rank = max(0, int((logical_now_s + parcel.rank_s - now) * TENTHS))
+        rank = max(0, int((logical_now_s - min(now - parcel.rank_s, _LISTED_WAIT_MAX_S)) * TENTHS))
         listed = self._slots.fill(slot, task, parcel.eject, rank)
         self._gossip.publish(listed, logical_now_s)
         if parcel.awarded is not None:
