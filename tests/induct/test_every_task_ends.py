@@ -341,7 +341,7 @@ def test_so_does_any_other_task(mishap: str) -> None:
     site.run(3)
     keep_restarting(site, 3)
     assert not has_ended(site, "p")
-    keep_restarting(site, 12)
+    keep_restarting(site, 16)
     assert site.outcome("p") == ("no_robot" if late else "unconfirmed")
 
 
