@@ -18,3 +18,6 @@ Three bytes a task in an `Inquiry`. A stolen key can still put off the outcome o
 
 ## What was tried and failed
 The first version also counted the time in which a lone station heard nobody. That gave up a parcel after nine minutes of a dead cable.
+
+## Attempt to break it
+Nothing was found by reading what a robot's or an eject station's messages can renew. The largest `Inquiry` with its carriers fits into a relayed message.

@@ -18,3 +18,6 @@ For an hour after such an outcome, idle robots at that ledger's idle stations st
 
 ## What was tried and failed
 Nothing. Turns at every idle station were not tried, since they would cost that at all times.
+
+## Attempt to break it
+A short retention brought it back ([245](245-a-short-retention-keeps-the-berths.md)).

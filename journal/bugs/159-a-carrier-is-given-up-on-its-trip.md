@@ -21,3 +21,6 @@ Adding the drive to `give_up_s` delayed outcomes on small floors too, which `tes
 
 ## Attempt to break it
 The change was only read, and nothing was run against it. The reading found nothing.
+
+## Second attempt to break it
+Nothing was found by reading. A station that keeps restarting now has a limit ([200](200-a-restart-begins-the-waits-anew.md)), which leaves room for the trip.

@@ -18,3 +18,6 @@ One more message on the dock link. A lost parcel's outcome can come later while 
 
 ## What was tried and failed
 Nothing. The time allowed for a line still covers only one stuck lift.
+
+## Attempt to break it
+Several stuck lifts in a row still cost a sound carrier its parcel ([241](241-several-stuck-lifts.md)).

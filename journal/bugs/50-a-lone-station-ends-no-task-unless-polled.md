@@ -19,3 +19,6 @@ A lone station whose own cable is dead for over 65 minutes takes its eject stati
 
 ## What was tried and failed
 The test first asked for `eject_down` within ten minutes, with no robot and no client. Dead chutes and a dead cable give the station the same silence, so that would let a short split cost parcels. It now allows the hour.
+
+## Attempt to break it
+A stream outlived its dead cable ([239](239-a-stream-outlives-its-cable.md)). With the fix taken out, only the case with a robot fails: the other ends by way of bug 54's fix.

@@ -20,3 +20,8 @@ A stop that no robot reports at a dock, and in which no claim is heard, can't be
 
 ## What was tried and failed
 A wait that any visit renews was not tried, since a robot at a jammed belt would renew it for ever. The fuzzer keeps the shipped hour, so that the new outcome hides no parcel that robots should have fetched.
+
+## Attempt to break it
+Cancels, redirects and changes of priority that race with `no_robot`, a drained station, and priority 0 on a belt that is kept full at 9 all gave true answers.
+A high priority at another belt did not ([244](244-a-priority-starves-another-belt.md)), nor an emergency stop ([240](240-an-unseen-emergency-stop.md)), a scan at a restart ([242](242-a-scan-misses-a-parcel-at-a-restart.md)) or a resumed loading ([243](243-a-loading-is-resumed-for-ever.md)).
+The checker would have excused the first two: it asks only that no robot took a parcel from that belt for an hour.

@@ -18,3 +18,6 @@ The deck's file has one more entry, of a bit for each cell, which is written whe
 
 ## What was tried and failed
 The first fix kept the earlier floor only in memory, and a restart in the aisle broke it. The new floor alone doesn't show whether the vehicle was caught there or was put there.
+
+## Attempt to break it
+The test fails once the stored aisles are ignored. By reading, the new key does not disturb the deck's record in the same file.
