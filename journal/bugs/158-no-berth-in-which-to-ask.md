@@ -7,7 +7,7 @@ On an idle site with two induct stations and an unplugged chute, a carrier still
 A robot has a dock link only in a berth, and an empty robot that waits for a parcel keeps its berth.
 
 ## Fix
-A replica knows when a carrier may come: a task has ended `unconfirmed`. For `retention_s` from then, whenever it has loaded nothing for 30 s, its `Welcome` asks robots to take turns in the berth.
+A replica knows when a carrier may come: a task has ended `unconfirmed`. For an hour from then, whenever it has loaded nothing for 30 s, its `Welcome` asks robots to take turns in the berth.
 The carrier waits in the line for a quarter of its patience, and makes every other trip to the parcel's own station.
 
 ## Test
@@ -20,4 +20,5 @@ For an hour after such an outcome, idle robots at that ledger's idle stations st
 Nothing. Turns at every idle station were not tried, since they would cost that at all times.
 
 ## Attempt to break it
-A short retention brought it back ([245](245-a-short-retention-keeps-the-berths.md)).
+With `retention_s` at 10 s the carrier still had its parcel after 600 s, since robots had stopped making way before it came. They now do so for an hour, whatever the retention.
+`test_also_if_its_task_has_been_pruned_by_the_time_that_it_asks` fails without that.

@@ -11,7 +11,7 @@ Where belts hold their loadings, as on every real site, a row with no carrier sh
 That needs mirrors and an undamaged ledger. A lone station's own disk may be old, so it still believes the scan. The shipped belt has no scanner that could miss a parcel.
 
 ## Test
-`test_a_parcel_that_a_scan_misses_at_a_restart_is_not_taken_for_picked_up` in `tests/induct/test_every_task_ends.py` fails without the fix.
+`test_a_parcel_that_a_scan_misses_at_a_restart_is_not_taken_for_picked_up` in `tests/induct/test_every_task_ends.py` fails without the fix. Its case of a lone station is an expected failure.
 
 ## Cost
 None.

@@ -14,7 +14,7 @@ A parcel is listed as having waited for half an hour at most. The two are now de
 
 ## Cost
 Between belts, priorities from 3 up count alike. The half hour is no setting, so a `no_robot_s` that is not well above it brings the bug back.
-A fleet that is far behind with its work, or a restart of the starved station, which forgets when its parcels came, may still leave a belt alone for an hour. Neither was run.
+A fleet that is far behind with its work may still leave a belt alone for an hour, which was not run. With a restart of the starved station after 1,750 s, the parcel was delivered.
 
 ## What was tried and failed
 Nothing else was run. Raising the rank at the starved belt would not reach robots that are out of its radio range.

@@ -359,9 +359,10 @@ def test_an_old_disk_brings_back_no_wait_that_a_pickup_has_renewed() -> None:
     assert (site.outcome("p"), site.outcome("q")) == ("picked_up", "waiting")
 
 
-def test_a_parcel_that_a_scan_misses_at_a_restart_is_not_taken_for_picked_up() -> None:
+@pytest.mark.parametrize("inducts", [3, pytest.param(1, marks=known_issue(242, "its own row may be old"))])
+def test_a_parcel_that_a_scan_misses_at_a_restart_is_not_taken_for_picked_up(inducts: int) -> None:
     """Where belts hold their loadings, a parcel whose row has no carrier can't have been loaded."""
-    site = FakeSite(late=[0])
+    site = FakeSite(inducts, late=[0])
     belt = site.hardware[HOME]
     assert site.submit("p") is StatusCode.SAVED
     belt.scan = list
@@ -369,7 +370,7 @@ def test_a_parcel_that_a_scan_misses_at_a_restart_is_not_taken_for_picked_up() -
     site.start(HOME)
     site.nodes[HOME]._context.belts_hold_loadings = True
     site.run(30)
-    assert site.outcome("p") == "waiting"
+    expect(site.outcome("p") == "waiting", site.outcome("p"))
     del belt.scan
     site.start(0)
     site.run(60)

@@ -121,6 +121,27 @@ def test_so_does_its_word_for_a_drop_and_it_hears_there_that_this_is_committed()
     assert (site.outcome("p"), len(site.nodes[0]._store.drops)) == ("delivered", 0)
 
 
+def test_it_reports_a_drop_though_it_was_paused_during_that_and_pushed_clear() -> None:
+    """Found by the fuzzer. The eject station has crashed, so only the robot knows."""
+    site = FakeSite()
+    vehicle = site.vehicles[0]
+
+    def order_the_drop_and_die(*_: object) -> None:
+        vehicle.handle(vehicle.deck)
+        raise PowerCut("kept", for_s=10)
+
+    site.submit("p")
+    with patch.object(FakeHardware, "take", order_the_drop_and_die):
+        site.run(60, until=lambda: not site.running(EJECT))
+    site.run(1)
+    site.pause(0)
+    vehicle.deck, vehicle.cell = None, vehicle.cell - 1
+    site.run(20)
+    site.resume(0)
+    site.run(400)
+    assert site.outcome("p") == "delivered"
+
+
 def outwaited_witness(*, unloaded: bool, late: tuple[int, ...] = ()) -> FakeSite:
     """The robot has given up an eject station that crashed in the act, and its bidder wants it at no dock."""
     site, take = FakeSite(give_up_s=600, late=late), FakeHardware.take
