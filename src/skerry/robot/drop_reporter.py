@@ -51,7 +51,10 @@ class DropReporter:
             self._begin_trip(self._store.drops[-1], state, now)
         # A vehicle that no longer knows what it carries may still have the parcel.
         gone = before.deck if before and state.deck not in (before.deck, UNKNOWN_PARCEL) else None
-        if gone and gone != self._ordered_reject and self._context.floor.station_at(state.cell) == gone.eject:
+        cell = (
+            before.cell if before and before.handling else state.cell
+        )  # it may since have been pushed clear
+        if gone and gone != self._ordered_reject and self._context.floor.station_at(cell) == gone.eject:
             self._store.keep_drop(gone)
             self.staying_for, self._stay_until = gone, now + self._patience_s
             self._spoke_at = now  # the eject station's own message normally comes before the first reminder
