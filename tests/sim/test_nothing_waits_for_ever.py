@@ -1,6 +1,9 @@
 """No task and no robot is left waiting for ever, on whole sites with bodies, berths and batteries."""
 
+from itertools import count
+
 import pytest
+from msgspec.structs import replace
 
 from skerry.model.ports import Docking
 from skerry.model.tasks import StatusCode, TaskRequest
@@ -47,6 +50,18 @@ def test_a_carrier_gets_away_from_an_unplugged_chute_on_an_idle_site(robots: int
     is_free = site.run(600, lambda: not site.physics.carriers())
     assert site.has_ended("p")
     assert is_free, "it still has the parcel"
+
+
+def test_also_if_its_task_has_been_pruned_by_the_time_that_it_asks() -> None:
+    rows = ["E" + "." * 18 + "S", "." * 20, "E" + "." * 18 + "S"]
+    bodies = BODIES.replace("berths = 2", "berths = 1")
+    config = replace(HASTY, induct={**HASTY.induct, "retention_s": 10.0})
+    site = SimSite(fleet_setup_of(rows, f"fleet.robots = 3\n{bodies}"), config)
+    site.run(30)
+    site.save("p")
+    assert site.run(60, site.physics.carriers)
+    site.simulation.inject(FaultSpec(kind="wire_cut"), [EJECT])
+    assert site.run(600, lambda: not site.physics.carriers()), "it still has the parcel"
 
 
 def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:
@@ -130,3 +145,23 @@ def test_a_carrier_that_was_fit_to_be_loaded_does_not_run_flat_at_a_dead_chute()
     assert site.run(20, site.physics.carriers)
     site.crash(EJECT + 1)
     assert not site.run(900, lambda: site.physics.flat), f"it was flat at {site.now:.0f} s"
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("gap_m", [8, 18], ids=["in radio range", "out of it"])
+def test_the_highest_priority_at_one_belt_leaves_no_other_without_robots_for_an_hour(gap_m: int) -> None:
+    rows = ["E" + "." * 10 + "S" + "." * gap_m + "E", *["." * (13 + gap_m)] * 2]
+    site, other, numbers = SimSite(fleet_setup_of(rows, "fleet.robots = 2\n" + BODIES)), HOME + 1, count()
+
+    def fill_the_belt() -> None:
+        while site.ask(HOME, "submit", TaskRequest(f"P-{next(numbers)}", EJECT, priority=9)).status:
+            pass
+
+    site.run(5)
+    fill_the_belt()
+    site.run(200)
+    site.save("low", at=other)
+    while not site.has_ended("low", at=other):
+        fill_the_belt()
+        site.run(30)
+    assert site.ask(other, "read", other, "low").status.reason is None
