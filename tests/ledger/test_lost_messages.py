@@ -87,6 +87,19 @@ def test_a_site_starts_within_two_seconds_on_a_lossy_wire(
         assert {site.get(station, "health").phase for station in site.inducts} == {"serving"}
 
 
+def test_a_ledger_that_stands_still_does_not_back_off_from_a_mirror(lose: Lose) -> None:
+    tries = iter(range(5))
+
+    def is_lost(sender: NodeId, to: NodeId, message: Any) -> bool:
+        is_due = of_home(message, wired.Replicate) and message.header.epoch > 0
+        return is_due and (sender, to) == (A, HOME) and next(tries, None) is not None
+
+    lose(is_lost)
+    site = FakeSite(3, robots=0)
+    site.run(0.4)
+    assert next(tries, None) is None and site.get(HOME, "health").phase == "serving"
+
+
 def test_a_new_plan_does_not_end_the_wait_for_an_eject_station(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(StaticPlan, "can_change", True)
     site = FakeSite(3, robots=0, hosts="aba")
