@@ -25,7 +25,7 @@ _END: Position = (2**63, 0)
 _ROW_BYTES_A_MESSAGE = 880
 _PAGES_AT_ONCE = 16
 _SMALL_RANGE = 32
-_RETRY_S = 0.1
+_RETRY_S = 0.05
 
 
 def in_batches(rows: Iterable[Row]) -> Iterator[tuple[Row, ...]]:
