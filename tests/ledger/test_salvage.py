@@ -277,3 +277,49 @@ def test_stations_that_hear_of_the_new_generation_before_their_retirement_keep_t
         site.restart(NEAR + 1, "empty")
     heal(site)
     assert read(site, NEAR, "behind") == "cancelled"
+
+
+def restart_in_turn(site: FakeSite, stations: list[int]) -> None:
+    """Each restart takes their ledgers to a later generation."""
+    for station in stations * 2:
+        site.restart(station)
+        site.run(3)
+
+
+def test_a_new_disk_that_joins_the_written_off_stations_costs_a_station_in_service_no_task() -> None:
+    site, owner = FakeSite(6, robots=0), LEFT
+    site.run(1)
+    cut(site, FAR)
+    restart_in_turn(site, FAR)
+    write_off(site)
+    site.restart(owner)
+    assert site.ask(owner, "submit", TaskRequest("p", EJECT)).code is StatusCode.SAVED
+    assert site.ask(owner, "cancel", "p").code is StatusCode.OK
+    site.parted.clear()
+    cut(site, [owner])
+    site.restart(NEAR, "empty")
+    site.run(10)
+    site.restart(owner)
+    site.parted.clear()
+    site.run(60)
+    answer = site.ask(owner, "read", owner, "p")
+    assert answer.status and answer.status.state == "cancelled", answer
+
+
+def test_a_ledger_that_has_begun_again_is_not_dropped_for_the_generation_of_a_latecomer() -> None:
+    """A station with a new disk hears of that generation before it hears of the retirements."""
+    site, far, heir = FakeSite(12, robots=0), [HOME + number for number in range(6)], HOME + 6
+    site.run(1)
+    restart_in_turn(site, [HOME])
+    site.crash(STALE)
+    assert (site.submit("p"), site.ask(HOME, "cancel", "p").code) == (201, 200)
+    cut(site, far)
+    for station in far:
+        assert retire(site, station, heir, accept_loss=True).code is StatusCode.OK
+    heal(site, heir)
+    assert read(site, heir, "p") == "cancelled"
+    with losing_service_states():
+        site.start(STALE)
+        site.restart(heir + 1, "empty")
+    site.run(60)
+    assert read(site, heir, "p") == "cancelled"
