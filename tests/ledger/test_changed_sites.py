@@ -71,6 +71,24 @@ class TestOldDisks:
         grow(site, grown - size)
         old_disks_wait_and_then_catch_up(site, site.inducts[:old], site.inducts[6:])
 
+    @pytest.mark.parametrize(("size", "grown"), [(1, 2), (1, 3), (2, 4), (3, 6)])
+    def test_they_say_lost_if_all_that_came_later_are_written_off(self, size: int, grown: int) -> None:
+        site = site_of(size, room_for=grown)
+        site.back_up()
+        grow(site, grown - size)
+        assert (site.submit("p"), site.ask(HOME, "cancel", "p").code) == (201, 200)
+        for station in site.inducts[size:]:
+            site.crash(station)
+        for station in site.inducts[:size]:
+            site.crash(station, "old", 0.1)
+        site.run(5)
+        for station in site.inducts[size:]:
+            assert retire(site, station, accept_loss=True).code is StatusCode.OK
+        site.run(10)
+        assert (code(site, HOME, "p"), site.get(HOME, "health").phase) == (503, "lost")
+        assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+        assert site.submit("q") is StatusCode.SAVED
+
     @pytest.mark.parametrize("size", [3, 4])
     def test_a_proposal_for_a_generation_that_is_long_past_holds_up_no_recovery(self, size: int) -> None:
         """The old disks propose in vain, ever more patiently. Then all stations run, but only for 3 s."""
