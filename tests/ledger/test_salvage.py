@@ -323,3 +323,27 @@ def test_a_ledger_that_has_begun_again_is_not_dropped_for_the_generation_of_a_la
         site.restart(heir + 1, "empty")
     site.run(60)
     assert read(site, heir, "p") == "cancelled"
+
+
+def cancelled_with_the_written_off() -> FakeSite:
+    """`LEFT` is in service. With a new disk it knows of no retirement, and works with them behind the cut."""
+    site = behind_a_cut()
+    write_off(site)
+    site.parted.clear()
+    cut(site, [NEAR])
+    site.restart(LEFT, "empty")
+    site.run(5)
+    assert site.ask(LEFT, "submit", TaskRequest("p", EJECT)).code is StatusCode.SAVED
+    assert site.ask(LEFT, "cancel", "p").code is StatusCode.OK
+    site.run(2)
+    site.crash(LEFT)
+    return site
+
+
+def test_a_station_in_service_takes_back_the_outcomes_that_it_saved_with_the_written_off() -> None:
+    site = cancelled_with_the_written_off()
+    site.start(LEFT)
+    heal(site, LEFT)
+    told = [one.status for one in site.get(LEFT, "outcomes", 0, 9, induct=LEFT).outcomes]
+    assert [(one.task_request.barcode, one.state) for one in told] == [("p", "cancelled")]
+    assert site.ask(NEAR, "read", LEFT, "p").status == told[0]
