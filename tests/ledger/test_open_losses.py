@@ -9,6 +9,7 @@ from tests.ledger.test_salvage import (
     NEAR,
     STALE,
     behind_a_cut,
+    cancelled_with_the_written_off,
     heal,
     read,
     write_off,
@@ -33,3 +34,12 @@ def test_a_task_that_was_refused_behind_a_cut_is_not_revived_by_a_mirror_that_re
     site.start(STALE)
     heal(site, LEFT)
     expect((state := read(site, LEFT, "refused")) == "NOT_FOUND", f"it reads {state}")
+
+
+@known_issue(263, "a ledger that was never marked as damaged takes nothing back")
+def test_a_task_that_a_new_disk_has_saved_with_three_written_off_stations_is_not_lost() -> None:
+    site = cancelled_with_the_written_off(FAR[:3])
+    site.start(LEFT)
+    site.parted.clear()
+    site.run(60)
+    expect((answer := site.ask(LEFT, "read", LEFT, "p")).code is not StatusCode.NOT_FOUND, answer)

@@ -325,14 +325,17 @@ def test_a_ledger_that_has_begun_again_is_not_dropped_for_the_generation_of_a_la
     assert read(site, heir, "p") == "cancelled"
 
 
-def cancelled_with_the_written_off() -> FakeSite:
+def cancelled_with_the_written_off(far: list[int]) -> FakeSite:
     """`LEFT` is in service. With a new disk it knows of no retirement, and works with them behind the cut."""
-    site = behind_a_cut()
-    write_off(site)
+    site = FakeSite(6, robots=0, retention_s=90.0)
+    cut(site, far)
+    for station in far:
+        assert retire(site, station, NEAR, accept_loss=True).code is StatusCode.OK
+    site.run(10)
     site.parted.clear()
-    cut(site, [NEAR])
+    cut(site, [*far, LEFT])
     site.restart(LEFT, "empty")
-    site.run(5)
+    restart_in_turn(site, [LEFT])
     assert site.ask(LEFT, "submit", TaskRequest("p", EJECT)).code is StatusCode.SAVED
     assert site.ask(LEFT, "cancel", "p").code is StatusCode.OK
     site.run(2)
@@ -341,9 +344,26 @@ def cancelled_with_the_written_off() -> FakeSite:
 
 
 def test_a_station_in_service_takes_back_the_outcomes_that_it_saved_with_the_written_off() -> None:
-    site = cancelled_with_the_written_off()
+    site = cancelled_with_the_written_off(FAR)
     site.start(LEFT)
     heal(site, LEFT)
     told = [one.status for one in site.get(LEFT, "outcomes", 0, 9, induct=LEFT).outcomes]
     assert [(one.task_request.barcode, one.state) for one in told] == [("p", "cancelled")]
     assert site.ask(NEAR, "read", LEFT, "p").status == told[0]
+    site.run(site.config.retention_s + 60)
+    assert site.ask(LEFT, "read", LEFT, "p").code is StatusCode.NOT_FOUND
+    assert site.ask(LEFT, "submit", TaskRequest("q", EJECT)).code is StatusCode.SAVED, "the horizon is ahead"
+
+
+def test_and_says_lost_if_they_no_longer_know_what_was_committed() -> None:
+    site = cancelled_with_the_written_off(FAR)
+    for station in FAR:
+        site.crash(station, for_s=1)
+    site.start(LEFT)
+    site.parted.clear()
+    site.run(60)
+    assert (site.ask(LEFT, "read", LEFT, "p").code, site.get(LEFT, "health").phase) == (503, "lost")
+    assert site.ask(LEFT, "accept_loss").code is StatusCode.OK
+    site.restart(STALE)
+    site.run(30)
+    assert site.ask(LEFT, "submit", TaskRequest("q", EJECT)).code is StatusCode.SAVED
