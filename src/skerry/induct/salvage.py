@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from skerry.induct.ledger_roles import HeldLedger, Primary
 from skerry.induct.service_registry import ServiceRegistry
+from skerry.ledger.generation_proposer import marked_damaged
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.placement import EVERYWHERE
 from skerry.ledger.replica import Replica
@@ -82,7 +83,7 @@ class SalvageReceiver:
     def take_back(self, held: HeldLedger, sender: NodeId, batch: Salvage, now: float) -> bool:
         """Once the ledger has left the sender. True when all that it takes is committed.
 
-        A ledger that was never marked as damaged lacks nothing, and nor does a living owner lack a task.
+        It takes nothing unless it has been marked as damaged.
         """
         ledger = held.ledger
         if not (isinstance(held.role, Primary) and ledger.generation) or sender in ledger.generation.members:
@@ -90,7 +91,7 @@ class SalvageReceiver:
         if sender in self._registry.written_off and ledger.header.doubt_epoch:
             if not self._has_its_turn(sender, batch, now):
                 return False
-            _take(ledger, batch)
+            _take(ledger, batch, held.role.sequencer.position)
         is_committed = all(ledger.rows.get(row.task) == ledger.committed.get(row.task) for row in batch.rows)
         return is_committed and ledger.header == ledger.committed_header
 
@@ -103,16 +104,20 @@ class SalvageReceiver:
         return now >= self._first_heard_at.setdefault((batch.owner, sender), now) + _GATHER_S
 
 
-def _take(ledger: Replica, batch: Salvage) -> None:
+def _take(ledger: Replica, batch: Salvage, position: int) -> None:
     """An outcome replaces none but `unconfirmed`, and gets a new cursor, so that the stream tells of it."""
     is_retired, header = ledger.owner_is_retired, ledger.header
     for row in batch.rows:
         known = ledger.rows.get(row.task)
-        unnumbered = replace(row, end=row.end._replace(cursor=0), renewed=0)
+        # Pruning a row that is ahead of a living owner's numbers would shut out its new tasks.
+        serial = row.serial if is_retired else min(row.serial, position)
+        unnumbered = replace(row, serial=serial, end=row.end._replace(cursor=0), renewed=0)
         if known is None and is_retired and _may_be_missing(row, header):
             # This copy may lack facts too, so a task that is still open is to end `unconfirmed`.
             ledger.write_header(LedgerHeader(doubt_epoch=row.serial >> EPOCH_SHIFT))
             ledger.write(unnumbered)
+        elif known is None and not is_retired and row.serial >= header.horizon:
+            _take_from_another_line(ledger, unnumbered, row.serial >> EPOCH_SHIFT)
         elif known and _corrects(row, known, owner_is_retired=is_retired):
             ledger.write(unnumbered)
     if not batch.rows and is_retired and header.gap_epoch:  # the gap is filled up to the sender's epoch
@@ -124,6 +129,17 @@ def _may_be_missing(row: Row, header: LedgerHeader) -> bool:
     """An epoch begins with all that was committed before it. So a row from before the epoch of the gap was
     never saved, and its task may have been refused since."""
     return 0 < header.gap_epoch <= row.serial >> EPOCH_SHIFT and row.serial >= header.horizon
+
+
+def _take_from_another_line(ledger: Replica, row: Row, epoch: int) -> None:
+    """An owner that has lost its disk doesn't know who is written off, and may have saved tasks with them.
+
+    An outcome proves that. An open row only suggests it, if it is from after the damage.
+    """
+    if not row.open and row.end.kind is not OutcomeKind.INDUCT_RETIRED:
+        ledger.write(row)
+    elif epoch > ledger.header.doubt_epoch:
+        ledger.write_header(marked_damaged(ledger.header, gap=True).join(LedgerHeader(doubt_epoch=epoch)))
 
 
 def _corrects(row: Row, known: Row, *, owner_is_retired: bool) -> bool:
