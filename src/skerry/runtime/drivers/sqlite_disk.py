@@ -76,7 +76,7 @@ class SqliteDisk:
         self._slots = list(_SLOTS)  # the first may not have been synced
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
-            self._db = _open_or_replace(path, syncs_count)
+            self._db = _open_or_replace(path)
             self._commits = max(_commits_in(self._db), _read_count(path) or 0)
             with suppress(DiskError):
                 self._begin_counting()
@@ -124,6 +124,8 @@ class SqliteDisk:
                 self._db.execute("PRAGMA wal_checkpoint")
             if self._syncs_count:
                 _replace_count_file(self._path, _commits_in(self._db))
+                if not _has_two_slots(self._db):
+                    self._db.executescript("PRAGMA user_version = 1; PRAGMA wal_checkpoint(TRUNCATE);")
         except (OSError, sqlite3.Error) as error:
             raise DiskError(str(error)) from error
         self._is_counting = True
@@ -158,9 +160,9 @@ class SqliteDisk:
             os.close(descriptor)
 
 
-def _open_or_replace(path: Path, count_is_synced: bool) -> sqlite3.Connection:
+def _open_or_replace(path: Path) -> sqlite3.Connection:
     try:
-        return _open(path, count_is_synced)
+        return _open(path)
     except _Corrupt as damage:
         why = str(damage)
     except sqlite3.Error as error:
@@ -169,12 +171,12 @@ def _open_or_replace(path: Path, count_is_synced: bool) -> sqlite3.Connection:
         raise
     _read_through(path)
     try:
-        return _open(path, count_is_synced)
+        return _open(path)
     except _Corrupt as damage:
         if str(damage) != why:
             raise
     log.error("disk_corrupt", extra={"why": why, "set_aside": str(_set_aside(path))})
-    return _open(path, count_is_synced)
+    return _open(path)
 
 
 def _read_through(path: Path) -> None:
@@ -185,14 +187,14 @@ def _read_through(path: Path) -> None:
                 os.pread(file.fileno(), _READ_BYTES, offset)
 
 
-def _open(path: Path, count_is_synced: bool) -> sqlite3.Connection:
+def _open(path: Path) -> sqlite3.Connection:
     db = sqlite3.connect(path, isolation_level=None, timeout=1.0)
     try:
         db.executescript(_SETUP)
         verdict = _inspect(db)
         if verdict == "ok" and not _is_unnumbered(db):
             found, made = _commits_in(db), _read_count(path)
-            if made is None and count_is_synced:
+            if made is None and _has_two_slots(db):
                 verdict = "its count file is damaged, so it may have lost commits"
             elif found < (made or 0):
                 verdict = f"it holds only {found} of its {made} commits"
@@ -238,6 +240,11 @@ def _commits_in(db: sqlite3.Connection) -> int:
 
 def _is_unnumbered(db: sqlite3.Connection) -> bool:
     return not _commits_in(db) and db.execute("SELECT 1 FROM entries").fetchone() is not None
+
+
+def _has_two_slots(db: sqlite3.Connection) -> bool:
+    """Its count is synced so that one slot is always good. An earlier release could leave none."""
+    return bool(db.execute("PRAGMA user_version").fetchone()[0])
 
 
 def _count_file(path: Path) -> Path:
