@@ -31,9 +31,11 @@ These are beyond mending, since nothing crosses the cut:
 A ledger that knows of a gap says "unknown" (503) for every id that it lacks, and says 404 only after an operator's second word, `accept-loss`. It can't tell a lost id from one that never was.
 To go on with 503 would leave a search for any id at all open for good, so the 404 stays, and its detail now says that the task may have been lost.
 
-A ledger can't always know of its gap. A grown site's first station was restored to when it stood alone, and both its mirrors were written off. It answered 404, having lost three disks of three.
+A grown site's first station was restored to when it stood alone, and both its mirrors were written off. It answered 404, which is mended as [262](262-nobody-is-left-to-vouch-for-old-disks.md).
 
 ## Attempt to break it
 Rows were given back from mirrors that had long been off, after a pruning, after permits on the near side, after each side had retired the other, and while a near station had a new disk.
 That found bugs 150, 151 and 152. A pruned task stayed pruned, and rows from an eject station, a robot or a station in service were ignored.
 The first four cases of `test_salvage.py` fail without the fix. The documents still said that only a receipt corrects `unconfirmed`, and were corrected.
+
+A second attempt wrote off four to six stations of seven to twelve, and then cut, healed, restarted and replaced disks at random on a lossy wire, in some 150 stories. That and reading found [261](261-the-written-off-outrank-the-true-ledger.md) and [263](263-a-new-disk-works-with-the-written-off.md).

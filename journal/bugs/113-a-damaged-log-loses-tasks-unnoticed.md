@@ -30,3 +30,5 @@ Nor were slots that each hold every other count: damage to the newer would hide 
 With a count file as a power cut leaves it, damage to the last commit went unnoticed. An induct station now syncs the count of its state file (`test_a_power_cut_hides_no_damage_to_the_last_commit`). Other files may come back old anyway, and do without.
 That is a second sync in each of its commits: 0.6 to 0.8 ms in place of 0.35 ms, on a busy machine. Emulated runs don't make it, so their figures leave it out.
 A sound file from an older release was set aside ([165](165-an-older-releases-file-is-set-aside.md)).
+
+Files of 17072dd, of 7669aca and of this release, closed or left by a kill, were opened and written with twelve limits on the size of a file, and then taken back to their release and forward again. In 144 cases none was set aside or lost a commit. Reading found [264](264-an-unwritten-count-condemns-a-sound-file.md).

@@ -21,3 +21,6 @@ Rows are taken back 5 s later, and `Salvage` has a new field. A ledger that has 
 ## What was tried and failed
 If the replicas that are left were cut off before the station lost its disk, and the stale mirror returns alone, its row is from the latest epoch that they know of. To them it looks like a task that was saved
 behind the cut and is held by that mirror alone. Leaving such rows out would lose saved tasks, which is worse than an `unconfirmed` for a parcel that was never picked up.
+
+## Attempt to break it
+The random stories of [6](06-stations-written-off-behind-a-cut.md) lost no saved task to the new order, but had no refusals. Without the wait of 5 s, two of the three cases of its test fail.

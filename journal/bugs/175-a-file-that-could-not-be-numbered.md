@@ -17,3 +17,6 @@ A node that starts on a full disk commits nothing until there is room for a chec
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Files of 17072dd, of 7669aca and of this release, closed or left by a kill, were opened and written with twelve limits on the size of a file, and then taken back to their release and forward again. In 144 cases none was set aside or lost a commit. Reading found [264](264-an-unwritten-count-condemns-a-sound-file.md).

@@ -17,3 +17,6 @@ Once a site has had a retirement, each start makes that station exchange the ser
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+The random stories of [6](06-stations-written-off-behind-a-cut.md) gave stations old and empty disks after write-offs. What a station does before the news reaches it is [261](261-the-written-off-outrank-the-true-ledger.md) and [263](263-a-new-disk-works-with-the-written-off.md).

@@ -22,3 +22,6 @@ Three kinds of 503 are left, and are within the promise that a full disk gives 5
 - Reads that need a replica whose header or promise is unwritten, since every message carries the header.
 - A replica that has restarted. Its disk may be an old one, and it finds out only by joining a generation, which takes a promise on that disk. Its mirrors answer meanwhile
   (`test_a_station_that_restarts_with_a_full_disk_says_so_and_its_mirrors_answer`).
+
+## Attempt to break it
+The random stories of [182](182-a-retired-stations-first-mirror-is-dead.md) read from every replica while disks filled up. No outcome that was told was later undone.

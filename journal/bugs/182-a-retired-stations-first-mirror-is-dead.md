@@ -19,3 +19,6 @@ Two datagrams every 5 s for each mirror of a retired station. The outcomes come 
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+In 61 random stories, a retired station's sequencers were killed, paused, cut off and given full, old or empty disks. No epoch had two sequencers, no outcome changed, and afterwards there was one sequencer and no further generation.

@@ -18,3 +18,6 @@ Such a pruning takes one more write for each row, and a second longer. A bare su
 
 ## What was tried and failed
 Nothing failed. Asking a stamp of every submission after such a pruning would end first submissions by plain `curl` on those sites.
+
+## Attempt to break it
+A ledger of 200 rows took 900 tasks at two a second, alone, on a lossy wire, and with restarts. It never passed its bound, and none of 540 bare copies was saved again. In two of the three runs one submission got 503.

@@ -1,0 +1,19 @@
+# 262. Old disks said 404 once all later stations were written off
+
+## How it showed
+A grown site's first stations were restored to before the growth, and waited for the others. An operator wrote those off. A saved task then read 404, and no station said `lost`.
+
+## Cause
+The old generation had all its members, so it did not count as damaged. That the stations which could have known better were gone was not looked at.
+
+## Fix
+If a recovery has to wait for the stations that would hold a larger generation, and all of them are written off meanwhile, the members count as lost disks.
+
+## Test
+`test_they_say_lost_if_all_that_came_later_are_written_off` in `tests/ledger/test_changed_sites.py`, which fails without the fix at all four sizes.
+
+## Cost
+A site that restarts to grow, and writes off all its new stations before they have ever run, says `lost` too. It can't tell the two apart.
+
+## What was tried and failed
+Nothing failed. The proposer keeps this in memory only, so by reading, a restart between the last write-off and the recovery that follows at once would hide it.
