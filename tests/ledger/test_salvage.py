@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
+from skerry.ledger.generation_acceptor import Acceptor
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.fakes import FakeHardware, PowerCut
@@ -367,3 +368,27 @@ def test_and_says_lost_if_they_no_longer_know_what_was_committed() -> None:
     site.restart(STALE)
     site.run(30)
     assert site.ask(LEFT, "submit", TaskRequest("q", EJECT)).code is StatusCode.SAVED
+
+
+@pytest.mark.parametrize(("stations", "gone", "off_s"), [(12, 6, 600), (9, 5, 1)])
+def test_a_ledger_knows_of_its_loss_though_the_only_station_that_had_marked_it_fails(
+    stations: int, gone: int, off_s: float
+) -> None:
+    """The others have heard of its generation, but have not fetched the rows and the header."""
+    site, far, heir = FakeSite(stations, robots=0), [HOME + number for number in range(gone)], HOME + gone
+    site.run(1)
+    site.back_up()
+    assert site.submit("p") is StatusCode.SAVED
+    cut(site, far)
+    for station in far[:-1]:
+        assert retire(site, station, heir, accept_loss=True).code is StatusCode.OK
+    site.run(10)
+    on_install, replicas = Acceptor.on_install, site.nodes[heir + 1]._ledgers.replicas
+    with patch.object(Acceptor, "on_install", lambda it, *more: it._owner == HOME or on_install(it, *more)):
+        site.send(heir, "retire", far[-1], accept_loss=True)
+        site.run(10, until=lambda: far[-1] in site.nodes[heir + 1]._registry.written_off)
+        site.parted.clear()
+        site.run(10, until=lambda: HOME in replicas and replicas[HOME].is_member)
+        site.crash(heir, "old", off_s)
+    site.run(90)
+    assert read(site, heir + 1, "p") == "undeliverable"
