@@ -16,6 +16,7 @@ from itertools import accumulate
 from pathlib import Path
 from statistics import fmean, median
 
+from skerry.induct.refusals import LATE_S
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry_testbed.checker.evidence.parcels import Parcel, parcels_of
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
@@ -28,6 +29,7 @@ STRETCH_S = 600.0
 PRUNING_S = 20.0  # a ledger looks for rows to prune every 10 s, and then tells its mirrors
 
 KEPT = {Kind.INDUCT: "ledger.LedgerStorage.rows", Kind.EJECT: "eject.ReceiptStore.entries"}
+REFUSALS = ("induct.Refusals.", "ledger.TaskIndex.pages")
 PRIVATE_MB = {Kind.ROBOT: 12.0, Kind.INDUCT: 32.0, Kind.EJECT: 8.0}
 ROBOT_PSS_MB = 12.0
 DISK_BYTES = 1_200_000
@@ -155,10 +157,12 @@ class Soak:
             "heap_blocks": 1.03 * before["heap_blocks"] + 100 + gained * ENTRY_BLOCKS,
             "private_mb": 1.05 * before["private_mb"] + gained * ROW_MB / 2,
         }
+        # A channel remembers its last few hundred peers, which takes hours to fill. And a task that is pruned
+        # young is remembered among the last few thousand refusals.
+        slow = ("net.Channel.", *(REFUSALS if self.start.retention_s < LATE_S else ()))
         for table in tables:
             package = table.partition(".")[0]
-            # A channel remembers its last few hundred peers, which takes hours to fill.
-            if not table.startswith("net.Channel."):
+            if not table.startswith(slow):
                 # The claim table keeps a slot for each parcel of the longest queue that a belt has had.
                 allowed[table] = 1.2 * fullest[table] + 2 * (self.inducts if package == "auction" else 1)
         for figure, most in sorted(allowed.items()):
