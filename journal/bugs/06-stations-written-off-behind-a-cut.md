@@ -38,4 +38,4 @@ Rows were given back from mirrors that had long been off, after a pruning, after
 That found bugs 150, 151 and 152. A pruned task stayed pruned, and rows from an eject station, a robot or a station in service were ignored.
 The first four cases of `test_salvage.py` fail without the fix. The documents still said that only a receipt corrects `unconfirmed`, and were corrected.
 
-A second attempt wrote off four to six stations of seven to twelve, and then cut, healed, restarted and replaced disks at random on a lossy wire, in some 150 stories. That and reading found [261](261-the-written-off-outrank-the-true-ledger.md) and [263](263-a-new-disk-works-with-the-written-off.md).
+A second attempt wrote off four to six stations of seven to twelve, and then cut, healed, restarted and replaced disks at random on a lossy wire, in some 200 stories. That and reading found [261](261-the-written-off-outrank-the-true-ledger.md), [263](263-a-new-disk-works-with-the-written-off.md) and [265](265-the-mark-of-a-loss-is-lost.md).

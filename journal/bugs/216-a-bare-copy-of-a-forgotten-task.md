@@ -21,3 +21,4 @@ Nothing failed. Asking a stamp of every submission after such a pruning would en
 
 ## Attempt to break it
 A ledger of 200 rows took 900 tasks at two a second, alone, on a lossy wire, and with restarts. It never passed its bound, and none of 540 bare copies was saved again. In two of the three runs one submission got 503.
+The soak's test, with a retention of 30 s, found the tables of refusals growing, as they do until they have 4,096. With a retention under ten minutes, `benchmarks/soak.py` now holds them only to their bound.
