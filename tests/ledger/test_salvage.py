@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
+from skerry.ledger.generation_acceptor import Acceptor
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.fakes import FakeHardware, PowerCut
@@ -277,3 +278,117 @@ def test_stations_that_hear_of_the_new_generation_before_their_retirement_keep_t
         site.restart(NEAR + 1, "empty")
     heal(site)
     assert read(site, NEAR, "behind") == "cancelled"
+
+
+def restart_in_turn(site: FakeSite, stations: list[int]) -> None:
+    """Each restart takes their ledgers to a later generation."""
+    for station in stations * 2:
+        site.restart(station)
+        site.run(3)
+
+
+def test_a_new_disk_that_joins_the_written_off_stations_costs_a_station_in_service_no_task() -> None:
+    site, owner = FakeSite(6, robots=0), LEFT
+    site.run(1)
+    cut(site, FAR)
+    restart_in_turn(site, FAR)
+    write_off(site)
+    site.restart(owner)
+    assert site.ask(owner, "submit", TaskRequest("p", EJECT)).code is StatusCode.SAVED
+    assert site.ask(owner, "cancel", "p").code is StatusCode.OK
+    site.parted.clear()
+    cut(site, [owner])
+    site.restart(NEAR, "empty")
+    site.run(10)
+    site.restart(owner)
+    site.parted.clear()
+    site.run(60)
+    answer = site.ask(owner, "read", owner, "p")
+    assert answer.status and answer.status.state == "cancelled", answer
+
+
+def test_a_ledger_that_has_begun_again_is_not_dropped_for_the_generation_of_a_latecomer() -> None:
+    """A station with a new disk hears of that generation before it hears of the retirements."""
+    site, far, heir = FakeSite(12, robots=0), [HOME + number for number in range(6)], HOME + 6
+    site.run(1)
+    restart_in_turn(site, [HOME])
+    site.crash(STALE)
+    assert (site.submit("p"), site.ask(HOME, "cancel", "p").code) == (201, 200)
+    cut(site, far)
+    for station in far:
+        assert retire(site, station, heir, accept_loss=True).code is StatusCode.OK
+    heal(site, heir)
+    assert read(site, heir, "p") == "cancelled"
+    with losing_service_states():
+        site.start(STALE)
+        site.restart(heir + 1, "empty")
+    site.run(60)
+    assert read(site, heir, "p") == "cancelled"
+
+
+def cancelled_with_the_written_off(far: list[int]) -> FakeSite:
+    """`LEFT` is in service. With a new disk it knows of no retirement, and works with them behind the cut."""
+    site = FakeSite(6, robots=0, retention_s=90.0)
+    cut(site, far)
+    for station in far:
+        assert retire(site, station, NEAR, accept_loss=True).code is StatusCode.OK
+    site.run(10)
+    site.parted.clear()
+    cut(site, [*far, LEFT])
+    site.restart(LEFT, "empty")
+    restart_in_turn(site, [LEFT])
+    assert site.ask(LEFT, "submit", TaskRequest("p", EJECT)).code is StatusCode.SAVED
+    assert site.ask(LEFT, "cancel", "p").code is StatusCode.OK
+    site.run(2)
+    site.crash(LEFT)
+    return site
+
+
+def test_a_station_in_service_takes_back_the_outcomes_that_it_saved_with_the_written_off() -> None:
+    site = cancelled_with_the_written_off(FAR)
+    site.start(LEFT)
+    heal(site, LEFT)
+    told = [one.status for one in site.get(LEFT, "outcomes", 0, 9, induct=LEFT).outcomes]
+    assert [(one.task_request.barcode, one.state) for one in told] == [("p", "cancelled")]
+    assert site.ask(NEAR, "read", LEFT, "p").status == told[0]
+    site.run(site.config.retention_s + 60)
+    assert site.ask(LEFT, "read", LEFT, "p").code is StatusCode.NOT_FOUND
+    assert site.ask(LEFT, "submit", TaskRequest("q", EJECT)).code is StatusCode.SAVED, "the horizon is ahead"
+
+
+def test_and_says_lost_if_they_no_longer_know_what_was_committed() -> None:
+    site = cancelled_with_the_written_off(FAR)
+    for station in FAR:
+        site.crash(station, for_s=1)
+    site.start(LEFT)
+    site.parted.clear()
+    site.run(60)
+    assert (site.ask(LEFT, "read", LEFT, "p").code, site.get(LEFT, "health").phase) == (503, "lost")
+    assert site.ask(LEFT, "accept_loss").code is StatusCode.OK
+    site.restart(STALE)
+    site.run(30)
+    assert site.ask(LEFT, "submit", TaskRequest("q", EJECT)).code is StatusCode.SAVED
+
+
+@pytest.mark.parametrize(("stations", "gone", "off_s"), [(12, 6, 600), (9, 5, 1)])
+def test_a_ledger_knows_of_its_loss_though_the_only_station_that_had_marked_it_fails(
+    stations: int, gone: int, off_s: float
+) -> None:
+    """The others have heard of its generation, but have not fetched the rows and the header."""
+    site, far, heir = FakeSite(stations, robots=0), [HOME + number for number in range(gone)], HOME + gone
+    site.run(1)
+    site.back_up()
+    assert site.submit("p") is StatusCode.SAVED
+    cut(site, far)
+    for station in far[:-1]:
+        assert retire(site, station, heir, accept_loss=True).code is StatusCode.OK
+    site.run(10)
+    on_install, replicas = Acceptor.on_install, site.nodes[heir + 1]._ledgers.replicas
+    with patch.object(Acceptor, "on_install", lambda it, *more: it._owner == HOME or on_install(it, *more)):
+        site.send(heir, "retire", far[-1], accept_loss=True)
+        site.run(10, until=lambda: far[-1] in site.nodes[heir + 1]._registry.written_off)
+        site.parted.clear()
+        site.run(10, until=lambda: HOME in replicas and replicas[HOME].is_member)
+        site.crash(heir, "old", off_s)
+    site.run(90)
+    assert read(site, heir + 1, "p") == "undeliverable"
