@@ -172,6 +172,21 @@ def test_a_loading_that_the_belts_file_has_forgotten_is_still_done(monkeypatch, 
     assert site.follow("P", for_s=60) == ["delivered"]
 
 
+def test_a_station_learns_the_end_of_a_lift_that_its_belts_file_has_forgotten(monkeypatch):
+    """Bug 227. With the chute away, no request for a permit tells it that the parcel has left."""
+    site = Site(monkeypatch, robots=1, queue=1)
+
+    def forget(site):
+        site.crash(EJECT)
+        site.at(site.now + 0.5, site.belt_memory.table.clear)
+        site.kill(HOME, for_s=2)
+
+    site.once(HOME, "Begun", forget)
+    site.submit("P")
+    site.run(10)
+    assert (site.read("P"), site.submit("Q", OTHER_EJECT)) == ("picked_up", StatusCode.SAVED)
+
+
 def test_a_carrier_does_not_take_a_station_for_silent_that_still_orders_its_drop(monkeypatch):
     """Found by the fuzzer: only the interlock's signals were lost, for longer than the robot's patience."""
     site = Site(monkeypatch, robots=1, give_up_s=90.0)

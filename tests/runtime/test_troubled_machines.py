@@ -7,7 +7,7 @@ import time
 
 from skerry.model.telemetry import EJECT_STATUS_EVERY_S
 from skerry.runtime.drivers.sqlite_disk import SqliteDisk
-from tests.runtime.bench import ROOT, bench, eventually
+from tests.runtime.bench import ROOT, bench, eventually, skerry
 
 WITH_A_NAME_SERVICE = """
 import pathlib, socket, sys
@@ -105,6 +105,20 @@ def test_a_node_runs_on_the_plan_on_its_disk_if_its_plan_file_is_damaged(tmp_pat
         eventually(lambda: starts() == 2 or site.running["eject-0"].poll() is not None)
         site.kill("eject-0")
         assert starts() == 2, site.log("eject-0")
+
+
+def test_a_node_that_can_open_no_file_adopts_a_new_plan(tmp_path):
+    """Bug 226."""
+    with bench(tmp_path, inducts=1) as site:
+        site.start("induct-0", "eject-0")
+        site.await_ready()
+        chute = site.running["eject-0"]
+        resource.prlimit(chute.pid, resource.RLIMIT_NOFILE, (3, 3))
+        with site.editing("site") as config:
+            config["handling_s"] = 0.4
+        assert skerry("plan", "apply", "--yes", "--site", site.folder).returncode == 0
+        eventually(lambda: "plan_changed" in site.log("eject-0") or chute.poll())
+        site.check_alive()
 
 
 def test_a_small_sites_damaged_plan_file_revives_no_token(tmp_path):

@@ -106,6 +106,7 @@ class SqliteDisk:
             raise DiskError(str(error)) from error
         self._failing = False
         _write_count(self._path, count, self._syncs_count)
+        self._tried_at = time.monotonic()  # or one slow commit would make the next probe due at once
 
     def is_writable(self) -> bool:
         """Unless a recent commit has shown it, it tries one that holds only its own number."""

@@ -1,0 +1,88 @@
+"""A bench vehicle remembers nothing but its deck's file, and that file comes back old."""
+
+from functools import partial
+
+import pytest
+
+from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle
+from tests.induct.fake_site import EJECT
+from tests.known_issues import expect, known_issue
+from tests.runtime import transfer_site
+
+PATIENCE_S = 30.0
+
+
+class Site(transfer_site.Site):
+    def __init__(self, monkeypatch):
+        on_a_bench = partial(ChassisVehicle, bench=True, patience_s=PATIENCE_S)
+        monkeypatch.setattr(transfer_site, "ChassisVehicle", on_a_bench)
+        super().__init__(monkeypatch, sensor=False, robots=1, give_up_s=120.0)
+        assert self.robot_config.eject_patience_s == PATIENCE_S
+
+    def context(self, node):
+        context = super().context(node)
+        context.wall = lambda: self.now + self.wall_error_s
+        return context
+
+    def deck_after(self, seconds):
+        self.submit("P")
+        self.run(seconds)
+        return self.vehicles[0].memory.table
+
+    def restore(self, deck):
+        self.crash(0, "empty", for_s=1)
+        self.vehicles[0].memory.table = deck
+
+    def reject_unheard(self, deck_after_s):
+        """Gives an old file, once the robot has rejected the parcel at a chute that is away."""
+        self.crash(EJECT)
+        old = self.deck_after(deck_after_s)
+        self.run(300, until=lambda: self.places["P"] == "reject")
+        self.run(0.3)
+        return old
+
+
+@pytest.mark.parametrize("deck_after_s", [0.5, 3, 25], ids=["picking", "driving", "waiting"])
+def test_an_old_file_does_not_make_a_rejected_parcel_read_delivered(monkeypatch, deck_after_s):
+    """Bug 179."""
+    site = Site(monkeypatch)
+    site.restore(site.reject_unheard(deck_after_s))
+    site.start(EJECT)
+    assert site.follow("P", for_s=200) == ["carrier_lost"]
+    site.submit("Q")
+    assert site.follow("Q") == ["delivered"]
+
+
+def test_an_old_file_does_not_make_a_delivered_parcel_read_carrier_lost(monkeypatch):
+    """Bug 179. Its second unloading, of nothing, is no evidence of a reject."""
+    site = Site(monkeypatch)
+    site.once(EJECT, "lifted", lambda site: site.crash(EJECT, for_s=60))
+    old = site.deck_after(3)
+    site.run(30, until=lambda: site.when is None)
+    site.restore(old)
+    assert (site.follow("P", for_s=200), site.places["P"]) == (["unconfirmed"], "eject-0")
+
+
+def test_a_parcel_that_is_too_new_to_have_been_rejected_is_delivered(monkeypatch):
+    site = Site(monkeypatch)
+    site.deck_after(3)
+    site.crash(0, "empty", for_s=PATIENCE_S - 5)
+    assert site.follow("P") == ["delivered"]
+
+
+def test_a_drop_that_has_begun_is_finished_however_late(monkeypatch):
+    site = Site(monkeypatch)
+    site.once(EJECT, "Begun", lambda site: site.kill(site.robot, for_s=2 * PATIENCE_S))
+    site.submit("P")
+    assert site.follow("P") == ["delivered"]
+
+
+@known_issue(228, "on a bench, only the wall clock bears the deck's file out")
+def test_a_clock_that_is_set_back_with_the_file_gives_no_false_outcome(monkeypatch):
+    site = Site(monkeypatch)
+    site.restore(site.reject_unheard(3))
+    site.wall_error_s = 3 - site.now
+    site.start(EJECT)
+    site.run(60)
+    assert site.places["P"] == "reject"
+    expect(site.outcome("P") != "delivered", "a rejected parcel reads delivered")

@@ -1,0 +1,89 @@
+"""Bug 225. A node does nothing else while it syncs, so it must make few syncs, however far behind it is."""
+
+import sys
+from unittest.mock import Mock
+
+import httpx
+
+from skerry.model.tasks import StatusCode, TaskRequest
+from skerry.runtime.drivers import sqlite_disk
+from skerry.runtime.drivers.vehicle_on_chassis import read_deck
+from tests.induct.fake_site import EJECT, SECOND, FakeSite
+from tests.induct.fakes import HOME
+from tests.known_issues import expect, known_issue
+from tests.runtime.bench import bench, eventually
+from tests.runtime.test_vehicle_on_chassis import FLOOR, Rig
+from tests.runtime.transfer_site import Memory
+
+WITH_A_DISK_THAT_STALLS = """
+import os, sys, time
+from skerry.cli import main
+
+stall, sync = sys.argv.pop(1), os.fsync
+
+def slow_sync(descriptor):
+    while os.path.exists(stall):
+        time.sleep(0.01)
+    sync(descriptor)
+
+os.fsync = slow_sync
+main()
+"""
+"""Runs a node whose syncs don't return while a file exists."""
+
+
+def test_the_rows_that_have_queued_up_at_a_mirror_share_one_write():
+    site = FakeSite(robots=0)
+    site.run(2)
+    site.pause(SECOND)
+    answers = [site.send(HOME, "submit", TaskRequest(f"P{number}", EJECT)) for number in range(10)]
+    site.run(0.02)
+    queued, before = site._paused.pop(SECOND), site.hardware[SECOND].commits
+    assert len(queued) >= 10
+    site.call(SECOND, lambda node, now: [take(node, now) for take in queued])
+    assert site.hardware[SECOND].commits == before + 1
+    site.run(0.02)
+    assert site.nodes[HOME].tables()["owed_rows"] == 0
+    assert [answer.code for (answer,) in answers] == [StatusCode.SAVED] * 10
+
+
+def test_a_slow_commit_is_not_followed_by_a_probe(tmp_path, monkeypatch):
+    clock, syncs = Mock(), []
+    clock.monotonic = lambda: 10.0 * len(syncs)
+    monkeypatch.setattr(sqlite_disk, "time", clock)
+    monkeypatch.setattr(sqlite_disk.os, "fsync", syncs.append)
+    disk = sqlite_disk.SqliteDisk(tmp_path / "d", syncs_count=True)
+    disk.commit({"a": b"1"})
+    before = len(syncs)
+    assert disk.is_writable() and len(syncs) == before
+
+
+def test_a_vehicle_writes_its_cell_only_when_it_stands():
+    rig = Rig(memory := Memory())
+    goal, before = FLOOR.cell_of(EJECT), len(memory.earlier)
+    rig.vehicle.drive(goal)
+    assert rig.run(60).cell == read_deck(memory).cell == goal
+    assert len(memory.earlier) == before + 1
+
+
+@known_issue(225, "a node does nothing else while it syncs")
+def test_a_station_whose_sync_does_not_return_answers_503(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        with site.editing("site") as config:
+            config.setdefault("induct", {})["answer_s"] = 0.2
+        stall, config = tmp_path / "stall", site.folder / "induct-0.toml"
+        site.spawn(
+            "induct-0", [sys.executable, "-c", WITH_A_DISK_THAT_STALLS, str(stall), "node", str(config)]
+        )
+        site.start("eject-0")
+        eventually(lambda: site.submit("a").is_success)
+        stall.touch()
+        try:
+            status = site.ask(
+                "POST", "/v1/tasks", json={"id": "b", "eject": "eject-0"}, timeout=3
+            ).status_code
+        except httpx.ReadTimeout:
+            status = None
+        stall.unlink()
+        assert status in (None, 503) and site.submit("b").is_success
+        expect(status, "no answer came in 15 times `answer_s`")
