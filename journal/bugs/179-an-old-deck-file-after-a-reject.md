@@ -34,3 +34,14 @@ Distrusting those two files as well failed with the virtual AGV. It reports no `
 ## Attempt to break it
 335 random stories of the kind that had shown it gave no false outcome. Nor did 339 with up to seven faults each: old and empty deck files, belt files and disks, jams, lost signals, and vehicles that forget, with and without sensors.
 Those left out a vehicle with no sensor that forgets and gets a file with no last lift.
+
+## On a bench
+The audit's story `old-deck-after-reject` then showed the second way with the `bench` vehicle, whose file was always believed, since it remembers nothing else.
+Nor can a station know: the chute is away, and a robot has no link to any other.
+
+So the time bears the file out. A robot rejects a parcel unasked only after `eject_patience_s` at its chute, and the file now says when the pick began.
+After a restart, a parcel that is older than that is shown to nobody, and goes to a reject lane. A drop that has begun is finished at any age, since a bench's lifts never fail.
+And the reject of a parcel from before a restart is not reported, since it may have been delivered (the third way).
+
+`tests/runtime/test_bench_vehicle.py` has both ways, which fail without this. The cost is one more field in the file. And a bench robot that restarts 270 s or more after a pick,
+or is upgraded with a parcel aboard, rejects that parcel. A wall clock that is set back with the file defeats the rule: that is bug 228, which is [open](../../README.md#known-issues).
