@@ -1,17 +1,21 @@
 """Bug 225. A node does nothing else while it syncs, so it must make few syncs, however far behind it is."""
 
+import asyncio
 import sys
 from unittest.mock import Mock
 
 import httpx
+import pytest
 
 from skerry.model.tasks import StatusCode, TaskRequest
+from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers import sqlite_disk
 from skerry.runtime.drivers.vehicle_on_chassis import read_deck
-from tests.induct.fake_site import EJECT, SECOND, FakeSite
+from tests.induct.fake_site import EJECT, FIRST, SECOND, FakeSite
 from tests.induct.fakes import HOME
 from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench, eventually
+from tests.runtime.test_event_loop import link
 from tests.runtime.test_vehicle_on_chassis import FLOOR, Rig
 from tests.runtime.transfer_site import Memory
 
@@ -32,19 +36,40 @@ main()
 """Runs a node whose syncs don't return while a file exists."""
 
 
-def test_the_rows_that_have_queued_up_at_a_mirror_share_one_write():
+@pytest.mark.parametrize("owners", [[HOME], [HOME, FIRST]], ids=["one ledger", "two ledgers"])
+def test_the_rows_that_have_queued_up_at_a_mirror_share_one_write(owners):
     site = FakeSite(robots=0)
     site.run(2)
     site.pause(SECOND)
-    answers = [site.send(HOME, "submit", TaskRequest(f"P{number}", EJECT)) for number in range(10)]
+    answers = [site.send(owner, "submit", TaskRequest(name, EJECT)) for owner in owners for name in "ABCDE"]
     site.run(0.02)
     queued, before = site._paused.pop(SECOND), site.hardware[SECOND].commits
-    assert len(queued) >= 10
+    assert len(queued) >= len(answers)
     site.call(SECOND, lambda node, now: [take(node, now) for take in queued])
     assert site.hardware[SECOND].commits == before + 1
     site.run(0.02)
-    assert site.nodes[HOME].tables()["owed_rows"] == 0
-    assert [answer.code for (answer,) in answers] == [StatusCode.SAVED] * 10
+    assert {answer.code for (answer,) in answers} == {StatusCode.SAVED}
+    assert sum("#" in key for key in site.hardware[SECOND].table) == len(answers)
+
+
+def test_a_request_does_not_wait_for_a_slow_step_at_each_turn_of_the_event_loop():
+    (radio, _air), steps = link(), []
+    runner = AsyncStation(lambda: float(len(steps)))
+
+    def step(now, _frames):
+        """It takes a second, and there is always more to do."""
+        steps.append(now)
+        return now
+
+    async def main():
+        runner.start(Mock(step=step), radio, [])
+        for _ in range(10):
+            await asyncio.sleep(0)
+        assert len(steps) == 1
+        while len(steps) < 3:
+            await asyncio.sleep(0)
+
+    asyncio.run(asyncio.wait_for(main(), 60))
 
 
 def test_a_slow_commit_is_not_followed_by_a_probe(tmp_path, monkeypatch):

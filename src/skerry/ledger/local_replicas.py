@@ -44,6 +44,7 @@ class LocalReplicas:
         witnesses = PlanWitnesses(context, wire, self.placement, retired)
         self._env = ReplicaEnvironment(context, wire, self.placement, detector, witnesses, retired, set())
         self._disk = disk
+        self._storages: list[LedgerStorage] = []
         self._replicas: dict[NodeId, Replica] = {}
         self.replicas: Mapping[NodeId, Replica] = self._replicas
         """By owner. Some hold only a promise, or the generation to which their ledger has moved."""
@@ -189,6 +190,7 @@ class LocalReplicas:
             self.own.allow_founding()
 
     def _open(self, owner: NodeId, stored: Mapping[str, bytes]) -> Replica:
-        storage = LedgerStorage(self._env.context.recorder, self._disk, stored, owner)
+        storage = LedgerStorage(self._env.context.recorder, self._disk, stored, owner, self._storages)
+        self._storages.append(storage)
         replica = self._replicas[owner] = Replica(self._env, owner, storage)
         return replica

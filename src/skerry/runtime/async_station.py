@@ -2,7 +2,8 @@
 
 It does for an induct station what `event_loop` does for the other nodes, and it also turns the station's
 callbacks into something that a request can await. All that arrives in one turn of the event loop is followed
-by one step, so twenty requests at once can share a write to the disk.
+by one step, so twenty requests at once can share a write to the disk. A request takes several turns to be
+accepted, read and answered. So after a slow step the server has the loop to itself for that many.
 
 If the logic raises, its state can no longer be trusted. This module then ends the process, which the
 protocol survives like any crash, and clients see a lost connection: "unknown, repeat the request".
@@ -18,6 +19,9 @@ from skerry.model.tasks import StatusCode, TaskResponse
 from skerry.runtime.drivers.interfaces import Clock, RadioInbox
 from skerry.runtime.event_loop import LONGEST_WAIT_S, Feed, by_descriptor
 
+_SLOW_STEP_S = 0.25
+_SERVER_TURNS = 32
+
 
 class AsyncStation:
     """Steps the station whenever input arrives or its alarm is due."""
@@ -27,6 +31,7 @@ class AsyncStation:
     def __init__(self, clock: Clock) -> None:
         self.clock = clock
         self._step_queued = False
+        self._server_turns = 0  # still to come before the next step
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at = math.inf
         self._rest: asyncio.TimerHandle | None = None
@@ -84,10 +89,14 @@ class AsyncStation:
             self._loop.call_soon(self._guarded, self._step)
 
     def _step(self, woken: bool = False) -> None:
+        if self._server_turns:
+            return
         self._step_queued = False
         frames = self._radio.drain()
         now = self.clock()  # a frame that was sent after `now` would push the fleet's logical clock ahead
         wake = self.station.step(now, frames)
+        if self.clock() - now >= _SLOW_STEP_S:
+            self._make_way(_SERVER_TURNS)
         if rest_s := self._radio.rest_s(woken, wake - now):
             if self._rest:
                 self._rest.cancel()
@@ -100,6 +109,13 @@ class AsyncStation:
             self._alarm_at = wake
             wait_s = max(0.0, min(wake - self.clock(), LONGEST_WAIT_S))
             self._alarm = self._loop.call_later(wait_s, self._guarded, self._ring)
+
+    def _make_way(self, turns: int) -> None:
+        self._server_turns = turns
+        if turns:
+            self._loop.call_soon(self._make_way, turns - 1)
+        else:
+            self._guarded(self._step)
 
     def _ring(self) -> None:
         self._alarm, self._alarm_at = None, math.inf

@@ -1,0 +1,43 @@
+# 225. A slow disk stalls the whole node
+
+This bug is narrower than it was, and still [open](../../README.md#known-issues).
+
+## How it showed
+In the audit's story `slow-disks`, with 0.4 s a sync, a station answered none of 15 requests within 4.5 s, and views differed for up to 6 s. No answer was wrong.
+
+## Cause
+A node's logic is synchronous, so it does nothing else while it syncs. To its peers that is a pause. But the promises of an answer and of agreement excuse no node that runs, so it breaks them.
+Five things made the stalls longer than they had to be:
+
+- A mirror made one commit for each message with new rows, up to 512 in a row. The further behind it was, the longer it stalled.
+- Each of a station's ledgers made a commit of its own.
+- A request takes several turns of the event loop, and each turn could have a slow step.
+- The time to the next probe of the disk was counted from a commit's start, so a very slow one made it due at once.
+- A moving robot synced its cell every second.
+
+## Fix
+A replica takes in all the messages that have come, and acknowledges them at the start of the station's turn. One commit then writes the changes of all the station's ledgers.
+After a step of 0.25 s or more, the HTTP server has the event loop to itself for 32 turns. The probe's time counts from a commit's end, and a vehicle writes its cell when it stands.
+
+These are the requests to one slow station of three that got no answer within 4.5 s, in one run each on a busy machine:
+
+| a sync takes | before | after |
+| --- | --- | --- |
+| 0.1 s | 0 of 92 | 0 of 114 |
+| 0.4 s | 15 of 15 | 9 of 33 |
+| 1 s | 17 of 19 | 16 of 22 |
+| 3 s | 18 of 18 | 17 of 17 |
+
+Views still differ for too long.
+
+## Test
+`tests/runtime/test_slow_disks.py` has one for each of the five, which fails without the fix. What is left is `test_a_station_whose_sync_does_not_return_answers_503`.
+
+## Cost
+A bench vehicle that is restarted on its way starts again from where it last stood.
+
+## What was tried and failed
+One commit for each ledger's messages changed nothing that a client saw (18 of 18 at 0.4 s), until the server got its turns too.
+
+The count file's sync and the belt's were left, since a lone station needs them to notice or survive the loss of its ledger.
+A 503 during a sync needs the logic in another thread than the server, whose routes read the station directly. That was not tried, and it would not mend the views.
