@@ -16,7 +16,7 @@ Five things made the stalls longer than they had to be:
 - A moving robot synced its cell every second.
 
 ## Fix
-A replica takes in all the messages that have come, and acknowledges them at the start of the station's turn. One commit then writes the changes of all the station's ledgers.
+A replica takes in all the messages that have come, and acknowledges them at the start of the station's turn. One commit writes them, for all the station's ledgers.
 After a step of 0.25 s or more, the HTTP server has the event loop to itself for 32 turns. The probe's time counts from a commit's end, and a vehicle writes its cell when it stands.
 
 These are the requests to one slow station of three that got no answer within 4.5 s, in one run each on a busy machine:
@@ -38,6 +38,9 @@ A bench vehicle that is restarted on its way starts again from where it last sto
 
 ## What was tried and failed
 One commit for each ledger's messages changed nothing that a client saw (18 of 18 at 0.4 s), until the server got its turns too.
+
+Letting every commit take all ledgers' changes along also altered the order of messages in a recovery, and `test_a_site_starts_within_two_seconds_on_a_lossy_wire` failed.
+That was no worse than before: with 20 seeds, 13 of 800 starts were late with it, and 15 without. But recovery gains nothing from it, so only rows that await an answer share a commit.
 
 The count file's sync and the belt's were left, since a lone station needs them to notice or survive the loss of its ledger.
 A 503 during a sync needs the logic in another thread than the server, whose routes read the station directly. That was not tried, and it would not mend the views.

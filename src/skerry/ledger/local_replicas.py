@@ -44,7 +44,7 @@ class LocalReplicas:
         witnesses = PlanWitnesses(context, wire, self.placement, retired)
         self._env = ReplicaEnvironment(context, wire, self.placement, detector, witnesses, retired, set())
         self._disk = disk
-        self._storages: list[LedgerStorage] = []
+        self._storages: dict[NodeId, LedgerStorage] = {}
         self._replicas: dict[NodeId, Replica] = {}
         self.replicas: Mapping[NodeId, Replica] = self._replicas
         """By owner. Some hold only a promise, or the generation to which their ledger has moved."""
@@ -148,6 +148,15 @@ class LocalReplicas:
             env.detector.clear(sender)
             (self._replicas.get(owner) or self._open(owner, {})).on_message(sender, incarnation, message, now)
 
+    def acknowledge(self, now: float) -> None:
+        """Answers the rows that have come since the last call. They share one write: a group commit."""
+        owing = [replica for replica in self._replicas.values() if replica.owes_answers]
+        storages = (self._storages[replica.owner] for replica in owing)
+        if len(unwritten := [one for one in storages if not (one.clean or one.failing)]) > 1:
+            unwritten[0].flush(*unwritten[1:])
+        for replica in owing:
+            replica.acknowledge(now)
+
     def step(self, now: float) -> float:
         awaited_to_start = self.awaited_to_start
         if (self._awaited or awaited_to_start) and now >= self._greet_at:
@@ -190,7 +199,6 @@ class LocalReplicas:
             self.own.allow_founding()
 
     def _open(self, owner: NodeId, stored: Mapping[str, bytes]) -> Replica:
-        storage = LedgerStorage(self._env.context.recorder, self._disk, stored, owner, self._storages)
-        self._storages.append(storage)
+        storage = self._storages[owner] = LedgerStorage(self._env.context.recorder, self._disk, stored, owner)
         replica = self._replicas[owner] = Replica(self._env, owner, storage)
         return replica
