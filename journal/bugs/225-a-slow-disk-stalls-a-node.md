@@ -23,10 +23,10 @@ These are the requests to one slow station of three that got no answer within 4.
 
 | a sync takes | before | after |
 | --- | --- | --- |
-| 0.1 s | 0 of 92 | 0 of 114 |
-| 0.4 s | 15 of 15 | 9 of 33 |
-| 1 s | 17 of 19 | 16 of 22 |
-| 3 s | 18 of 18 | 17 of 17 |
+| 0.1 s | 0 of 92 | 0 of 101 |
+| 0.4 s | 15 of 15 | 9 of 24 |
+| 1 s | 17 of 19 | 17 of 21 |
+| 3 s | 18 of 18 | 11 of 11 |
 
 Views still differ for too long.
 
