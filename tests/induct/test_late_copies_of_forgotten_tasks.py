@@ -1,0 +1,22 @@
+"""A late copy of a submission saves nothing, even if its task has ended and been forgotten meanwhile."""
+
+from skerry.model.tasks import BARE, StatusCode
+from tests.induct.fake_site import HOME, FakeSite
+from tests.induct.test_late_copies import P, stamp
+
+
+def late_copy_after_two_minutes(*, stamped: bool) -> StatusCode:
+    site = FakeSite(robots=0, retention_s=30.0)
+    sent_with = stamp(site) if stamped else BARE
+    assert site.ask(HOME, "submit", P, stamp=sent_with).code is StatusCode.SAVED
+    assert site.ask(HOME, "cancel", "p").code is StatusCode.OK
+    site.run(120)
+    return site.ask(HOME, "submit", P, stamp=sent_with).code
+
+
+def test_a_stamped_copy_is_stale() -> None:
+    assert late_copy_after_two_minutes(stamped=True) is StatusCode.STALE
+
+
+def test_a_bare_copy_needs_a_stamp() -> None:
+    assert late_copy_after_two_minutes(stamped=False) is StatusCode.NEEDS_STAMP
