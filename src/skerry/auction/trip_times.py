@@ -41,9 +41,8 @@ class Trips:
     def after(self, parcel: Claim) -> "Trips":
         """The same, once this parcel too has been fetched and delivered."""
         context = self._context
-        end = (
-            parcel.eject if context.floor.knows(parcel.eject) else parcel.induct
-        )  # it may be in a later plan
+        # Its eject station may be one that only a later plan has.
+        end = parcel.eject if context.floor.knows(parcel.eject) else parcel.induct
         trips = Trips(context, context.floor.cell_of(end), 0.0, self.speed_m_s)
         trips.free_in_s = self.cost_s(parcel.induct) + trips.drive_s(parcel.induct) + 2 * context.handling_s
         return trips

@@ -51,9 +51,8 @@ class DropReporter:
             self._begin_trip(self._store.drops[-1], state, now)
         # A vehicle that no longer knows what it carries may still have the parcel.
         gone = before.deck if before and state.deck not in (before.deck, UNKNOWN_PARCEL) else None
-        cell = (
-            before.cell if before and before.handling else state.cell
-        )  # it may since have been pushed clear
+        # It may have been pushed clear since its lift ended.
+        cell = before.cell if before and before.handling else state.cell
         if gone and gone != self._ordered_reject and self._context.floor.station_at(cell) == gone.eject:
             self._store.keep_drop(gone)
             self.staying_for, self._stay_until = gone, now + self._patience_s

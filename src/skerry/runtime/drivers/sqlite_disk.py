@@ -104,6 +104,7 @@ class SqliteDisk:
             if self._syncs_count:
                 raise DiskError(str(error)) from error
         self._failing = False
+        self._tried_at = time.monotonic()  # or one slow commit would make the next probe due at once
 
     def is_writable(self) -> bool:
         """Unless a recent commit has shown it, it tries one that holds only its own number."""
