@@ -54,16 +54,6 @@ def test_a_flood_is_paced_from_its_first_parcels_while_the_rest_are_being_saved(
     assert len(listed(rig)) in (3, 4)
 
 
-def test_while_a_flood_is_being_saved_only_the_head_of_the_belt_is_listed_but_not_for_ever() -> None:
-    rig = hall(*range(10, 40), halted=False)
-    rig.members[INDUCT].participant.expect(40)
-    rig.offer(*FLOOD[:6])
-    rig.run(4)
-    assert listed(rig) == FLOOD[:1]
-    rig.run(2)
-    assert listed(rig) == FLOOD[:2]
-
-
 def test_a_few_tasks_that_are_being_saved_hold_nothing_back() -> None:
     rig = hall(*range(10, 40), halted=False)
     rig.members[INDUCT].participant.expect(6)

@@ -6,8 +6,7 @@ unclaimed, and a flood of parcels costs the radio no more than the robots have r
 If every station lists that many at once, a fleet that is short of processors can't agree on them in the two
 seconds of promise 3. A station's *backlog* is its parcels that are not listed, with those that are still
 being saved. A large backlog is the first sign of a flood, so it is *paced*: listed one parcel at a time. If
-the saving is soon over, it was only a burst, and the rest are listed together. Saving a backlog of twice
-that size fills the processors, so then only the head of the belt is listed until the saving is over.
+the saving is soon over, it was only a burst, and the rest are listed together.
 
 When islands meet, every node has to learn all that the other side has listed. So once the table is large,
 a station lists only the head of its belt.
@@ -28,9 +27,6 @@ _BETWEEN_SAVES_S = 0.2
 """Tasks are saved in batches, so the saving is over only after a pause this long."""
 _BURST_S = 0.7
 """A large backlog that has lasted longer than this stays paced when the saving is over."""
-_AFTER_SAVING_S = 0.6
-_LONGEST_SAVING_S = 5.0
-"""Tasks that keep coming hold listings back for no longer than this."""
 
 
 class Admission:
@@ -41,7 +37,6 @@ class Admission:
         self._waiting = 0
         self._belt_changed_s = self._listed_s = self._saving_until_s = 0.0
         self._flooded_since_s = inf
-        self._held_until_s = 0.0
 
     def observe(self, waiting: int, saving: int, logical_now_s: float) -> None:
         """Called at every step, with the numbers of parcels that are on the belt and that are being saved."""
@@ -50,12 +45,8 @@ class Admission:
         if waiting != self._waiting:
             self._waiting, self._belt_changed_s = waiting, logical_now_s
         listing = self._table.listings.get(self._induct)
-        backlog = waiting + saving - (listing.count if listing else 0)
-        is_flooded = backlog > self._config.large_backlog
+        is_flooded = waiting + saving - (listing.count if listing else 0) > self._config.large_backlog
         self._flooded_since_s = min(self._flooded_since_s, logical_now_s) if is_flooded else inf
-        is_young = logical_now_s < self._flooded_since_s + _LONGEST_SAVING_S
-        if saving and is_young and backlog > 2 * self._config.large_backlog:
-            self._held_until_s = logical_now_s + _AFTER_SAVING_S
 
     def on_listed(self, logical_now_s: float) -> None:
         self._listed_s = logical_now_s
@@ -64,8 +55,6 @@ class Admission:
         """Whether the station may list one more parcel now."""
         if (listing := self._table.listings.get(self._induct)) is None:
             return True
-        if logical_now_s < self._held_until_s:
-            return False
         grace_s = 0.0 if logical_now_s < self._saving_until_s else _BURST_S
         is_paced = logical_now_s >= self._flooded_since_s + grace_s
         if is_paced and logical_now_s < self._listed_s + self._config.pace_s:
