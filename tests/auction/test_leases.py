@@ -1,6 +1,7 @@
 """Heartbeats: their laws, and what they may and may not keep alive."""
 
 from collections.abc import Iterable
+from itertools import pairwise
 
 import pytest
 from hypothesis import given
@@ -10,6 +11,7 @@ from skerry.auction.consensus.claim import Claim, bid_key_of
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S, interval_at
 from skerry.model.ports import LEASE_S
+from skerry.model.strategy import Availability
 from tests.auction.rig import CORRIDOR, EJECT, INDUCT, OTHER_INDUCT, Member, Rig
 from tests.auction.test_stories import hall
 from tests.known_issues import expect, known_issue
@@ -240,6 +242,44 @@ def test_a_dead_robots_lease_ends_in_time_though_the_clock_keeps_jumping(
         jump(rig, INDUCT, 62.05 - halted)
     rig.run(0.5)
     assert rig.agreed() == {}
+
+
+@pytest.mark.parametrize("halted", [False, True])
+@pytest.mark.parametrize("every_s", [1.0, 3.0, 6.5])
+@pytest.mark.parametrize("after_s", [0.0, 1.0, 2.0, 2.5])
+def test_a_dead_robots_lease_ends_in_time_though_it_passes_through_islands_with_ever_later_clocks(
+    after_s: float, every_s: float, halted: bool
+) -> None:
+    rig, islands = Rig(), range(1, 10)
+    rig.station()
+    rig.robot(0, 50, halted=halted)
+    rig.hears = lambda sender, hearer: {sender, hearer} == {INDUCT, 0}
+    for robot in islands:
+        drained = Availability(190, 1.0, 190, 0.0, halted, available=False)
+        rig.robot(robot, 190).on_availability(drained, rig.members[robot].now)
+    rig.run(2)
+    for robot in islands:
+        jump(rig, robot, (62.3 - halted) * robot)
+    rig.run(12 + after_s)
+    rig.offer("a")
+    rig.run(0.1)
+    assert rig.view(INDUCT) == {"a": 0}
+    rig.members[0].running, due_s = False, rig.now + LEASE_S + 2
+    for pair in pairwise([INDUCT, *islands]):
+        rig.hears = lambda sender, hearer, pair=pair: sender in pair and hearer in pair
+        rig.run(min(every_s, due_s - rig.now))
+    rig.run(due_s - rig.now)
+    assert not any(rig.view(node) for node in (INDUCT, *islands))
+
+
+def test_a_jump_moves_the_leases_at_a_station_that_only_a_later_plan_has() -> None:
+    views: dict[int, int] = {}
+    table = ClaimTable(CORRIDOR, views.__setitem__)
+    bid = Claim(INDUCT + 2, 0, 1, 1, eject=EJECT).claimed(7, 1, interval_at(NOW_S) + 2)
+    table.merge([bid.pack()], NOW_S)
+    table.carry_over(60.0, NOW_S + 60)
+    table.advance(NOW_S + 60)
+    assert views == {bid.task_key: 7}
 
 
 @known_issue(210, "a node can't tell that its own clock stood still from a jump of the others'")
