@@ -255,7 +255,7 @@ def test_a_dead_robots_lease_ends_in_time_though_it_passes_through_islands_with_
     rig.robot(0, 50, halted=halted)
     rig.hears = lambda sender, hearer: {sender, hearer} == {INDUCT, 0}
     for robot in islands:
-        drained = Availability(190, 1.0, 190, 0.0, halted, available=False)
+        drained = Availability(190, 1.0, 190, 0.0, halted=False, available=False)
         rig.robot(robot, 190).on_availability(drained, rig.members[robot].now)
     rig.run(2)
     for robot in islands:
