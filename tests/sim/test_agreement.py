@@ -149,3 +149,23 @@ def test_the_views_of_a_long_frozen_fleet_stay_the_same_while_a_chute_is_down():
     simulation.run_until(10)
     simulation.inject(FaultSpec(kind="crash", for_s=230), list(simulation.fleet_setup.ejects))
     expect_agreement(simulation, 300)
+
+
+def test_the_views_of_a_long_frozen_fleet_stay_the_same_when_a_chute_returns():
+    rows = ["E.........", "..........", "S........S"]
+    toml = "burst = [{at_s = 1, tasks = 1}, {at_s = 80, tasks = 1}]" + FROZEN
+    simulation = Simulation(fleet_setup_of(rows, toml, [(8, 0)]), STRATEGY, MemoryWriter)
+    simulation.start()
+    simulation.run_until(10)
+    simulation.inject(FaultSpec(kind="crash", for_s=90), list(simulation.fleet_setup.ejects))
+    expect_agreement(simulation, 300)
+
+
+def test_the_views_of_a_long_frozen_fleet_stay_the_same_at_a_station_that_hears_only_another():
+    rows = ["E" + "." * 11 + "E" + "." * 11 + "E", "." * 24 + "S"]
+    toml = "seed = 2\nradio.fade_share = 0\nburst = [{at_s = 1, tasks = 3}, {at_s = 80, tasks = 6}]" + FROZEN
+    simulation = Simulation(fleet_setup_of(rows, toml, [(24, 0)]), STRATEGY, MemoryWriter)
+    simulation.start()
+    simulation.run_until(10)
+    simulation.inject(FaultSpec(kind="crash", for_s=90), list(simulation.fleet_setup.ejects))
+    expect_agreement(simulation, 300)
