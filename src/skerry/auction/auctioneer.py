@@ -7,7 +7,9 @@ any other pickup costs one flood, which says that its slot is empty.
 
 A new epoch removes the fleet's claims on the old one, and the views of a fleet that has long stood still must
 not change. So a station that recovers late, in an emergency stop, opens when a robot can drive again or a
-parcel comes or goes. Nothing could be fetched before that anyway. A new rank waits for the robots likewise.
+parcel comes or goes. Nothing could be fetched before that anyway. A new rank waits for the robots likewise,
+and so does a parcel that is offered in a halt. That counts as demand meanwhile: the stop may be only one
+vehicle's, and then another will come.
 """
 
 from collections.abc import Sequence
@@ -83,6 +85,8 @@ class DefaultAuctioneer:
         """The ledger is ready, and its epoch is to begin once the fleet moves again."""
         self._deferring = False
         """An opening or a new rank waits for the fleet to move again."""
+        self._calling = False
+        """A parcel is not listed until there is word of a robot that can drive."""
         self._list_at = inf
         self._holding_back = False
         """Some parcels wait to be admitted to the auction."""
@@ -142,6 +146,10 @@ class DefaultAuctioneer:
                 self._put_up(task, listed, now)
         self._list_at = min(self._list_at, now)
 
+    def offer_in_halt(self, task: str, eject: NodeId, rank_s: float, now: float) -> None:
+        self._parcels.setdefault(task, _Parcel(eject, rank_s))
+        self._opening = self._calling = True
+
     def close(self, task: str, now: float) -> None:
         if (parcel := self._parcels.pop(task, None)) is None:
             return
@@ -200,6 +208,8 @@ class DefaultAuctioneer:
             return now
         if self._deferring and not self.fleet_halted(now):
             self._resume(now)
+        if self._calling and not all(self._word_of_halts(now)):
+            self._open_if_put_off(now)
         changes = self._table.take_changes()
         self._started = min(self._started, now)
         if self._opened:
@@ -220,7 +230,7 @@ class DefaultAuctioneer:
 
     def _open_if_put_off(self, now: float) -> None:
         if self._opening:
-            self._opened, self._opening = True, False
+            self._opened, self._opening, self._calling = True, False, False
             self._begin_epoch(now)
 
     def _check_epoch(self, changes: list[Claim], now: float) -> None:
@@ -265,7 +275,7 @@ class DefaultAuctioneer:
     def _list(self, now: float, logical_now_s: float) -> None:
         if self._slots.is_short_of_versions:
             self._begin_epoch(now)
-        self._list_at, self._holding_back = inf, False
+        self._list_at, self._holding_back = inf, self._calling
         free = self._slots.free()
         for task in self._in_order():
             parcel, listed = self._parcels[task], self._slots.listed.get(task)
@@ -362,10 +372,14 @@ class DefaultAuctioneer:
     # Waiting out an emergency stop
 
     def fleet_halted(self, now: float) -> bool:
+        return bool(halted := self._word_of_halts(now)) and all(halted)
+
+    def _word_of_halts(self, now: float) -> list[bool]:
+        """Whether its robot is halted, for each claim and each recent intent."""
         claims = (claim for listing in self._table.listings.values() for claim in listing.in_order())
         halted = [claim.halted for claim in claims if claim.robot != NOBODY]
         halted += [intent.halted for intent in self._adverts.recent_intents(self._gossip.clock.at(now))]
-        return bool(halted) and all(halted)
+        return halted
 
     def _resume(self, now: float) -> None:
         self._deferring = False

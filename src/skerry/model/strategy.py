@@ -90,6 +90,11 @@ class Auctioneer(Participant, Protocol):
 
     def claimant(self, task: str) -> NodeId | None: ...
 
+    def offer_in_halt(self, task: str, eject: NodeId, rank_s: float, now: float) -> None:
+        """Offers a parcel that was withheld, while the fleet seems halted. If it is, no view should change.
+        If it is not, a robot must come."""
+        self.offer(task, eject, rank_s, now, fresh=False)
+
     def fleet_halted(self, now: float) -> bool:
         """Whether there is word of robots, and all of it says that they are halted."""
         return False

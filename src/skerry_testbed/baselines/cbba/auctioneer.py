@@ -84,6 +84,9 @@ class CbbaAuctioneer:
         robot = self._beliefs.claims.get(parcel.serial, UNCLAIMED).robot
         return None if robot == NOBODY else robot
 
+    def offer_in_halt(self, task: str, eject: NodeId, rank_s: float, now: float) -> None:
+        self.offer(task, eject, rank_s, now, fresh=False)
+
     def fleet_halted(self, now: float) -> bool:
         return False
 

@@ -144,6 +144,9 @@ class CentralAuctioneer(_NoDockSync):
     def claimant(self, task: str) -> NodeId | None:
         return self._parcels[task].awarded_to if task in self._parcels else None
 
+    def offer_in_halt(self, task: str, eject: NodeId, rank_s: float, now: float) -> None:
+        self.offer(task, eject, rank_s, now, fresh=False)
+
     def fleet_halted(self, now: float) -> bool:
         return False
 
