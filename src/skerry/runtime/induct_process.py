@@ -1,7 +1,6 @@
 """An induct station as a process: its logic and its HTTP API in one thread."""
 
 import asyncio
-import time
 from collections.abc import Mapping
 from typing import NoReturn
 
@@ -15,7 +14,7 @@ from skerry.runtime.api.app import build_app, warm_up
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.metrics import Metrics
 from skerry.runtime.async_station import AsyncStation
-from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver
+from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver, node_clock
 from skerry.runtime.event_loop import Feed
 
 _ASK_EVERY_S = 0.1
@@ -31,7 +30,7 @@ class InductProcess:
         strategy: Strategy,
         config: InductConfig,
         tokens: Mapping[str, ApiToken],
-        clock: Clock = time.monotonic,
+        clock: Clock = node_clock,
     ) -> None:
         context.recorder = metrics = Metrics(context, config)
         self._backend = Backend(AsyncStation(clock), context, strategy, config)

@@ -1,12 +1,11 @@
 """A robot as a process."""
 
-import time
 from typing import NoReturn
 
 from skerry.model.ports import Disk, NodeContext
 from skerry.model.strategy import Strategy
 from skerry.robot import RobotConfig, RobotNode
-from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver, VehicleDriver
+from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver, VehicleDriver, node_clock
 from skerry.runtime.event_loop import Feed, run_loop
 
 
@@ -19,7 +18,7 @@ def run_robot(
     dock: LinkDriver,
     vehicle: VehicleDriver,
     disk: Disk,
-    clock: Clock = time.monotonic,
+    clock: Clock = node_clock,
 ) -> NoReturn:
     robot = RobotNode(context, strategy.bidder(context, radio), vehicle, dock, disk, config)
     run_loop(robot, radio, [Feed(vehicle, robot.on_vehicle), Feed(dock, robot.on_dock)], clock)

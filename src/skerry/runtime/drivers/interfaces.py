@@ -5,6 +5,7 @@ descriptor: all of them are then drained, the vehicle before the dock. The belt 
 calls, so their ports need nothing more.
 """
 
+import time
 from collections.abc import Callable, Sequence
 from typing import Protocol, TypeVar
 
@@ -14,6 +15,11 @@ _T_co = TypeVar("_T_co", covariant=True)
 
 Clock = Callable[[], float]
 """The node's monotonic clock, in seconds."""
+
+
+def node_clock() -> float:
+    """Linux's usual monotonic clock stands still in a suspend, which would stretch every lease and hold."""
+    return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))
 
 
 class Inbox(Protocol[_T_co]):
