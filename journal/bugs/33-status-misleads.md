@@ -30,7 +30,8 @@ A script that runs `skerry status` must expect exit status 1.
 None was kept. Half of the robots that were called silent on the first floor, and 83% on the second, had not been in a group with a station in those 50 s.
 Worked out from the recorded groups, even a radio that lost nothing would leave a robot of the test unheard for 78 s. So no relay by radio alone can pass it.
 If robots also handed every report that they carry to each station that they come near, eject stations too, the same sum gives 24 s, and 64 s on the open floor.
-That is untried. It needs the last row's relay and larger dock messages, and on the open floor it would still call some living robots silent.
+A small form of that was tried on the test's floor: robots keep every report that they overhear, repeat them every 2 s while out of reach, and hand twelve over at each induct dock.
+The share went from 0.24% to 0.20%, and one robot was still unheard for 78 s, so it was not kept. Handing them to eject stations too is untried. It needs new messages at the dock and on the wire, and on the open floor it would still call some living robots silent.
 
 ## Attempt to break it
 A drained station that was `lost` was no problem ([167](167-a-drain-hides-other-trouble.md)). A search of the documents, deploy/, benchmarks/ and audit/ found no use of `skerry status` that exit status 1 breaks.

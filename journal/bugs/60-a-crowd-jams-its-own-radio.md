@@ -27,3 +27,6 @@ Nothing that could be told from noise. Such a crowd still loses about half of it
 ## What was tried and failed
 Counting each such relay once left 6 seeds of 8 broken. Not counting the first four broke one seed of the eighty robots. Charging the echoes of greetings to a node's share made it worse.
 Forgetting a crowd slowly, and asking less often when many neighbours differ, changed nothing.
+
+## Attempt to break it
+A captured robot sent frames in 10,880 made-up names for 1.6 s, to shrink its neighbours' shares of the air. They were silent for 1.4 s at most after it stopped. In 300 fuzz seeds from 300,026,700, some with crowds, promises 3, 4 and 5 held.

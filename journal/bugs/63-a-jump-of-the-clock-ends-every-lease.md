@@ -17,10 +17,13 @@ Each hop needs three frames in a row, and a lost one was not repeated until the 
 still ends in time. `tests/net/test_transceiver.py` holds the rule for greetings. On 32 seeds of that story, with jumps of 12 to 15 s, the longest disagreement was 1.46 s. On 8 with a moving fleet it was 0.58 s.
 
 ## Cost
-The rounding may lengthen a lease by 1 s, or by 2 s in a halt. A node allows that once in a lease's time. Promise 5 has room for two such gains.
-A third would need a dead robot's claim to pass through four islands in one lease, each with a later clock than the last. That was not seen.
-A node can't tell a jump from a time in which its own monotonic clock stood still, as in a suspend. That is [bug 210](210-a-suspended-node-revives-a-claim.md).
+The rounding may lengthen a lease by 0.8 s, or by 2 s in a halt. Promise 5 has room for two such gains, and [267](267-a-lease-grows-from-island-to-island.md) prevents a third.
+A node can't tell a jump from a time in which its own monotonic clock stood still, as in a frozen virtual machine. That is [bug 210](210-a-suspended-node-revives-a-claim.md).
 
 ## What was tried and failed
 Moving the leases without hurrying the jump left disagreements of up to 2.5 s, since renewals and new bids can't cross it. The bit in the nonce did not speed the jump by itself.
 Rounding always down let claims lapse at the far end of the floor, where a jump of 12.1 s had shrunk to under 12 on its way.
+
+## Attempt to break it
+A claim that is handed through islands with ever later clocks outlived promise 5 ([267](267-a-lease-grows-from-island-to-island.md)), and the leases at a later plan's stations were not moved ([268](268-a-jump-ends-the-leases-of-a-later-plan.md)). Both are mended.
+In 300 fuzz seeds from 300,026,700, of which 125 had clocks far apart, promises 3, 4 and 5 held.
