@@ -8,7 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from skerry.auction.consensus.claim import Claim, bid_key_of
-from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.consensus.claim_table import JUMPED, ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S, interval_at
 from skerry.model.ports import LEASE_S
 from skerry.model.strategy import Availability
@@ -270,6 +270,18 @@ def test_a_dead_robots_lease_ends_in_time_though_it_passes_through_islands_with_
         rig.run(min(every_s, due_s - rig.now))
     rig.run(due_s - rig.now)
     assert not any(rig.view(node) for node in (INDUCT, *islands))
+
+
+def test_word_of_a_jump_goes_with_the_claims_over_the_dock_link() -> None:
+    rig = hall(50, 60)
+    rig.split({INDUCT, 0})
+    rig.offer("a")
+    rig.run(1)
+    jump(rig, INDUCT, 60)
+    rig.run(0.5)
+    station, robot = rig.members[INDUCT], rig.members[1]
+    robot.participant.on_dock_sync(station.participant.dock_sync(station.now), robot.now)
+    assert rig.view(1) == {"a": 0} and robot.participant._table.heartbeats.vouches_for(JUMPED, halted=False)
 
 
 def test_a_jump_moves_the_leases_at_a_station_that_only_a_later_plan_has() -> None:

@@ -22,7 +22,7 @@ from skerry.auction.bidding.damping import Damping
 from skerry.auction.bidding.standing_bids import StandingBids, has_stopped
 from skerry.auction.config import AuctionConfig
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, UNBEATABLE, Claim
-from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.consensus.claim_table import JUMPED, ClaimTable
 from skerry.auction.consensus.leases import interval_at
 from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.dock_sync import read_dock_sync, write_dock_sync
@@ -190,7 +190,8 @@ class DefaultAuctioneer:
         return task, robot
 
     def dock_sync(self, now: float) -> bytes:
-        records = [held for record in self._slots.records if (held := self._table.store.held(record.key))]
+        records = self._table.heartbeats.blocks_of(JUMPED)
+        records += [held for record in self._slots.records if (held := self._table.store.held(record.key))]
         return write_dock_sync(self._me, records, self._adverts.own(self._me), self._gossip.clock.at(now))
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
