@@ -10,6 +10,7 @@ from skerry.model.requests import Query
 from skerry.model.tasks import State, StatusCode, TaskRequest, TaskResponse
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite, on_time
 from tests.induct.fakes import FakeHardware
+from tests.known_issues import expect, known_issue
 
 LAST = HOME + 5
 
