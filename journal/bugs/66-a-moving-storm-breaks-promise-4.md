@@ -1,0 +1,26 @@
+# 66. A merge with deep belts breaks promise 4 when processors are short (partly fixed)
+
+## How it showed
+200 moving robots met 400 while 800 tasks were listed. That broke promise 4 in 1 run of 3 on 8 cores.
+
+## Cause
+Every node has to learn all that the other side has listed, and that fills the processors.
+
+## Fix
+While a station knows of 450 listed parcels, it lists only eight of its own. That narrows the bug, and doesn't end it. On 6 quiet cores, with seed 9301:
+
+| | the merge took | breaches of promise 4 | allocation p50 |
+| --- | --- | --- | --- |
+| without the rule | 11.3, 10.3, 10.4 s | 609, 414, 458 | 9.9, 9.0, 9.6 s |
+| with it | 8.4, 7.0, 5.0 s | 179, 101, 9 | 12.3, 11.6, 12.1 s |
+
+All six runs broke promise 3 too. The second row also had the rules of [64](64-a-flood-breaks-promise-3.md) and [65](65-a-fleets-start-breaks-promise-4.md).
+
+## Test
+`tests/auction/test_admission.py` holds the rule. What is left has a test in `tests/process/test_few_processors.py`, which is expected to fail.
+
+## Cost
+With deep belts, a parcel is allocated later, as the table shows. The head of each belt is still listed at once.
+
+## What was tried and failed
+Holding listings back while frames are late did not help.
