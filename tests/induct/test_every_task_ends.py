@@ -435,3 +435,31 @@ def test_the_line_at_a_chute_may_take_a_stuck_lift_for_each_robot(lifts_s: int, 
     site.resume(0)
     site.run(60)
     assert site.outcome("p") == outcome
+
+
+@pytest.mark.parametrize("mishap", ["the clock was set back", "that parcel has been pruned"])
+def test_an_old_disk_brings_back_no_renewed_wait_though_no_time_of_the_pickup_shows_that(mishap: str) -> None:
+    is_pruned = mishap == "that parcel has been pruned"
+    site = FakeSite(late=[0], no_robot_s=100.0, retention_s=10.0 if is_pruned else HOUR_S)
+    assert (site.submit("p"), site.submit("q")) == (StatusCode.SAVED, StatusCode.SAVED)
+    site.restart(HOME)
+    site.run(90)
+    site.back_up(HOME)
+    site.wall_error_s = 0.0 if is_pruned else -600.0
+    site.start(0)
+    site.run(60, until=lambda: site.delivered)
+    site.pause(0)
+    site.run(40)
+    site.restart(HOME, "old")
+    site.run(25)
+    assert site.outcome("q") == "waiting"
+
+
+def test_a_task_ends_though_its_station_keeps_restarting_in_loadings_that_come_to_nothing() -> None:
+    site = FakeSite(no_robot_s=60.0, standstill_max_s=30.0, give_up_s=28.0)
+    belt, ordered_at = site.hardware[HOME], []
+    belt.hand_over = lambda *_: not ordered_at.append(site.now)
+    belt.result = lambda _: Transfer.NOT_MOVED if site.now > ordered_at[-1] + 8 else Transfer.IN_DOUBT
+    assert site.submit("p") is StatusCode.SAVED
+    keep_restarting(site, 10)
+    assert site.outcome("p") == "no_robot"
