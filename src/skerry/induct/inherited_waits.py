@@ -15,16 +15,17 @@ from skerry.induct.handover import HandoverControl
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Disk, DiskError, NodeContext
+from skerry.model.ports import Disk, DiskError
 
 _PREFIX = "waits:"
 _WRITE_EVERY_S = 5.0
 
 
 class _Waits(Struct, frozen=True):
-    at: float = 0.0  # Unix time
     on_belt_s: dict[str, tuple[float, float]] = {}  # with no robot in sight, and otherwise
     off_belt_s: dict[str, float] = {}
+    newest: int = 0  # the highest position in the ledger
+    unpicked: tuple[str, ...] = ()  # of all its open tasks, inherited or not
 
 
 class StoredWaits:
@@ -52,10 +53,7 @@ class StoredWaits:
 class InheritedWaits:
     """Those of one ledger, for one epoch."""
 
-    def __init__(
-        self, context: NodeContext, store: StoredWaits, ledger: Replica, handover: HandoverControl | None
-    ) -> None:
-        self._context = context
+    def __init__(self, store: StoredWaits, ledger: Replica, handover: HandoverControl | None) -> None:
         self._store = store
         self._ledger = ledger
         self._handover = handover
@@ -73,7 +71,9 @@ class InheritedWaits:
             for task, waited_s in self.off_belt_s.items()
             if task in rows and rows[task].open
         }
-        on_belt = {task: belt[task] for task in self.off_belt_s if task in belt}
+        doubts = self._handover.doubts if self._handover else {}
+        parcels = belt | {task: doubt.parcel for task, doubt in doubts.items()}  # it may not have moved
+        on_belt = {task: parcels[task] for task in self.off_belt_s if task in parcels}
         if self._write_at == inf:  # the first call, by which the belt has its parcels
             self._write_at = now + _WRITE_EVERY_S
             for task, parcel in on_belt.items():
@@ -82,11 +82,20 @@ class InheritedWaits:
         elif now >= self._write_at:
             self._write_at = now + _WRITE_EVERY_S
             on_belt_s = {task: (parcel.unvisited_s, parcel.put_off_s) for task, parcel in on_belt.items()}
-            self._store.write(self._ledger.owner, _Waits(self._context.wall(), on_belt_s, self.off_belt_s))
+            noted = rows.values() if on_belt else ()
+            newest = max((row.position for row in noted), default=0)
+            unpicked = tuple(row.task for row in noted if row.open and not row.picked)
+            self._store.write(self._ledger.owner, _Waits(on_belt_s, self.off_belt_s, newest, unpicked))
 
     def _was_renewed(self, row: Row) -> bool:
-        """A parcel that may have been ahead of this one was fetched after the record was written."""
-        return any(
-            other.picked_up_at > self._stored.at and (other.serial < row.serial or other.level > row.level)
+        """A parcel that may have been ahead of this one was fetched after the record was written.
+
+        No clock can say that. A task that has ended since then, and has been pruned, may have been one.
+        """
+        stored = self._stored
+        return self._ledger.header.horizon > stored.newest + 1 or any(
+            other.picked
+            and (other.task in stored.unpicked or other.serial > stored.newest)
+            and (other.serial < row.serial or other.level > row.level)
             for other in self._ledger.rows.values()
         )
