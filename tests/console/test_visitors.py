@@ -12,7 +12,9 @@ from skerry.console.server import page_application
 
 def visitors(ask):
     """No station answers the console's own token, which is "own"."""
-    transport = SimpleNamespace(inducts=["induct-0"], token="own", ask=lambda *_, token: ask(token))
+    transport = SimpleNamespace(
+        inducts=["induct-0"], not_silent=[], token="own", ask=lambda *_, token: ask(token)
+    )
     return site_server._Visitors(
         None, None, SimpleNamespace(transport=transport), SimpleNamespace(answering=[])
     )
@@ -41,6 +43,14 @@ def test_an_outage_lets_a_revoked_token_in_only_while_no_station_can_say_so():
     assert [asyncio.run(door._may_look("visitor")) for _ in range(3)] == [True] * 3
     door._view.answering = ["induct-0", "induct-1", "induct-2"]
     answers += [unknown, unknown, SimpleNamespace(unknown=False, ok=False)]
+    assert not asyncio.run(door._may_look("visitor"))
+
+
+def test_nor_do_two_dead_stations_pass_for_an_outage_once_the_console_s_own_token_is_revoked():
+    door = visitors(lambda _: SimpleNamespace(unknown=False, ok=True))
+    assert asyncio.run(door._may_look("visitor"))
+    door._transport.inducts, door._transport.not_silent = ["induct-0", "induct-1", "induct-2"], ["induct-2"]
+    door._transport.ask = lambda station, *_, token: SimpleNamespace(unknown=station != "induct-2", ok=False)
     assert not asyncio.run(door._may_look("visitor"))
 
 

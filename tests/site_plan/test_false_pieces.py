@@ -9,7 +9,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.model.node_names import NOBODY, Kind
-from skerry.model.ports import Datagram
+from skerry.model.ports import WIRE_MTU, Datagram
 from skerry.site_plan import LabelledDisk, PlanAcceptor, seal, transfer
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
 from skerry.site_plan.signed_plan import SignedPlan, digest_of
@@ -19,6 +19,7 @@ from tests.site_plan import test_exchange
 from tests.site_plan.sites import FIRST, KEY, OTHER_KEY, signed
 from tests.site_plan.test_exchange import SECOND, nodes, on_the_air
 from tests.site_plan.test_labelled_disk import Table
+from tests.site_plan.test_link_keys import planned, ring
 
 DATA = Random(0).randbytes(56_000)
 DIGEST = digest_of(DATA)
@@ -251,3 +252,14 @@ def test_a_crowd_takes_turns_to_answer_a_false_older_stamp_that_goes_on():
     """The stranger's piece passes for a neighbour's answer, so only the nodes that insist are left."""
     stamps = 20 * [transfer.stamp_of(FIRST, 0, is_reply=False)]
     assert share_of_the_air(60, lambda plan: [*stamps, Piece(plan.digest, 0, 1, b"")], 20) < 0.1
+
+
+def test_no_challenge_draws_an_answer_that_is_too_long_for_the_wire():
+    (station,), answers = nodes(("induct-0", FIRST)), []
+    station.exchange.use_keyring(ring(Kind.INDUCT, planned()))
+    request = transfer.encode(FetchPiece(FIRST.digest, 0))
+    for key_bytes in (32, 1100):
+        datagram = Datagram(transfer.encode(transfer.Challenge(bytes(key_bytes), request)))
+        datagram.reply = answers.append
+        station.exchange.on_unauthentic(datagram)
+    assert answers and max(map(len, answers)) <= WIRE_MTU
