@@ -283,6 +283,11 @@ class Transport:
                 time.sleep(max(expired_at - time.monotonic(), 0.0))
         return reply
 
+    @property
+    def not_silent(self) -> list[str]:
+        """The stations but those that left their last request without any answer."""
+        return [induct for induct in self.inducts if induct not in self._silent_at]
+
     def last_stamp(self, induct: str) -> str:
         return self._stamps.get(induct, NO_STAMP)
 
