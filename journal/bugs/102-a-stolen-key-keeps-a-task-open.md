@@ -21,3 +21,6 @@ The first version also counted the time in which a lone station heard nobody. Th
 
 ## Attempt to break it
 Nothing was found by reading what a robot's or an eject station's messages can renew. The largest `Inquiry` with its carriers fits into a relayed message.
+
+## Second attempt to break it
+An eject station's stolen key sent random mixes of reports, pings, stops, requests for permits and restarts, in 161 stories with short settings. Every task ended, after 667 s at most, where the bounds add up to 1,068 s.

@@ -22,3 +22,6 @@ Nothing. Turns at every idle station were not tried, since they would cost that 
 ## Attempt to break it
 With `retention_s` at 10 s the carrier still had its parcel after 600 s, since robots had stopped making way before it came. They now do so for an hour, whatever the retention.
 `test_also_if_its_task_has_been_pruned_by_the_time_that_it_asks` fails without that.
+
+## Second attempt to break it
+A restart of the stations after the task was pruned brings the bug back ([293](293-a-restart-forgets-an-expected-carrier.md)). With the shipped retention the carrier got away after such a restart.

@@ -24,3 +24,6 @@ The change was only read, and nothing was run against it. The reading found noth
 
 ## Second attempt to break it
 Nothing was found by reading. A station that keeps restarting now has a limit ([200](200-a-restart-begins-the-waits-anew.md)), which leaves room for the trip.
+
+## Third attempt to break it
+In 89 stories a long split healed at a random point of the carrier's trip of 20 to 500 m, with restarts of the chute, the station or a mirror, and a second split. Every parcel was delivered.

@@ -20,3 +20,4 @@ Nothing failed. While no station answers, the tokens that were last let in still
 
 ## Attempt to break it
 A real console was flooded with made-up tokens from 300 threads. A known visitor was served in 0.03 s, and was refused as soon as the revoking command had ended, also with two of five stations killed. A visitor's first look, from the flood's own host, was dropped.
+Two dead stations could still pass for an outage ([292](292-two-dead-stations-pass-for-an-outage.md)).

@@ -20,3 +20,7 @@ A station that never runs for 5 s, or loses its disk each time, still ends no ta
 
 ## What was tried and failed
 Nothing else was run. Writing the waits into the rows would change the ledger's format, and cost a commit on every mirror.
+
+## Attempt to break it
+An old disk could bring back a wait that had been renewed ([289](289-an-old-disk-brings-a-wait-back.md)), and a loading lost the stored wait ([290](290-a-loading-loses-the-stored-wait.md)).
+After a restart, a carrier was delivered through an emergency stop of 1,750 s and through a split of 7,000 s. A barcode that comes again has a new id, so it inherits no wait.

@@ -20,3 +20,6 @@ A key file that was deleted or damaged now stops its node at the next start, and
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+Only read: a file that is missing, empty, cut short or not text takes the same path. One that is sound but lacks the key still stops the node.

@@ -18,3 +18,6 @@ A fleet that is far behind with its work may still leave a belt alone for an hou
 
 ## What was tried and failed
 Nothing else was run. Raising the rank at the starved belt would not reach robots that are out of its radio range.
+
+## Attempt to break it
+With the starved belt 100 m and 300 m from the chute, its parcel was delivered after 2,434 and 2,854 s. That grows with the distance, and a longer one was not run.

@@ -17,3 +17,7 @@ None.
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+Some 3,900 stories sent every kind of message with hostile fields, and true and damaged pieces, to robots and stations by radio and wire. Nothing raised, no frame was too long, and the true plan always arrived.
+A challenge could draw too long an answer on the wire ([291](291-a-challenge-draws-a-long-answer.md)).

@@ -17,3 +17,6 @@ Two more system calls for each datagram that meets a full buffer.
 
 ## What was tried and failed
 Nothing failed. In the same trial 1 of 2,000 was still lost, and that was not traced. The kernel may have chosen its socket just before the change. A sender repeats it, as after any loss.
+
+## Attempt to break it
+What the second socket has caught wakes nobody: it is heard only with the next datagram, which may be its sender's repeat. That is no worse than a loss, and was left.

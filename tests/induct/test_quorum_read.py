@@ -412,9 +412,12 @@ def test_but_its_own_dead_cable_costs_no_parcel_until_then() -> None:
     assert site.outcome("p") == "delivered"
 
 
-@known_issue(239, "any request counts as a sign that the wire works")
-def test_nor_while_a_client_on_its_own_computer_keeps_asking() -> None:
+@pytest.mark.parametrize(
+    "is_local", [True, pytest.param(False, marks=known_issue(239, "it counts as a sign that the wire works"))]
+)
+def test_nor_while_a_client_that_does_not_need_that_cable_keeps_asking(is_local: bool) -> None:
     site = FakeSite(inducts=1, robots=0, give_up_s=28.0)
+    site.nodes[HOME].requests.client_vouches = lambda: not is_local
     site.submit("p")
     site.parted |= {frozenset((HOME, eject)) for eject in (EJECT, OTHER_EJECT)}
     for _ in range(20):

@@ -9,6 +9,7 @@ from skerry.model.ports import Docking
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry_testbed.fuzz.random_scenario import HASTY
 from skerry_testbed.world.scenario import FaultSpec
+from tests.known_issues import expect, known_issue
 from tests.sim.sim_site import EJECT, HOME, SimSite
 from tests.world.floors import fleet_setup_of
 
@@ -62,6 +63,24 @@ def test_also_if_its_task_has_been_pruned_by_the_time_that_it_asks() -> None:
     assert site.run(60, site.physics.carriers)
     site.simulation.inject(FaultSpec(kind="wire_cut"), [EJECT])
     assert site.run(600, lambda: not site.physics.carriers()), "it still has the parcel"
+
+
+@known_issue(293, "only its memory tells a station that a carrier may come")
+def test_also_if_the_stations_have_restarted_since_it_was_pruned() -> None:
+    rows = ["E" + "." * 18 + "S", "." * 20, "E" + "." * 18 + "S"]
+    bodies = BODIES.replace("berths = 2", "berths = 1")
+    config = replace(HASTY, induct={**HASTY.induct, "retention_s": 10.0})
+    site = SimSite(fleet_setup_of(rows, f"fleet.robots = 3\n{bodies}"), config)
+    site.run(30)
+    site.save("p")
+    assert site.run(60, site.physics.carriers)
+    site.simulation.inject(FaultSpec(kind="wire_cut"), [EJECT])
+    while not site.has_ended("p"):
+        site.run(1)
+    site.run(15)
+    for station in (HOME, HOME + 1):
+        site.crash(station, for_s=1)
+    expect(site.run(600, lambda: not site.physics.carriers()), "it still has the parcel")
 
 
 def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:

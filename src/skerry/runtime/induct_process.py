@@ -13,6 +13,7 @@ from skerry.model.strategy import Strategy
 from skerry.runtime.api.app import build_app, warm_up
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.metrics import Metrics
+from skerry.runtime.api.middleware import CLIENT_VOUCHES
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver, node_clock
 from skerry.runtime.event_loop import Feed
@@ -72,6 +73,7 @@ class InductProcess:
         async def main() -> None:
             auctioneer = backend.strategy.auctioneer(context, radio)
             station = InductNode(context, auctioneer, belt, dock, wire, disk, backend.config)
+            station.requests.client_vouches = CLIENT_VOUCHES.get
             if plan_confirmed:
                 station.plan_confirmation.confirm()
             backend.runner.start(station, radio, [Feed(dock, station.on_dock), Feed(wire, station.on_wire)])
