@@ -1,9 +1,11 @@
 """Four stations of six are written off while they run behind a cut. Then the cut heals."""
 
+from collections.abc import Callable
 from unittest.mock import patch
 
 import pytest
 
+from skerry.induct.service_registry import ServiceRegistry
 from skerry.ledger.generation_acceptor import Acceptor
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
@@ -392,3 +394,39 @@ def test_a_ledger_knows_of_its_loss_though_the_only_station_that_had_marked_it_f
         site.crash(heir, "old", off_s)
     site.run(90)
     assert read(site, heir + 1, "p") == "undeliverable"
+
+
+@pytest.mark.parametrize("knows", ["nothing", "of a retirement"])
+def test_rows_are_offered_until_the_sequencer_has_heard_of_the_write_off(knows: str) -> None:
+    site = behind_a_cut()
+    assert (site.submit("behind"), site.ask(HOME, "cancel", "behind").code) == (201, 200)
+    write_off(site)
+    assert site.ask(NEAR, "accept_loss").code is StatusCode.OK
+    with patch.object(ServiceRegistry, "on_service_states", deaf_at(NEAR)):
+        site.restart(NEAR, "empty")
+        site.run(5)
+        if knows == "of a retirement":
+            retire(site, HOME, NEAR)
+            assert HOME in site.nodes[NEAR]._registry.retired
+        site.parted.clear()
+        site.run(8)
+    site.run(60)
+    assert read(site, NEAR, "behind") == "cancelled"
+
+
+def deaf_at(station: int) -> Callable[..., object]:
+    hear = ServiceRegistry.on_service_states
+    return lambda registry, *message: registry._me == station or hear(registry, *message)
+
+
+def test_a_task_that_is_taken_back_does_not_replace_one_that_has_been_saved_since() -> None:
+    site = cancelled_with_the_written_off(FAR)
+    site.parted.clear()
+    cut(site, FAR)
+    site.start(LEFT)
+    site.run(20)
+    saved = site.ask(LEFT, "submit", TaskRequest("p", EJECT))
+    assert saved.code is StatusCode.SAVED
+    heal(site, LEFT)
+    assert site.ask(LEFT, "read", LEFT, "p").status == saved.status
+    assert "p" in site.hardware[LEFT].belt
