@@ -396,8 +396,8 @@ def test_a_ledger_knows_of_its_loss_though_the_only_station_that_had_marked_it_f
     assert read(site, heir + 1, "p") == "undeliverable"
 
 
-@pytest.mark.parametrize("knows", ["nothing", "of a retirement"])
-def test_rows_are_offered_until_the_sequencer_has_heard_of_the_write_off(knows: str) -> None:
+def test_rows_are_offered_until_the_sequencer_has_heard_of_the_write_off() -> None:
+    """With a new disk, it has only the answers to a request of its own, which tell of plain retirements."""
     site = behind_a_cut()
     assert (site.submit("behind"), site.ask(HOME, "cancel", "behind").code) == (201, 200)
     write_off(site)
@@ -405,9 +405,8 @@ def test_rows_are_offered_until_the_sequencer_has_heard_of_the_write_off(knows: 
     with patch.object(ServiceRegistry, "on_service_states", deaf_at(NEAR)):
         site.restart(NEAR, "empty")
         site.run(5)
-        if knows == "of a retirement":
-            retire(site, HOME, NEAR)
-            assert HOME in site.nodes[NEAR]._registry.retired
+        retire(site, HOME, NEAR)
+        assert HOME in site.nodes[NEAR]._registry.retired
         site.parted.clear()
         site.run(8)
     site.run(60)

@@ -24,6 +24,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.state_transfer import in_batches
 from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import NodeId
+from skerry.model.task_id import parse_task
 from skerry.net.wire.messages import Salvage, Salvaged, Wire
 
 _RETRY_S = 0.5
@@ -83,13 +84,14 @@ class SalvageReceiver:
     def take_back(self, held: HeldLedger, sender: NodeId, batch: Salvage, now: float) -> bool:
         """Once the ledger has left the sender. True when all that it takes is committed.
 
-        It takes nothing unless it has been marked as damaged.
+        It takes nothing unless it has been marked as damaged. Then it waits to hear that the sender is
+        written off, which may be news that has yet to come, since a batch that is answered is dropped.
         """
         ledger = held.ledger
         if not (isinstance(held.role, Primary) and ledger.generation) or sender in ledger.generation.members:
             return False
-        if sender in self._registry.written_off and ledger.header.doubt_epoch:
-            if not self._has_its_turn(sender, batch, now):
+        if ledger.header.doubt_epoch:
+            if sender not in self._registry.written_off or not self._has_its_turn(sender, batch, now):
                 return False
             _take(ledger, batch, held.role.sequencer.position)
         is_committed = all(ledger.rows.get(row.task) == ledger.committed.get(row.task) for row in batch.rows)
@@ -134,8 +136,11 @@ def _may_be_missing(row: Row, header: LedgerHeader) -> bool:
 def _take_from_another_line(ledger: Replica, row: Row, epoch: int) -> None:
     """An owner that has lost its disk doesn't know who is written off, and may have saved tasks with them.
 
-    An outcome proves that. An open row only suggests it, if it is from after the damage.
+    An outcome proves that. An open row only suggests it, if it is from after the damage. But if this ledger
+    has saved the same request, its own task stands.
     """
+    if (parts := parse_task(row.task)) and ledger.index.find(parts.barcode, parts.attempt):
+        return
     if not row.open and row.end.kind is not OutcomeKind.INDUCT_RETIRED:
         ledger.write(row)
     elif epoch > ledger.header.doubt_epoch:
