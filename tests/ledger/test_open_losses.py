@@ -43,3 +43,15 @@ def test_a_task_that_a_new_disk_has_saved_with_three_written_off_stations_is_not
     site.parted.clear()
     site.run(60)
     expect((answer := site.ask(LEFT, "read", LEFT, "p")).code is not StatusCode.NOT_FOUND, answer)
+
+
+@known_issue(285, "a pruned task that comes again without its outcome looks like one that was lost")
+def test_a_ledger_that_has_taken_all_back_does_not_say_lost_when_the_written_off_restart() -> None:
+    site = cancelled_with_the_written_off(FAR)
+    site.start(LEFT)
+    heal(site, LEFT)
+    site.run(site.config.retention_s + 60)
+    assert site.get(LEFT, "health").phase == "serving"
+    site.restart(STALE)
+    site.run(30)
+    expect((phase := site.get(LEFT, "health").phase) == "serving", f"it says {phase}")
