@@ -55,14 +55,16 @@ class OperationsMetrics:
         yield from self._ejects()
 
     def _count(self, task: TaskStatus) -> None:
-        if self._started_at is not None and (task.ended_at or 0.0) < self._started_at:
+        """A delivery whose time is unknown was after its pickup. It is on time only if it still would be."""
+        if self._started_at is not None and (task.ended_at or task.picked_up_at or 0.0) < self._started_at:
             return
         self._started_at = None
         self._outcomes.labels(task.state).inc()
         if task.saved_at is not None and task.picked_up_at is not None:
             self._belt_wait_s.observe(max(0.0, task.picked_up_at - task.saved_at))
         if (cutoff := task.task_request.cutoff) is not None and task.state is not State.CANCELLED:
-            self._missed.inc(task.state is State.UNDELIVERABLE or (task.ended_at or 0.0) > cutoff)
+            ended_by = task.ended_at or self._context.wall()
+            self._missed.inc(task.state is State.UNDELIVERABLE or ended_by > cutoff)
 
     def _open_tasks(self) -> Iterator[GaugeMetricFamily]:
         tasks = self._backend.station.own_tasks(Query(open=True, limit=PAGE_MAX))
