@@ -9,7 +9,7 @@ For a shorter run, give other seconds than 600 after the folder.
 
 import math
 import sys
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left, bisect_right, insort
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from itertools import accumulate
@@ -29,7 +29,8 @@ STRETCH_S = 600.0
 PRUNING_S = 20.0  # a ledger looks for rows to prune every 10 s, and then tells its mirrors
 
 KEPT = {Kind.INDUCT: "ledger.LedgerStorage.rows", Kind.EJECT: "eject.ReceiptStore.entries"}
-REFUSALS = ("induct.Refusals.", "ledger.TaskIndex.pages")
+DIGESTS = [f"induct.Refusals.{table}" for table in ("pages", "page_of", "kept_until", "carried_over")]
+PAGES, DIGESTS_A_PAGE = "ledger.TaskIndex.pages", 64
 PRIVATE_MB = {Kind.ROBOT: 12.0, Kind.INDUCT: 32.0, Kind.EJECT: 8.0}
 ROBOT_PSS_MB = 12.0
 DISK_BYTES = 1_200_000
@@ -51,6 +52,7 @@ class Soak:
         self.snapshots = {
             kind: [s for s in history.of(MemorySample) if kind_of(s.node) is kind] for kind in Kind
         }
+        self.prunes_young = self.start.retention_s < LATE_S
         self.inducts = len(self.setup.mirrors_of)
         self.nodes = self.setup.robots + self.inducts + "".join(self.setup.rows).count("S")
         self.spreads = {
@@ -62,8 +64,9 @@ class Soak:
         """One for each kind of node and figure: the first."""
         found = dict.fromkeys(self._slowed(), "")
         for kind in Kind:
-            for what, story in (*self._exceeded(kind), *self._unpruned(kind), *self._growing(kind)):
-                found.setdefault(f"{kind.name.lower()}: {what}", f": {story}")
+            for check in (self._exceeded, self._unpruned, self._unearned, self._growing):
+                for what, story in check(kind):
+                    found.setdefault(f"{kind.name.lower()}: {what}", f": {story}")
         return [what + story for what, story in found.items()]
 
     def waits(self, stretch: Stretch) -> tuple[float, float, float, float]:
@@ -126,10 +129,7 @@ class Soak:
         ]
         shown = False
         for snapshot in self.snapshots[kind]:
-            owners = {
-                snapshot.node,
-                *(own for own, its in self.setup.mirrors_of.items() if snapshot.node in its),
-            }
+            owners = self._owners_at(snapshot.node)
             if not any(node in owners and t <= snapshot.t < back + within_s for node, t, back in downs):
                 most = sum(tasks[owner].since(snapshot.t - within_s, snapshot.t) for owner in owners)
                 held = snapshot.tables.get(KEPT[kind], 0)
@@ -138,6 +138,28 @@ class Soak:
                     yield "finished tasks outstay the retention", f"{_had(snapshot, held)}, of {most:,}"
         if not shown:
             yield "pruning was not seen", f"in {KEPT[kind]}, with retention_s = {retention_s:g}"
+
+    def _unearned(self, kind: Kind) -> Iterator[tuple[str, str]]:
+        """A task that is pruned young is remembered among the last few thousand refusals, so those have no
+        level for long. A station may have one for each task that it has refused or can have pruned."""
+        if kind is not Kind.INDUCT or not self.prunes_young:
+            return
+        due: defaultdict[NodeId, list[float]] = defaultdict(list)
+        for parcel in parcels_of(self.history).values():
+            if submit := parcel.submit:
+                ends_at = parcel.delivery.t if parcel.delivery else submit.t
+                insort(due[submit.induct], submit.t if parcel.refuse else ends_at + self.start.retention_s)
+        for snapshot in self.snapshots[kind]:
+            # One more may stand for the refusals that went with a disk.
+            digests = {own: bisect_right(due[own], snapshot.t) + 1 for own in self._owners_at(snapshot.node)}
+            bounds = dict.fromkeys(DIGESTS, digests[snapshot.node])
+            bounds[PAGES] = sum(math.ceil(count / DIGESTS_A_PAGE) for count in digests.values())
+            for table, most in bounds.items():
+                if (size := snapshot.tables.get(table, 0)) > most:
+                    yield f"{table} outgrows the refusals", f"{_had(snapshot, size)}, of {most:,}"
+
+    def _owners_at(self, node: NodeId) -> set[NodeId]:
+        return {node, *(own for own, its in self.setup.mirrors_of.items() if node in its)}
 
     def _back_at(self, down: Down) -> float:
         return next((up.t for up in self.history.of(Up) if up.node == down.node and up.t > down.t), math.inf)
@@ -157,12 +179,10 @@ class Soak:
             "heap_blocks": 1.03 * before["heap_blocks"] + 100 + gained * ENTRY_BLOCKS,
             "private_mb": 1.05 * before["private_mb"] + gained * ROW_MB / 2,
         }
-        # A channel remembers its last few hundred peers, which takes hours to fill. And a task that is pruned
-        # young is remembered among the last few thousand refusals.
-        slow = ("net.Channel.", *(REFUSALS if self.start.retention_s < LATE_S else ()))
-        for table in tables:
+        for table in tables - {*DIGESTS, PAGES} if self.prunes_young else tables:  # see `_unearned`
             package = table.partition(".")[0]
-            if not table.startswith(slow):
+            # A channel remembers its last few hundred peers, which takes hours to fill.
+            if not table.startswith("net.Channel."):
                 # The claim table keeps a slot for each parcel of the longest queue that a belt has had.
                 allowed[table] = 1.2 * fullest[table] + 2 * (self.inducts if package == "auction" else 1)
         for figure, most in sorted(allowed.items()):

@@ -10,7 +10,7 @@ import gc
 import os
 import signal
 import sys
-from collections import Counter, defaultdict, deque
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
@@ -24,7 +24,9 @@ from skerry_testbed.process.resource_usage import memory_of
 EVERY_S = 60.0
 
 _OURS = ("skerry.", "skerry_testbed.")
-_CONTAINERS = frozenset({dict, defaultdict, Counter, set, frozenset, list, deque, tuple, bytearray})
+_CONTAINERS = frozenset(
+    {dict, defaultdict, OrderedDict, Counter, set, frozenset, list, deque, tuple, bytearray}
+)
 _GROWING = _CONTAINERS - {tuple, frozenset}
 
 
