@@ -26,4 +26,4 @@ Nothing.
 
 ## Attempt to break it
 
-A mirror that lagged told null for a time that its station had told, and a delivery that its carrier had reported never got its time: see bug 247. A null `ended_at` is within the schema of the API, and the client and the console take it. `skerry_missed_cutoffs_total` counts such a delivery as on time.
+A mirror that lagged told null for a time that its station had told, and a delivery that its carrier had reported never got its time: see bug 247. A null `ended_at` is within the schema of the API, and the client and the console take it. For `skerry_missed_cutoffs_total`, see bug 286.

@@ -31,3 +31,5 @@ Nothing failed. Agreement on each request by a majority of the site was not trie
 Two stations held a grant behind a cut. The cut healed, a third station refused with "is alive" at once, and the station was retired a moment later, although all six were running and connected when it was asked. Now the answers to the census say who is retired, and no refusal is given until every station has answered or 1.5 s have passed. A refusal names those that were silent, and says that an earlier request may yet take effect. The client's own refusal, for a station whose API answers, asks nobody and always says that. Tests: the last two in `tests/induct/test_late_copies_across_stations.py`. While a station is silent, "is alive" now takes 1.5 s.
 
 A majority rule would not close what is left. If a grant took effect only once a majority held it, a station that hears a majority would know of it. But a retirement is refused exactly when too few stations answer, and a loss is accepted with no majority, on either side of a cut. To a station that refuses, a silent one that holds a grant looks the same as one that holds none. So in that case a refusal can't be final, and the choice is only between saying so in a 409 and answering 503. A majority rule could still narrow the case for "is alive". It needs a saved state between offer and grant, and was not built.
+
+A station can learn of a write-off as a plain retirement from the answers to its questions. The write-off wins once it is heard, and no retirement turns into one. But meanwhile returned rows were dropped: bug 283, fixed.

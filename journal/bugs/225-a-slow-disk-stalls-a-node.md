@@ -44,3 +44,6 @@ That was no worse than before: with 20 seeds, 13 of 800 starts were late with it
 
 The count file's sync and the belt's were left, since a lone station needs them to notice or survive the loss of its ledger.
 A 503 during a sync needs the logic in another thread than the server, whose routes read the station directly. That was not tried, and it would not mend the views.
+
+## Attempt to break it
+The group commit was put through random faults on eight stations that take in messages in batches and whose disks fail (`tests/ledger/test_group_commit.py`). In over 100 seeds no row was sent or committed before it was written, and no answer was wrong.

@@ -23,3 +23,6 @@ None. A refusal waits for at most two commits.
 ## What was tried and failed
 
 Nothing.
+
+## Attempt to break it
+Floods of 404s were cut short by crashes of the station, with its disk kept or empty, on a wire that lost a tenth. In 25 seeds, every refusal that had been told was still on a page.

@@ -23,3 +23,6 @@ A replica with no read quorum answers 503 for a delivery that lacks a time. The 
 ## What was tried and failed
 
 Nothing.
+
+## Attempt to break it
+Real sites were upgraded with delivered tasks, and their times stood. One that a lagging mirror has from the earlier release can move: bug 287.

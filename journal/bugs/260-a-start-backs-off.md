@@ -18,3 +18,6 @@ Up to 20 repeats a second to each peer while a ledger stands still. A station th
 
 ## What was tried and failed
 With the first change alone, the slowest of 3,000 starts took 1.85 s, which was too close.
+
+## Attempt to break it
+With the group commit of bug 225 merged in, none of 1,440 starts over 12 seeds was late. The slowest took about 1.5 s.

@@ -19,3 +19,6 @@ Ballots jump. No format changes.
 ## What was tried and failed
 Nothing failed. By reading, the far side still outranks the near one if it has a later plan or knows of as many write-offs, or if the ledger has used up a whole range under one plan. None of these was tried.
 `generations.pml` could not have found this, since its written-off stations are switched off.
+
+## Attempt to break it
+In over 200 random stories on 3 to 9 stations, any number were written off, dead or behind a cut, while the rest restarted and one lost its disk. No saved task read 404, and no station that had kept its disk said `lost` after a write-off that its ledger could bear.

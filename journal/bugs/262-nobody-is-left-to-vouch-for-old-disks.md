@@ -17,3 +17,6 @@ A site that restarts to grow, and writes off all its new stations before they ha
 
 ## What was tried and failed
 Nothing failed. The proposer keeps this in memory only, so by reading, a restart between the last write-off and the recovery that follows at once would hide it.
+
+## Attempt to break it
+In over 200 random stories on 3 to 9 stations, any number were written off, dead or behind a cut, while the rest restarted and one lost its disk. No saved task read 404, and no station that had kept its disk said `lost` after a write-off that its ledger could bear.

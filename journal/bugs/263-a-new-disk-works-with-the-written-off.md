@@ -18,3 +18,6 @@ The key of a written-off station can add ended tasks to a living owner's damaged
 ## What was tried and failed
 A row that kept its serial was ahead of the owner's numbers. Once it had been pruned, the owner could save nothing. It now gets a serial that is not ahead.
 With only three of six written off, the ledger is never marked as damaged, and the task is still lost. Taking rows into any ledger would let a written-off station's key add outcomes to all of them, so that was not done.
+
+## Attempt to break it
+A task that was taken back replaced a saved one (bug 284, fixed), and a ledger that lacked nothing said `lost` (bug 285, open).

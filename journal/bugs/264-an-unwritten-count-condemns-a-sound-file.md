@@ -17,3 +17,6 @@ One more write and checkpoint, once in a file's life. Earlier releases ignore th
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Real sites of one and three stations from before the count files were upgraded. No file was set aside.

@@ -18,3 +18,6 @@ A ledger of two replicas, on a site that has ever written a station off, says `l
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+In over 200 random stories on 3 to 9 stations, any number were written off, dead or behind a cut, while the rest restarted and one lost its disk. No saved task read 404, and no station that had kept its disk said `lost` after a write-off that its ledger could bear.

@@ -4,6 +4,8 @@ import math
 from random import Random
 
 import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
 
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Query
@@ -534,3 +536,20 @@ class TestOldCopy:
         site.call(HOME, lambda spare, now: spare.requests.cancel("p", now, look))
         site.run(1)
         assert seen == [(200, [])]
+
+
+@known_issue(287, "the join of two deliveries keeps the later time, not the one that has been told")
+def test_the_time_of_a_delivery_stands_though_an_earlier_release_left_a_mirror_another() -> None:
+    """There each replica that got the receipt wrote its own time, until it had the numbered outcome."""
+    site = FakeSite()
+    site.submit("p")
+    site.run(60)
+    told = site.status("p")
+    assert told.ended_at
+    site.crash(FIRST)
+    row, disk = site.nodes[HOME]._ledgers.own.rows[told.task], site.hardware[FIRST]
+    lagging = replace(row, end=row.end._replace(cursor=0, at=row.end.at + 0.01), renewed=0)
+    disk.table = disk.table | {f"{HOME}/{row.task}": msgpack.encode(lagging)}
+    site.start(FIRST)
+    site.run(5)
+    expect((later := site.status("p")) == told, f"it now ended at {later.ended_at}")
