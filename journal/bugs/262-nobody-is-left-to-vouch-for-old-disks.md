@@ -1,4 +1,4 @@
-# 262. Old disks said 404 once all later stations were written off
+# 262. Old disks said 404 once all later stations were written off (partly fixed)
 
 ## How it showed
 A grown site's first stations were restored to before the growth, and waited for the others. An operator wrote those off. A saved task then read 404, and no station said `lost`.
@@ -19,4 +19,5 @@ A site that restarts to grow, and writes off all its new stations before they ha
 Nothing failed. The proposer keeps this in memory only, so by reading, a restart between the last write-off and the recovery that follows at once would hide it.
 
 ## Attempt to break it
-In over 200 random stories on 3 to 9 stations, any number were written off, dead or behind a cut, while the rest restarted and one lost its disk. No saved task read 404, and no station that had kept its disk said `lost` after a write-off that its ledger could bear.
+That restart does hide it, at all four sizes, if it comes within 10 ms of the last write-off. After 0.2 s it did at none. This is [open](../../README.md#known-issues), with a test in `tests/ledger/test_open_losses.py`.
+A rule with no memory was thought through and not built: a generation that is smaller than the written-off stations would have made it, and whose ballot knows of no write-off. It would fit every ledger that an earlier release has shrunk by a write-off.

@@ -3,6 +3,7 @@
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import HOME
 from tests.known_issues import expect, known_issue
+from tests.ledger.test_changed_sites import grow, retire, site_of
 from tests.ledger.test_salvage import (
     FAR,
     LEFT,
@@ -55,3 +56,18 @@ def test_a_ledger_that_has_taken_all_back_does_not_say_lost_when_the_written_off
     site.restart(STALE)
     site.run(30)
     expect((phase := site.get(LEFT, "health").phase) == "serving", f"it says {phase}")
+
+
+@known_issue(262, "only the proposer's memory says whom it was waiting for")
+def test_old_disks_say_lost_though_they_restart_just_as_the_later_stations_are_written_off() -> None:
+    site = site_of(1, room_for=2)
+    site.back_up()
+    grow(site, 1)
+    assert (site.submit("p"), site.ask(HOME, "cancel", "p").code) == (201, 200)
+    site.crash(HOME + 1)
+    site.crash(HOME, "old", 0.1)
+    site.run(5)
+    assert retire(site, HOME + 1, accept_loss=True).code is StatusCode.OK
+    site.restart(HOME)
+    site.run(10)
+    expect((state := read(site, HOME, "p")) != "NOT_FOUND", f"it reads {state}")
