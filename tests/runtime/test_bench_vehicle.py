@@ -63,6 +63,21 @@ def test_an_old_file_does_not_make_a_delivered_parcel_read_carrier_lost(monkeypa
     assert (site.follow("P", for_s=200), site.places["P"]) == (["unconfirmed"], "eject-0")
 
 
+def test_nor_does_a_recent_one_whose_robot_shows_the_parcel_and_then_dies(monkeypatch):
+    """Bug 278. What it shows to the restarted station is no evidence that the earlier one took nothing."""
+    site = Site(monkeypatch)
+    site.once(EJECT, "lifted", lambda site: site.crash(EJECT, for_s=2))
+    old = site.deck_after(3)
+    site.run(30, until=lambda: site.when is None)
+    site.restore(old)
+    site.cut.add(EJECT)
+    site.run(10)
+    site.crash(0)
+    site.run(4)
+    site.cut.clear()
+    assert (site.follow("P", for_s=200), site.places["P"]) == (["unconfirmed"], "eject-0")
+
+
 def test_a_parcel_that_is_too_new_to_have_been_rejected_is_delivered(monkeypatch):
     site = Site(monkeypatch)
     site.deck_after(3)
