@@ -45,6 +45,7 @@ def start_agv(site, version, **options):
             "origin_m": INDUCT_XY,
             "speed_m_s": 2.0,
             "empty_percent": 1,
+            "load_sensor": True,
             "action_parameters": {"duration": 1},
         }
     start_broker(site, port)

@@ -14,7 +14,6 @@ from skerry.runtime.drivers.transfer_stand import TransferStand
 from skerry.runtime.drivers.vehicle_on_chassis import Deck
 from tests.induct.fake_site import EJECT, OTHER_EJECT, SECOND, on_time
 from tests.induct.fakes import HOME
-from tests.known_issues import expect, known_issue
 from tests.runtime.transfer_site import Site, Socket
 
 
@@ -266,10 +265,7 @@ def test_an_old_deck_file_does_not_make_a_delivered_parcel_read_carrier_lost(mon
     assert (site.follow("P", for_s=200), site.places["P"]) == (["unconfirmed"], "eject-0")
 
 
-@pytest.mark.parametrize(
-    "vehicle_too",
-    [False, pytest.param(True, marks=known_issue(238, "only the load's name is left to go by"))],
-)
+@pytest.mark.parametrize("vehicle_too", [False, True])
 def test_an_old_deck_file_is_not_believed_because_a_later_load_has_the_same_name(monkeypatch, vehicle_too):
     """Bug 238. The vehicle names its load by a tote, or by a barcode that has come again."""
     site = Site(monkeypatch, robots=1)
@@ -284,7 +280,7 @@ def test_an_old_deck_file_is_not_believed_because_a_later_load_has_the_same_name
     site.run(30, until=lambda: site.places["Q"] == 0)
     restore(site, old, vehicle_too)
     site.run(60)
-    expect((site.outcome("P"), site.places["Q"]) == ("unconfirmed", "reject"), "Q was delivered as P")
+    assert (site.outcome("P"), site.places["Q"]) == ("unconfirmed", "reject")
 
 
 def test_a_drop_from_before_a_restart_goes_on_only_if_its_station_still_orders_it(monkeypatch):

@@ -13,7 +13,6 @@ from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.chassis_interface import Lift, Pose
 from skerry.runtime.drivers.vda5050 import Pilot
 from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, Deck, read_deck
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import MAP
 from tests.runtime.transfer_site import Memory
 
@@ -104,8 +103,8 @@ def test_an_old_deck_file_does_not_repeat_a_pick_that_a_later_order_has_wiped_fr
 class Carrier(Talk):
     """A robot that starts on this deck file."""
 
-    def __init__(self, deck):
-        super().__init__()
+    def __init__(self, deck, **settings):
+        super().__init__(**settings)
         self.memory = Memory()
         self.memory.commit({"deck": msgpack.encode(deck)})
         context = Mock(floor=FLOOR, handling_s=1.0)
@@ -139,20 +138,20 @@ def after_a_drop(**state):
     [
         pytest.param(after_a_drop, id="after a drop"),
         pytest.param(lambda: Deck(PARCEL, PICK, PICK.cell), id="of its first pick"),
-        pytest.param(Deck, id="empty", marks=known_issue(234, "it can't be told from a new vehicle")),
+        pytest.param(Deck, id="empty"),
     ],
 )
 def test_a_vehicle_without_a_sensor_that_has_forgotten_its_orders_may_have_anything_aboard(deck):
     """Bug 234."""
     carrier = Carrier(deck())
     assert not carrier.hear()
-    expect(carrier.decks[-1] == UNKNOWN_PARCEL, "it is taken for empty")
+    assert carrier.decks[-1] == UNKNOWN_PARCEL
 
 
 def test_one_that_reports_no_loads_until_its_first_pick_is_not_sent_to_drop_nothing():
     """As vda-5050-lib's does, whose drop would fail."""
     for deck in (Deck(), after_a_drop(loads=[])):
-        carrier = Carrier(deck)
+        carrier = Carrier(deck, load_sensor=True)
         assert (carrier.hear(), carrier.decks[-1]) == ([], None)
 
 
@@ -165,10 +164,11 @@ def test_one_with_a_sensor_takes_up_no_hold_from_before_it_forgot_them():
     assert not read_deck(carrier.memory).holds
 
 
-def test_one_that_names_its_load_keeps_its_parcel_through_a_power_cut():
-    carrier = Carrier(Deck(PARCEL, load_id="4711", last_lift=PICK.id))
+@pytest.mark.parametrize(("settings", "deck"), [({"unique_load_ids": True}, PARCEL), ({}, UNKNOWN_PARCEL)])
+def test_one_that_names_its_load_keeps_its_parcel_through_a_power_cut_if_no_name_comes_again(settings, deck):
+    carrier = Carrier(Deck(PARCEL, load_id="4711", last_lift=PICK.id), **settings)
     carrier.hear(loads=[{"loadId": "4711"}])
-    assert carrier.decks[-1] == PARCEL
+    assert carrier.decks[-1] == deck
 
 
 def test_a_vehicle_without_a_sensor_that_restarts_in_a_pick_is_not_told_to_pick_again():

@@ -78,6 +78,8 @@ class Vda5050(_Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind"
     load_type: str = "EPAL"
     action_parameters: Mapping[str, str | float | bool] = field(default_factory=dict)  # for pick and drop
     empty_percent: Annotated[float, Meta(ge=0, le=90)] = 0.0  # the batteryCharge at which it stops driving
+    load_sensor: bool = False  # it reports `loads` whenever it has one, also after a power cut
+    unique_load_ids: bool = False  # no `loadId` ever comes again, as a tote's number or a barcode does
     username: str | None = None
     password_file: Path | None = None
     ca_file: Path | None = None  # TLS to the broker
