@@ -85,6 +85,18 @@ def test_a_parcel_that_is_too_new_to_have_been_rejected_is_delivered(monkeypatch
     assert site.follow("P") == ["delivered"]
 
 
+@known_issue(279, "a robot that has waited at a chute can't tell its file from one from before a reject")
+def test_a_robot_that_restarts_in_a_long_split_of_the_wire_delivers_its_parcel(monkeypatch):
+    site = Site(monkeypatch)
+    site.deck_after(3)
+    site.cut.update(site.inducts)
+    site.run(PATIENCE_S + 10)
+    site.crash(0, for_s=1)
+    site.run(20)
+    site.cut.clear()
+    expect(site.follow("P", for_s=300) == ["delivered"], "it has rejected the parcel")
+
+
 def test_a_drop_that_has_begun_is_finished_however_late(monkeypatch):
     site = Site(monkeypatch)
     site.once(EJECT, "Begun", lambda site: site.kill(site.robot, for_s=2 * PATIENCE_S))
