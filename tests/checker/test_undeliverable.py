@@ -450,3 +450,40 @@ def test_no_robot_needs_an_hour_without_a_pickup_at_that_belt() -> None:
     other = Submit("b", INDUCT, EJECT, t=200), Handover("b", 0, "token", t=300)
     assert story(3700).add(*other).broken() >= FETCHABLE
     assert (1, "untrue") in Story(end=9000).picked_up().add(given_up("no_robot", 3700)).broken()
+
+
+def unfetched(read_s: float, *events: Event, setup: Setup = FOUR_REPLICAS) -> Broken:
+    return Story(end=20_000).saved().add(setup, given_up("no_robot", read_s), *events).broken()
+
+
+def fleet_down(start: float) -> list[Event]:
+    return [Down(robot, "crash", t=start) for robot in range(FOUR_REPLICAS.robots)]
+
+
+@pytest.mark.parametrize(
+    "events",
+    [[*apart(INDUCT, MIRRORS[0], 10, 3010), *apart(INDUCT, MIRRORS[1], 10, 3010)], paused(INDUCT, 10, 3010)],
+)
+def test_time_in_which_the_ledger_cannot_commit_is_no_part_of_that_hour(events: list[Event]) -> None:
+    assert unfetched(6500, *fleet_down(0.5), *events) == FETCHABLE
+    assert not unfetched(6620, *fleet_down(0.5), *events)
+
+
+@pytest.mark.parametrize(("stop_s", "due_s"), [(1000, 4600), (3000, 5400)])
+def test_nor_is_an_emergency_stop_up_to_its_own_limit(stop_s: int, due_s: int) -> None:
+    stop = Freeze(True, t=10), Freeze(False, t=10 + stop_s), *fleet_down(11 + stop_s)
+    assert unfetched(due_s - 50, *stop) == FETCHABLE
+    assert not unfetched(due_s + 20, *stop)
+
+
+def test_no_robot_is_untrue_while_a_sound_robot_is_idle() -> None:
+    assert unfetched(3700, *fleet_down(0.5)[1:]) == FETCHABLE
+    assert not unfetched(3700, *fleet_down(0.5))
+
+
+@pytest.mark.parametrize(("submitted_s", "starved"), [(1700, False), (1900, True)])
+def test_or_while_robots_fetch_parcels_that_came_over_half_an_hour_later(
+    submitted_s: int, starved: bool
+) -> None:
+    other = Submit("b", MIRRORS[0], EJECT, t=submitted_s), Handover("b", 0, "token", t=3000)
+    assert (unfetched(3700, *fleet_down(0.5)[1:], *other) >= FETCHABLE) == starved

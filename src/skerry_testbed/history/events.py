@@ -46,6 +46,7 @@ class Start(Event):
     accel_m_s2: float = 0.0
     turn_s: float = 0.0
     no_robot_s: float = 3600.0
+    standstill_max_s: float = 1800.0
 
 
 class Setup(Event):

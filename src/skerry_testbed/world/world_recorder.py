@@ -84,6 +84,7 @@ class WorldRecorder(FactRecorder):
             accel_m_s2=fleet.accel_m_s2,
             turn_s=fleet.turn_s,
             no_robot_s=config.no_robot_s,
+            standstill_max_s=config.standstill_max_s,
         )
         self._write(start)
         self._write(

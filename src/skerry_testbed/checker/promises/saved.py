@@ -123,7 +123,7 @@ def _unjustified(
         if parcel.handovers:
             yield "untrue", _whereabouts(parcel)
         elif not causes.unfetched():
-            yield "fetchable", "its belt had not been without a pickup for `no_robot_s`"
+            yield "fetchable", "it had not waited for `no_robot_s`, or a robot was free to fetch it"
     elif not (handover := causes.handover):
         if not causes.stranded():
             yield "fetchable", f"it was on the belt, a robot could fetch it and {eject} was in service"

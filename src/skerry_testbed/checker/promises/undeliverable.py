@@ -5,7 +5,8 @@ last told it that the task was open, so the decision lies between the two, and t
 How long a station has to wait is what the run's `Start` says that it was configured with.
 
     on the belt      its eject station is gone, a station was retired, or no robot runs
-    no_robot         it has waited for `no_robot_s`, in which no robot fetched anything from its belt
+    no_robot         it has waited for `no_robot_s`, in which no robot fetched anything from its belt,
+                     its ledger worked, no e-stop held the fleet, and no robot was seen to be free for it
     carried          something held it up for longer than its station had to wait, or than its battery lasted
     unconfirmed      its eject station is gone, or lost what it knew, or died together with the carrier;
                      or its vehicle agreed to a transfer, and a fault kept it from telling the result
@@ -24,7 +25,7 @@ from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.outages import STOPS, Outage
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.evidence.quorums import FEWEST_HOLDERS, Quorums
-from skerry_testbed.checker.intervals import Span, covered_s, gaps, union
+from skerry_testbed.checker.intervals import Span, common, covered_s, gaps, union
 from skerry_testbed.history.events import Agreed, Handover, OutcomeRead, Positions, Retire, Submit
 
 _READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
@@ -68,17 +69,54 @@ class UndeliverableCauses:
         )
 
     def unfetched(self) -> bool:
-        """For `no_robot_s` before it was diverted, no robot took a parcel from its belt."""
-        evidence = self._evidence
+        """For `no_robot_s` before it was diverted, no robot took a parcel from its belt, or was free to."""
+        evidence, induct = self._evidence, self._submit.induct
         by = min(self._by, self._parcel.divert.t) if self._parcel.divert else self._by
-        since = by - evidence.start.no_robot_s * (1 - _DRIFT) + _MOMENT_S + evidence.clock_error_s
-        fetched = (
-            handover.t
+        pickups = [
+            (parcel.submit, handover)
             for parcel in evidence.parcels.values()
-            if parcel.submit and parcel.submit.induct == self._submit.induct
+            if parcel.submit
             for handover in parcel.handovers
+            if self._submit.t < handover.t < by
+        ]
+        since = max((handover.t for one, handover in pickups if one.induct == induct), default=self._submit.t)
+        needed_s = evidence.start.no_robot_s * (1 - _DRIFT) - _MOMENT_S - evidence.clock_error_s
+        return self._waited_s(since, by) >= needed_s and not self._was_starved(pickups, by)
+
+    def _waited_s(self, since: float, by: float) -> float:
+        """The time in which its ledger could commit, less up to `standstill_max_s` of emergency stops."""
+        stops = [outage.span for outage in self._outages.of(self._submit.induct) if outage.kind in STOPS]
+        splits = [(start + _NOTICE_S, end) for start, end in self._quorums.split_spans()]
+        working = gaps([*stops, *splits])
+        # A stop holds up only a robot that can drive.
+        gone = common(*(self._gone(robot) for robot in self._robots))
+        freezes = [(start + _NOTICE_S, end) for start, end in common(self._evidence.freezes, gaps(gone))]
+        stopped_s = covered_s(common(working, freezes), since, by)
+        return covered_s(working, since, by) - min(stopped_s, self._evidence.start.standstill_max_s)
+
+    def _was_starved(self, pickups: list[tuple[Submit, Handover]], by: float) -> bool:
+        """A robot fetched a parcel that no priority could put first, or was sound and idle all the while."""
+        evidence = self._evidence
+        lead_s = evidence.start.no_robot_s / 2
+        if any(one.t > self._submit.t + lead_s for one, _ in pickups):
+            return True
+        if evidence.setup and evidence.setup.scenario.get("battery"):  # it may lack the charge for a trip
+            return False
+        since = by - lead_s
+        busy = {handover.robot for _, handover in pickups if handover.t > since}
+        return covered_s(evidence.freezes, since, by) < lead_s / 2 and any(
+            robot not in busy
+            and not self._outages.during(robot, since, by)
+            and all(outage.kind != "lift_fails" for outage in self._outages.of(robot))
+            for robot in self._robots
         )
-        return self._submit.t <= since and not any(since < t < by for t in fetched)
+
+    @property
+    def _robots(self) -> range:
+        return range(self._evidence.setup.robots if self._evidence.setup else 0)
+
+    def _gone(self, robot: NodeId) -> list[Span]:
+        return [outage.span for outage in self._outages.of(robot) if outage.kind in (*STOPS, "flat")]
 
     def held_up(self, handover: Handover) -> bool:
         """By its carrier, its eject station or an e-stop."""
