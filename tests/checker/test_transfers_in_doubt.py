@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.model.node_names import NOBODY
-from skerry_testbed.history.events import Agreed, Drop, Event, Fault, FaultEnd, Handover, Settled
+from skerry_testbed.history.events import Agreed, Drop, Event, Fault, FaultEnd, Flat, Handover, Settled
 from tests.checker.story import EJECT, INDUCT, RADIOS, Story
 from tests.checker.test_undeliverable import FETCHABLE, HASTY, UNCONFIRMED, Broken, crashed, given_up, paused
 
@@ -90,6 +90,20 @@ def test_a_restart_without_a_sensor_excuses_only_a_pick_that_was_never_made() ->
 @pytest.mark.parametrize(("until_s", "broken"), [(81, set()), (70, UNCONFIRMED | FETCHABLE)])
 def test_a_vehicle_says_no_more_of_a_lift_that_it_has_given_up(until_s: int, broken: Broken) -> None:
     assert loading(*fault("lift_fails", 20, until_s), read_s=120) == broken
+
+
+OTHER_WORK = Agreed("b", 0, INDUCT, t=25)
+
+
+@pytest.mark.parametrize("gone", [(Flat(0, t=60),), crashed(0, 60, 200), paused(0, 60, 200)])
+def test_a_vehicle_with_other_work_may_be_gone_before_it_is_back_for_a_loading(
+    gone: tuple[Event, ...],
+) -> None:
+    assert loading(OTHER_WORK, *gone, read_s=83) == set()
+    assert loading(OTHER_WORK, *gone, read_s=78) == UNCONFIRMED | FETCHABLE  # too early
+    assert loading(OTHER_WORK, *gone, *paused(INDUCT, 65, 75), read_s=83) == UNCONFIRMED | FETCHABLE
+    assert loading(*gone, read_s=83) == UNCONFIRMED | FETCHABLE  # it had had time to tell
+    assert (1, "unconfirmed") in loading(OTHER_WORK, *gone, Handover("a", 0, "token", t=40), read_s=83)
 
 
 def test_it_excuses_no_other_reason_and_no_haste_and_no_doubt_that_has_ended() -> None:

@@ -169,8 +169,10 @@ class UndeliverableCauses:
     def _never_told(self, agreed: Agreed) -> bool:
         loading = agreed.at == self._submit.induct
         stops = (outage.span for outage in self._outages.of(agreed.at) if outage.kind in STOPS)
-        asked_s = covered_s(gaps(stops), agreed.t, self._by)  # a station that is stopped asks nothing
-        if asked_s < (self._patience_s if loading else self._evidence.start.grace_s):
+        asking = gaps(stops)  # a station that is stopped asks nothing
+        if covered_s(asking, agreed.t, self._by) < (
+            self._patience_s if loading else self._evidence.start.grace_s
+        ):
             return False
         lifts = self._parcel.handovers if loading else self._parcel.drops
         lifted = min((lift.t for lift in lifts if lift.t >= agreed.t), default=math.inf)
@@ -178,6 +180,9 @@ class UndeliverableCauses:
         never_picked, no_sensor = loading and lifted == math.inf, any(f.kind == "no_sensor" for f in faults)
         if never_picked and no_sensor:
             return True  # it has restarted, and nothing bears out its record that it lifted nothing
+        gone = common(asking, self._gone(agreed.robot))
+        if never_picked and covered_s(gone, self._other_work_from(agreed), self._by) >= self._patience_s:
+            return True  # it had put this loading off, and was then flat or stopped for the whole wait
         # Wherever it has been pushed, an empty deck bears out a record of a pick that is still to be made.
         losses = ("deck_file_lost",) if never_picked else _LOSES_ITS_RECORD
         if any(f.kind in losses and f.start <= self._told_by(agreed, lifted) for f in faults):
@@ -191,6 +196,13 @@ class UndeliverableCauses:
             given_up = (t for t in restarts if covered_s(failing, agreed.t, t) >= _LIFT_PATIENCE_S)
             able_from = min(given_up, default=math.inf)
         return bool(faults) and self._told_by(agreed, able_from) >= self._since
+
+    def _other_work_from(self, agreed: Agreed) -> float:
+        """When its vehicle next agreed to a transfer of another parcel."""
+        later = (one for one in self._evidence.history.of(Agreed) if one.t > agreed.t)
+        return next(
+            (one.t for one in later if one.robot == agreed.robot and one.task != agreed.task), math.inf
+        )
 
     def _told_by(self, agreed: Agreed, start: float) -> float:
         """The end of the first stretch in which no fault kept a transfer from being finished and told."""
