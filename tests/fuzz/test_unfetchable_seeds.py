@@ -21,7 +21,7 @@ LONGEST_WAIT_S = 9100
 def test_every_task_gets_an_outcome(line: bytes, monkeypatch: pytest.MonkeyPatch) -> None:
     scenario, rows, is_rash = json.decode(line, type=tuple[Scenario, list[str], bool])
     case = Case(replace(scenario, drain_s=LONGEST_WAIT_S), parse_floor(map_text(rows)), HASTY, is_rash)
-    monkeypatch.setattr(trial, "draw_case", lambda _: case)
+    monkeypatch.setattr(trial, "draw_any_case", lambda _: case)
     result = trial.run_trial(scenario.seed, STRATEGY, site_changes=True, late_copies=True)
     assert (result.failures, result.settled) == ([], True)
     assert result.reached["outcome: undeliverable (no_robot)"]
