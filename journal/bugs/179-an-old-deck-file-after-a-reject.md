@@ -26,7 +26,7 @@ In `tests/runtime/test_transfers_with_two_faults.py`, from `test_an_old_deck_fil
 The deck file has one more field, and an `orderId` is 17 characters longer at most. A vehicle that is switched off with its robot, and so forgets its `orderId`, rejects its parcel unless it reports a `loadId`.
 So does one that is upgraded with a parcel aboard. A transfer that such a power cut interrupts can end `unconfirmed`.
 
-One case is left to the operator ([hardware](../../docs/hardware.md#transfers-with-the-stand-ins)). A vehicle with no sensor that has also forgotten its last lift can't be told from a new one, if its old file names no parcel, or is from its first pick after a power-on.
+One case was left, until [234](234-a-vehicle-that-has-forgotten-its-orders.md). A vehicle with no sensor that had also forgotten its last lift could not be told from a new one, if its old file named no parcel, or was from its first pick after a power-on.
 
 ## What was tried and failed
 Distrusting those two files as well failed with the virtual AGV. It reports no `loads` until its first pick, so it was sent to a reject lane, where its drop of nothing kept failing.
@@ -46,3 +46,6 @@ And the reject of a parcel from before a restart is not reported, since it may h
 
 `tests/runtime/test_bench_vehicle.py` has both ways, which fail without this. The cost is one more field in the file. And a bench robot that restarts 270 s or more after a pick,
 or is upgraded with a parcel aboard, rejects that parcel. A wall clock that is set back with the file defeats the rule: that is bug 228, which is [open](../../README.md#known-issues).
+
+An attack on that found [278](278-a-bench-robot-vouches-for-an-old-file.md), and [279](279-a-bench-robot-restarts-in-a-long-split.md), which is open. With 234, 238 and 278 mended, 321 random stories gave no false outcome.
+They had benches and vehicles with and without sensors, deck files of any age, power cuts, crashes of both stations, splits and lost signals.

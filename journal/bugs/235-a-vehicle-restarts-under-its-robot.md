@@ -17,3 +17,6 @@ That task ends `unconfirmed`.
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+It missed a second restart: [282](282-a-vehicle-restarts-twice.md).

@@ -24,4 +24,5 @@ A wait that any visit renews was not tried, since a robot at a jammed belt would
 ## Attempt to break it
 Cancels, redirects and changes of priority that race with `no_robot`, a drained station, and priority 0 on a belt that is kept full at 9 all gave true answers.
 A high priority at another belt did not ([244](244-a-priority-starves-another-belt.md)), nor an emergency stop ([240](240-an-unseen-emergency-stop.md)), a scan at a restart ([242](242-a-scan-misses-a-parcel-at-a-restart.md)) or a resumed loading ([243](243-a-loading-is-resumed-for-ever.md)).
-The checker would have excused the first two: it asks only that no robot took a parcel from that belt for an hour.
+The checker would have excused the first two: it asked only that no robot took a parcel from that belt for an hour.
+It now asks more ([281](281-the-checker-excuses-any-no-robot.md)).
