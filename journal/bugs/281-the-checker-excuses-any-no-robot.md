@@ -12,7 +12,8 @@ And there is no excuse if a robot fetched a parcel that came over half an hour l
 That last rule is not applied to a fleet with batteries, nor to a robot whose lift has ever failed.
 
 ## Test
-The last four tests of `tests/checker/test_undeliverable.py`. They fail without the fix.
+The tests from `test_time_in_which_the_ledger_cannot_commit_is_no_part_of_that_hour` on, in `tests/checker/test_undeliverable.py`. They fail without the fix.
+81 fuzz seeds from 200,000,000 on, with robots or radios that fail for good, still pass. 20 of them end a task `no_robot`.
 
 ## Cost
 A history's `start` has one more field, `standstill_max_s`.
