@@ -28,6 +28,7 @@ from audit.site.stories import STORIES, Stage
 SLOW_FIRST = (
     "random-faults",
     "random-records",
+    "clocks-jump",
     "belt-forgets",
     "no-descriptors",
     "slow-disks",

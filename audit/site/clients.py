@@ -35,14 +35,20 @@ def send(
     token: str | None = None,
     timeout: float = 6,
     op: str | None = None,
+    over: http.client.HTTPConnection | None = None,
     **notes: Any,
 ) -> tuple[int, Any, str | None]:
-    """Returns the status (0 if none came), the body and the stamp. It is recorded only if it has an `op`."""
+    """Returns the status (0 if none came), the body and the stamp. It is recorded only if it has an `op`.
+
+    It has a connection to itself, unless it goes `over` one that is to be kept open.
+    """
     began, status = site.now(), 0
     answer: Any = {}
     heard: Any = {}
     auth = {} if token == "" else {"Authorization": f"Bearer {token or site.token}"}
-    connection = connect(site, station, timeout)
+    connection = over or connect(site, station, timeout)
+    if connection.sock:
+        notes["was_open"] = True
     try:
         payload = body if body is None or isinstance(body, str) else json.dumps(body)
         connection.request(method, path, payload, auth | (headers or {}))
@@ -57,7 +63,7 @@ def send(
             answer = {"bytes": len(text), "barcodes": text.count(MARK)}
     except (OSError, http.client.HTTPException) as error:
         answer = {"error": repr(error)}
-    finally:
+    if not (over and status):
         connection.close()
     if op:
         site.record.add(

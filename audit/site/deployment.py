@@ -83,6 +83,7 @@ class Site:
         robots: int = 4,
         ejects: int = 3,
         hosts: Sequence[int] | None = None,
+        false_clocks: bool = False,
         **rules: Any,
     ) -> None:
         """`hosts` gives the machine of each induct station. Any other node has a machine to itself."""
@@ -98,6 +99,7 @@ class Site:
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         self._rules: list[str] = []
         self._machine = {f"induct-{n}": f"induct-{host}" for n, host in enumerate(hosts or ())}
+        self._false_clocks = false_clocks
         self._lock = threading.RLock()
         _run(
             "ip",
@@ -268,13 +270,27 @@ class Site:
                 command = [*self._namespace(node), *SKERRY, "node", str(self.home(node) / f"{node}.toml")]
                 self.record.add("start", node=node)
                 process = subprocess.Popen(
-                    command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
+                    command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, env=self._env(node)
                 )
                 self.processes[node] = process
                 self._pumps[node] = threading.Thread(
                     target=self._pump, args=(node, process, may_refuse), daemon=True
                 )
                 self._pumps[node].start()
+
+    def _env(self, node: str) -> dict[str, str] | None:
+        if not self._false_clocks:
+            return None
+        if not (link := self.home(node) / "clock").is_symlink():
+            link.symlink_to("0")
+        folders = [str(Path(__file__).parent / "false_clock"), *filter(None, [os.getenv("PYTHONPATH")])]
+        return {**os.environ, "PYTHONPATH": os.pathsep.join(folders), "CLOCK_ERROR": str(link)}
+
+    def set_clock(self, node: str, error_s: float) -> None:
+        """On a site with `false_clocks`. The error is the target of a link, since that changes at once."""
+        (link := self.home(node) / "clock.new").symlink_to(str(error_s))
+        link.replace(self.home(node) / "clock")
+        self.record.add("clock", node=node, error_s=error_s)
 
     def _pump(self, node: str, process: subprocess.Popen[str], may_refuse: bool) -> None:
         last = ""

@@ -195,6 +195,18 @@ class Warehouse:
                             parcel, station, newest=dice.random() < 0.3, name_station=dice.random() < 0.8
                         )
 
+    def keep_connection(self, station: str) -> None:
+        """One more client, which submits, reads and cancels over one connection for as long as that lasts."""
+
+        def use() -> None:
+            writer, kept = Writer(self), {"over": connect(self.site, station, 6)}
+            while not self.quiet.wait(0.5):
+                self.note(parcel := self.parcel(station))
+                for request in (parcel.submit(), parcel.look_up(station), parcel.cancel()):
+                    writer.insist(request | kept)
+
+        self._spawn(use)
+
     def _survey(self, dice: random.Random) -> None:
         while not self.quiet.wait(1):
             owner, other = (dice.choice(sorted(self.site.urls)) for _ in range(2))

@@ -230,3 +230,23 @@ def test_a_parcel_stays_on_its_belt_if_the_decks_file_is_lost_in_its_lift(lost_a
     events = record([PICK, OLD_DECK | {"t": lost_at}, refusal], "undeliverable", "unconfirmed")
     events[1]["rules"]["queue"] = 1
     assert ("C5" in broken(events)) == found
+
+
+@pytest.mark.parametrize(("was_open", "found"), [(False, set()), (True, {"B9"})])
+def test_a_node_with_no_descriptors_must_answer_on_the_connections_that_it_has(was_open, found):
+    events = [
+        line(20, "descriptors", node="induct-0", taken=True),
+        request(25, "read", 0, {}, was_open=was_open),
+        line(30, "descriptors", node="induct-0", taken=False),
+    ]
+    assert broken(delivery() + events) == found
+
+
+@pytest.mark.parametrize(("until", "found"), [(24, set()), (26, {"C25"})])
+def test_a_station_that_can_save_may_not_put_an_answer_off(until, found):
+    events = [
+        line(19, "unsettled"),
+        request(25, "read", 503, {}, task="Q#1@0", **PROBLEM),
+        line(27, "could_save", t0=20, until=until, station="induct-0"),
+    ]
+    assert broken(delivery() + events) == found

@@ -237,3 +237,14 @@ def test_a_mirrors_404_stops_a_late_copy_at_a_station_that_was_cut_off() -> None
     late = site.ask(HOME, "submit", P, stamp=sent_with).code
     assert (told.code, late) != (StatusCode.NOT_FOUND, StatusCode.SAVED), "the task is saved after its 404"
     assert told.detail == NOT_SAVED_SO_FAR
+
+
+@known_issue(275, "a mirror waits for the station's word, though that has been given and committed")
+def test_a_mirror_repeats_the_404_of_its_dead_station() -> None:
+    site = FakeSite(6, robots=0)
+    assert bare(site, "read", HOME, "p") is StatusCode.NOT_FOUND
+    site.run(5)
+    site.crash(HOME)
+    site.run(30)
+    told = site.ask(FIRST, "read", HOME, "p", stamp=BARE)
+    expect(told.code is StatusCode.NOT_FOUND, told.detail)

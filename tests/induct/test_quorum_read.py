@@ -470,6 +470,21 @@ def test_a_delivery_that_its_carrier_reported_gets_its_time_from_the_receipt() -
     assert site.status("p").ended_at
 
 
+@known_issue(273, "a delivery is told with no time, and later with one")
+def test_a_delivery_that_its_carrier_reported_reads_the_same_once_the_receipt_has_come() -> None:
+    site = FakeSite(inducts=1)
+    site.submit("p")
+    site.fate = lambda point: (
+        math.inf if site.delivered and (point.node, point.what) == (EJECT, "wire") else 0.0
+    )
+    site.run(120)
+    told = site.status("p")
+    site.fate = on_time
+    site.run(30)
+    assert site.outcome("p") == "delivered"
+    expect(told.state is not State.DELIVERED or site.status("p") == told, "an outcome has changed")
+
+
 def test_a_mirror_that_lags_does_not_take_the_time_of_a_delivery_back() -> None:
     site = delivered_by_its_carriers_word(FIRST)
     site.parted = {frozenset((EJECT, station)) for station in site.inducts if station != FIRST}

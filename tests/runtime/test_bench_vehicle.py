@@ -86,3 +86,13 @@ def test_a_clock_that_is_set_back_with_the_file_gives_no_false_outcome(monkeypat
     site.run(60)
     assert site.places["P"] == "reject"
     expect(site.outcome("P") != "delivered", "a rejected parcel reads delivered")
+
+
+@known_issue(274, "a bench vehicle can't tell a file that it kept from an old one")
+def test_a_short_restart_after_a_wait_for_the_chute_costs_no_parcel(monkeypatch):
+    site = Site(monkeypatch)
+    site.crash(EJECT, for_s=PATIENCE_S - 4)
+    site.deck_after(PATIENCE_S - 5)
+    assert site.places["P"] == 0
+    site.crash(0, for_s=8)
+    expect(site.follow("P") == ["delivered"], "the parcel went to a reject lane")

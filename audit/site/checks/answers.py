@@ -215,10 +215,9 @@ def check_answers(judge: Judge) -> None:
                 None,
                 event,
             )
-        running = (
-            not judge.out(event["at"], event["t0"] - 3, t + 1, ["dead", "paused", "no descriptors"])
-            and event["at"] in judge.outages
-        )
+        # A node with no descriptors can accept no connection, but must answer on those that it has.
+        excuses = ["dead", "paused"] + ["no descriptors"] * (not event.get("was_open"))
+        running = not judge.out(event["at"], event["t0"] - 3, t + 1, excuses) and event["at"] in judge.outages
         if running and not judge.stalled(event["t0"], t) and event.get("promise") != "R1":
             judge.case(
                 "B9",
@@ -249,6 +248,12 @@ def check_availability(judge: Judge) -> None:
             judge.case(
                 "C25", event["status"] != 503, event["t"], f"on a whole site, {said}", task.name, event
             )
+        if any(
+            one["station"] == event["at"] and one["t0"] <= event["t0"] and event["t"] <= one["until"]
+            for one in judge.of["could_save"]
+        ):
+            text = f"it could save, but {said}"
+            judge.case("C25", event["status"] != 503, event["t"], text, task.name, event)
         for episode in dead if hosts >= 5 else ():
             if (
                 episode["t0"] + 5 < event["t0"]
@@ -264,7 +269,9 @@ def check_availability(judge: Judge) -> None:
                         task.name,
                     )
                 elif (
-                    task.induct in episode["nodes"] and event["status"] != 422 and task.saved_by < event["t0"]
+                    task.induct in episode["nodes"]
+                    and event["status"] != 422
+                    and (task.saved_by < event["t0"] or not task.saved)
                 ):
                     judge.case(
                         "C16",

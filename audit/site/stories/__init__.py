@@ -4,6 +4,7 @@ A story only acts. What it shows is for the checks to say, from the record.
 """
 
 from audit.site.stories import (
+    clocks,
     disks,
     late_copies,
     operations,
@@ -11,6 +12,7 @@ from audit.site.stories import (
     random_faults,
     reads,
     records,
+    refusals,
     shortages,
     strangers,
     transfers,
@@ -21,6 +23,7 @@ from audit.site.stories.stage import STORIES, Stage
 __all__ = [
     "STORIES",
     "Stage",
+    "clocks",
     "disks",
     "late_copies",
     "operations",
@@ -28,6 +31,7 @@ __all__ = [
     "random_faults",
     "reads",
     "records",
+    "refusals",
     "shortages",
     "strangers",
     "transfers",

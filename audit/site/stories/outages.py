@@ -5,7 +5,8 @@ import threading
 import time
 from typing import Any
 
-from audit.site.stories.stage import Stage, inducts, need, story
+from audit.site.clients import Parcel
+from audit.site.stories.stage import Stage, inducts, need, read_everywhere, story
 
 
 def _eject_away(stage: Stage, share: float, how: str) -> None:
@@ -128,3 +129,55 @@ def no_robot_comes(stage: Stage) -> None:
 @story()
 def no_robot_ever_comes(stage: Stage) -> None:
     _no_robot(stage, no_robot_s=stage.timers["give_up_s"] + 40)
+
+
+def _on_its_way(stage: Stage, stations: int) -> Parcel:
+    """The only robot has just left the berth with a parcel for the farthest chute."""
+    _, warehouse, writer = stage.open(stations, robots=1)
+    parcel = stage.save(writer, "induct-0", "eject-2")
+    need(warehouse.wait_for(parcel, ["picked_up"]), "no pickup")
+    return parcel
+
+
+@story()
+def carrier_restarts_late(stage: Stage) -> None:
+    """A chute is away for less than `give_up_s`, and then the robot that waits for it, within `grace_s`."""
+    _on_its_way(stage, 1)
+    site, give_up_s = stage.site, stage.timers["give_up_s"]
+    with stage.episode("an eject station is away", ["eject-2"]):
+        site.kill("eject-2")
+        time.sleep(0.85 * give_up_s)
+        site.kill("robot-0")
+        site.start("eject-2")
+    time.sleep(0.15 * give_up_s)
+    site.start("robot-0")
+    stage.settle()
+
+
+@story()
+def carrier_restarts_in_a_split(stage: Stage) -> None:
+    """No ledger can commit, and a loaded robot is off for longer than its patience."""
+    _on_its_way(stage, 6)
+    site = stage.site
+    with stage.episode("a long split"):
+        site.kill("robot-0")
+        site.cut(inducts(0, 1, 2), inducts(3, 4, 5))
+        time.sleep(site.rules["give_up_s"] + 2)
+        site.start("robot-0")
+        time.sleep(20)
+    stage.settle()
+
+
+@story()
+def carrier_reports_first(stage: Stage) -> None:
+    """A chute's station is cut from the ledger in a drop, so that only the robot can tell of it at first."""
+    parcel = _on_its_way(stage, 3)
+    site, dropped = stage.site, threading.Event()
+    site.on_lift = lambda *_: dropped.set()
+    with stage.episode("a receipt is held up"):
+        need(dropped.wait(40), "no drop")
+        site.cut(["eject-2"], site.nodes("induct"))
+        stage.warehouse.wait_for(parcel, seconds=30)
+        read_everywhere(stage, parcel)
+    stage.settle()
+    read_everywhere(stage, parcel)

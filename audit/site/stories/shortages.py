@@ -28,6 +28,8 @@ def no_descriptors(stage: Stage) -> None:
     time.sleep(4)
     for keys_change in (False, True, True):
         nodes = [stage.dice.choice(site.nodes(kind)) for kind in ("induct", "eject", "robot")]
+        warehouse.keep_connection(nodes[0])
+        time.sleep(2)
         with stage.episode("no descriptors", nodes):
             for node in nodes:
                 site.take_descriptors(node, True)
