@@ -2,7 +2,7 @@
 
 ## How it showed
 In the site audit's `no-such-task-at-mirrors`, a station of six answers 429 and then 404 for a barcode, and its five mirrors answer 404. The station is killed.
-Each mirror then gave 503 for that barcode, against C16, though a token with only the role `read` still got 404. No answer was wrong. It was the same at 7669aca.
+Each mirror then gave 503 for that barcode, against C16, though a token with only the role `read` still got 404. No answer was wrong. It was the same at 7669aca. At 17072dd the story broke nothing.
 The audit had missed it, since it asked for an answer only about saved tasks.
 
 ## Cause
