@@ -1,6 +1,6 @@
 # 99. Auditing the bug fixes, and what they cost
 
-`python -m audit.site` was run four times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
+`python -m audit.site` was run five times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
 Stories were added between the runs, so the counts are not of the same cases.
 
 | | commit | sites | requests | promises broken, of 64 that it judges |
@@ -9,7 +9,7 @@ Stories were added between the runs, so the counts are not of the same cases.
 | second | 82b5f1a and 2fab046 | 96 | 110,133 | 14 |
 | third | efcca47 | 66 | 89,947 | 4 |
 
-These are the failed cases of each promise that had one in the first three. The fourth is [below](#the-fourth-run). B4, B14, B15 and S5 are not judged on such a site.
+These are the failed cases of each promise that had one in the first three. The [fourth](#the-fourth-run) and the [fifth](#the-fifth-run) are below. B4, B14, B15 and S5 are not judged on such a site.
 
 | promise | first | second | third | cases judged in the third |
 | --- | --- | --- | --- | --- |
@@ -76,6 +76,30 @@ The README listed all but four. These are the smallest stories that showed those
 - **227. A station that gets back an old `.belt` file during a lift doesn't learn that the parcel has left,** until it is delivered. With `queue = 1` and the chute away, it read `waiting` and answered 429 for all of 15 s. With the file kept it did neither.
 
 `no-robot-ever-comes` needs the setting `no_robot_s`, which that commit lacks, so it could not be set up. `deck-forgets` and `kills-in-changes` broke nothing. No story jams a lift, which the first of bug 179's three ways needs, or makes a wall clock jump.
+
+## The fifth run
+It judged commit 15cad5e: 119 sites of 1, 2, 3, 6 and 10 induct stations, 236,745 requests and 3,399 saved tasks, on a busy machine. The audit's own timer never stalled.
+All 74 earlier stories ran with `--seed 501 --seconds 120 --size 6`. The other 45 sites had six new stories, or other sizes, with seeds 601, 602, 603, 606, 607 and 610. Of the 64 promises, 15 had a failed case.
+
+| promise | judged | failed | bug, and its story |
+| --- | --- | --- | --- |
+| B3, B11, C12 | 2,302, 17,706 and 4,507 | 1, 4 and 1 | 79, `lone-station-restored`, whose carrier is paused |
+| B5, B6, B9 | 6,633, 5,006 and 209,838 | 58, 39 and 54 | 225, `slow-disks`, from 0.4 s a sync |
+| C5 | 752 | 1 | none: see below |
+| C8 | 6,798 | 10 | 273 (9), `carrier-reports-first`, `random-faults`, `bad-disks` and `no-descriptors`; 276 (1), `rival-clients` |
+| C16 | 53,875 | 115 | 273 (59); 276 (51); 275 (5), `no-such-task-at-mirrors` |
+| C26, C28 | 30 and 52 | 1 and 1 | 274, `carrier-restarts-in-a-split` and `carrier-restarts-late` |
+| O7, O11, O14 | 915, 1,043 and 1,343 | 6, 1 and 28 | 273 |
+| B10 | 4,273 | 12 | made up of those above |
+
+Four bugs are new: [273](bugs/273-a-delivery-gets-its-time-later.md), [274](bugs/274-a-bench-robot-rejects-a-good-parcel.md), [275](bugs/275-a-mirror-does-not-repeat-a-404.md) and [276](bugs/276-a-cancelled-task-gets-another-priority.md).
+The smallest stories of the first two break nothing at 7669aca, so fixes brought them. None loses a task or gives a false state.
+
+- **The failure of C5 is the check's.** A robot was killed 0.86 s into a lift of 1 s, and its station learnt of the pickup 1.08 s after the restart, so the lift had begun anew. The check adds the two parts up, and took the parcel for gone 0.2 s too soon. It has not been changed.
+- **One story was wrong at first.** `carrier-restarts-late` kept its robot off for longer than `grace_s`, and so lost the parcel at 7669aca too. That site is not counted.
+- **Three checks are stricter.** B9 excuses a node with no descriptors only on new connections, and `no-descriptors` now keeps some open (run on 1 and 3 stations). C16 asks about tasks that don't exist.
+  C25 asks for a 404 or 429 wherever a change of priority can be saved (`refusals-in-outages`, on 1, 2, 3 and 6 stations). Only C16 failed for it.
+- **Wall clocks that jump** by up to 400 days (`clocks-jump`) gave no wrong answer. No story jams a lift.
 
 ## What the fixes cost at full size
 real-burst.toml with seed 101 and `--drain 15`, as real processes on a quiet machine of 32 cores. The two commits took turns, three times each.

@@ -29,6 +29,7 @@ SLOW_FIRST = (
     "random-faults",
     "random-records",
     "clocks-jump",
+    "refusals-in-outages",
     "belt-forgets",
     "no-descriptors",
     "slow-disks",

@@ -549,3 +549,19 @@ class TestOldCopy:
         site.call(HOME, lambda spare, now: spare.requests.cancel("p", now, look))
         site.run(1)
         assert seen == [(200, [])]
+
+
+@known_issue(276, "a priority is changed after a cancel that the station doesn't yet know to be committed")
+def test_a_cancelled_task_keeps_the_priority_that_a_mirror_has_told() -> None:
+    site = FakeSite(inducts=6, robots=0)
+    site.submit("p")
+    site.run(2)
+    site.send(HOME, "cancel", "p")
+    part(site, HOME)
+    told = site.status("p", FIRST)
+    assert told.state is State.CANCELLED
+    site.send(HOME, "prioritise", "p", 5)
+    site.parted.clear()
+    site.run(10)
+    assert site.outcome("p") == "cancelled"
+    expect(site.status("p").task_request == told.task_request, "a cancelled task has another priority")

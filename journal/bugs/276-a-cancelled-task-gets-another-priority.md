@@ -1,0 +1,20 @@
+# 276. A cancelled task gets another priority (open)
+
+## How it showed
+In the site audit's `rival-clients`, with seed 603 and three stations. A cancel and a change of priority were under way at once. A mirror told the task as `cancelled` with priority 1.
+Then the change to 5 got 200, and every later answer had `cancelled` with priority 5. That breaks C8 and C16. The state and its time never changed.
+
+## Cause
+Not looked into. In the test the station takes the change while its mirrors have the cancel and it hasn't heard so.
+
+## Fix
+None yet.
+
+## Test
+`test_a_cancelled_task_keeps_the_priority_that_a_mirror_has_told` in `tests/induct/test_quorum_read.py`, expected to fail.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing.
