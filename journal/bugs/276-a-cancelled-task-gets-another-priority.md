@@ -5,7 +5,7 @@ In the site audit's `rival-clients`, with seed 603 and three stations. A cancel 
 Then the change to 5 got 200, and every later answer had `cancelled` with priority 5. That breaks C8 and C16. The state and its time never changed.
 
 ## Cause
-Not looked into. In the test the station takes the change while its mirrors have the cancel and it hasn't heard so.
+`set_priority` in `induct/intake.py` doesn't ask whether the row is open, as `set_route` does. So it takes the change while the cancel is written and not yet known to be committed. The test fails at 7669aca too.
 
 ## Fix
 None yet.
