@@ -573,7 +573,6 @@ def test_the_time_of_a_delivery_stands_though_an_earlier_release_left_a_mirror_a
     expect((later := site.status("p")) == told, f"it now ended at {later.ended_at}")
 
 
-@known_issue(276, "a priority is changed after a cancel that the station doesn't yet know to be committed")
 def test_a_cancelled_task_keeps_the_priority_that_a_mirror_has_told() -> None:
     site = FakeSite(inducts=6, robots=0)
     site.submit("p")
@@ -586,4 +585,4 @@ def test_a_cancelled_task_keeps_the_priority_that_a_mirror_has_told() -> None:
     site.parted.clear()
     site.run(10)
     assert site.outcome("p") == "cancelled"
-    expect(site.status("p").task_request == told.task_request, "a cancelled task has another priority")
+    assert site.status("p").task_request == told.task_request
