@@ -1,5 +1,7 @@
 # 279. A bench robot that restarts in a long split of the wire rejects its parcel (open)
 
+The audit found it at the same time, and the README lists it as [274](274-a-bench-robot-rejects-a-good-parcel.md).
+
 ## How it showed
 On the fake site, with a patience of 30 s, a robot waited at a chute that answered it but could reach no ledger. Restarted after 5 s or 20 s, it delivered its parcel. After 40 s or 100 s it rejected it, and the task ended `carrier_lost`.
 

@@ -18,3 +18,5 @@ None.
 ## What was tried and failed
 Commit 6d6a833 had a station list only the head of its belt while it saved a backlog of over 30. On 8 quiet cores, with seed 9301, the longest disagreement was 4.10, 2.87 and 2.54 s with that rule,
 and 4.64, 2.36 and 2.86 s without it. All six runs broke the promise, so the rule was taken out again.
+
+At 203b809, on 16 quiet cores, `scenarios/other/flood.toml` with seeds 8224 to 8229 had longest disagreements of 1.82, **2.68**, 1.42, 1.65, **2.32** and 1.35 s.

@@ -16,6 +16,8 @@ While a station knows of 450 listed parcels, it lists only eight of its own. Tha
 
 All six runs broke promise 3 too. The second row also had the rules of [64](64-a-flood-breaks-promise-3.md) and [65](65-a-fleets-start-breaks-promise-4.md).
 
+At 203b809, on 16 quiet cores, with seeds 8224 to 8229, no promise broke. The merge of `moving-storm.toml` took 1.84, 1.76, 1.65, 1.57, 1.54 and 1.89 s, and that of `other/storm.toml` 1.90, 1.60, 1.42, 1.64, 0.93 and 1.07 s.
+
 ## Test
 `tests/auction/test_admission.py` holds the rule. What is left has a test in `tests/process/test_few_processors.py`, which is expected to fail.
 

@@ -85,7 +85,7 @@ def test_a_parcel_that_is_too_new_to_have_been_rejected_is_delivered(monkeypatch
     assert site.follow("P") == ["delivered"]
 
 
-@known_issue(279, "a robot that has waited at a chute can't tell its file from one from before a reject")
+@known_issue(274, "a robot that has waited at a chute can't tell its file from one from before a reject")
 def test_a_robot_that_restarts_in_a_long_split_of_the_wire_delivers_its_parcel(monkeypatch):
     site = Site(monkeypatch)
     site.deck_after(3)

@@ -27,7 +27,7 @@ _PATIENCE_S = 300.0  # a run waits for it no longer than this
 @dataclass
 class _Wish:
     drained: bool
-    since_s: float  # when it was first asked for, and then when it was acknowledged
+    since_s: float  # when it was first asked for, plus the waits for held requests; then when acknowledged
     acknowledged: bool = False
     judged: bool = False
 
@@ -122,6 +122,7 @@ class DrainOperator:
         if self._now < _PATIENCE_S / 3 and rng.random() < self._late_share:
             late_s = rng.uniform(*rng.choice(LATE_S))
             self._later(late_s, partial(ask, simulation, induct, request, on_late_answer))
+            self._wishes[robot].since_s += WRITE_LIFE_S  # it waits that long, and no station is to blame
             on_answer(None)
         else:
             ask(simulation, induct, request, on_answer)
