@@ -4,7 +4,7 @@
 At 15cad5e, fuzz seed 241000794 said that no station had acknowledged a drain for 60 s, though all served.
 
 ## Cause
-The check was wrong. The fuzzer's operator holds three requests in ten back, to deliver them late. In this seed it held a request of each of fourteen tries in a row. Every request that did arrive got the right answer at once.
+The check was wrong. The fuzzer's operator holds three requests in ten back, to deliver them late. In this seed it held a request of each of fourteen tries in a row. Every request that did arrive got the right answer at once, and one held request got 200, which the operator ignores.
 
 ## Fix
 The five seconds for which the operator waits after a request that it has held back don't count towards the 60.
@@ -13,7 +13,7 @@ The five seconds for which the operator waits after a request that it has held b
 The seed passes. There is no other test.
 
 ## Cost
-None.
+In a seed that holds requests back, a refusal of somewhat over 60 s can now escape. An endless one is still caught. A second reader agreed that the check was wrong.
 
 ## What was tried and failed
 Nothing.
