@@ -437,10 +437,15 @@ def test_the_line_at_a_chute_may_take_a_stuck_lift_for_each_robot(lifts_s: int, 
     assert site.outcome("p") == outcome
 
 
+@pytest.mark.parametrize("has_a_page", [False, True])
 @pytest.mark.parametrize("mishap", ["the clock was set back", "that parcel has been pruned"])
-def test_an_old_disk_brings_back_no_renewed_wait_though_no_time_of_the_pickup_shows_that(mishap: str) -> None:
+def test_an_old_disk_brings_back_no_renewed_wait_though_no_time_of_the_pickup_shows_that(
+    mishap: str, has_a_page: bool
+) -> None:
     is_pruned = mishap == "that parcel has been pruned"
     site = FakeSite(late=[0], no_robot_s=100.0, retention_s=10.0 if is_pruned else HOUR_S)
+    if has_a_page:  # of refusals (bug 298)
+        assert site.ask(HOME, "cancel", "nothing").code == 404
     assert (site.submit("p"), site.submit("q")) == (StatusCode.SAVED, StatusCode.SAVED)
     site.restart(HOME)
     site.run(90)

@@ -179,15 +179,17 @@ def test_a_vehicle_without_a_sensor_that_restarts_in_a_pick_is_not_told_to_pick_
     assert (carrier.hear(), carrier.decks[-1]) == ([], UNKNOWN_PARCEL)
 
 
-def test_nor_is_one_that_had_no_order_id_to_forget():
-    """Bug 282. It has restarted once before, and no state has shown the pick."""
+@pytest.mark.parametrize("robot_is_paused", [False, True])
+def test_nor_is_one_that_had_no_order_id_to_forget(robot_is_paused):
+    """Bugs 282 and 299. It has restarted once before, and no state has shown the pick."""
     carrier = Carrier(Deck(last_lift="6"))
     carrier.hear(orderId="to-0-1.6")
     carrier.hear()
     carrier.vehicle._begin(Deck(PARCEL, PICK, PICK.cell))
     assert carrier.hear()[-1].startswith("pick")
     carrier.pilot.on_lost()
-    carrier.vehicle.drain()
+    if not robot_is_paused:
+        carrier.vehicle.drain()
     assert (carrier.hear(), carrier.decks[-1]) == ([], UNKNOWN_PARCEL)
 
 
