@@ -24,7 +24,7 @@ _WRITE_EVERY_S = 5.0
 class _Waits(Struct, frozen=True):
     on_belt_s: dict[str, tuple[float, float]] = {}  # with no robot in sight, and otherwise
     off_belt_s: dict[str, float] = {}
-    newest: int = 0  # the highest position in the ledger
+    newest: int = 0  # the highest position of a task in the ledger
     unpicked: tuple[str, ...] = ()  # of all its open tasks, inherited or not
 
 
@@ -82,7 +82,7 @@ class InheritedWaits:
         elif now >= self._write_at:
             self._write_at = now + _WRITE_EVERY_S
             on_belt_s = {task: (parcel.unvisited_s, parcel.put_off_s) for task, parcel in on_belt.items()}
-            noted = rows.values() if on_belt else ()
+            noted = [row for row in rows.values() if not row.is_page] if on_belt else []
             newest = max((row.position for row in noted), default=0)
             unpicked = tuple(row.task for row in noted if row.open and not row.picked)
             self._store.write(self._ledger.owner, _Waits(on_belt_s, self.off_belt_s, newest, unpicked))
