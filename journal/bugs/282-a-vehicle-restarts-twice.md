@@ -17,3 +17,6 @@ If only the order was lost, that task ends `unconfirmed` too.
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+A paused robot missed the silence ([299](299-a-paused-robot-repeats-a-pick.md)).

@@ -17,3 +17,6 @@ A station that is merely retired, and is left running, offers a damaged ledger o
 
 ## What was tried and failed
 Nothing. A sequencer that had heard of no retirement at all did not show the bug.
+
+## Attempt to break it
+On nine stations, four that were written off had all their batches answered. One that was merely retired later went on offering its rows to the damaged ledgers, as `docs/ledger.md` says.

@@ -17,3 +17,6 @@ The outcome of the first task is not told again. It had read 404 in between.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+The repeat was submitted at 13 moments from 0 to 8 s after the cut healed, and once as a second attempt. Each answer still stood a minute later.

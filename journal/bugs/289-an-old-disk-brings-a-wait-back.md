@@ -17,3 +17,6 @@ The record has other fields. One of the earlier form is read, and at worst begin
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A page of refusals defeated it ([298](298-a-page-brings-an-old-wait-back.md)).

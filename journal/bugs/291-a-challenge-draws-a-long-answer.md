@@ -17,3 +17,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Keys of 0 to 39 bytes, with five kinds of request, raised nothing and drew no answer that was too long.

@@ -17,3 +17,6 @@ None.
 
 ## What was tried and failed
 Nothing was run. Asking every station would take 5 s for each in a true outage.
+
+## Attempt to break it
+With the real transport, two dead addresses and a third that answered 401, the token was refused.

@@ -468,3 +468,20 @@ def test_a_task_ends_though_its_station_keeps_restarting_in_loadings_that_come_t
     assert site.submit("p") is StatusCode.SAVED
     keep_restarting(site, 10)
     assert site.outcome("p") == "no_robot"
+
+
+@known_issue(300, "it tries to write only once, when the parcel is in doubt")
+@pytest.mark.parametrize(("verb", "change"), [("prioritise", 5), ("redirect", OTHER_EJECT)])
+def test_a_change_in_a_loading_that_comes_to_nothing_is_made_once_the_parcel_is_back(
+    verb: str, change: int
+) -> None:
+    site = FakeSite()
+    belt, ordered_at = site.hardware[HOME], []
+    belt.hand_over = lambda *_: not ordered_at.append(site.now)
+    belt.result = lambda _: Transfer.NOT_MOVED if site.now > ordered_at[0] + 0.5 else Transfer.IN_DOUBT
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(20, until=lambda: ordered_at)
+    site.pause(0)
+    first = site.ask(HOME, verb, "p", change)
+    assert site.ask(HOME, verb, "p", change).code is StatusCode.OK
+    expect(first.code is StatusCode.OK, first.detail)
