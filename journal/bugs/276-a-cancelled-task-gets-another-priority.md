@@ -5,13 +5,13 @@ In the site audit's `rival-clients`, with seed 603 and three stations. A cancel 
 Then the change to 5 got 200, and every later answer had `cancelled` with priority 5. That breaks C8 and C16. The state and its time never changed.
 
 ## Cause
-`set_priority` in `induct/intake.py` did not ask whether the row is open, as `set_route` does. So it took the change while the cancel was written and not yet known to be committed. The test fails at 7669aca too.
+`set_priority` in `induct/intake.py` didn't ask whether the row is open, as `set_route` does. So it took the change while the cancel was written and not yet known to be committed. The test fails at 7669aca too.
 
 ## Fix
-It writes only to a row that is open. The request then gets 409 once the end is committed.
+It asks now. Such a change gets 409 once the cancel is committed.
 
 ## Test
-`test_a_cancelled_task_keeps_the_priority_that_a_mirror_has_told` in `tests/induct/test_quorum_read.py`.
+`test_a_cancelled_task_keeps_the_priority_that_a_mirror_has_told` in `tests/induct/test_quorum_read.py`, which was an expected failure until this fix.
 
 ## Cost
 None.
