@@ -18,3 +18,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+In 896 random races with a cancel, a pickup or `no_robot`, on one to six stations, some with a slow or briefly cut wire, every answer was a true 200 or 409. A loading that comes to nothing is [300](300-a-change-during-a-loading.md).
