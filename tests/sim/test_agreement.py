@@ -93,6 +93,19 @@ def test_a_crowd_of_parked_robots_agrees_on_a_slow_radio():
         expect_agreement(simulation, 12)
 
 
+@known_issue(295, "on a new floor every node starts its gossip afresh, which jams the air")
+def test_a_crowd_on_a_slow_radio_agrees_just_after_a_plan_has_changed_its_floor():
+    rows = [".E" * 6 + ".", *["." * 13] * 7, ".S" * 6 + "."]
+    for seed in (1, 2, 3):
+        toml = f"seed = {seed}\nfleet.robots = 60\nradio.kbit_s = 1000\nburst = [{{at_s = 11, tasks = 5}}]"
+        simulation = frozen_fleet(rows, toml)
+        site = KeyedSite(simulation, later=simulation.fleet_setup.floor.eject_ids[-1:])
+        simulation.start()
+        simulation.run_until(10)
+        site.apply(site.draft)
+        expect_agreement(simulation, 18)
+
+
 def test_the_fleet_agrees_while_a_plan_that_adds_stations_spreads():
     for seed in range(1, 9):
         toml = f"seed = {seed}\nfleet.robots = 30\nburst = [{{at_s = 7.5, tasks = 20}}]"
