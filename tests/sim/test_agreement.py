@@ -93,7 +93,19 @@ def test_a_crowd_of_parked_robots_agrees_on_a_slow_radio():
         expect_agreement(simulation, 12)
 
 
-@known_issue(295, "on a new floor every node starts its gossip afresh, which jams the air")
+def test_no_node_has_to_be_greeted_anew_on_a_new_floor():
+    simulation = frozen_fleet(rows_of("small.map"), "fleet.robots = 30")
+    site = KeyedSite(simulation, later=simulation.fleet_setup.floor.eject_ids[-1:])
+    simulation.start()
+    simulation.run_until(6)
+    unproven = simulation.writer.history().counters["radio_unproven"]
+    site.apply(site.draft)
+    simulation.run_until(9)
+    assert site.counts["adopted a plan in place: robot"] > 0
+    assert simulation.writer.history().counters["radio_unproven"] == unproven
+
+
+@known_issue(295, "on a new floor every node empties its table, and the questions jam the air")
 def test_a_crowd_on_a_slow_radio_agrees_just_after_a_plan_has_changed_its_floor():
     rows = [".E" * 6 + ".", *["." * 13] * 7, ".S" * 6 + "."]
     for seed in (1, 2, 3):

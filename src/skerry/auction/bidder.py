@@ -35,13 +35,13 @@ class DefaultBidder:
         self._started = inf
         self._start()
 
-    def _start(self) -> None:
+    def _start(self, former: Gossip | None = None) -> None:
         """Makes everything that holds a logical time, or is derived from the plan."""
         context, config = self._context, self._config
         self._basis = basis_of_bids(context, self._radio)
         self._table = table = ClaimTable(context.floor, context.recorder.view, context.me)
         self._adverts = adverts = Adverts(context.floor, context.random)
-        self._gossip = gossip = Gossip(context, self._radio, config.gossip, table, adverts)
+        self._gossip = gossip = Gossip(context, self._radio, config.gossip, table, adverts, former)
         self._bundle = Bundle(context, table, adverts, gossip, config.bidding)
         self._planner = Planner(context, self._bundle, adverts, gossip, config)
         self._review_s = self._renew_s = 0.0
@@ -68,7 +68,7 @@ class DefaultBidder:
         if self._basis != basis_of_bids(self._context, self._radio):
             floor = self._context.floor
             self._table.clear()
-            self._start()
+            self._start(self._gossip)
             self._availability = None
             self.goal = self.goal if self.goal in floor.induct_ids else None
             self.charger = self.charger if self.charger in floor.chargers else None

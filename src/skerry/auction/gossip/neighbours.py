@@ -58,6 +58,10 @@ class Neighbours:
         self._relays_heard: dict[NodeId, float] = {}
         """When a frame of any kind was last heard from each relay."""
 
+    def set_rate(self, kbit_s: float) -> None:
+        """The node's share follows at its next hello."""
+        self._airtime_bytes_s = kbit_s * 125 * self._config.airtime_share
+
     def on_relay_heard(self, sender: NodeId, now: float) -> None:
         self._relays_heard[sender] = now
 
