@@ -17,3 +17,6 @@ None.
 
 ## What was tried and failed
 Nothing failed.
+
+## Second reading
+The excuse also covered an absence that had ended long before the decision. It now counts only one that lasts until then.

@@ -96,6 +96,10 @@ def test_a_vehicle_says_no_more_of_a_lift_that_it_has_given_up(until_s: int, bro
 OTHER_WORK = Agreed("b", 0, INDUCT, t=25)
 
 
+def test_an_absence_that_ended_long_before_excuses_no_loading() -> None:
+    assert loading(OTHER_WORK, *crashed(0, 60, 90), read_s=300) == UNCONFIRMED | FETCHABLE
+
+
 @pytest.mark.parametrize("gone", [(Flat(0, t=60),), crashed(0, 60, 200), paused(0, 60, 200)])
 def test_a_vehicle_with_other_work_may_be_gone_before_it_is_back_for_a_loading(
     gone: tuple[Event, ...],

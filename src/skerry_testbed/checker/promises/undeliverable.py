@@ -180,7 +180,7 @@ class UndeliverableCauses:
         never_picked, no_sensor = loading and lifted == math.inf, any(f.kind == "no_sensor" for f in faults)
         if never_picked and no_sensor:
             return True  # it has restarted, and nothing bears out its record that it lifted nothing
-        gone = common(asking, self._gone(agreed.robot))
+        gone = common(asking, [span for span in union(self._gone(agreed.robot)) if span[1] >= self._since])
         if never_picked and covered_s(gone, self._other_work_from(agreed), self._by) >= self._patience_s:
             return True  # it had put this loading off, and was then flat or stopped for the whole wait
         # Wherever it has been pushed, an empty deck bears out a record of a pick that is still to be made.
