@@ -1,6 +1,6 @@
 # 99. Auditing the bug fixes, and what they cost
 
-`python -m audit.site` was run five times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
+`python -m audit.site` was run six times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
 Stories were added between the runs, so the counts are not of the same cases.
 
 | | commit | sites | requests | promises broken, of 64 that it judges |
@@ -9,7 +9,7 @@ Stories were added between the runs, so the counts are not of the same cases.
 | second | 82b5f1a and 2fab046 | 96 | 110,133 | 14 |
 | third | efcca47 | 66 | 89,947 | 4 |
 
-These are the failed cases of each promise that had one in the first three. The [fourth](#the-fourth-run) and the [fifth](#the-fifth-run) are below. B4, B14, B15 and S5 are not judged on such a site.
+These are the failed cases of each promise that had one in the first three. The [fourth](#the-fourth-run), the [fifth](#the-fifth-run) and the [sixth](#the-sixth-run) are below. B4, B14, B15 and S5 are not judged on such a site.
 
 | promise | first | second | third | cases judged in the third |
 | --- | --- | --- | --- | --- |
@@ -100,6 +100,23 @@ The smallest stories of the first two break nothing at 7669aca, so fixes brought
 - **Three checks are stricter.** B9 excuses a node with no descriptors only on new connections, and `no-descriptors` now keeps some open (run on 1 and 3 stations). C16 asks about tasks that don't exist.
   C25 asks for a 404 or 429 wherever a change of priority can be saved (`refusals-in-outages`, on 1, 2, 3 and 6 stations). Only C16 failed for it.
 - **Wall clocks that jump** by up to 400 days (`clocks-jump`) gave no wrong answer. No story jams a lift.
+
+## The sixth run
+It judged commit 36611e2: 84 sites, 148,865 requests and 2,170 saved tasks, on a busy machine. The audit's own timer never stalled.
+All 80 stories ran once with `--seed 701 --seconds 120 --size 6`, and `random-faults` also at sizes 1, 2, 3 and 10. Of the 64 promises, 14 had a failed case. It found no new bug in Skerry.
+
+| promise | judged | failed | bug, and its story |
+| --- | --- | --- | --- |
+| B3, B11, C12 | 1,468, 3,543 and 2,899 | 1, 4 and 1 | 79, `lone-station-restored` |
+| B5, B6, B9 | 3,502, 2,718 and 138,960 | 65, 43 and 67 | 225, `slow-disks` |
+| C8, O7, O11 | 4,340, 601 and 640 | 7, 2 and 1 | 273, `carrier-reports-first`, `no-descriptors` and `random-faults` at every size but 3 |
+| C16 | 37,438 | 36 | 273 (31); 275 (5), `no-such-task-at-mirrors` |
+| C26, C28 | 19 and 47 | 1 and 1 | 274, `carrier-restarts-in-a-split` and `carrier-restarts-late` |
+| O15 | 1,272 | 2 | none: see below |
+| B10 | 2,738 | 8 | 273 (7); 79 (1) |
+
+**The failures of O15 are the story's,** `random-faults` at sizes 2 and 3. It gave induct-0 a new key, which `skerry plan apply` refuses on so small a site without `--accept stop:induct-0`. The key stayed in the draft, so every later `apply` was refused too.
+In the end the story started a node that it had added only to the draft, and that node exited with status 2 and said why. The story has not been changed. At sizes 1, 2 and 3 this run therefore judged no `apply` that took effect under faults.
 
 ## What the fixes cost at full size
 real-burst.toml with seed 101 and `--drain 15`, as real processes on a quiet machine of 32 cores. The two commits took turns, three times each.
