@@ -111,7 +111,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [91](91-auditing-the-rewrite.md) The rewritten system, audited at full size and by a careless operator.
 - [92](92-review.md) A review by reading: five bugs, and the checks that had become more lenient.
 - [93](93-auditing-late-requests-and-changes.md) Late requests, old disks and an operator who is cut off, audited on real sites.
-- [99](99-auditing-the-bug-fixes.md) Three audits of the bug fixes, and what the fixes cost.
+- [99](99-auditing-the-bug-fixes.md) The audits of the bug fixes, and what the fixes cost.
 
 **The code**
 - [94](94-one-vocabulary.md) One vocabulary and two packages, with a table of old and new names.

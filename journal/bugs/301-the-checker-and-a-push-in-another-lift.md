@@ -17,3 +17,5 @@ None.
 
 ## What was tried and failed
 Nothing was run.
+
+At 36611e2, seed 242000534 fails in what looks like the same way: a vehicle that was moved in a lift, and a loading that was never made. It has not been traced.
