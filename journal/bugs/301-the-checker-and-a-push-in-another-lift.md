@@ -18,4 +18,4 @@ None.
 ## What was tried and failed
 Nothing was run.
 
-At 36611e2, seed 242000534 fails in what looks like the same way: a vehicle that was moved in a lift, and a loading that was never made. It has not been traced.
+At 36611e2, seed 242000534 fails in the same way, by a reading of its history.

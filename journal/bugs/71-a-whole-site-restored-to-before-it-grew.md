@@ -34,6 +34,7 @@ A majority of the eject stations as witnesses, in bug 4, which leaves this case.
 ## With an emptied eject station
 Fuzz seeds 240 and 300026787 restore the first induct station while the only eject station comes back with an empty disk and its first plan file. A saved task then reads 404, and a delivered one `picked_up`.
 Seed 240 is in the fixed sample of `tests/fuzz/test_backup_operator.py`. It came to tell this story when other fixes changed its history, and is now judged apart, as an expected failure.
+That makes the sample less strict, though the test was right and the system wrong. The same story, staged at 7669aca, goes wrong there too.
 
 The argument above doesn't cover this case, since an eject station can tell that its disk is empty. **A fix is left to try:** it could be no witness until a station that serves has heard it.
 A small site would then need `confirm-plan` if most of its eject stations got new disks while its induct stations were off.

@@ -39,7 +39,8 @@ def test_a_fixed_sample_passes_and_reaches_every_action():
 @known_issue(71, "an eject station with an empty disk and its first plan file vouches for that plan")
 def test_a_first_station_is_restored_while_the_only_eject_station_is_on_an_empty_disk():
     failures = trial_of(SHOWS_BUG_71).failures
-    assert {failure.clause for failure in failures} <= {"lost", "not final"}
+    known = ("(not final) at 98.516 s: P000000", "(lost) at 98.516 s: P000003")
+    assert all(any(one in failure.story for one in known) for failure in failures)
     expect(not failures, [failure.story for failure in failures])
 
 
