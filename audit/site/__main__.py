@@ -140,6 +140,9 @@ def main(arguments: list[str] | None = None) -> int:
     parser.add_argument(
         "--story", action="append", choices=list(STORIES), metavar="NAME", help=", ".join(STORIES)
     )
+    # --real-timers checks the timers that a site ships with. What more it finds was not measured. It is off
+    # because one story then takes 7 minutes. Use it after a change to those timers. The runs are in
+    # journal/99-auditing-the-bug-fixes.md.
     parser.add_argument("--real-timers", action="store_true", help="give parcels up after 270 s, and not 50")
     parser.add_argument("--jobs", type=int, default=2 * len(os.sched_getaffinity(0)), help="sites at a time")
     parser.add_argument("--show", type=int, default=2, help="failures to print, for each promise and story")

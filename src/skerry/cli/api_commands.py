@@ -130,6 +130,9 @@ def drain(client: Client, node: str, undo: bool) -> Reply:
 
 @_client_command
 @click.argument("station")
+# --accept-loss lets tasks end although too few of their replicas are left. The gain was not measured. It is
+# off because it can lose saved tasks, and stations that still run behind a cut give their own answers. Use it
+# only when they are switched off for good. See journal/bugs/06-stations-written-off-behind-a-cut.md.
 @click.option(
     "--accept-loss",
     is_flag=True,

@@ -41,6 +41,9 @@ def rotate(change: SiteChange) -> None:
 @keys.command()
 @click.argument("node")
 @site_option
+# --without-old-key makes a key for a node whose present one is not in the folder. There is no gain to
+# measure. It is off because that file, if copied over the machine's, stops the node at the next plan. Use it
+# when the key is lost or kept elsewhere. See journal/bugs/31-commands-keep-what-they-say-they-keep.md.
 @click.option("--without-old-key", is_flag=True, help="The key in use is lost, or stays on its machine.")
 def new(node: str, folder: SiteFolder, without_old_key: bool) -> None:
     """Make a new key for one node, and write its public half into site.toml."""

@@ -51,6 +51,9 @@ site_option = click.option(
     callback=lambda _context, _option, path: SiteFolder(path),
     help="The folder that `skerry init` wrote.",
 )
+# --yes lets a script change a plan. There is no gain to measure. It is off so that a person sees a change
+# before it is signed, since a revocation has no undo. Use it where nobody is there to answer. It accepts no
+# risk: journal/49-one-check-for-every-change.md has the checks, which still apply.
 yes_option = click.option("--yes", is_flag=True, help="Don't ask first.")
 
 

@@ -49,6 +49,9 @@ class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     turn_s: _Amount = 0.0  # for a quarter turn, standing
     berths: Annotated[int, Meta(ge=1, le=64)] = 1  # of an induct station; an eject station has one
     swap_s: _Amount = 0.0  # from one robot's leaving a berth until the next can stand in it
+    # With a battery model, robots charge. A vehicle with 8 m of range then delivered a parcel that needed 15
+    # m, and without one it stopped on the way (journal/47-vehicle-battery.md). It is off because the figures
+    # must come from the vehicles' data sheets. Turn it on for any vehicle that can run down.
     battery: BatteryModel | None = None
 
     @property

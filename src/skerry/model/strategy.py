@@ -116,5 +116,8 @@ class Strategy:
     name: str
     bidder: Callable[[NodeContext, Radio], Bidder]
     auctioneer: Callable[[NodeContext, Radio], Auctioneer]
+    # With relayed reports, 0.08% of living robots were called silent on real-peak.toml, against 45% with
+    # sightings at docks only, for 14.5 bytes a second each (journal/80-robot-status.md). It is off because a
+    # plugin may not relay them. Turn it on in a strategy that does, as the auction has.
     relays_reports: bool = False
     """Whether `Bidder.report` reaches stations. If not, robots are seen only at docks."""

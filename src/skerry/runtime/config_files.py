@@ -78,10 +78,20 @@ class Vda5050(_Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind"
     load_type: str = "EPAL"
     action_parameters: Mapping[str, str | float | bool] = field(default_factory=dict)  # for pick and drop
     empty_percent: Annotated[float, Meta(ge=0, le=90)] = 0.0  # the batteryCharge at which it stops driving
+    # On, it saves a trip to a reject lane each time that the vehicle is switched on. The time that saves was
+    # not measured. It is off because Skerry can't check it, and a loaded vehicle would be taken for empty.
+    # Turn it on if the vehicle has such a sensor. One that fails a drop of nothing, as vda-5050-lib's does,
+    # needs it. See journal/bugs/234-a-vehicle-that-has-forgotten-its-orders.md.
     load_sensor: bool = False  # it reports `loads` whenever it has one, also after a power cut
+    # On, a parcel is still delivered after a power cut of both vehicle and robot, and not rejected. How many
+    # that saves was not measured. It is off because a name that comes again makes one parcel pass for
+    # another. Turn it on only if no name ever does. See journal/bugs/238-a-loads-name-comes-again.md.
     unique_load_ids: bool = False  # no `loadId` ever comes again, as a tote's number or a barcode does
     username: str | None = None
     password_file: Path | None = None
+    # TLS keeps the network from reading or forging the vehicle's orders. Neither its gain nor its cost was
+    # measured. It is off because it needs the broker's certificate. Turn it on if the broker is not on the
+    # vehicle. journal/42-hardware.md is about this driver, and docs/threat-model.md has the risk.
     ca_file: Path | None = None  # TLS to the broker
 
 
@@ -102,6 +112,9 @@ class EjectFile(_Table, frozen=True, kw_only=True):
 class InductFile(EjectFile, frozen=True, kw_only=True):
     radio_interface: str  # this machine's own address on the mesh
     belt_memory: Path
+    # TLS keeps API tokens from being overheard, which is not a gain that was measured. Under a flood it cost
+    # 68 MB against 44 (journal/bugs/35-unbounded-requests.md). It is off because it needs a certificate from
+    # the operator. Turn it on if clients reach the station over a network that others can listen to.
     tls: Tls | None = None
 
 

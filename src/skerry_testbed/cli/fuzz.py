@@ -27,8 +27,16 @@ _SEED = click.IntRange(-LARGEST_SEED, LARGEST_SEED)
 @click.option("--strategy", default=DEFAULT, show_default=True, help="Or cbba, central, or a plugin's name.")
 @click.option("--seed", type=_SEED, help="Replay this seed alone, and keep its history.")
 @click.option("--out", type=click.Path(path_type=Path), help="Where to keep it; by default runs/fuzz-SEED.")
+# --fixed-site shows whether a failure needs a change of the site: seven seeds that were left open finished
+# with it (journal/78-tasks-still-open.md). It is off because it tests less. Use it to narrow a failure down.
 @click.option("--fixed-site", is_flag=True, help="Leave out the operator who changes the site.")
+# --no-late-copies shows whether a failure needs a late request. Its gain was not measured. It is off because
+# it tests less: 3,000 seeds had 18,377 late copies (journal/75-late-requests.md). Use it to narrow a failure
+# down.
 @click.option("--no-late-copies", is_flag=True, help="Deliver no request after its client gave it up.")
+# --run-on tells a slow task from one that never ends, as in journal/bugs/54-a-task-that-no-robot-fetches.md.
+# Its gain was not measured. It is off so that a seed is replayed as it was first judged. Use it when a
+# campaign, which runs open seeds on by itself, prints it.
 @click.option("--run-on", is_flag=True, help="With --seed: give its tasks two hours to end.")
 def fuzz(
     seeds: int,

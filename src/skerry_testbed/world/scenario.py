@@ -92,6 +92,9 @@ class RadioSpec(_Table, frozen=True):
     jitter_ms: Amount = 2.0
     mtu: Annotated[int, Meta(ge=128, le=60_000)] = 1200
     kbit_s: Positive = 6000
+    # "csma" makes frames collide, and loses at most 7% more of them than ns-3 (journal/27-shared-air.md). It
+    # is off because it runs in one process, and so not on several machines. Turn it on to judge a protocol on
+    # a real radio, as the real-* scenarios do.
     mac: Literal["cap", "csma"] = "cap"
 
 
@@ -148,6 +151,9 @@ class Scenario(_Table, frozen=True):
     drain_s: Amount = 900
     floor: FloorSpec = FloorSpec()
     fleet: FleetSpec = FleetSpec()
+    # With batteries, robots run down and charge as on a real floor. With berths, that took 3% of a
+    # simulation's time (journal/24-bodies.md), and the gain in realism was not measured. It is off because it
+    # needs chargers on the map, and one machine. Turn it on to size a fleet or its chargers.
     battery: BatterySpec | None = None
     stations: StationsSpec = StationsSpec()
     radio: RadioSpec = RadioSpec()
