@@ -327,3 +327,19 @@ def test_a_station_that_is_added_after_a_revocation_is_not_waited_for(site, monk
     sock = wire_client.socket.socket()
     monkeypatch.setattr(sock, "sendto", lambda data, to: to[1] in wires and site.sendto(data, to))
     assert [site.run("plan", "apply", "--yes")[0] for _ in range(2)] == [0, 0]
+
+
+def test_a_stopped_site_whose_disks_are_elsewhere_is_not_taken_for_one_that_never_started(site, monkeypatch):
+    monkeypatch.setattr("skerry.admin.new_site.bind_udp", Mock())
+    (site.folder.path / "state/induct-0.db").unlink()
+    for station in site.stations.values():
+        station.hear = lambda *_: None
+    site.run("token", "add", "former", "--role", "submit")
+    assert site.run("plan", "apply", "--yes")[0] == 0
+    site.edit("site.toml", 'role = "submit"', 'role = "read"')
+    status, said = site.run("plan", "apply", "--yes")
+    assert (status, "--accept never-started" in said, site.folder.plan().version) == (1, True, 2)
+    assert [site.run("plan", "apply", "--yes", "--accept", "site-stopped")[0] for _ in range(2)] == [3, 3]
+    site.run("plan", "remove", "induct-2")
+    assert site.run("plan", "apply", "--yes", "--accept", "site-stopped")[0] == 1
+    assert site.run("plan", "apply", "--yes", "--accept", "never-started")[0] == 0

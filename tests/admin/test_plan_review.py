@@ -124,3 +124,13 @@ def test_the_last_token_that_may_submit_is_revoked_only_if_that_is_accepted():
 
     assert risks_of_keeping() == risks_of_keeping("read") == ["no-token"]
     assert risks_of_keeping("submit") == risks_of_keeping("operate") == []
+
+
+def test_a_robot_s_parcel_is_looked_for_at_removed_stations_too_and_in_every_open_state():
+    shrunk, asked = signed(PLAN, **SIX | {"induct_5": False}), []
+    rollout = Rollout(shrunk)
+    for node in shrunk.plan.existing(Kind.INDUCT, Kind.EJECT):
+        rollout.answer(transfer.encode(transfer.stamp_of(shrunk, node, is_reply=True)), print)
+    review(with_new_radio_key(shrunk.plan, [0]), rollout, lambda *question: asked.append(question), ())
+    ((inducts, states, _),) = asked
+    assert id_of("induct-5") in inducts and "waiting" in states

@@ -7,10 +7,11 @@ import pytest
 from click.testing import CliRunner
 
 from skerry.cli import skerry
-from skerry.client import Client, Refused, Unknown
+from skerry.client import Client, Refused, Unknown, outcome_stream
+from skerry.client.api import ANY_REMOVED
 from skerry.client.outcome_stream import ledger_outcomes
 from skerry.model.errors import BadInput
-from skerry.model.tasks import NOT_SAVED_SO_FAR
+from skerry.model.tasks import NOT_SAVED_SO_FAR, STAMP_HEADER
 
 LOST, DOWN = httpx.ReadTimeout("timed out"), httpx.ConnectError("refused")
 
@@ -25,7 +26,9 @@ def answers(monkeypatch):
         answer = answer(request) if callable(answer) else answer
         if isinstance(answer, Exception):
             raise answer
-        return answer if isinstance(answer, httpx.Response) else httpx.Response(answer, json={"detail": "no"})
+        if isinstance(answer, httpx.Response):
+            return answer
+        return httpx.Response(answer, json={"detail": "no"}, headers={STAMP_HEADER: "a stamp"})
 
     monkeypatch.setattr(httpx.Client, "send", send)
     return script
@@ -129,7 +132,16 @@ def test_a_station_that_is_removed_while_a_stream_waits_at_another_does_not_end_
 
 
 @pytest.mark.parametrize(
-    "answer", [500, 502, 504, 408, 307, 202, httpx.Response(429, json={"message": "a gateway's limit"})]
+    "answer",
+    [
+        500,
+        502,
+        504,
+        408,
+        307,
+        202,
+        *(httpx.Response(429, json={key: "a gateway's limit"}) for key in ("message", "detail")),
+    ],
 )
 def test_only_a_station_s_own_refusal_says_that_nothing_changed(hub, answers, answer, tmp_path):
     answers["induct-0"] = answer
@@ -137,3 +149,70 @@ def test_only_a_station_s_own_refusal_says_that_nothing_changed(hub, answers, an
         hub.submit("P", "induct-0", "eject-0")
     words = ["submit", "P", "--induct", "induct-0", "--eject", "eject-0", "--patience", "0"]
     assert CliRunner().invoke(skerry, [*words, "--site", str(tmp_path)]).exit_code == 3
+
+
+def task(induct, state, attempt=1):
+    names = {"id": "P", "uid": f"P#{attempt}@{induct}", "induct": induct, "eject": "eject-0"}
+    return {**names, "state": state, "attempt": attempt, "saved_at": f"2027-01-01T00:00:0{induct[-1]}Z"}
+
+
+def test_a_repeated_change_stays_with_the_attempt_that_its_first_try_meant(hub, answers, tmp_path):
+    newest, cancelled, is_lost = 1, [], True
+
+    def own(request):
+        if request.method == "GET":
+            return httpx.Response(200, json=task("induct-0", "waiting", newest))
+        cancelled.append(attempt := int(request.url.params["attempt"]))
+        return LOST if is_lost else httpx.Response(200, json=task("induct-0", "cancelled", attempt))
+
+    answers["induct-0"] = own
+    words = ["cancel", "P", "--induct", "induct-0", "--patience", "0", "--site", str(tmp_path)]
+    assert "Repeat it with --induct induct-0 --attempt 1" in CliRunner().invoke(skerry, words).output
+    with pytest.raises(Unknown):
+        hub.cancel("P", "induct-0")
+    newest, is_lost = 2, False
+    assert (hub.cancel("P", "induct-0").attempt, set(cancelled)) == (1, {1})
+    assert hub.cancel("P", "induct-0").attempt == 2
+
+
+def test_a_command_does_not_take_an_ended_task_for_one_that_is_being_carried(answers, tmp_path):
+    def holding(name, state):
+        found = httpx.Response(200, json=task(name, state))
+        return lambda request: station(name) if request.url.path == "/v1/station" else found
+
+    list_stations(tmp_path, 0, 1)
+    answers |= {"induct-0": holding("induct-0", "picked_up"), "induct-1": holding("induct-1", "cancelled")}
+    done = CliRunner().invoke(skerry, ["cancel", "P", "--patience", "0", "--site", str(tmp_path)])
+    assert (done.exit_code, "Name one" in done.output) == (2, True)
+
+
+@pytest.mark.parametrize("silent_surveys", [1, 1000])
+def test_a_removed_station_is_not_missed_because_its_holders_were_silent_for_a_moment(
+    answers, tmp_path, monkeypatch, silent_surveys
+):
+    def holder(request):
+        nonlocal silent_surveys
+        if request.url.path == "/v1/station":
+            silent_surveys -= 1
+            return LOST if silent_surveys >= 0 else station("induct-0", ("induct-3", ["induct-0"]))
+        if request.url.path != "/v1/outcomes":
+            return 404
+        event = f"id: 1\ndata: {json.dumps(task('induct-3', 'delivered'))}\n\n"
+        return httpx.Response(200, text=event if request.url.params["induct"] == "induct-3" else "")
+
+    monkeypatch.setattr(outcome_stream, "_RELOAD_S", 0.01)
+    list_stations(tmp_path, 0)
+    answers["induct-0"] = holder
+    if silent_surveys == 1:
+        assert [one.task.induct for one in Client(tmp_path).outcomes(follow=False)] == ["induct-3"]
+        return
+    hub = Client(tmp_path, patience_s=0)
+    assert hub.find("P") == ([], [ANY_REMOVED])
+    with pytest.raises(Unknown, match="removed"):
+        list(hub.outcomes(follow=False))
+
+
+def test_a_station_that_refuses_the_token_is_not_retired_as_dead(hub, answers):
+    answers |= {"induct-0": 200, "induct-3": 401}
+    with pytest.raises(Refused, match="induct-3 may be alive"):
+        hub.retire("induct-3")

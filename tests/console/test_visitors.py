@@ -3,9 +3,11 @@
 import asyncio
 import threading
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import httpx
 
+from skerry.client import Reply
 from skerry.console import site_server
 from skerry.console.server import page_application
 
@@ -85,3 +87,20 @@ def test_a_visitor_costs_no_descriptor_but_that_of_the_connection(monkeypatch):
         return [answer.headers["Content-Type"].partition(";")[0] for answer in answers]
 
     assert asyncio.run(kinds()) == ["text/html", "text/javascript", "application/problem+json"]
+
+
+def test_a_repeated_redirect_of_a_delivered_parcel_is_not_called_a_cancel(monkeypatch):
+    task = {
+        "id": "P",
+        "induct": "induct-0",
+        "eject": "eject-1",
+        "state": "delivered",
+        "attempt": 1,
+        "uid": "P",
+    }
+    hub = MagicMock()
+    hub.__enter__().transport.ask.return_value = Reply(200, task)
+    monkeypatch.setattr(site_server, "Client", lambda *_, **__: hub)
+    door = site_server._Visitors(None, None, hub, MagicMock())
+    answer = door._carry_out(site_server._Redirect("P", "induct-0", 1, "eject-1"), "token", "stamp")
+    assert b"P is delivered." in answer.body

@@ -42,3 +42,15 @@ def test_a_redirect_is_not_refused_because_its_chute_is_given_up_before_the_answ
     answer = site.ask(HOME, "redirect", "p", OTHER_EJECT)
     assert (site.status("p").task_request.eject, site.outcome("p")) == (OTHER_EJECT, "eject_down")
     assert answer.code is StatusCode.OK
+
+
+def test_a_repeated_redirect_is_not_refused_because_the_carrier_has_been_lost_since() -> None:
+    site = FakeSite(late=[0], give_up_s=30.0)
+    site.submit("p")
+    assert site.ask(HOME, "redirect", "p", OTHER_EJECT).code is StatusCode.OK
+    site.start(0)
+    site.run(5)
+    site.crash(0)
+    site.run(400)
+    assert site.outcome("p") == "carrier_lost"
+    assert [site.ask(HOME, "redirect", "p", eject).code for eject in (EJECT, OTHER_EJECT)] == [409, 200]

@@ -7,6 +7,7 @@ import ssl
 from contextlib import suppress
 
 import pytest
+from starlette.requests import Request
 from starlette.responses import PlainTextResponse, StreamingResponse
 
 from skerry.http_server import HttpServer, connection_limits, note_token, server
@@ -30,6 +31,9 @@ async def app(scope, receive, send):
     try:
         if path == "/":
             note_token(scope)
+        if path == "/echo":
+            await PlainTextResponse(await Request(scope, receive).body())(scope, receive, send)
+            return
         while path == "/body" and (await receive()).get("more_body"):
             pass
         if path.startswith(("/slow", "/never")):
@@ -288,3 +292,19 @@ def test_few_connections_may_be_in_their_handshake(monkeypatch):
         assert await rest(oldest) == b""
 
     talk(story, tls=True)
+
+
+@pytest.mark.parametrize("protocol", [b"h2c", b"websocket"])
+@pytest.mark.parametrize(
+    "body",
+    [b"Content-Length: 6\r\n\r\nparcel", b"Transfer-Encoding: chunked\r\n\r\n6\r\nparcel\r\n0\r\n\r\n"],
+)
+def test_a_request_that_offers_another_protocol_keeps_its_body(protocol, body):
+    offer = b"POST /echo HTTP/1.1\r\nHost: a\r\nUpgrade: %s\r\nConnection: Upgrade" % protocol
+
+    async def story(say):
+        reader, _ = await say.connect(offer + b"\r\n" + body + offer + b", close\r\n" + body)
+        assert (await rest(reader)).count(b"\r\n\r\nparcel") == 2
+        assert b" 400 " in await say(b"CONNECT a:1 HTTP/1.1\r\nHost: a\r\n\r\n")
+
+    talk(story)

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import shutil
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from starlette.responses import Response
@@ -11,7 +12,7 @@ from starlette.responses import Response
 from skerry.induct.pending_requests import PendingRequests
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.runtime import induct_process
-from skerry.runtime.api.middleware import AccessMiddleware
+from skerry.runtime.api.middleware import ENDLESS, AccessMiddleware
 from tests.runtime.bench import bench, eventually, skerry
 
 
@@ -49,6 +50,23 @@ def ask(path="/v1/tasks", revoked_during="", doubt=None, host="10.0.0.9"):
 )
 def test_a_token_is_checked_again_before_its_request_acts_and_before_it_is_answered(during, outcome):
     assert ask(revoked_during=during) == outcome
+
+
+@pytest.mark.parametrize("is_endless", [False, True])
+def test_an_answer_that_a_revocation_cuts_short_does_not_pass_for_whole(is_endless):
+    tokens, sent = {"one": ApiToken.of("secret", Role.READ)}, []
+
+    async def route(scope, _, send):
+        scope[ENDLESS] = is_endless
+        await send({"type": "http.response.start", "status": 200})
+        tokens.clear()
+        await send({"type": "http.response.body", "body": b"more", "more_body": True})
+
+    request = {"method": "GET", "path": "/v1/outcomes", "headers": [(b"authorization", b"Bearer secret")]}
+    receive, send = AsyncMock(return_value={"type": "http.request"}), AsyncMock(side_effect=sent.append)
+    middleware = AccessMiddleware(route, tokens, Mock(), "induct-0", str, float, lambda: None)
+    asyncio.run(middleware({"type": "http", **request}, receive, send))
+    assert sent[1:] == [{"type": "http.response.body"}] * is_endless
 
 
 def test_waiting_requests_are_given_up_when_a_plan_revokes_a_token(monkeypatch):

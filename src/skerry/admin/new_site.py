@@ -97,9 +97,9 @@ def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | No
     return folder.write_node_file(node, signed.site, host, at)
 
 
-def has_never_started(folder: SiteFolder) -> bool:
-    """True only where that can be seen from here: every station's address is free on this very machine, and
-    none has a disk yet. Of a station on another machine, silence says nothing."""
+def looks_new(folder: SiteFolder) -> bool:
+    """Every station's address is free on this very machine, and none has a disk in this folder. Of a station
+    on another machine, silence says nothing. One that runs from a copy of the folder can't be seen."""
     try:
         for node, member in folder.plan().plan.existing(Kind.INDUCT, Kind.EJECT).items():
             kind = InductFile if kind_of(node) is Kind.INDUCT else EjectFile

@@ -75,7 +75,14 @@ def _in_words(body: Any) -> str:
 def _change(client: Client, found: Found, action: str, body: dict[str, str] | None = None) -> Reply:
     if isinstance(task := the_one_meant(found), Reply):
         return task
-    return client.transport.insist(task.induct, "POST", task_path(task.id, task.attempt, action), body)
+    reply = client.transport.insist(task.induct, "POST", task_path(task.id, task.attempt, action), body)
+    if reply.unknown:  # by the time of a repeat, the barcode may have come again
+        return Reply.problem(reply.status, f"{reply.detail}. Repeat it with {_options_for(task)}")
+    return reply
+
+
+def _options_for(task: Task) -> str:
+    return f"--induct {task.induct} --attempt {task.attempt}"
 
 
 @_client_command
@@ -162,12 +169,13 @@ def show(found: Found) -> Reply:
 
 def the_one_meant(found: Found) -> Task | Reply:
     """The task that a command is to change. Rather than guess, it gives a refusal."""
-    candidates = [task for task in found.tasks if task.state in _ON_THE_BELT] or found.tasks[:1]
+    carried = [task for task in found.tasks[1:] if task.state is State.PICKED_UP]
+    candidates = [task for task in found.tasks if task.state in _ON_THE_BELT] or found.tasks[:1] + carried
     if found.unanswered or not candidates:
         return _none(found)
     if len(candidates) > 1:
-        places = ", ".join(f"--induct {task.induct} --attempt {task.attempt}" for task in candidates)
-        return Reply.problem(422, f"several wait with this barcode. Name one: {places}")
+        places = ", ".join(map(_options_for, candidates))
+        return Reply.problem(422, f"several tasks have this barcode. Name one: {places}")
     return candidates[0]
 
 

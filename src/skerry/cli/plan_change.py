@@ -21,8 +21,8 @@ from urllib.parse import urlencode
 
 import click
 
-from skerry.admin.new_site import has_never_started
-from skerry.admin.plan_review import Objection, Review, objections_to_completing, review
+from skerry.admin.new_site import looks_new
+from skerry.admin.plan_review import NEVER_STARTED, Objection, Review, objections_to_completing, review
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.client.transport import Transport
@@ -151,9 +151,8 @@ class SiteChange:
         if behind:
             names = ", ".join(map(name_of, behind))
             _fail(UNFINISHED, f"still without it: {names}. See their logs, and run `skerry plan apply`")
-        if (unsafe := _could_allow_what_was_revoked(signed.plan, lacking)) and not has_never_started(
-            self.folder
-        ):
+        is_new_site = NEVER_STARTED in self.accepted and looks_new(self.folder)
+        if not is_new_site and (unsafe := _could_allow_what_was_revoked(signed.plan, lacking)):
             why = f"what was revoked may work until {', '.join(unsafe)} can be given this plan"
             _fail(UNFINISHED, f"{why}. Start or reach them, and run `skerry plan apply`")
 
@@ -177,7 +176,7 @@ class SiteChange:
         return Transport(self.folder.endpoints_file, self.ca, self.patience_s)
 
     def _review(self, draft: Draft) -> Review:
-        new_site = not self._rollout.answering() and has_never_started(self.folder)
+        new_site = not self._rollout.answering() and looks_new(self.folder)
         with blaming(self.folder.draft_file):
             return review(draft, self._rollout, self._find_task, self.accepted, new_site=new_site)
 
@@ -191,6 +190,10 @@ class SiteChange:
 
     def _find_task(self, inducts: Collection[NodeId], states: Sequence[str], only: Mapping[str, str]) -> str:
         for induct in map(name_of, inducts):
+            if not self.running.plan.has(id_of(induct)):
+                held = self._transport.held_ledgers(self._answering())
+                if held.are_all and induct not in held.inducts:
+                    continue
             stations = sorted(self._answering(), key=lambda name: name != induct)  # a mirror can answer too
             after: str | None = ""
             while after is not None:  # a list for each state would miss a task that changes between them

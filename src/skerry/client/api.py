@@ -21,6 +21,9 @@ from skerry.model.task_id import NEWEST
 
 _PAGE = 500
 
+ANY_REMOVED = "any station that was removed"
+"""Among those that are unanswered, if too few stations say which ledgers they hold."""
+
 Among = Sequence[str] | None
 """The only stations that are to be asked, for a caller who knows which are down."""
 
@@ -42,6 +45,7 @@ class Client:
         token: str | None = None,
     ) -> None:
         self.transport = Transport(site, ca_file, patience_s, token)
+        self._attempts_in_doubt: dict[tuple[str | int, ...], int] = {}  # by the call that ended `Unknown`
 
     def __enter__(self) -> Self:
         return self
@@ -92,10 +96,12 @@ class Client:
             return self._read(induct, task_path(barcode, attempt), among, is_search=True)
 
         replies = self.transport.each(read, inducts)
-        if inducts is None:  # only now, since those reads have waited for stations that were starting
-            removed = [name for name in self.transport.held_ledgers(among) if name not in replies]
-            replies |= self.transport.each(read, removed)
         found = Found([], [])
+        if inducts is None:  # only now, since those reads have waited for stations that were starting
+            held = self.transport.held_ledgers(among)
+            replies |= self.transport.each(read, [name for name in held.inducts if name not in replies])
+            if not held.are_all:
+                found.unanswered.append(ANY_REMOVED)
         is_found = any(reply.ok for reply in replies.values())
         for induct, reply in replies.items():
             if is_found and reply.is_not_saved_so_far:
@@ -117,17 +123,14 @@ class Client:
 
     def cancel(self, barcode: str, induct: str, attempt: int = NEWEST) -> Task:
         """If it returns, no robot will ever get the parcel. `Refused` with 409: it has left the belt."""
-        path = self._path_to(barcode, induct, attempt, "/cancel")
-        return self.transport.insist(induct, "POST", path).as_type(Task)
+        return self._change(barcode, induct, attempt, "POST", "/cancel")
 
     def redirect(self, barcode: str, induct: str, eject: str, attempt: int = NEWEST) -> Task:
         """Sends a parcel that is still on the belt to another eject station."""
-        path = self._path_to(barcode, induct, attempt, "/redirect")
-        return self.transport.insist(induct, "POST", path, {"eject": eject}).as_type(Task)
+        return self._change(barcode, induct, attempt, "POST", "/redirect", eject=eject)
 
     def prioritise(self, barcode: str, induct: str, priority: int, attempt: int = NEWEST) -> Task:
-        path = self._path_to(barcode, induct, attempt)
-        return self.transport.insist(induct, "PATCH", path, {"priority": priority}).as_type(Task)
+        return self._change(barcode, induct, attempt, "PATCH", "", priority=priority)
 
     def drain(self, node: str, on: bool = True) -> None:
         """Takes a robot or an induct station out of service, or puts it back."""
@@ -163,6 +166,9 @@ class Client:
                 "to retire it got no clear answer, that one may yet take effect"
             )
             return self.transport.unless_in_doubt(Reply.problem(409, detail), others, path)
+        if own and own.status == HTTPStatus.UNAUTHORIZED:  # it may be working beyond a cut, on an older plan
+            detail = f"{induct} may be alive, for its API answers: {own.detail}"
+            return self.transport.unless_in_doubt(Reply.problem(own.status, detail), others, path)
         query = "?accept_loss=true" if accept_loss else ""
         return self.transport.insist_at_any(others, "POST", path + query)
 
@@ -185,9 +191,19 @@ class Client:
         """
         return hub_outcomes(self.transport, cursor, follow)
 
-    def _path_to(self, barcode: str, induct: str, attempt: int, action: str = "") -> str:
+    def _change(
+        self, barcode: str, induct: str, attempt: int, method: str, action: str, **body: str | int
+    ) -> Task:
         """A write names its attempt, or a repeat of it might find a newer one than its first try did."""
-        return task_path(barcode, attempt or self.task(barcode, induct, among=[induct]).attempt, action)
+        call = (barcode, induct, action, *body.values())
+        meant = attempt or self._attempts_in_doubt.get(call)
+        meant = meant or self.task(barcode, induct, among=[induct]).attempt
+        reply = self.transport.insist(induct, method, task_path(barcode, meant, action), body or None)
+        if reply.unknown and not attempt:
+            self._attempts_in_doubt[call] = meant
+        elif not reply.unknown and self._attempts_in_doubt.get(call) == meant:
+            self._attempts_in_doubt.pop(call, None)
+        return reply.as_type(Task)
 
     def _read(self, induct: str, path: str, among: Among, *, is_search: bool = False) -> Reply:
         ask = partial(self.transport.ask_ledger, induct, path, among, self.transport.stop_at())

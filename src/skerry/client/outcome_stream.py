@@ -18,7 +18,7 @@ from typing import NamedTuple
 import msgspec
 
 from skerry.api_schema import Task
-from skerry.client.transport import Refused, Transport, Unknown
+from skerry.client.transport import HeldLedgers, Refused, Transport, Unknown
 from skerry.model.errors import BadInput
 
 _POSITION = re.compile(r"([0-9]{1,4}):([0-9]{1,19})")
@@ -70,15 +70,18 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
     inbox: Queue[_Event | Exception | None] = Queue(_BUFFERED)
     stopped = threading.Event()
     followed: set[str] = set()
-    held: list[str] = []
+    held = HeldLedgers([], are_all=False)
     running, reload_at, missed = 0, 0.0, []
+    surveys_until, is_surveying = time.monotonic() + transport.patience_s, True
     try:
-        while follow or running or not followed:
+        while follow or running or is_surveying:
             if time.monotonic() >= reload_at:
                 reload_at = time.monotonic() + _RELOAD_S
                 transport.reload()
-                held = held or transport.held_ledgers()  # one that is removed later is already being followed
-                for induct in {*transport.inducts, *held, *positions} - followed:
+                if not held.are_all:  # one that is removed later is already being followed
+                    held = transport.held_ledgers()
+                is_surveying = not held.are_all and time.monotonic() < surveys_until
+                for induct in {*transport.inducts, *held.inducts, *positions} - followed:
                     follower = _Follower(transport, induct, positions.setdefault(induct, 0), inbox, stopped)
                     threading.Thread(target=follower.run, args=(follow,), daemon=True).start()
                     followed.add(induct)
@@ -96,8 +99,8 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
                 missed.append(str(event))
             elif event is not None:
                 raise event
-        if missed:
-            raise Unknown("; ".join(sorted(missed)))
+        if missed or not held.are_all:
+            raise Unknown("; ".join(sorted(missed)) or "too few stations say whether one has been removed")
     finally:
         stopped.set()
 

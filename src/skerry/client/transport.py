@@ -50,6 +50,7 @@ _PAUSE_S = 0.5
 _OVERTIME_S = 15.0  # once its patience has ended, a call goes on to further stations for so long
 _STALE_TRIES = 4  # a second try fails only if another write about the same thing has come between
 _AT_ONCE = 64
+_FEWEST_HOLDERS = 4  # of a ledger, unless all stations hold it
 _POSITION_FRESH_S = 30.0  # an older one would needlessly shorten the time in which a repeat can be saved
 _NETWORK_ERRORS = (httpx.HTTPError, httpx.InvalidURL, OSError, ValueError)
 _NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
@@ -82,6 +83,11 @@ class Endpoints(msgspec.Struct, frozen=True):
 
     inducts: dict[str, str]
     token: str
+
+
+class HeldLedgers(NamedTuple):
+    inducts: list[str]  # whose ledgers the stations hold
+    are_all: bool  # too few are silent, or catching up, to hold another among themselves
 
 
 class Reply(NamedTuple):
@@ -272,7 +278,7 @@ class Transport:
                 self._stamps[induct] = answer.headers.get(STAMP_HEADER, NO_STAMP)
                 if stamp or answer.status_code != HTTPStatus.PRECONDITION_FAILED:
                     break
-            reply = _reply_of(answer.status_code, answer.content)
+            reply = _reply_of(answer)
             self._silent_at.pop(induct, None)
         except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
             reply, sent = _no_answer(induct, error), not isinstance(error, _NEVER_SENT)
@@ -315,12 +321,15 @@ class Transport:
                 return reply
         return _most_telling(replies)
 
-    def held_ledgers(self, among: Sequence[str] | None = None) -> list[str]:
-        """Whose ledgers the stations hold. A station that was removed is no longer among `inducts`, but its
-        tasks go on. Empty if no station answers."""
+    def held_ledgers(self, among: Sequence[str] | None = None) -> HeldLedgers:
+        """A station that was removed is no longer among `inducts`, but its tasks go on."""
         replies = self.each(lambda station: self.ask(station, "GET", "/v1/station", None, _SURVEY_S), among)
         stations = [reply.as_type(Station) for reply in replies.values() if reply.ok]
-        return sorted({ledger.induct for station in stations for ledger in station.ledgers})
+        witnesses = sum(station.phase in ("serving", "lost") for station in stations)
+        return HeldLedgers(
+            sorted({ledger.induct for station in stations for ledger in station.ledgers}),
+            are_all=witnesses > 0 and len(self.inducts) - witnesses < _FEWEST_HOLDERS,
+        )
 
     def candidates(self, induct: str, among: Sequence[str] | None = None) -> list[str]:
         """The stations that may hold a ledger, the likeliest first: replicas mostly follow their station."""
@@ -345,7 +354,7 @@ class Transport:
         try:
             with pool.stream("GET", url, headers=headers, timeout=timeout) as answer:
                 if not answer.is_success:
-                    _reply_of(answer.status_code, answer.read()).as_type(object)
+                    _reply_of(answer).as_type(object)
                 fields: dict[str, str] = {}
                 for line in answer.iter_lines():
                     if line:
@@ -408,12 +417,13 @@ def _checked_token(token: str, source: str) -> str:
     return token
 
 
-def _reply_of(status: int, content: bytes) -> Reply:
-    """A station explains each error. Whatever else has answered can't speak for it."""
-    reply = Reply(status, body := msgspec.json.decode(content))
-    if reply.ok or (isinstance(body, dict) and "detail" in body):
+def _reply_of(answer: httpx.Response) -> Reply:
+    """A station explains each error, and stamps each refusal. Nothing else can speak for it."""
+    reply = Reply(answer.status_code, body := msgspec.json.decode(answer.read()))
+    is_explained = isinstance(body, dict) and "detail" in body
+    if reply.ok or (is_explained and (reply.unknown or STAMP_HEADER in answer.headers)):
         return reply
-    return Reply.problem(NO_ANSWER, f"an answer with status {status} is not a Skerry station's")
+    return Reply.problem(NO_ANSWER, f"an answer with status {reply.status} is not a Skerry station's")
 
 
 def _no_answer(induct: str, error: Exception) -> Reply:

@@ -110,7 +110,7 @@ class _Visitors:
             return as_json({"detail": f"{command.node} is {'drained' if command.on else 'back in service'}."})
         task = reply.as_type(Task)
         self._view.tasks.add([task], task.induct)
-        fate = "is cancelled" if task.ended else f"now goes to {task.eject}"
+        fate = f"is {task.state}" if task.ended else f"now goes to {task.eject}"
         return as_json({"detail": f"{task.id} {fate}."})
 
     def _request_for(self, command: _Drain | _Cancel) -> tuple[str, str, str, dict[str, str] | None]:

@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any
 
+from httptools import HttpParserError, HttpParserUpgrade, HttpRequestParser
 from starlette.types import Message, Receive, Scope, Send
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 
@@ -155,13 +156,15 @@ class BoundedConnection(HttpToolsProtocol):
             super().on_header(name, value)
 
     def on_headers_complete(self) -> None:
-        super().on_headers_complete()
-        self._in_body, self._part_bytes = True, 0
-        self._unanswered.append(self.cycle)
+        if not self.parser.should_upgrade():
+            super().on_headers_complete()
+            self._in_body, self._part_bytes = True, 0
+            self._unanswered.append(self.cycle)
 
     def on_message_complete(self) -> None:
-        self._in_body, self._part_bytes, self._request_began = False, 0, None
-        super().on_message_complete()
+        if self._in_body:
+            self._in_body, self._part_bytes, self._request_began = False, 0, None
+            super().on_message_complete()
 
     def on_response_complete(self) -> None:
         self._progress_at = self.loop.time()
@@ -172,9 +175,6 @@ class BoundedConnection(HttpToolsProtocol):
         super().on_response_complete()
         self._unset_keepalive_if_required()  # Uvicorn's timer would keep a lost connection in memory
         self._parse()
-
-    def send_400_response(self, msg: str) -> None:
-        self.refuse(400, msg)
 
     async def _answer(self, scope: Scope, receive: Receive, send: Send) -> None:
         async def send_no_stream_if_half_closed(message: Message) -> None:
@@ -198,7 +198,12 @@ class BoundedConnection(HttpToolsProtocol):
             piece = bytes(self._unparsed[:_PIECE_BYTES])
             del self._unparsed[:_PIECE_BYTES]
             self._part_bytes += len(piece)
-            super().data_received(piece)
+            try:
+                self.parser.feed_data(piece)
+            except HttpParserUpgrade as upgrade:
+                self._decline_upgrade(piece[upgrade.args[0] :])
+            except HttpParserError:
+                self.refuse(400, "Invalid HTTP request received.")
             if self._in_body and self._part_bytes > BODY_BYTES:
                 self.refuse(413, f"a body may have {BODY_BYTES} bytes at most, with its trailers")
             elif (not self._in_body and self._part_bytes >= _HEAD_BYTES) or len(
@@ -208,6 +213,19 @@ class BoundedConnection(HttpToolsProtocol):
                     431, f"a request's head may have {_HEAD_BYTES} bytes and {_HEADERS} fields at most"
                 )
         self.flow.resume_reading()
+
+    def _decline_upgrade(self, rest: bytes) -> None:
+        """The parser skips the body of a request that offers another protocol, as Java's client does with
+        HTTP/2. So that request is parsed again, without the offer."""
+        method, version = self.parser.get_method(), self.parser.get_http_version().encode()
+        if method == b"CONNECT":
+            self.refuse(400, "this is no proxy")
+            return
+        fields = (b":".join(field) for field in self.headers if field[0] != b"upgrade")
+        head = b"\r\n".join([b"%s %s HTTP/%s" % (method, self.url, version), *fields, b"", b""])
+        self._unparsed[:0], self._part_bytes = head + rest, 0
+        self.parser = HttpRequestParser(self)
+        self.parser.set_dangerous_leniencies(lenient_data_after_close=True)  # as Uvicorn's own has
 
     def _end_requests(self) -> None:
         self._ended, self._request_began = True, self._request_began or self.loop.time()

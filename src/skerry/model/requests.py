@@ -30,11 +30,12 @@ class Query(Struct, frozen=True, kw_only=True):
     after: str = ""  # the previous page's `next`
     limit: int = 100
 
-    def matches(self, status: TaskStatus) -> bool:
+    def matches(self, status: TaskStatus, carrier: NodeId) -> bool:
+        """A parcel that is being lifted reads `waiting` with no robot, but it has its carrier already."""
         return (
             self.state in (None, status.state)
             and self.eject in (None, status.task_request.eject)
-            and self.robot in (None, status.robot)
+            and self.robot in (None, status.robot, carrier)
             and self.overdue in (None, status.overdue)
             and self.open in (None, status.state not in OUTCOMES)
         )

@@ -13,7 +13,7 @@ from functools import partial
 from typing import Annotated
 
 import msgspec
-from fastapi import APIRouter, Header, Query
+from fastapi import APIRouter, Header, Query, Request
 from fastapi.responses import StreamingResponse
 from starlette.types import Send
 
@@ -22,6 +22,7 @@ from skerry.model.requests import OutcomeListing
 from skerry.model.tasks import StatusCode
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import require
+from skerry.runtime.api.middleware import ENDLESS
 from skerry.runtime.api.request_bodies import InductName, node_or_none
 
 _TASK = {"contentMediaType": "application/json", "contentSchema": {"$ref": "#/components/schemas/Task"}}
@@ -82,12 +83,13 @@ async def _events(
 @router.get("/outcomes", response_class=_EventStream)
 async def stream_outcomes(
     backend: GivenBackend,
+    request: Request,
     induct: Annotated[InductName | None, Query(description="A retired station that this mirrors.")] = None,
     follow: Annotated[bool, Query(description="False: end once there is nothing more to send.")] = True,
     last_event_id: Annotated[int, Header(ge=0, le=_CURSOR_MAX)] = 0,
 ) -> _EventStream:
     """An `outcome` event, whose data is the task, for each task that ends. Some may come twice."""
-    whose = node_or_none(induct)
+    whose, request.scope[ENDLESS] = node_or_none(induct), follow
     first = await _ask(backend, last_event_id, whose)
     require(first.code, first.detail)
     events = _events(backend, first, last_event_id, whose, follow)
