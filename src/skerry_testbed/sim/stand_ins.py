@@ -223,6 +223,10 @@ class _WatchedBelt(StandBelt):
         self._stand_ins.tokens[task, robot] = token
         return super().hand_over(task, robot, token)
 
+    def call_off(self, task: str) -> None:
+        self._stand_ins.writer.write(events.Settled(task))
+        super().call_off(task)
+
     def result(self, task: str) -> Transfer:
         if (result := super().result(task)) in (Transfer.MOVED, Transfer.NOT_MOVED):
             self._stand_ins.writer.write(events.Settled(task))

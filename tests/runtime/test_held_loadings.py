@@ -1,0 +1,209 @@
+"""A loading waits for the ledger, or for its vehicle's word, while its station is cut off or down."""
+
+from functools import partial
+from itertools import permutations
+from math import inf
+
+import pytest
+from msgspec.structs import replace
+
+from skerry.model.ledger_rows import Row, Terms
+from skerry.model.node_names import NOBODY
+from skerry.model.tasks import StatusCode
+from skerry.runtime.drivers.interlock import Ask, Go
+from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle
+from tests.induct.fake_site import EJECT, FIRST
+from tests.induct.fakes import HOME
+from tests.known_issues import expect, known_issue
+from tests.runtime import transfer_site
+from tests.runtime.test_vehicle_on_chassis import INDUCT, LABEL, LOAD, ROBOT, Rig
+from tests.runtime.transfer_site import MOMENTS, Memory, Site
+
+
+def cut_as_a_robot_agrees(monkeypatch, **more):
+    site = Site(monkeypatch, inducts=6, late=[0, 1], **more)
+    site.once(HOME, "Held", lambda site: site.cut.add(HOME))
+    site.submit("P")
+    site.start(0)
+    site.run(10, until=lambda: site.when is None)
+    return site
+
+
+def drain(site, robot):
+    site.run(10, until=lambda: site.ask(FIRST, "drain_robot", robot, True).code is StatusCode.OK)
+    site.call(robot, lambda node, now: node.drain(True, now))
+
+
+BEFALLS = {
+    "is drained": lambda site: drain(site, 0),
+    "is switched off": lambda site: site.crash(0),
+    "loses its file": lambda site: (site.crash(0, for_s=1), site.vehicles[0].memory.table.clear()),
+}
+
+
+@pytest.mark.parametrize("restart", [False, True], ids=["", "the station restarts"])
+@pytest.mark.parametrize("fate", BEFALLS)
+def test_a_station_that_cannot_commit_keeps_no_parcel_for_one_robot(monkeypatch, fate, restart):
+    """Bugs 350 and 358."""
+    site = cut_as_a_robot_agrees(monkeypatch)
+    site.run(5)
+    BEFALLS[fate](site)
+    if restart:
+        site.restart(HOME)
+    site.run(20)
+    site.cut.clear()
+    site.run(10)
+    site.start(1)
+    assert site.follow("P", for_s=60) == ["delivered"]
+    assert fate != "is drained" or not site.vehicles[0].lifted
+
+
+def test_nor_does_one_that_is_paused_before_it_sees_the_commit(monkeypatch):
+    """Bug 358."""
+    site = Site(monkeypatch, inducts=6, late=[0, 1])
+    site.once(HOME, "Held", lambda site: site.at(site.now, partial(site.pause, HOME)))
+    site.submit("P")
+    site.start(0)
+    site.run(10)
+    drain(site, 0)
+    site.resume(HOME)
+    site.run(10)
+    site.start(1)
+    assert (site.follow("P"), site.vehicles[0].lifted) == (["delivered"], set())
+
+
+def test_a_parcel_whose_loading_was_called_off_can_be_cancelled(monkeypatch):
+    site = cut_as_a_robot_agrees(monkeypatch)
+    site.run(5)
+    site.crash(0)
+    site.cut.clear()
+    site.run(10, until=lambda: site.ask(HOME, "cancel", "P").code is StatusCode.OK)
+    site.start(0)
+    site.run(20)
+    assert (site.read("P"), site.status("P").robot) == ("cancelled", None)
+
+
+@pytest.mark.parametrize("disk", ["kept", "old", "empty"])
+@pytest.mark.parametrize("moment", MOMENTS)
+def test_files_from_before_a_call_off_give_no_second_pickup(monkeypatch, moment, disk):
+    """They still list the first robot's loading, and that robot still has its hold."""
+    site = cut_as_a_robot_agrees(monkeypatch)
+    site.run(1)
+    site.back_up(HOME)
+    table = site.belt_memory.table
+    site.run(4)
+    site.crash(0)
+    site.cut.clear()
+
+    def restore(site):
+        site.at(site.now + 0.5, partial(setattr, site.belt_memory, "table", table))
+        site.at(site.now + 1, partial(site.start, 0))
+        site.kill(HOME, for_s=2, disk=disk)
+
+    site.once(HOME, moment, restore)
+    site.start(1)
+    assert site.follow("P") == ["delivered"]
+    site.run(30)
+    assert site.when is None and sum(len(vehicle.lifted) for vehicle in site.vehicles.values()) == 2
+
+
+def test_a_ledger_that_is_slower_than_a_hold_still_loads(monkeypatch):
+    site = Site(monkeypatch, robots=1)
+
+    def delay(site):
+        site.cut_off(for_s=4)
+        site.once(HOME, "Held", delay)
+
+    site.once(HOME, "Held", delay)
+    site.submit("P")
+    assert site.follow("P", for_s=60) == ["delivered"]
+
+
+def test_rows_agree_on_the_carrier_that_came_after_a_call_off():
+    first = Row("P", Terms(EJECT), 1, b"", carrier=0, speed_m_s=2.0)
+    called_off = replace(first, carrier=NOBODY, speed_m_s=0.0, call_offs=1)
+    second = replace(called_off, carrier=1, speed_m_s=1.0)
+    assert first.join(called_off) == called_off.join(first) == called_off
+    assert {a.join(b).join(c) for a, b, c in permutations((first, called_off, second))} == {second}
+
+
+def test_a_vehicle_keeps_an_unused_hold_however_many_parcels_it_carries_meanwhile():
+    """Bug 350. Its station may be down, and can't call a loading off after a restart."""
+    rig = Rig(Memory())
+    hold = rig.ask(LOAD).hold
+    rig.run(4)
+    for number in range(200):
+        other = rig.ask(Ask(b"%d" % number, INDUCT, ROBOT, "Q", loading=True)).hold
+        rig.vehicle.on_signal(Go(b"go", other, LABEL))
+        rig.run(2)
+        rig.vehicle._deck = replace(rig.vehicle._deck, label=None)
+    assert len(rig.vehicle.used_holds) == 64
+    answer = rig.vehicle.on_signal(Go(b"late", hold, LABEL, "P"))
+    assert answer and answer.will_come
+
+
+@pytest.mark.parametrize("station", ["restarts", "hears nothing"])
+def test_a_bench_vehicle_on_an_old_file_picks_no_parcel_again(monkeypatch, station):
+    """Bug 352. The station doesn't know, or no longer knows, that the lift had begun."""
+    monkeypatch.setattr(transfer_site, "ChassisVehicle", partial(ChassisVehicle, bench=True))
+    site = Site(monkeypatch, sensor=False, robots=1)
+    vehicle, tables = site.vehicles[0], []
+    site.once(HOME, "before Go", lambda site: (tables.append(vehicle.memory.table), site.deafen(5)))
+    site.submit("P")
+    site.run(5, until=lambda: site.places["P"] == 0)
+    if station == "restarts":
+        site.crash(HOME, for_s=2)
+    site.crash(0, for_s=2)
+    vehicle.memory.table, vehicle.lifted = tables[0], set()
+    assert (site.follow("P", for_s=60), vehicle.lifted) == (["unconfirmed"], set())
+
+
+@pytest.mark.parametrize(("inducts", "cut"), [(1, 1), (2, 1), (3, 1), (6, 1), (6, 3)])
+def test_a_cable_that_is_pulled_during_a_lift_gives_no_parcel_up(monkeypatch, inducts, cut):
+    """Bug 353."""
+    site = Site(monkeypatch, inducts=inducts, robots=1, give_up_s=40.0)
+    site.robot_config.eject_patience_s = 300.0
+    site.once(HOME, "Begun", lambda site: (site.cut.update(range(HOME, HOME + cut)), site.silence(inf)))
+    site.submit("P")
+    site.run(100)
+    assert site.nodes[HOME]._own.ledger.rows[task_of(site)].open
+    site.cut.clear()
+    site.silent_until = 0.0
+    assert site.follow("P") == ["delivered"]
+
+
+def task_of(site):
+    [task] = (task for task, row in site.nodes[HOME]._own.ledger.rows.items() if not row.is_page)
+    return task
+
+
+@pytest.mark.parametrize("inducts", [1, 3])
+def test_but_a_doubt_still_ends_if_the_cable_keeps_failing(monkeypatch, inducts):
+    site = Site(monkeypatch, inducts=inducts, robots=1)
+    site.once(HOME, "Begun", lambda site: site.kill(site.robot, for_s=inf))
+    site.submit("P")
+    for _ in range(5):
+        site.cut.add(HOME)
+        site.run(30)
+        site.cut.clear()
+        site.run(10)
+    assert site.read("P") == "unconfirmed"
+
+
+def test_and_at_a_lone_station_that_never_hears_another(monkeypatch):
+    site = Site(monkeypatch, inducts=1, robots=1, standstill_max_s=50.0)
+    site.once(HOME, "Begun", lambda site: (site.cut.add(HOME), site.silence(inf)))
+    site.submit("P")
+    site.run(90)
+    assert not site.nodes[HOME]._own.ledger.committed[task_of(site)].open
+
+
+@known_issue(380, "a restarted station can't know that the vehicle was never told to lift")
+def test_a_robot_that_is_drained_while_its_station_is_down_is_not_loaded(monkeypatch):
+    site = Site(monkeypatch, inducts=6, robots=1)
+    site.once(HOME, "before Go", lambda site: site.kill(HOME, for_s=20))
+    site.submit("P")
+    site.run(5)
+    drain(site, 0)
+    site.run(40)
+    expect(not site.vehicles[0].lifted, "a drained robot has picked a parcel up")
