@@ -7,8 +7,10 @@ import pytest
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, Transfer
 from skerry.net import dock as said
+from skerry.net.wire.messages import Receipt
 from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
 from tests.induct.fakes import Point, PowerCut
+from tests.known_issues import expect, known_issue
 
 THIEF, HONEST = 0, 1
 
@@ -215,3 +217,34 @@ def test_its_refused_visit_does_not_mark_another_robots_permit_as_unused() -> No
     site.resume(HONEST)
     site.run(400)
     assert (site.delivered, site.outcome("p")) == (["p"], "delivered")
+
+
+def test_the_answer_to_its_report_does_not_pass_for_that_to_the_station_s_receipt() -> None:
+    """Bug 340. The first tries of the receipt reach nobody, as when they go to a dead owner."""
+    site = with_a_parcel_that_the_chute_refuses()
+    eject = site.nodes[EJECT]
+    send = eject._wire.send
+    eject._wire.send = lambda to, message: isinstance(message, Receipt) or send(to, message)
+    site.hardware[EJECT].busy_until = 0
+    site.arrive(site.token)
+    site.say(EJECT, said.Rejected(site.label), 1)
+    eject._wire.send = send
+    site.run(10)
+    assert (site.delivered, site.outcome("p")) == (["p"], "delivered")
+
+
+@known_issue(341, "a false report of a rejection is believed if the eject station crashed in the act")
+def test_its_word_does_not_make_a_parcel_lost_that_the_chute_took_as_it_crashed() -> None:
+    site = with_a_parcel_that_the_chute_refuses()
+
+    def fate(point: Point) -> float:
+        if point.what == "after chute":
+            raise PowerCut
+        return 0.0
+
+    site.fate, site.hardware[EJECT].busy_until = fate, 0
+    while not site.delivered:
+        site.say(EJECT, said.Arrived(site.label, site.token, 0, site.visit))
+    site.say(HOME, said.Rejected(site.label), 3)
+    site.run(400)
+    expect(site.outcome("p") in ("delivered", "unconfirmed"), site.outcome("p"))

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.eject import node as eject_node
-from skerry.model.tasks import StatusCode
+from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.runtime.drivers.chassis_interface import unknown_lift
 from skerry.runtime.drivers.interlock import HOLD_S, Ended, Go, unseal
 from skerry.runtime.drivers.transfer_stand import TransferStand
@@ -334,3 +334,35 @@ def test_a_hold_that_is_asked_for_again_after_a_restart_is_renewed_like_any_othe
     site.once(HOME, "Held", restart)
     site.submit("P")
     assert site.follow("P", for_s=60) == ["delivered"]
+
+
+@pytest.mark.parametrize("moment", ["on the belt", "in doubt"])
+def test_an_old_belt_file_brings_no_pruned_task_back(monkeypatch, moment):
+    """Bug 351. The barcode has been used again since."""
+    site = Site(monkeypatch, robots=1, retention_s=5.0)
+    site.submit("P")
+    assert site.follow("P") == ["delivered"]
+    tables = [table for table in site.belt_memory.earlier if table]
+    site.run(40)
+    assert site.ask(HOME, "read", HOME, "P").code is StatusCode.NOT_FOUND
+    site.crash(0)
+    again = site.ask(HOME, "submit", TaskRequest("P", OTHER_EJECT)).status
+    site.crash(HOME, for_s=2)
+    site.belt_memory.table = tables[moment == "in doubt"]
+    site.run(10)
+    assert (site.status("P").task, site.status("P").state) == (again.task, "waiting")
+    assert site.submit("Q") is StatusCode.SAVED
+
+
+def test_a_parcel_that_is_newer_than_all_that_was_pruned_still_shows_that_its_row_was_lost(monkeypatch):
+    site = Site(monkeypatch, robots=1, retention_s=5.0)
+    site.submit("P")
+    site.run(60)
+    site.crash(0)
+    backups = {node: dict(site.hardware[node].table) for node in site.floor.induct_ids}
+    site.submit("Q")
+    for node, table in backups.items():
+        site.crash(node, for_s=1)
+        site.hardware[node].table = table
+    site.run(10)
+    assert (site.status("Q").state, site.submit("R")) == ("waiting", StatusCode.UNAVAILABLE)

@@ -208,8 +208,8 @@ class _WatchedBelt(StandBelt):
         self._me = me
         self._follow_the_list()
 
-    def admit(self, label: Label) -> None:
-        super().admit(label)
+    def admit(self, label: Label, serial: int = 0) -> None:
+        super().admit(label, serial)
         self._follow_the_list()
 
     def divert(self, task: str) -> None:
