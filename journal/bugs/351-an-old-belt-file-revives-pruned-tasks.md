@@ -1,0 +1,20 @@
+# 351. One station on an old disk revived pruned tasks, and could lose a saved one
+
+## How it showed
+The testers of the core and of the operator's tools each found it, on real processes. One station of six came back on a backup that was older than `retention_s`.
+The parcels in its `.belt` file came back as `unconfirmed` though they had been delivered, and the station said `lost`. If a barcode had been used again, the old task hid the new one, which had had its 201.
+
+## Cause
+A parcel on the belt with no row was taken for proof that rows had been lost, and was adopted. But the stand-in belt is only a list, which can be old, and a row can have been pruned.
+
+## Fix
+The list holds each parcel's serial. A parcel with no row and a serial below the ledger's horizon has been pruned, and is struck from the list. One above it still proves a gap.
+
+## Test
+`test_an_old_belt_file_brings_no_pruned_task_back` in `tests/runtime/test_transfers_with_two_faults.py`, which was seen to fail without the fix. The tester's script passes too. The test after it shows that a true gap is still noticed.
+
+## Cost
+The `.belt` file has a new field, and the `Belt` port has `serial_of`. An entry of the earlier release has no serial, so it proves no gap in a ledger that has been pruned.
+
+## What was tried and failed
+Nothing was run. Adopting nothing once a ledger has been pruned would have hidden a true gap on every site that is over an hour old.
