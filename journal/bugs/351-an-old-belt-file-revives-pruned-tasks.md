@@ -11,7 +11,7 @@ A parcel on the belt with no row was taken for proof that rows had been lost, an
 The list holds each parcel's serial. A parcel with no row and a serial below the ledger's horizon has been pruned, and is struck from the list. One above it still proves a gap.
 
 ## Test
-`test_an_old_belt_file_brings_no_pruned_task_back` in `tests/runtime/test_transfers_with_two_faults.py`, which was seen to fail without the fix. The tester's script passes too. The test after it shows that a true gap is still noticed.
+`test_an_old_belt_file_brings_no_pruned_task_back` in `tests/runtime/test_transfers_with_two_faults.py`, which was seen to fail without the fix. The testers' scripts pass too, but for one variant, which objects that the new task has gone from `waiting` to `delivered`, as it should. The test after it shows that a true gap is still noticed.
 
 ## Cost
 The `.belt` file has a new field, and the `Belt` port has `serial_of`. An entry of the earlier release has no serial, so it proves no gap in a ledger that has been pruned.

@@ -2,6 +2,7 @@
 
 import math
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from msgspec import msgpack
@@ -121,6 +122,18 @@ class TestStream:
         site.run(5)
         assert streamed(site) == ["p"]
         site.run(30)
+        assert streamed(site) == []
+
+    def test_an_outcome_does_not_age_while_the_station_s_plan_is_unconfirmed(self) -> None:
+        """Bug 364. The station then lets no reader in."""
+        site = FakeSite(robots=0, retention_s=20.0)
+        site.submit("p")
+        site.ask(HOME, "cancel", "p")
+        site.nodes[HOME].plan_confirmation = Mock(confirmed=False)
+        site.run(60)
+        site.nodes[HOME].plan_confirmation.confirmed = True
+        assert streamed(site) == ["p"]
+        site.run(35)
         assert streamed(site) == []
 
     def test_a_pause_does_not_count_though_the_wire_was_heard_lately(self) -> None:

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import click
@@ -14,7 +15,10 @@ from skerry.admin.plan_draft import read_draft
 from skerry.admin.site_folder import SiteFolder
 from skerry.cli import skerry as command_line
 from skerry.cli.plan_change import SiteChange
-from tests.runtime.bench import FOUR_INDUCTS, bench, eventually, own_address, skerry
+from skerry.model.floor import read_floor
+from skerry.runtime.config_files import Bench
+from skerry.runtime.launch import _bench_cell
+from tests.runtime.bench import FOUR_INDUCTS, MAP, bench, eventually, own_address, skerry
 
 
 def plan(site, *arguments, status=0):
@@ -287,6 +291,28 @@ def test_requests_that_a_new_address_cuts_off_lose_their_connections_and_leave_n
                 assert slow.recv(100) == b""
         site.await_ready()
         assert "Traceback" not in site.log("induct-0") and '"error"' not in site.log("induct-0")
+
+
+def test_a_request_that_waits_gets_its_503_before_the_station_restarts_for_a_plan(tmp_path):
+    with bench(tmp_path, inducts=2) as site, ThreadPoolExecutor() as threads:
+        with site.editing("site") as config:
+            config["induct"]["answer_s"] = 600.0
+        site.start("induct-0", "induct-1", "eject-0")
+        site.await_ready()
+        site.kill("induct-1")
+        waiting = threads.submit(
+            site.ask, "POST", "/v1/tasks", json={"id": "P", "eject": "eject-0"}, timeout=90
+        )
+        with site.editing("site") as config:
+            config["radio"]["mtu"] = 1000
+        accepted = ("--accept", "off:induct-1", "--accept", "stop:induct-0")
+        skerry("plan", "apply", "--yes", *accepted, "--site", site.folder)
+        assert waiting.result().status_code == 503
+
+
+def test_a_bench_robot_with_no_disk_starts_though_a_plan_has_closed_its_first_cell():
+    floor = read_floor(MAP)
+    assert floor.reachable[_bench_cell(floor, Bench(start=(3, 2)), None, plan_version=2)]
 
 
 def move_the_api_ports(site):

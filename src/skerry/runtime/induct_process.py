@@ -17,8 +17,10 @@ from skerry.runtime.api.middleware import CLIENT_VOUCHES
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver, node_clock
 from skerry.runtime.event_loop import Feed
+from skerry.site_plan import PlanChanged
 
 _ASK_EVERY_S = 0.1
+_LAST_ANSWERS_S = 0.05
 
 
 class InductProcess:
@@ -78,7 +80,12 @@ class InductProcess:
                 station.plan_confirmation.confirm()
             backend.runner.start(station, radio, [Feed(dock, station.on_dock), Feed(wire, station.on_wire)])
             await warm_up(self.app)
-            await asyncio.gather(backend.runner.failure, server.serve_until_cancelled(), confirm_plan())
+            try:
+                await asyncio.gather(backend.runner.failure, server.serve_until_cancelled(), confirm_plan())
+            except PlanChanged:  # the process lives on, so those who wait get their 503
+                station.give_up_waiting()
+                await asyncio.sleep(_LAST_ANSWERS_S)
+                raise
 
         asyncio.run(main())
         raise RunFailed("the station's HTTP server stopped")
