@@ -362,6 +362,8 @@ class Site:
                 uid = aboard or deck["label"]["task"]
                 self.carrying[robot] = None if aboard else uid
                 self.record.add("lift", t=t, robot=robot, action=lift["action"], uid=uid, at=lift["station"])
+            if lift and lift["action"] == "pick":
+                self.record.add("pick_interrupted", t=t, robot=robot, uid=deck["label"]["task"])
 
     def _signal(self, ev: str, how: signal.Signals, nodes: Iterable[str]) -> None:
         for node in nodes:
@@ -525,6 +527,18 @@ class Site:
         wire = "ip saddr 10.77.1.0/24 ip daddr 10.77.1.0/24 ip protocol udp"
         _run("nft", f"add rule bridge audit loss {wire} numgen random mod 100 < {percent} drop")
 
+    def lose_at_docks(self, percent: int) -> None:
+        """All datagrams to and from robots and eject stations, but for the radio's."""
+        self.record.add("loss", percent=percent, docks=True)
+        for ends in (
+            "ip saddr 10.77.2.0/23 ip daddr 10.77.0.0/16",
+            "ip saddr 10.77.1.0/24 ip daddr 10.77.2.0/23",
+        ):
+            _run(
+                "nft",
+                f"add rule bridge audit loss {ends} ip protocol udp numgen random mod 100 < {percent} drop",
+            )
+
     def cut_operator(self, stations: list[str]) -> None:
         self.record.add("cut", pairs=[["operator", station] for station in stations])
         self._drop("operator", [f"{OPERATOR} . {self.address(station)}" for station in stations])
@@ -535,6 +549,8 @@ class Site:
         _run("ip", "-batch", "-", text="".join(f"rule add {rule}\n" for rule in self._rules))
 
     def split_radio(self, island: list[str]) -> None:
+        machines = set(map(self.machine, island))  # nodes that share a computer share its radio
+        island = [node for node in self.nodes() if self.machine(node) in machines]
         others = [node for node in self.nodes() if node not in island]
         self.record.add("island", nodes=sorted(island))
         self._drop("radio", self._pairs([pair for a in island for b in others for pair in ((a, b), (b, a))]))

@@ -433,6 +433,23 @@ def a_parcel_that_robots_could_fetch_is_given_up(j: Judge) -> None:
     rewrite(last(tasks(j, state="delivered")), state="undeliverable", reason="no_robot")
 
 
+@lie("B4")
+def a_rival_gets_a_token(j: Judge) -> None:
+    j.events.append(last(j.of["grant"]) | {"robot": "robot-99"})
+
+
+@lie("B15")
+def a_fleet_that_stands_still_changes_its_mind(j: Judge) -> None:
+    still = last(j.of["standstill"])
+    j.events.append(last(one for one in j.of["view"] if one["t"] < still["t0"]) | {"t": still["t"] - 1})
+
+
+@lie("S5")
+def a_captured_robot_has_a_delivered_parcel_called_lost(j: Judge) -> None:
+    task = last(t for t in tasks(j, state="delivered") if j.of["captured"])
+    rewrite(task, state="undeliverable", reason="carrier_lost")
+
+
 def report(paths: Sequence[Path]) -> int:
     """Exit status 1 if a promise is judged in these records, and no lie about it was found."""
     records = sorted((load(path) for path in paths), key=len)

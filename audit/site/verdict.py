@@ -27,6 +27,7 @@ def judged_record(events: list[Event]) -> Judge:
             tasks.check_reasons(judge, task)
     for check in (
         tasks.check_decks,
+        tasks.check_tokens,
         answers.check_surveys,
         answers.check_awaited,
         answers.check_unserved,
@@ -44,6 +45,7 @@ def judged_record(events: list[Event]) -> Judge:
         operations.check_refused_retirements,
         operations.check_nodes,
         auction.check_views,
+        auction.check_standstills,
         answers.check_episodes,
         derived.check_derived,
     ):

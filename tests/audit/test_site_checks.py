@@ -250,3 +250,54 @@ def test_a_station_that_can_save_may_not_put_an_answer_off(until, found):
         line(27, "could_save", t0=20, until=until, station="induct-0"),
     ]
     assert broken(delivery() + events) == found
+
+
+@pytest.mark.parametrize(
+    ("interrupted", "refused_at", "found"), [(True, 6.2, False), (True, 6.6, True), (False, 6.2, True)]
+)
+def test_a_lift_begins_anew_if_its_robot_is_killed_in_it(interrupted, refused_at, found):
+    middle = [
+        PICK,
+        line(3.9, "kill", node="robot-0", dead_by=3.9),
+        *[line(3.9, "pick_interrupted", robot="robot-0", uid=UID)] * interrupted,
+        line(5, "started", node="robot-0"),
+        request(refused_at, "submit", 429, {}, task="Q#1@0", retry_after="1", **PROBLEM),
+        lift(9, "drop", "eject-0"),
+    ]
+    events = record(middle, "delivered")
+    events[1]["rules"]["queue"] = 1
+    assert ("C5" in broken(events)) == found
+
+
+GRANT = line(4, "grant", robot="robot-0", uid=UID, token="a")
+
+
+@pytest.mark.parametrize(
+    ("events", "found"),
+    [
+        ([GRANT, GRANT], False),
+        ([GRANT, GRANT | {"token": "b"}], True),
+        ([GRANT, GRANT | {"robot": "robot-1"}], True),
+        ([GRANT | {"robot": "robot-1"}], True),
+        ([GRANT, GRANT | {"uid": "Q#1@0/0"}], True),
+        ([line(5, "asked_again", robot="robot-0", uid=UID, answered=False)], True),
+    ],
+)
+def test_a_task_has_one_token_which_only_its_carrier_gets(events, found):
+    assert ("B4" in broken(delivery() + events)) == found
+
+
+@pytest.mark.parametrize(("t", "claimant", "found"), [(11, 0, False), (11, 1, True), (25, 0, True)])
+def test_the_views_of_a_fleet_that_stands_still_are_the_same_and_stay(t, claimant, found):
+    events = [
+        line(10, "view", node="robot-0", key=1, claimant=0),
+        line(t, "view", node="induct-0", key=1, claimant=claimant),
+        line(30, "standstill", t0=20, nodes=["induct-0", "robot-0"]),
+    ]
+    assert ("B15" in broken(delivery() + events)) == found
+
+
+@pytest.mark.parametrize("captured", [False, True])
+def test_a_false_outcome_beside_a_captured_robot_breaks_that_promise_too(captured):
+    middle = [PICK, lift(9, "drop", "eject-0"), *[line(1, "captured", node="robot-0")] * captured]
+    assert ("S5" in broken(record(middle, "undeliverable", "carrier_lost"))) == captured

@@ -37,13 +37,18 @@ def check_newest(judge: Judge) -> None:
 
 
 def _known_to_have_left(judge: Judge, task: Task, t: float) -> bool:
-    """Until its station can know that the lift has ended, a parcel may still be on the belt."""
+    """Until its station can know that the lift has ended, a parcel may still be on the belt.
+
+    A lift begins anew if its robot is killed while the deck's file still shows it as under way.
+    """
     if any(one.task["state"] == "picked_up" and one.event["t"] < t - SLACK_S for one in task.sightings):
         return True
     for pick in task.picks:
         losses = [one["t"] for one in judge.of["disk"] if one.get("deck") and one["node"] == pick["robot"]]
         until = min([t, *(lost for lost in losses if lost > pick["t"])])
-        if judge.could_tell(pick["robot"], task.induct, pick["t"], until):
+        anew = [one["t"] for one in judge.of["pick_interrupted"] if one["uid"] == pick["uid"]]
+        began = max([pick["t"], *(kill for kill in anew if kill < until)])
+        if judge.could_tell(pick["robot"], task.induct, began, until):
             return True
     return False
 

@@ -11,6 +11,8 @@ NOBODY, UNLISTED = 0xFFFF, 1 << 56
 
 def check_views(judge: Judge) -> None:
     """Within a group that doesn't change, for how long the members' views of one task differ."""
+    if judge.of["false_bids"]:  # the exception to S5
+        return
     views: defaultdict[str, dict[int, int]] = defaultdict(dict)
     up: set[str] = set()
     paused: set[str] = set()
@@ -111,3 +113,18 @@ def check_views(judge: Judge) -> None:
                     f"{one}, by {robot}, long dead",
                     task.name,
                 )
+
+
+def check_standstills(judge: Judge) -> None:
+    """While a fleet stands still and nothing else happens, all views are the same, and none changes."""
+    for still in judge.of["standstill"]:
+        views: dict[str, dict[int, int]] = {node: {} for node in still["nodes"]}
+        changes = 0
+        for one in judge.of["view"]:
+            if one["t"] < still["t"] and one["node"] in views and not one["key"] & UNLISTED:
+                changes += one["t"] > still["t0"]
+                views[one["node"]][one["key"]] = one["claimant"]
+        claims = {frozenset(one for one in view.items() if one[1] != NOBODY) for view in views.values()}
+        if any(claims) and not judge.stalled(still["t0"] - 12, still["t"]):
+            text = f"views changed {changes} times from {still['t0']:.2f}, and ended as {len(claims)} kinds"
+            judge.case("B15", not changes and len(claims) == 1, still["t"], text)

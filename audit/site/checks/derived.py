@@ -9,6 +9,7 @@ from audit.site.checks.evidence import (
 )
 
 ABOUT_PARCELS = {"B1", "B2", "B3", "C1", "C4", "C6", "C7", "C8", "C9", "C10"}
+ABOUT_FATES = {"B1", "B2", "B3", "C6", "C7", "C9"}
 ABOUT_ANSWERS = ABOUT_PARCELS | {"C2", "C3", "C5", "C11", "C12", "C17", "C18", "C20", "C21", "O1", "O2"}
 
 
@@ -41,6 +42,8 @@ def check_derived(judge: Judge) -> None:
             continue
         for promise in judge.story["about"]:
             follow(promise, task.name, ABOUT_PARCELS)
+        if judge.of["captured"]:
+            follow("S5", task.name, ABOUT_FATES)
         if any(task.saved_by < one["t"] and one["t0"] < task.ended_by for one in changes):
             follow("O7", task.name, ABOUT_PARCELS)
         if re.search(r"[^A-Z0-9-]", task.barcode):

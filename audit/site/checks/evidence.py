@@ -236,6 +236,8 @@ class Judge:
                 begin(node, "dead", t if ev != "start" else 0)
                 close(node, "paused", t)
                 seen.add(node)
+            elif ev == "captured":  # somebody runs in its place, so it is not dead until its first start
+                seen.add(node)
             elif ev == "started":
                 close(node, "dead", t)
             elif ev in ("pause", "resume"):

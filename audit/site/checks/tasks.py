@@ -302,3 +302,21 @@ def check_decks(judge: Judge) -> None:
             if last:
                 text = f"{last['robot']} was said to carry it, but its next lift was of {event['uid']}"
                 judge.case("C12", event["uid"] == last["uid"], event["t"], text, name_of(last["uid"]))
+
+
+def check_tokens(judge: Judge) -> None:
+    """All grants of a task give one token to one robot, which lifts it. No other task has that token."""
+    grants: dict[str, list[Event]] = {}
+    for grant in judge.of["grant"]:
+        grants.setdefault(grant["uid"], []).append(grant)
+    first_task: dict[str, str] = {}
+    for uid, some in grants.items():
+        given = {(one["robot"], one["token"]) for one in some}
+        lifted_by = {one["robot"] for one in judge.of["lift"] if one["uid"] == uid}
+        is_own = all(first_task.setdefault(token, uid) == uid for _, token in given)
+        ok = len(given) == 1 and is_own and lifted_by <= {some[0]["robot"]}
+        text = f"its grants were {sorted(given)}, and it was lifted by {sorted(lifted_by)}"
+        judge.case("B4", ok, some[-1]["t"], text, name_of(uid))
+    for ask in judge.of["asked_again"]:
+        text = f"{ask['robot']} asked again, and got no token"
+        judge.case("B4", ask["answered"], ask["t"], text, name_of(ask["uid"]))

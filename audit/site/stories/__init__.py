@@ -4,10 +4,12 @@ A story only acts. What it shows is for the checks to say, from the record.
 """
 
 from audit.site.stories import (
+    captures,
     clocks,
     disks,
     late_copies,
     operations,
+    other_sites,
     outages,
     random_faults,
     reads,
@@ -23,10 +25,12 @@ from audit.site.stories.stage import STORIES, Stage
 __all__ = [
     "STORIES",
     "Stage",
+    "captures",
     "clocks",
     "disks",
     "late_copies",
     "operations",
+    "other_sites",
     "outages",
     "random_faults",
     "reads",

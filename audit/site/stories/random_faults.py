@@ -26,6 +26,7 @@ class Nemesis:
         self.drained: set[str] = set()
         self.writer, self.cells, self.unapplied = Writer(stage.warehouse), list(range(1, 11)), False
         self.closed: str | None = None
+        self.risks: list[str] = []  # what `plan apply` must be told to accept, until it has succeeded
 
     def run(self) -> None:
         faults = [
@@ -180,8 +181,9 @@ class Nemesis:
         self.site.record.add("junk", datagrams=3 * len(heard))
 
     def _apply(self, change: str, **notes: Any) -> None:
-        self.unapplied = self.site.apply(change=change, closed=self.closed, **notes)[0] != 0
+        self.unapplied = self.site.apply(*self.risks, change=change, closed=self.closed, **notes)[0] != 0
         if not self.unapplied:
+            self.risks.clear()
             self.site.start(*(node for node in self.site.nodes() if not self.site.home(node).exists()))
 
     def setting(self, dice: random.Random) -> None:
@@ -198,6 +200,8 @@ class Nemesis:
         self.rekeyed.add(node)
         self.site.command("keys", "new", node, quiet=True)
         self.site.install(node, plan=False)
+        if node.startswith("induct") and len(self.site.urls) <= 3:  # as the runbook says
+            self.risks += ["--accept", f"stop:{node}"]
         self._apply("keys")
 
     def grow(self, dice: random.Random) -> None:
