@@ -1,6 +1,6 @@
 # 99. Auditing the bug fixes, and what they cost
 
-`python -m audit.site` was run six times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
+`python -m audit.site` was run seven times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
 Stories were added between the runs, so the counts are not of the same cases.
 
 | | commit | sites | requests | promises broken, of 64 that it judges |
@@ -9,7 +9,7 @@ Stories were added between the runs, so the counts are not of the same cases.
 | second | 82b5f1a and 2fab046 | 96 | 110,133 | 14 |
 | third | efcca47 | 66 | 89,947 | 4 |
 
-These are the failed cases of each promise that had one in the first three. The [fourth](#the-fourth-run), the [fifth](#the-fifth-run) and the [sixth](#the-sixth-run) are below. B4, B14, B15 and S5 are not judged on such a site.
+These are the failed cases of each promise that had one in the first three. The [fourth](#the-fourth-run), the [fifth](#the-fifth-run), the [sixth](#the-sixth-run) and the [seventh](#the-seventh-run-2027-01-06) are below. B14 is not judged on such a site, and B4, B15 and S5 only in the seventh.
 
 | promise | first | second | third | cases judged in the third |
 | --- | --- | --- | --- | --- |
@@ -117,6 +117,38 @@ All 80 stories ran once with `--seed 701 --seconds 120 --size 6`, and `random-fa
 
 **The failures of O15 are the story's,** `random-faults` at sizes 2 and 3. It gave induct-0 a new key, which `skerry plan apply` refuses on so small a site without `--accept stop:induct-0`. The key stayed in the draft, so every later `apply` was refused too.
 In the end the story started a node that it had added only to the draft, and that node exited with status 2 and said why. The story has not been changed. At sizes 1, 2 and 3 this run therefore judged no `apply` that took effect under faults.
+
+## The seventh run, 2027-01-06
+It judged commit 4d8cc85: 156 sites of 1, 2, 3, 5, 6 and 10 induct stations, 543,578 requests and 9,869 saved tasks. The machine was overloaded, with up to six threads a core, though the audit's own timer never stalled.
+All 80 earlier stories ran with `--seed 801 --seconds 180 --size 6`, and `random-faults` three times for 400 s at each of the sizes 1, 2, 3 and 10. The other 64 sites had 11 new stories, or other sizes. Seeds were 3, and from 811 up.
+Of the 67 promises that it now judges, 17 had a failed case.
+
+| promise | failed | of | cause, and its story |
+| --- | --- | --- | --- |
+| S5, C7 | 5 and 5 | 916 and 48 | **new:** a false rejection, `false-rejection` (3) and `false-rejection-after-a-crash` (2) |
+| C26 | 4 | 45 | the same, `false-rejection` (3); 274, `carrier-restarts-in-a-split` (1) |
+| C28 | 1 | 89 | 274, `carrier-restarts-late` |
+| B3, C12 | 1 and 1 | 7,439 and 14,560 | 79, `lone-station-restored` |
+| B5, B6 | 69 and 48 | 22,966 and 17,510 | 225, `slow-disks`; 3 of B5 at a starved station |
+| B9 | 100 | 482,858 | 225, `slow-disks` (73); **new:** a new frame size, `settings-that-restart` (26); a starved station (1) |
+| C5 | 8 | 4,177 | the check's, `settings-that-restart` (7); a starved station (1) |
+| C8, O7, O11 | 39, 12 and 1 | 19,738, 2,130 and 465 | 273, in many stories |
+| C16 | 58 | 114,990 | 273 (38); 275 (20) |
+| B11 | 89 | 18,581 | 273 (86); 79 (3) |
+| O14 | 7 | 3,726 | 273 (3); those of C5 (4) |
+| B10 | 53 | 15,340 | 273 (39); those of C5 (8); a false rejection (5); 79 (1) |
+| B4, B15 | 0 and 0 | 538 and 2 | judged for the first time |
+
+- **A captured robot can have a parcel that the eject station has receipted end `carrier_lost`.** It says `Rejected` during the drop, while the parcel's induct station is down. The mirrors answer with a `ReceiptAck`,
+  which doesn't say what it acknowledges, so the eject station takes its own receipt for committed. Some 4,100 false visits then push that receipt out. It showed with the real timers too. Without the `Rejected` (`false-visits`) the task ends `delivered`.
+- **It gets the same outcome if the eject station crashes in the drop.** The [threat model](../docs/threat-model.md#a-captured-robot) admits that, but S5 has no such exception.
+- **A plan that changes the frame size closes requests in progress with no answer,** as the stations restart within their processes. No answer was wrong.
+- **The check of C5 doesn't see such a restart of a robot,** which begins its lift anew. That gave its 7 failures, and has not been changed.
+- **A starved station** means one whose other answers then took from a third of a second to several. That is the likely cause of those 5 failures, which were not repeated.
+
+Two faults of the audit were mended. `random-faults` now accepts `stop:NAME` for a new key on a small site, so plans took effect at every size, and O15 had no failure in 3,408 cases.
+C5 counts a lift from the robot's last kill, if the deck's file then showed it as under way. C14 counts as before.
+B15 was judged with 18 robots, and not whether the best bid won. B14 needs a quiet machine and a full fleet. No story delays or duplicates datagrams, since the kernel had no `netem`.
 
 ## What the fixes cost at full size
 real-burst.toml with seed 101 and `--drain 15`, as real processes on a quiet machine of 32 cores. The two commits took turns, three times each.
