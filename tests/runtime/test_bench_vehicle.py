@@ -4,19 +4,19 @@ from functools import partial
 
 import pytest
 
-from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle
+from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, read_deck
 from tests.induct.fake_site import EJECT
-from tests.known_issues import expect, known_issue
+from tests.induct.fakes import HOME
 from tests.runtime import transfer_site
 
 PATIENCE_S = 30.0
 
 
 class Site(transfer_site.Site):
-    def __init__(self, monkeypatch):
-        on_a_bench = partial(ChassisVehicle, bench=True, patience_s=PATIENCE_S)
+    def __init__(self, monkeypatch, **more):
+        on_a_bench = partial(ChassisVehicle, bench=True)
         monkeypatch.setattr(transfer_site, "ChassisVehicle", on_a_bench)
-        super().__init__(monkeypatch, sensor=False, robots=1, give_up_s=120.0)
+        super().__init__(monkeypatch, sensor=False, robots=1, give_up_s=120.0, **more)
         assert self.robot_config.eject_patience_s == PATIENCE_S
 
     def context(self, node):
@@ -33,7 +33,7 @@ class Site(transfer_site.Site):
         self.crash(0, "empty", for_s=1)
         self.vehicles[0].memory.table = deck
 
-    def reject_unheard(self, deck_after_s):
+    def reject_at_a_dead_chute(self, deck_after_s):
         """Gives an old file, once the robot has rejected the parcel at a chute that is away."""
         self.crash(EJECT)
         old = self.deck_after(deck_after_s)
@@ -46,20 +46,38 @@ class Site(transfer_site.Site):
 def test_an_old_file_does_not_make_a_rejected_parcel_read_delivered(monkeypatch, deck_after_s):
     """Bug 179."""
     site = Site(monkeypatch)
-    site.restore(site.reject_unheard(deck_after_s))
+    site.restore(site.reject_at_a_dead_chute(deck_after_s))
     site.start(EJECT)
-    assert site.follow("P", for_s=200) == ["carrier_lost"]
+    assert (site.follow("P", for_s=200), site.places["P"]) == (["unconfirmed"], "reject")
     site.submit("Q")
     assert site.follow("Q") == ["delivered"]
 
 
 def test_an_old_file_does_not_make_a_delivered_parcel_read_carrier_lost(monkeypatch):
-    """Bug 179. Its second unloading, of nothing, is no evidence of a reject."""
+    """Bug 179. The robot waits for the chute, and its second unloading, of nothing, gives a true receipt."""
     site = Site(monkeypatch)
     site.once(EJECT, "lifted", lambda site: site.crash(EJECT, for_s=60))
     old = site.deck_after(3)
     site.run(30, until=lambda: site.when is None)
     site.restore(old)
+    assert (site.follow("P", for_s=200), site.places["P"]) == (["delivered"], "eject-0")
+
+
+def test_nor_if_the_robot_is_turned_away(monkeypatch):
+    """Bug 179. Its second unloading, of nothing, is no evidence of a reject."""
+    site = Site(monkeypatch)
+    site.once(EJECT, "lifted", lambda site: site.crash(EJECT, for_s=2))
+    old = site.deck_after(3)
+    site.run(30, until=lambda: site.when is None)
+    site.crash(0, "empty")
+    site.vehicles[0].memory.table = old
+    site.run(300, until=lambda: any(row.void for row in site.nodes[HOME]._own.ledger.committed.values()))
+    site.pause(EJECT)  # the task stays open until the robot has come
+    site.start(0)
+    site.run(10)
+    site.resume(EJECT)
+    site.run(4)
+    assert read_deck(site.vehicles[0].memory).label is None
     assert (site.follow("P", for_s=200), site.places["P"]) == (["unconfirmed"], "eject-0")
 
 
@@ -85,8 +103,8 @@ def test_a_parcel_that_is_too_new_to_have_been_rejected_is_delivered(monkeypatch
     assert site.follow("P") == ["delivered"]
 
 
-@known_issue(274, "a robot that has waited at a chute can't tell its file from one from before a reject")
 def test_a_robot_that_restarts_in_a_long_split_of_the_wire_delivers_its_parcel(monkeypatch):
+    """Bugs 274 and 279."""
     site = Site(monkeypatch)
     site.deck_after(3)
     site.cut.update(site.inducts)
@@ -94,7 +112,7 @@ def test_a_robot_that_restarts_in_a_long_split_of_the_wire_delivers_its_parcel(m
     site.crash(0, for_s=1)
     site.run(20)
     site.cut.clear()
-    expect(site.follow("P", for_s=300) == ["delivered"], "it has rejected the parcel")
+    assert site.follow("P", for_s=300) == ["delivered"], "it has rejected the parcel"
 
 
 def test_a_drop_that_has_begun_is_finished_however_late(monkeypatch):
@@ -104,22 +122,64 @@ def test_a_drop_that_has_begun_is_finished_however_late(monkeypatch):
     assert site.follow("P") == ["delivered"]
 
 
-@known_issue(228, "on a bench, only the wall clock bears the deck's file out")
 def test_a_clock_that_is_set_back_with_the_file_gives_no_false_outcome(monkeypatch):
+    """Bug 228."""
     site = Site(monkeypatch)
-    site.restore(site.reject_unheard(3))
+    site.restore(site.reject_at_a_dead_chute(3))
     site.wall_error_s = 3 - site.now
     site.start(EJECT)
     site.run(60)
     assert site.places["P"] == "reject"
-    expect(site.outcome("P") != "delivered", "a rejected parcel reads delivered")
+    assert site.outcome("P") != "delivered", "a rejected parcel reads delivered"
 
 
-@known_issue(274, "a bench vehicle can't tell a file that it kept from an old one")
 def test_a_short_restart_after_a_wait_for_the_chute_costs_no_parcel(monkeypatch):
+    """Bug 274."""
     site = Site(monkeypatch)
     site.crash(EJECT, for_s=PATIENCE_S - 4)
     site.deck_after(PATIENCE_S - 5)
     assert site.places["P"] == 0
     site.crash(0, for_s=8)
-    expect(site.follow("P") == ["delivered"], "the parcel went to a reject lane")
+    assert site.follow("P") == ["delivered"], "the parcel went to a reject lane"
+
+
+def stall_before_the_drop(site):
+    """The chute's station is paused with an unloading that it has ordered, and that has not begun."""
+
+    def stall(site):
+        site.silence(1)
+        site.at(site.now, partial(site.pause, EJECT))
+
+    site.once(EJECT, "before Go", stall)
+    site.submit("P")
+    site.run(30, until=lambda: site.when is None)
+    return site.vehicles[0].memory.table
+
+
+def test_a_parcel_that_has_had_a_permit_is_kept_for_its_chute(monkeypatch):
+    """The order needs no new permit, so it would unload a rejected parcel that an old file brings back."""
+    site = Site(monkeypatch)
+    agreed = stall_before_the_drop(site)
+    assert (site.follow("P", for_s=400), site.places["P"]) == (["unconfirmed"], 0)
+    site.restore(agreed)
+    site.resume(EJECT)
+    assert site.follow("P") == ["delivered"]
+
+
+def test_but_only_until_its_task_is_pruned(monkeypatch):
+    site = Site(monkeypatch, retention_s=60.0)
+    stall_before_the_drop(site)
+    site.run(400)
+    assert site.places["P"] == "reject"
+
+
+@pytest.mark.parametrize("moment", ["before Go", "Begun", "lifted"])
+@pytest.mark.parametrize("back", [1, 2, 3])
+def test_a_drop_that_an_old_file_does_not_know_is_made_again(monkeypatch, moment, back):
+    """Or the robot would wait for as long as the station has its doubt."""
+    site = Site(monkeypatch)
+    site.once(EJECT, moment, lambda site: site.swap(0, site.vehicles[0].memory, back))
+    site.submit("P")
+    assert site.follow("P") == ["delivered"]
+    site.submit("Q")
+    assert site.follow("Q") == ["delivered"]

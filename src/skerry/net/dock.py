@@ -106,6 +106,7 @@ class Rejected(_Message, frozen=True, tag=13):
 
 class AskOutcome(_Message, frozen=True, tag=14):
     label: Label
+    final: bool = False  # `unconfirmed` counts as an end only if no receipt can correct it
 
 
 class Outcome(_Message, frozen=True, tag=15):
