@@ -42,7 +42,7 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: {robot: robot-2, severity: ticket}
-            exp_annotations: {summary: "robot-2 is silent. The console shows where it was last seen."}
+            exp_annotations: {summary: "robot-2 has not been heard lately. The console shows where it was last seen."}
       - alertname: RobotNeverHeard
         eval_time: 12m
         exp_alerts:

@@ -68,7 +68,7 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.robot }} is silent. The console shows where it was last seen."
+          summary: "{{ $labels.robot }} has not been heard lately. The console shows where it was last seen."
       - alert: RobotNeverHeard
         expr: (count(count by (robot) (skerry_robot_silence_seconds)) or vector(0)) < min(skerry_robots)
         for: 10m

@@ -7,7 +7,6 @@ from skerry.model.node_names import NOBODY
 from skerry_testbed.history.events import Agreed, Drop, Event, Fault, FaultEnd, Flat, Handover, Settled
 from tests.checker.story import EJECT, INDUCT, RADIOS, Story
 from tests.checker.test_undeliverable import FETCHABLE, HASTY, UNCONFIRMED, Broken, crashed, given_up, paused
-from tests.known_issues import expect, known_issue
 
 AGREED_S, READ_S = 20, 60
 
@@ -111,10 +110,10 @@ def test_a_vehicle_with_other_work_may_be_gone_before_it_is_back_for_a_loading(
     assert (1, "unconfirmed") in loading(OTHER_WORK, *gone, Handover("a", 0, "token", t=40), read_s=83)
 
 
-@known_issue(301, "the checker takes every push for one in this parcel's own pick")
-def test_a_vehicle_that_is_pushed_clear_in_another_parcels_lift_has_lost_its_record_of_this_one() -> None:
+def test_a_vehicle_that_is_pushed_clear_in_another_parcels_lift_keeps_its_record_of_this_one() -> None:
+    """Bug 301."""
     pushed = (*crashed(0, 25.1, 35), *fault("moved_in_a_lift", 35, 35.001))
-    expect(not (broken := loading(OTHER_WORK, *pushed)), broken)
+    assert loading(OTHER_WORK, *pushed) == UNCONFIRMED | FETCHABLE
 
 
 def test_it_excuses_no_other_reason_and_no_haste_and_no_doubt_that_has_ended() -> None:

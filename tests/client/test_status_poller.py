@@ -71,7 +71,8 @@ def test_a_silent_robot_is_not_said_to_be_dead_for_sure():
     hub.at(100, ALL)
     hub.at(156, ["robot-0", "eject-0"])
     (problem,) = hub.poller.status().problems
-    assert problem.text.endswith("it is dead, or out of the stations' radio reach")
+    assert problem.text.startswith("has not been heard for ")
+    assert problem.text.endswith("it may be dead, or at work with no report getting through")
 
 
 def test_nodes_that_were_never_heard_are_given_time_and_then_flagged():

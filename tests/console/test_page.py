@@ -61,9 +61,9 @@ def test_an_operator_sees_the_dead_follows_a_parcel_and_gives_commands(tmp_path)
         expect(page.locator("#route")).to_contain_text("induct-0 to eject-0")
         assert hub.task("second", "induct-0").eject == "eject-0"
 
-        for node in ("robot-1", "eject-1"):
+        for problem in ("robot-1 has not been heard", "eject-1 is silent"):
             left_ms = max(1, 1000 * (killed_at + SHOWN_WITHIN_S - time.monotonic()))
-            expect(page.locator("#alerts")).to_contain_text(f"{node} is silent", timeout=left_ms)
+            expect(page.locator("#alerts")).to_contain_text(problem, timeout=left_ms)
         expect(page.locator("#alerts li")).to_have_count(2)
 
         # The parcel is picked up, its station dies, and only then can it be unloaded.

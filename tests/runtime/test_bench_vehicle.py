@@ -72,12 +72,10 @@ def test_nor_if_the_robot_is_turned_away(monkeypatch):
     site.crash(0, "empty")
     site.vehicles[0].memory.table = old
     site.run(300, until=lambda: any(row.void for row in site.nodes[HOME]._own.ledger.committed.values()))
-    site.pause(EJECT)  # the task stays open until the robot has come
     site.start(0)
-    site.run(10)
-    site.resume(EJECT)
-    site.run(4)
-    assert read_deck(site.vehicles[0].memory).label is None
+    site.run(14)
+    deck = read_deck(site.vehicles[0].memory)
+    assert (deck.label, deck.rejected) == (None, None)
     assert (site.follow("P", for_s=200), site.places["P"]) == (["unconfirmed"], "eject-0")
 
 

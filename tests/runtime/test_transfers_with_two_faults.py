@@ -334,3 +334,42 @@ def test_a_hold_that_is_asked_for_again_after_a_restart_is_renewed_like_any_othe
     site.once(HOME, "Held", restart)
     site.submit("P")
     assert site.follow("P", for_s=60) == ["delivered"]
+
+
+def push_clear_in_a_later_pick(monkeypatch):
+    """The only vehicle agrees to load P, hears no order for it, and dies as it has picked Q."""
+    site, send, held_back = Site(monkeypatch, robots=1), Socket.sendto, {"P"}
+
+    def sendto(sock, datagram, address):
+        signal = unseal(datagram, site.context(address[1]))[1]
+        if not (isinstance(signal, Go) and signal.task[0] in held_back):
+            send(sock, datagram, address)
+
+    monkeypatch.setattr(Socket, "sendto", sendto)
+    site.submit("P")
+    site.run(2)
+    site.once(HOME, "lifted", lambda site: site.kill(0, for_s=2))
+    site.submit("Q")
+    site.run(15, until=lambda: site.when is None)
+    assert (site.places["P"], site.places["Q"]) == ("stand", 0)
+    site.vehicles[0]._cell = site.floor.beside(site.floor.cell_of(HOME))
+    held_back.clear()
+    return site
+
+
+def test_a_vehicle_that_is_pushed_clear_in_one_lift_still_does_another_that_it_had_agreed_to(monkeypatch):
+    """Bug 301."""
+    site = push_clear_in_a_later_pick(monkeypatch)
+    assert site.follow("P", for_s=60) == ["delivered"]
+    assert site.places["Q"] == "reject"
+
+
+def test_but_not_a_second_time_if_its_file_from_that_lift_comes_back(monkeypatch):
+    site = push_clear_in_a_later_pick(monkeypatch)
+    old = site.vehicles[0].memory.table
+    site.once(HOME, "Begun", lambda site: site.deafen(1000))
+    site.run(60, until=lambda: site.places["P"] == 0)
+    assert site.places["P"] == 0
+    restore(site, old, vehicle_too=False)
+    site.deaf_until = 0.0
+    assert site.follow("P", for_s=100) == ["unconfirmed"]  # a second pickup would have raised

@@ -9,7 +9,6 @@ from skerry.model.ports import Docking
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry_testbed.fuzz.random_scenario import HASTY
 from skerry_testbed.world.scenario import FaultSpec
-from tests.known_issues import expect, known_issue
 from tests.sim.sim_site import EJECT, HOME, SimSite
 from tests.world.floors import fleet_setup_of
 
@@ -65,12 +64,13 @@ def test_also_if_its_task_has_been_pruned_by_the_time_that_it_asks() -> None:
     assert site.run(600, lambda: not site.physics.carriers()), "it still has the parcel"
 
 
-@known_issue(293, "only its memory tells a station that a carrier may come")
-def test_also_if_the_stations_have_restarted_since_it_was_pruned() -> None:
+@pytest.mark.parametrize("robots", [3, 10])
+def test_also_if_the_stations_have_restarted_since_it_was_pruned(robots: int) -> None:
+    """Bug 293."""
     rows = ["E" + "." * 18 + "S", "." * 20, "E" + "." * 18 + "S"]
     bodies = BODIES.replace("berths = 2", "berths = 1")
     config = replace(HASTY, induct={**HASTY.induct, "retention_s": 10.0})
-    site = SimSite(fleet_setup_of(rows, f"fleet.robots = 3\n{bodies}"), config)
+    site = SimSite(fleet_setup_of(rows, f"fleet.robots = {robots}\n{bodies}"), config)
     site.run(30)
     site.save("p")
     assert site.run(60, site.physics.carriers)
@@ -80,7 +80,22 @@ def test_also_if_the_stations_have_restarted_since_it_was_pruned() -> None:
     site.run(15)
     for station in (HOME, HOME + 1):
         site.crash(station, for_s=1)
-    expect(site.run(600, lambda: not site.physics.carriers()), "it still has the parcel")
+    assert site.run(600, lambda: not site.physics.carriers()), "it still has the parcel"
+
+
+def test_also_if_it_comes_over_an_hour_after_the_outcome() -> None:
+    """Bug 293, with the shipped retention."""
+    rows = ["E" + "." * 18 + "S", "." * 20, "E" + "." * 18 + "S"]
+    bodies = BODIES.replace("berths = 2", "berths = 1")
+    site = SimSite(fleet_setup_of(rows, f"fleet.robots = 3\n{bodies}"), HASTY)
+    site.run(30)
+    site.save("p")
+    assert site.run(60, site.physics.carriers)
+    site.simulation.inject(FaultSpec(kind="wire_cut"), [EJECT])
+    site.run(6)
+    site.crash(site.physics.carriers()[0], for_s=3900)
+    site.run(3900)
+    assert site.run(600, lambda: not site.physics.carriers()), "it still has the parcel"
 
 
 def test_an_idle_robot_fetches_a_parcel_that_it_keeps_passing() -> None:

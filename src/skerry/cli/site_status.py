@@ -37,9 +37,10 @@ def _lines(status: HubStatus) -> Iterator[str]:
         yield f"each of them: {shared}"
     if status.robots:
         doing = Counter(
-            "drained" if robot.drained else "silent" if robot.silent else robot.activity or "not heard yet"
+            "drained" if robot.drained else "not heard lately" if robot.silent
+            else robot.activity or "not heard yet"
             for robot in status.robots
-        )
+        )  # fmt: skip
         charges = [robot.charge for robot in status.robots if robot.charge is not None and not robot.silent]
         mean = f"; mean charge {sum(charges) / len(charges):.0%}" if charges else ""
         yield f"robots: {_counted(doing)}{mean}"

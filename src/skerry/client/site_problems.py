@@ -126,8 +126,11 @@ def _of_robot(robot: Robot) -> Iterator[Problem]:
     if robot.activity is Activity.FLAT:
         yield Problem(Trouble.ROBOT_FLAT, robot.name, f"has a flat battery, {where}")
     elif robot.silent:
-        text = _silence(robot.age_s) + (f"; last seen {where}" if where else "")
-        text += "; it is dead, or out of the stations' radio reach"
+        since = (
+            "since the stations started" if robot.age_s is None else f"for {duration_in_words(robot.age_s)}"
+        )
+        text = f"has not been heard {since}" + (f"; last seen {where}" if where else "")
+        text += "; it may be dead, or at work with no report getting through"
         yield Problem(Trouble.ROBOT_SILENT, robot.name, text)
     elif robot.activity is Activity.ESTOPPED:
         yield Problem(Trouble.ROBOT_ESTOPPED, robot.name, f"is under an emergency stop, {where}")

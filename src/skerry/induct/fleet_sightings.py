@@ -1,7 +1,8 @@
 """What this station has heard of robots and eject stations (`model.telemetry`). The API reads it.
 
 There is one entry for each node at most, and nothing is stored: after a restart the table fills again.
-It decides nothing, but a report of an emergency stop may make the belt wait longer for a robot.
+It decides nothing, but a report of an emergency stop may make the belt wait longer for a robot, and one of a
+carrier in this station's line has idle robots make way.
 """
 
 from collections.abc import Mapping
@@ -15,6 +16,7 @@ from skerry.model.telemetry import SILENT_AFTER_S, Activity, Sighting, collector
 from skerry.net.wire.messages import EjectStatus
 
 _COLLECT_EVERY_S = 0.5
+_IN_LINE_S = 20.0  # two of a carrier's reports may be lost
 
 
 class HeardEject(NamedTuple):
@@ -32,7 +34,7 @@ class Telemetry:
         self._ejects: dict[NodeId, HeardEject | None] = dict.fromkeys(self._collected())
         self._hand_over_at = inf
         self._started_at = inf
-        self._collect_at = self._stop_reported_at = -inf
+        self._collect_at = self._stop_reported_at = self._carrier_reported_at = -inf
 
     @property
     def robots(self) -> Mapping[NodeId, Sighting]:
@@ -49,6 +51,10 @@ class Telemetry:
     def hears_of_a_stop(self, now: float) -> bool:
         """It may be only one vehicle's."""
         return now < self._stop_reported_at + SILENT_AFTER_S
+
+    def hears_of_a_carrier(self, now: float) -> bool:
+        """A robot waits with a parcel for a berth here, so it has come to ask about its task."""
+        return now < self._carrier_reported_at + _IN_LINE_S
 
     def on_plan(self, now: float) -> None:
         """The plan may give an eject station other collectors. The earlier ones go on saying when they last
@@ -92,3 +98,6 @@ class Telemetry:
             self._robots[report.robot] = sighting if known is None else latest(known, sighting)
             if report.activity is Activity.ESTOPPED:
                 self._stop_reported_at = max(self._stop_reported_at, made_by)
+            waits_loaded = report.loaded and report.activity is Activity.QUEUING
+            if waits_loaded and self._context.floor.station_at(report.cell) == self._context.me:
+                self._carrier_reported_at = max(self._carrier_reported_at, made_by)

@@ -31,7 +31,7 @@ function showRobots(frame, plan) {
   const others = {
     loaded: seen.filter((robot) => frame.loaded[robot]).length,
     charging: seen.filter((robot) => frame.activities[robot] === "charging").length,
-    [plan.mode === "site" ? "silent or flat" : "down"]: plan.robots.length - up.length,
+    [plan.mode === "site" ? "not heard or flat" : "down"]: plan.robots.length - up.length,
     "not heard yet": up.length - seen.length,
   };
   $("working").textContent = count(seen.length);

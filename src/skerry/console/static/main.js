@@ -27,7 +27,7 @@ document.body.classList.toggle("site", site);
 document.body.classList.toggle("batteries", plan.chargers.length > 0);
 $("token").hidden = !live;
 $("news").hidden = !site;
-$("cross-means").textContent = site ? "silent" : "down";
+$("cross-means").textContent = site ? "not heard" : "down";
 
 let t = live ? null : Number(new URLSearchParams(location.hash.slice(1)).get("t"));
 let playing = !location.hash.includes("#t=");

@@ -3,7 +3,7 @@
 import { $, duration, element, list, operate } from "./page.js";
 
 const NAMED_IN_FULL = 20; // with more induct stations, their buttons show only their numbers
-const DOWN = { crash: "crashed", pause: "paused", flat: "flat battery", silent: "silent" };
+const DOWN = { crash: "crashed", pause: "paused", flat: "flat battery", silent: "not heard lately" };
 const ACTIVITIES = { handling: "loading or unloading", estopped: "under an emergency stop", flat: "", drained: "parked" };
 
 export class Nodes {
@@ -79,7 +79,7 @@ export class Nodes {
     const robot = this.robots.get(name);
     const [activity, charge, cell] = [frame.activities[robot], frame.charges[robot], frame.cells[robot]];
     const doing = [...trouble, ACTIVITIES[activity] ?? activity, cell >= 0 && (frame.loaded[robot] ? "loaded" : "empty")];
-    const facts = [doing.filter(Boolean).join(", ").replace("silent, ", "silent; it was "), charge >= 0 && `${charge}% charge`, heard(frame.ages_s[robot]), place(cell)];
+    const facts = [doing.filter(Boolean).join(", ").replace("lately, ", "lately; it was "), charge >= 0 && `${charge}% charge`, heard(frame.ages_s[robot]), place(cell)];
     return facts.filter(Boolean);
   }
 
