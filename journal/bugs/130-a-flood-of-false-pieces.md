@@ -24,3 +24,15 @@ What an earlier release signed has no seal, and no node has the key to make one.
 
 ## Attempt to break it
 A site of real processes was sent thousands of malformed, false and replayed plan messages by radio, dock and wire. A revocation reached every node within 3 s meanwhile. A site that 17072dd had made and run opened with its tasks, and took new plans. Nothing was found in the seal.
+
+## An attempt at what is still open
+Two other rules for whose room is taken were tried in a scratch model of the flood, on a plan of 59 pieces. The table gives the true pieces that were sent until it had arrived, in one run of 900 at most.
+
+| false pieces for each true one, in how many downloads | 100 in 1 | 100 in 1,000 | 300 in 300 | 1,000 in 1,000 |
+| --- | --- | --- | --- | --- |
+| the one that has waited longest, as shipped | never | 59 | never | never |
+| the largest | 59 | never | never | never |
+| one at random | 181 | 397 | never | never |
+
+Either would pass the test and leave the bug, so neither was kept. No rule can do much better. Without a seal, a stranger can send N false downloads of the true one's size and pace, which differ from it in nothing that a node can check before their ends.
+The room holds about 70 of them, so the true one is kept with a chance of 70 in N at best, and the stranger chooses N. Only a signature on the pieces helps, and that needs the operator's key: `skerry keys rotate`.

@@ -45,7 +45,9 @@ After a restart, a parcel that is older than that is shown to nobody, and goes t
 And the reject of a parcel from before a restart is not reported, since it may have been delivered (the third way).
 
 `tests/runtime/test_bench_vehicle.py` has both ways, which fail without this. The cost is one more field in the file. And a bench robot that restarts 270 s or more after a pick,
-or is upgraded with a parcel aboard, rejects that parcel. A wall clock that is set back with the file defeats the rule: that is bug 228, which is [open](../../README.md#known-issues).
+or is upgraded with a parcel aboard, rejects that parcel. A wall clock that is set back with the file defeats the rule: that is bug 228.
 
-An attack on that found [278](278-a-bench-robot-vouches-for-an-old-file.md), and [279](279-a-bench-robot-restarts-in-a-long-split.md), which is open. With 234, 238 and 278 mended, 321 random stories gave no false outcome.
+An attack on that found [278](278-a-bench-robot-vouches-for-an-old-file.md), and [279](279-a-bench-robot-restarts-in-a-long-split.md). With 234, 238 and 278 mended, 321 random stories gave no false outcome.
 They had benches and vehicles with and without sensors, deck files of any age, power cuts, crashes of both stations, splits and lost signals.
+
+The fix of [274](274-a-bench-robot-rejects-a-good-parcel.md) has since replaced the rule of the time with one that needs no clock.

@@ -1,4 +1,4 @@
-# 228. A bench robot's clock goes back with its deck file (open)
+# 228. A bench robot's clock goes back with its deck file
 
 ## How it showed
 It is what is left of [bug 179](179-an-old-deck-file-after-a-reject.md#on-a-bench). A parcel that a `bench` robot had rejected read `delivered` after a restart on an old file.
@@ -7,13 +7,13 @@ It is what is left of [bug 179](179-an-old-deck-file-after-a-reject.md#on-a-benc
 A bench vehicle remembers only its file, and only the time bears that out. If the wall clock is set back with the file, or `eject_patience_s` is raised, the old file looks recent.
 
 ## Fix
-None. A file and a clock that go back together look like a plain restart.
+That of [274](274-a-bench-robot-rejects-a-good-parcel.md): a bench robot rejects a parcel only once nothing can make it `delivered`, and reads no wall clock.
 
 ## Test
-The test that is marked with this number in `tests/runtime/test_bench_vehicle.py`, which is expected to fail.
+`test_a_clock_that_is_set_back_with_the_file_gives_no_false_outcome` in `tests/runtime/test_bench_vehicle.py` fails without the fix.
 
 ## Cost
-None.
+See 274.
 
 ## What was tried and failed
-Nothing was tried in code. Distrusting every file would mend it, and would make [274](../../README.md#known-issues) the rule at every restart.
+See 274.

@@ -1,6 +1,6 @@
-# 279. A bench robot that restarts in a long split of the wire rejects its parcel (open)
+# 279. A bench robot that restarts in a long split of the wire rejects its parcel
 
-The audit found it at the same time, and the README lists it as [274](274-a-bench-robot-rejects-a-good-parcel.md).
+The audit found it at the same time, as [274](274-a-bench-robot-rejects-a-good-parcel.md).
 
 ## How it showed
 On the fake site, with a patience of 30 s, a robot waited at a chute that answered it but could reach no ledger. Restarted after 5 s or 20 s, it delivered its parcel. After 40 s or 100 s it rejected it, and the task ended `carrier_lost`.
@@ -9,13 +9,13 @@ On the fake site, with a patience of 30 s, a robot waited at a chute that answer
 The mend of [179](179-an-old-deck-file-after-a-reject.md) believes a bench's file for `eject_patience_s` after the pick. In a split a robot waits for longer than that.
 
 ## Fix
-None yet. The outcome is true, and 179's was false, so that mend stays.
+That of 274.
 
 ## Test
-`test_a_robot_that_restarts_in_a_long_split_of_the_wire_delivers_its_parcel` in `tests/runtime/test_bench_vehicle.py` is expected to fail.
+`test_a_robot_that_restarts_in_a_long_split_of_the_wire_delivers_its_parcel` in `tests/runtime/test_bench_vehicle.py` fails without it.
 
 ## Cost
-None.
+See 274.
 
 ## What was tried and failed
 Nothing was tried in code. The file's time could be renewed whenever the chute answers, which needs a new call on the `Vehicle` port.

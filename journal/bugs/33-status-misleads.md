@@ -35,3 +35,9 @@ The share went from 0.24% to 0.20%, and one robot was still unheard for 78 s, so
 
 ## Attempt to break it
 A drained station that was `lost` was no problem ([167](167-a-drain-hides-other-trouble.md)). A search of the documents, deploy/, benchmarks/ and audit/ found no use of `skerry status` that exit status 1 breaks.
+
+## Saying only what is known
+"Is silent" was a claim about the robot, and "dead, or out of the stations' radio reach" left out a robot in reach whose reports are lost. The command, the console and the alert now say that it *has not been heard*, and the problem's text that it may be dead or at work. `tests/client/test_status_poller.py` has the words.
+
+So the answer is true, but such a robot is still listed, and that can't be mended by the radio. A living robot that no station can hear for 78 s, as on the test's floor, and one that died at the start of that time, give the stations the same input.
+Whatever lists the dead one within 50 s lists the living one too. The test stays as an expected failure.
