@@ -22,7 +22,8 @@ A file from before a reject and a file that was kept look the same, so the rejec
 Other vehicles behave as before.
 
 ## Test
-In `tests/runtime/test_bench_vehicle.py`, the two tests that showed this bug, and the last three. Each part of the fix has a test that fails without it.
+In `tests/runtime/test_bench_vehicle.py`, the two tests that showed this bug, and the last three. The void, the wait after a permit and the second drop each have a test that fails without them.
+A bench robot also ignores being turned away while its plan lacks the parcel's chute, since that is not the ledger's word. That has no test.
 Two tests of 179 expect other outcomes now: `unconfirmed` for a parcel that is rejected at a dead chute, since the outcome now comes before the reject, and `delivered` for one that was delivered. `test_nor_if_the_robot_is_turned_away` holds what the second held before.
 
 The audit's stories `carrier-restarts-late`, `carrier-restarts-in-a-split`, `clocks-jump`, `old-deck-after-reject`, `deck-forgets` and `random-records` broke no promise with seed 1.
