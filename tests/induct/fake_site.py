@@ -78,6 +78,7 @@ class FakeSite:
         self.config = InductConfig(hosts=self._hosts(hosts), **config)
         self.plan = GrowingPlan()
         self.robot_config = robot_config
+        self.belts_hold_loadings = False  # as the nodes that start from now on believe
         self.fate = fate  # returns a message's delay (inf loses it), or raises PowerCut
         self.now = self.wall_error_s = 0.0
         self.counts: Counter[str] = Counter()
@@ -165,6 +166,7 @@ class FakeSite:
             robots=self.vehicles.keys(),
             plan_port=self.plan,
         )
+        context.belts_hold_loadings = self.belts_hold_loadings
         self._origins[node] = rng.randrange(1000) - self.now
         if kind_of(node) is Kind.INDUCT:
             auctioneer = self.auctioneers[node] = FakeAuctioneer()

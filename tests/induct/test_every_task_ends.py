@@ -359,20 +359,33 @@ def test_an_old_disk_brings_back_no_wait_that_a_pickup_has_renewed() -> None:
     assert (site.outcome("p"), site.outcome("q")) == ("picked_up", "waiting")
 
 
-@pytest.mark.parametrize("inducts", [3, pytest.param(1, marks=known_issue(242, "its own row may be old"))])
+@pytest.mark.parametrize("inducts", [3, 1])
 def test_a_parcel_that_a_scan_misses_at_a_restart_is_not_taken_for_picked_up(inducts: int) -> None:
     """Where belts hold their loadings, a parcel whose row has no carrier can't have been loaded."""
     site = FakeSite(inducts, late=[0])
     belt = site.hardware[HOME]
     assert site.submit("p") is StatusCode.SAVED
     belt.scan = list
+    site.belts_hold_loadings = True
     site.crash(HOME)
     site.start(HOME)
-    site.nodes[HOME]._context.belts_hold_loadings = True
     site.run(30)
-    expect(site.outcome("p") == "waiting", site.outcome("p"))
+    assert site.outcome("p") == "waiting"
     del belt.scan
     site.start(0)
+    site.run(60)
+    assert site.outcome("p") == "delivered"
+
+
+def test_a_lone_station_on_an_old_disk_learns_of_a_pickup_from_its_belts_record() -> None:
+    site = FakeSite(inducts=1, late=[0])
+    assert site.submit("p") is StatusCode.SAVED
+    site.back_up(HOME)
+    site.start(0)
+    site.run(5)
+    site.belts_hold_loadings = True
+    site.restart(HOME, "old")
+    assert site.outcome("p") == "picked_up"
     site.run(60)
     assert site.outcome("p") == "delivered"
 
@@ -470,7 +483,6 @@ def test_a_task_ends_though_its_station_keeps_restarting_in_loadings_that_come_t
     assert site.outcome("p") == "no_robot"
 
 
-@known_issue(300, "it tries to write only once, when the parcel is in doubt")
 @pytest.mark.parametrize(("verb", "change"), [("prioritise", 5), ("redirect", OTHER_EJECT)])
 def test_a_change_in_a_loading_that_comes_to_nothing_is_made_once_the_parcel_is_back(
     verb: str, change: int
@@ -484,4 +496,4 @@ def test_a_change_in_a_loading_that_comes_to_nothing_is_made_once_the_parcel_is_
     site.pause(0)
     first = site.ask(HOME, verb, "p", change)
     assert site.ask(HOME, verb, "p", change).code is StatusCode.OK
-    expect(first.code is StatusCode.OK, first.detail)
+    assert first.code is StatusCode.OK, first.detail

@@ -8,11 +8,11 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.model.node_names import NodeId
+from skerry.model.ports import Transfer
 from skerry.model.requests import Query
-from skerry.model.tasks import State, StatusCode, TaskRequest, TaskResponse
+from skerry.model.tasks import State, StatusCode, TaskRequest, TaskResponse, TaskStatus
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite, on_time
 from tests.induct.fakes import FakeHardware
-from tests.known_issues import expect, known_issue
 
 LAST = HOME + 5
 
@@ -414,17 +414,15 @@ def test_but_its_own_dead_cable_costs_no_parcel_until_then() -> None:
     assert site.outcome("p") == "delivered"
 
 
-@pytest.mark.parametrize(
-    "is_local", [True, pytest.param(False, marks=known_issue(239, "it counts as a sign that the wire works"))]
-)
-def test_nor_while_a_client_that_does_not_need_that_cable_keeps_asking(is_local: bool) -> None:
+def test_nor_while_a_client_that_does_not_need_that_cable_keeps_asking() -> None:
+    """`tests/runtime` has the tests of which clients those are."""
     site = FakeSite(inducts=1, robots=0, give_up_s=28.0)
-    site.nodes[HOME].requests.client_vouches = lambda: not is_local
+    site.nodes[HOME].requests.client_vouches = lambda: False
     site.submit("p")
     site.parted |= {frozenset((HOME, eject)) for eject in (EJECT, OTHER_EJECT)}
     for _ in range(20):
         site.run(4)
-        expect(site.outcome("p") == "waiting", site.outcome("p"))
+        assert site.outcome("p") == "waiting"
 
 
 def test_a_mirror_that_lags_does_not_take_a_carrier_back_to_where_it_was_seen_before() -> None:
@@ -468,14 +466,21 @@ def delivered_by_its_carriers_word(*unaware: NodeId) -> FakeSite:
     return site
 
 
-def test_a_delivery_that_its_carrier_reported_gets_its_time_from_the_receipt() -> None:
+def told_everywhere(site: FakeSite) -> set[TaskStatus]:
+    """In reads, lists and the stream."""
+    listed = (site.get(at, "page", Query(induct=HOME)).tasks[0] for at in site.inducts)
+    streamed = (one.status for one in site.get(HOME, "outcomes", 0, 9).outcomes)
+    return {*(site.status("p", at) for at in site.inducts), *listed, *streamed}
+
+
+def test_a_delivery_that_its_carrier_reported_gets_no_time_from_the_receipt() -> None:
     site = delivered_by_its_carriers_word()
+    told = site.status("p")
     site.fate = on_time
     site.run(30)
-    assert site.status("p").ended_at
+    assert told_everywhere(site) == {told}
 
 
-@known_issue(273, "a delivery is told with no time, and later with one")
 def test_a_delivery_that_its_carrier_reported_reads_the_same_once_the_receipt_has_come() -> None:
     site = FakeSite(inducts=1)
     site.submit("p")
@@ -487,35 +492,80 @@ def test_a_delivery_that_its_carrier_reported_reads_the_same_once_the_receipt_ha
     site.fate = on_time
     site.run(30)
     assert site.outcome("p") == "delivered"
-    expect(told.state is not State.DELIVERED or site.status("p") == told, "an outcome has changed")
+    assert site.status("p") == told
 
 
-def test_a_mirror_that_lags_does_not_take_the_time_of_a_delivery_back() -> None:
+def test_nor_from_a_mirror_that_wrote_the_receipt_behind_a_cut() -> None:
     site = delivered_by_its_carriers_word(FIRST)
+    told = site.status("p")
     site.parted = {frozenset((EJECT, station)) for station in site.inducts if station != FIRST}
     part(site, FIRST)
     site.fate = on_time
     site.run(30)
+    assert site.nodes[FIRST]._held[HOME].ledger.rows[told.task].end.at
     site.parted.clear()
     part(site, LAST)
     site.parted.add(frozenset((EJECT, LAST)))
     site.run(10)
-    told = site.status("p")
-    assert told.ended_at and site.ask(LAST, "read", HOME, "p", attempt=1).status in (told, None)
+    assert site.status("p") == told == site.ask(LAST, "read", HOME, "p", attempt=1).status
+    site.parted.clear()
+    site.run(10)
+    assert told_everywhere(site) == {told}
 
 
-def test_a_mirror_that_lags_does_not_take_the_time_of_a_pickup_back() -> None:
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_delivery_that_mirrors_have_told_gets_no_time_of_pickup_from_its_station(restarts: bool) -> None:
     site = FakeSite(inducts=6, late=[0])
     site.submit("p")
     part(site, HOME)
     site.start(0)
     site.run(60)
-    assert site.outcome("p", LAST) == "delivered"
+    told = site.status("p", LAST)
+    assert (told.state, told.picked_up_at) == (State.DELIVERED, None)
     site.parted.clear()
     part(site, LAST)
     site.run(10)
-    told = site.status("p")
-    assert told.picked_up_at and site.ask(LAST, "read", HOME, "p", attempt=1).status in (told, None)
+    assert site.status("p") == told == site.ask(LAST, "read", HOME, "p", attempt=1).status
+    site.parted.clear()
+    for station in site.inducts * restarts:
+        site.restart(station)
+    site.run(10)
+    assert told_everywhere(site) == {told}
+
+
+@pytest.mark.parametrize("at", [FIRST, LAST])
+@pytest.mark.parametrize("heals_after_ms", range(20))
+def test_the_times_stand_though_the_missing_one_comes_during_the_vote(
+    heals_after_ms: int, at: NodeId
+) -> None:
+    site = FakeSite(inducts=6, late=[0])
+    site.submit("p")
+    part(site, HOME)
+    site.start(0)
+    held = [site.nodes[mirror]._held[HOME].ledger for mirror in site.inducts[1:]]
+    site.run(60, until=lambda: any(not row.open for one in held for row in one.rows.values()))
+    site.at(site.now + heals_after_ms / 1000, site.parted.clear)
+    site.at(site.now + heals_after_ms / 1000, lambda: site.send(HOME, "read", HOME, "p"))
+    told = {site.status("p", at) for _ in range(20)}
+    site.run(10)
+    assert len({one for one in told if one.state is State.DELIVERED} | told_everywhere(site)) == 1
+
+
+def test_a_loading_that_is_confirmed_too_late_gives_an_outcome_no_time_of_pickup() -> None:
+    site = FakeSite(inducts=6, give_up_s=28.0)
+    belt, results = site.hardware[HOME], iter([Transfer.HELD])
+    belt.hand_over, belt.result = lambda *_: True, lambda _: next(results, Transfer.IN_DOUBT)
+    site.submit("p")
+    rows = site.nodes[HOME]._own.ledger.rows
+    site.run(60, until=lambda: not all(row.open for row in rows.values()))
+    part(site, HOME)
+    site.run(5)
+    told = site.status("p", FIRST)
+    belt.result = lambda _: Transfer.MOVED
+    site.run(1)
+    site.parted.clear()
+    site.run(5)
+    assert told.reason == "unconfirmed" and site.status("p") == told
 
 
 class TestOldCopy:
@@ -556,7 +606,6 @@ class TestOldCopy:
         assert seen == [(200, [])]
 
 
-@known_issue(287, "the join of two deliveries keeps the later time, not the one that has been told")
 def test_the_time_of_a_delivery_stands_though_an_earlier_release_left_a_mirror_another() -> None:
     """There each replica that got the receipt wrote its own time, until it had the numbered outcome."""
     site = FakeSite()
@@ -570,7 +619,7 @@ def test_the_time_of_a_delivery_stands_though_an_earlier_release_left_a_mirror_a
     disk.table = disk.table | {f"{HOME}/{row.task}": msgpack.encode(lagging)}
     site.start(FIRST)
     site.run(5)
-    expect((later := site.status("p")) == told, f"it now ended at {later.ended_at}")
+    assert site.status("p") == told
 
 
 def test_a_cancelled_task_keeps_the_priority_that_a_mirror_has_told() -> None:

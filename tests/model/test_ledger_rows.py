@@ -5,6 +5,7 @@ from hypothesis import strategies as st
 from msgspec import msgpack
 
 from skerry.ledger.state_transfer import in_batches
+from skerry.model.delivery_times import Times, Vote, join_votes
 from skerry.model.ledger_rows import (
     INCARNATIONS_MAX,
     CarrierStatus,
@@ -47,6 +48,9 @@ rows = st.builds(
     small,
     st.just(1.0),
     times,
+    st.lists(st.builds(Vote, st.integers(0, 3), st.builds(Times, times, times))).map(
+        lambda votes: join_votes((), tuple(votes))
+    ),
 )
 headers = st.builds(LedgerHeader, small, small, small, small, small, small)
 service_states = st.builds(ServiceState, st.just(1), small, st.sampled_from(ServiceMode))
@@ -93,6 +97,7 @@ def test_the_largest_messages_fit() -> None:
         big,
         1e9,
         1e9,
+        (Vote(count, Times(1e9, 1e9)),) * 8,
     )
     header, ballot = LedgerHeader(count, big, count, count, count, big), Ballot(count, big)
     version = DiskVersion(count, big)

@@ -13,14 +13,17 @@ import subprocess
 import sys
 import time
 from contextlib import suppress
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from starlette.responses import StreamingResponse
 
 from skerry.http_server import HttpServer, server
 from skerry.model.node_names import Kind
+from skerry.runtime.api.middleware import AccessMiddleware
 from skerry.runtime.drivers.udp_link import UdpLink, bind_udp
 from skerry.runtime.drivers.udp_radio import UdpRadio
+from skerry.runtime.induct_process import client_vouches
 from tests.runtime.bench import ENV, ROOT
 
 pytestmark = pytest.mark.full
@@ -145,3 +148,32 @@ def ends_a_stream_whose_cable_is_dead():
 def test_a_stream_ends_when_its_cable_dies():
     """For as long as it is open, a lone station takes it as a sign that its wire works."""
     assert in_a_namespace(ends_a_stream_whose_cable_is_dead), "it is still open"
+
+
+def vouches(client, server):
+    seen = []
+    route = AsyncMock(side_effect=lambda *_: seen.append(client_vouches(OWN)))
+    request = {"method": "GET", "path": "/readyz", "headers": []}
+    scope = {"type": "http", "client": (client, 1), "server": (server, 80), **request}
+    middleware = AccessMiddleware(route, {}, Mock(), "induct-0", str, float, lambda: None)
+    asyncio.run(middleware(scope, AsyncMock(return_value={"type": "http.request"}), AsyncMock()))
+    return seen[0]
+
+
+def clients_that_vouch():
+    make_interface()
+    ip("link add name second type veth peer name office", "addr add 10.88.0.1/16 dev second")
+    ip("link set second up", "link set office up", "route add default via 10.88.0.254")
+    clients = {
+        "on the wire": ("10.77.0.9", OWN),
+        "on a second network": ("10.88.0.9", "10.88.0.1"),
+        "that asks there for the wire's address": ("10.88.0.9", OWN),
+        "behind its router": ("10.99.0.9", OWN),
+        "on the station's computer": (OWN, OWN),
+        "with an API on loopback": ("127.0.0.1", "127.0.0.1"),
+    }
+    return [name for name, addresses in clients.items() if vouches(*addresses)]
+
+
+def test_only_a_client_that_is_reached_by_the_wire_shows_that_it_works():
+    assert in_a_namespace(clients_that_vouch) == ["on the wire"]

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Mapping
+from functools import partial
 from typing import NoReturn
 
 from skerry.http_server import HttpServer
@@ -13,12 +14,18 @@ from skerry.model.strategy import Strategy
 from skerry.runtime.api.app import build_app, warm_up
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.metrics import Metrics
-from skerry.runtime.api.middleware import CLIENT_VOUCHES
+from skerry.runtime.api.middleware import CLIENT_HOST, CLIENT_VOUCHES
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver, node_clock
 from skerry.runtime.event_loop import Feed
+from skerry.runtime.wire_routes import shares_the_wire
 
 _ASK_EVERY_S = 0.1
+
+
+def client_vouches(wire_host: str | None) -> bool:
+    """Whether the request that is being served shows that the station's wire works."""
+    return CLIENT_VOUCHES.get() and (wire_host is None or shares_the_wire(wire_host, CLIENT_HOST.get()))
 
 
 class InductProcess:
@@ -58,8 +65,12 @@ class InductProcess:
         wire: LinkDriver,
         disk: Disk,
         plan_confirmed: bool = False,
+        wire_host: str | None = None,
     ) -> NoReturn:
-        """`server` is to serve `app`. `plan_confirmed` is for a restart within the process."""
+        """`server` is to serve `app`. `plan_confirmed` is for a restart within the process.
+
+        `wire_host` is the address of `wire`, unless that is emulated.
+        """
         backend, context = self._backend, self._backend.context
         if context.keyring and not belt.holds_loadings:
             raise MustStop("on a real site, a belt must hold each loading back (docs/hardware.md)")
@@ -73,7 +84,7 @@ class InductProcess:
         async def main() -> None:
             auctioneer = backend.strategy.auctioneer(context, radio)
             station = InductNode(context, auctioneer, belt, dock, wire, disk, backend.config)
-            station.requests.client_vouches = CLIENT_VOUCHES.get
+            station.requests.client_vouches = partial(client_vouches, wire_host)
             if plan_confirmed:
                 station.plan_confirmation.confirm()
             backend.runner.start(station, radio, [Feed(dock, station.on_dock), Feed(wire, station.on_wire)])
