@@ -26,3 +26,6 @@ Nothing.
 
 ## Attempt to break it
 Real sites were upgraded with delivered tasks, and their times stood. One that a lagging mirror has from the earlier release can move: bug 287.
+
+## Since then
+A null time is no longer filled in, and this fix and its tests have been replaced: see [273](273-a-delivery-gets-its-time-later.md).

@@ -10,13 +10,19 @@ integration.md gives the rule: a mirror's 404 settles a write, and so waits for 
 For a barcode that the station has never denied, C16 and C17 pull against each other.
 
 ## Fix
-None yet.
+None. The mend that suggests itself gives a wrong answer: see below.
 
 ## Test
 `test_a_mirror_repeats_the_404_of_its_dead_station` in `tests/induct/test_bare_writes.py`, expected to fail.
+`test_but_not_if_the_station_may_be_saving_a_new_submission_behind_a_cut` holds the other side, and any fix has to pass both.
 
 ## Cost
 None.
 
 ## What was tried and failed
-Nothing.
+A mirror was made to answer 404 if its committed pages of refusals had the barcode. That passed the first test and failed both cases of the second, so it was undone.
+A refusal stops only the copies that were sent before it. The client may have submitted the parcel anew since, with a fresh stamp. That request may be on its way, or its row may be on the station's disk alone, and the task is then saved after the mirror's 404, against C17.
+A mirror holds and hears the same in those cases as when the station is dead, so no change to the mirrors alone can mend this.
+
+A fix would need two new steps, which were not built. The station would commit a withdrawal of its denial before it writes a row for that barcode. And a mirror would commit a mark that makes the station's stamps stale, and then look for a withdrawal, before it answers.
+That puts one more commit before a submission that follows a refusal.

@@ -1,11 +1,13 @@
 """A write with no stamp acts only if it can't be a late copy that undoes an answer. Otherwise it gets 428."""
 
+import math
+
 import pytest
 
 from skerry.induct import refusals
 from skerry.model.requests import Query
 from skerry.model.tasks import BARE, NO_STAMP, NOT_SAVED_SO_FAR, StatusCode, TaskRequest
-from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
+from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite, on_time
 from tests.induct.fakes import DiskFate
 from tests.induct.test_late_copies import P, stamp
 from tests.known_issues import expect, known_issue
@@ -248,3 +250,25 @@ def test_a_mirror_repeats_the_404_of_its_dead_station() -> None:
     site.run(30)
     told = site.ask(FIRST, "read", HOME, "p", stamp=BARE)
     expect(told.code is StatusCode.NOT_FOUND, told.detail)
+
+
+@pytest.mark.parametrize("copy_is_held_up", [True, False])
+def test_but_not_if_the_station_may_be_saving_a_new_submission_behind_a_cut(copy_is_held_up: bool) -> None:
+    """The mirror holds and hears the same as if the station were dead."""
+    site = FakeSite(6, robots=0)
+    assert bare(site, "read", HOME, "p") is StatusCode.NOT_FOUND
+    sent_with = stamp(site)
+    site.run(5)
+    if not copy_is_held_up:
+        site.fate = lambda point: (
+            math.inf if point.node == HOME and site.nodes[HOME]._own.ledger.task_count else 0.0
+        )
+        assert site.ask(HOME, "submit", P, stamp=sent_with).code is StatusCode.UNAVAILABLE
+    cut(site, [HOME])
+    site.run(30)
+    told = site.ask(FIRST, "read", HOME, "p", stamp=BARE).code
+    site.parted.clear()
+    site.fate = on_time
+    site.run(5)
+    site.ask(HOME, "submit", P, stamp=sent_with)
+    assert (told, site.ask(HOME, "read", HOME, "p").code) != (StatusCode.NOT_FOUND, StatusCode.OK)

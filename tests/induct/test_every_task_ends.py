@@ -433,6 +433,21 @@ def test_nor_does_a_stop_that_catches_no_robot_at_a_dock_use_up_the_hour(in_rang
     expect(site.outcome("p") == "delivered", site.outcome("p"))
 
 
+@pytest.mark.parametrize(("stop_s", "outcome"), [(600, "waiting"), (60, "no_robot")])
+def test_nor_does_a_stop_that_only_another_station_hears_of(stop_s: int, outcome: str) -> None:
+    site = FakeSite(late=[0], no_robot_s=200.0, standstill_max_s=600.0)
+    vehicle = site.vehicles[0]
+    vehicle.cell, vehicle.halted = 10, True
+    site.start(0)
+    site.bidders[0].goal = None
+    vehicle.stop()
+    assert site.submit("p") is StatusCode.SAVED
+    for at_s in range(0, 600, 6):
+        site.run(6)
+        site.auctioneers[HOME + 1].reports += [site.bidders[0].reported] * (at_s < stop_s)
+    assert site.outcome("p") == outcome
+
+
 @pytest.mark.parametrize(("lifts_s", "outcome"), [(3 * 63, "delivered"), (600, "carrier_lost")])
 def test_the_line_at_a_chute_may_take_a_stuck_lift_for_each_robot(lifts_s: int, outcome: str) -> None:
     """One robot stands in for the three that are ahead of the carrier."""

@@ -3,16 +3,22 @@
 Stations hear only the robots on their docks. An induct station that learns of a halted one tells the others.
 A station that has a robot on its own dock that can drive ignores them, since the stop may be one vehicle's.
 Being wrong costs only time: parcels are given up on later, by `InductConfig.standstill_max_s` at most.
+
+A halted robot that is at no dock is heard only by the stations that its status reports reach. They tell the
+others of a stop that lasts. Such reports put off only the waits of parcels on belts.
 """
 
 from math import inf
 
 from skerry.model.ports import NodeContext
+from skerry.model.telemetry import SILENT_AFTER_S
 from skerry.net.dock import PRESENT_S
-from skerry.net.wire.messages import FleetHalted, Wire
+from skerry.net.wire.messages import FleetHalted, StopReported, Wire
 
 _TELL_EVERY_S = 4.0
 _VALID_S = 6.0
+_LASTING_S = 60.0
+_PASS_ON_S = 10.0
 
 
 class HaltDetector:
@@ -23,6 +29,8 @@ class HaltDetector:
         self._context = context
         self._told_at = -inf  # by this station or to it, so that about one station speaks for all
         self._moving_at = -inf
+        self._reported_since = inf  # in status reports that have reached this station
+        self._reported_elsewhere_at = self._passed_on_at = -inf
 
     def holds(self, now: float) -> bool:
         return now < self._told_at + _VALID_S and not self._moving(now)
@@ -32,12 +40,28 @@ class HaltDetector:
             self._moving_at = now
         elif now >= self._told_at + _TELL_EVERY_S and not self._moving(now):
             self._told_at = now
-            for station in self._context.floor.induct_ids:
-                if station != self._context.me:
-                    self._wire.send(station, FleetHalted())
+            self._tell_all(FleetHalted())
 
     def on_fleet_halted(self, now: float) -> None:
         self._told_at = now
+
+    def on_stop_reported(self, message: StopReported, now: float) -> None:
+        if message.age_s >= 0:
+            self._reported_elsewhere_at = max(self._reported_elsewhere_at, now - message.age_s)
+
+    def share_reports(self, reported_at: float, now: float) -> bool:
+        """Given the last report of a stop that has reached this station, says whether any has a fresh one."""
+        is_fresh = now < reported_at + SILENT_AFTER_S
+        self._reported_since = min(self._reported_since, reported_at) if is_fresh else inf
+        if reported_at >= self._reported_since + _LASTING_S and now >= self._passed_on_at + _PASS_ON_S:
+            self._passed_on_at = now
+            self._tell_all(StopReported(now - reported_at))
+        return is_fresh or now < self._reported_elsewhere_at + SILENT_AFTER_S
+
+    def _tell_all(self, message: FleetHalted | StopReported) -> None:
+        for station in self._context.floor.induct_ids:
+            if station != self._context.me:
+                self._wire.send(station, message)
 
     def _moving(self, now: float) -> bool:
         return now < self._moving_at + PRESENT_S

@@ -32,7 +32,9 @@ class Telemetry:
         self._ejects: dict[NodeId, HeardEject | None] = dict.fromkeys(self._collected())
         self._hand_over_at = inf
         self._started_at = inf
-        self._collect_at = self._stop_reported_at = -inf
+        self._collect_at = -inf
+        self.stop_reported_at = -inf
+        """When a robot last reported an emergency stop. It may be only that vehicle's."""
 
     @property
     def robots(self) -> Mapping[NodeId, Sighting]:
@@ -45,10 +47,6 @@ class Telemetry:
 
     def listening_s(self, now: float) -> float:
         return max(0.0, now - self._started_at)
-
-    def hears_of_a_stop(self, now: float) -> bool:
-        """It may be only one vehicle's."""
-        return now < self._stop_reported_at + SILENT_AFTER_S
 
     def on_plan(self, now: float) -> None:
         """The plan may give an eject station other collectors. The earlier ones go on saying when they last
@@ -91,4 +89,4 @@ class Telemetry:
             sighting, known = Sighting(report, made_by), self._robots.get(report.robot)
             self._robots[report.robot] = sighting if known is None else latest(known, sighting)
             if report.activity is Activity.ESTOPPED:
-                self._stop_reported_at = max(self._stop_reported_at, made_by)
+                self.stop_reported_at = max(self.stop_reported_at, made_by)
