@@ -34,7 +34,9 @@ class Telemetry:
         self._ejects: dict[NodeId, HeardEject | None] = dict.fromkeys(self._collected())
         self._hand_over_at = inf
         self._started_at = inf
-        self._collect_at = self._stop_reported_at = self._carrier_reported_at = -inf
+        self._collect_at = self._carrier_reported_at = -inf
+        self.stop_reported_at = -inf
+        """When a robot last reported an emergency stop. It may be only that vehicle's."""
 
     @property
     def robots(self) -> Mapping[NodeId, Sighting]:
@@ -47,10 +49,6 @@ class Telemetry:
 
     def listening_s(self, now: float) -> float:
         return max(0.0, now - self._started_at)
-
-    def hears_of_a_stop(self, now: float) -> bool:
-        """It may be only one vehicle's."""
-        return now < self._stop_reported_at + SILENT_AFTER_S
 
     def hears_of_a_carrier(self, now: float) -> bool:
         """A robot waits with a parcel for a berth here, so it has come to ask about its task."""
@@ -97,7 +95,7 @@ class Telemetry:
             sighting, known = Sighting(report, made_by), self._robots.get(report.robot)
             self._robots[report.robot] = sighting if known is None else latest(known, sighting)
             if report.activity is Activity.ESTOPPED:
-                self._stop_reported_at = max(self._stop_reported_at, made_by)
+                self.stop_reported_at = max(self.stop_reported_at, made_by)
             waits_loaded = report.loaded and report.activity is Activity.QUEUING
             if waits_loaded and self._context.floor.station_at(report.cell) == self._context.me:
                 self._carrier_reported_at = max(self._carrier_reported_at, made_by)
