@@ -58,7 +58,20 @@ def test_a_station_that_cannot_commit_keeps_no_parcel_for_one_robot(monkeypatch,
     assert fate != "is drained" or not site.vehicles[0].lifted
 
 
-def test_nor_does_one_that_is_paused_before_it_sees_the_commit(monkeypatch):
+def test_it_draws_no_robot_away_from_other_stations_with_parcels_that_it_cannot_load(monkeypatch):
+    """Bug 381."""
+    site = Site(monkeypatch, inducts=6, late=[0, 1])
+    site.submit("P")
+    site.submit("Q")
+    site.cut.add(HOME)
+    site.start(0)
+    site.run(10)
+    assert not site.auctioneers[HOME].ranks
+    site.cut.clear()
+    assert site.follow("P", "Q") == ["delivered"] * 2
+
+
+def test_a_station_that_is_paused_before_it_sees_the_commit_loads_no_drained_robot(monkeypatch):
     """Bug 358."""
     site = Site(monkeypatch, inducts=6, late=[0, 1])
     site.once(HOME, "Held", lambda site: site.at(site.now, partial(site.pause, HOME)))
