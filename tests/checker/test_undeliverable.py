@@ -288,6 +288,21 @@ class TestCannotSave:
         assert dies_after(9, "aabb", *away, confirmed) == NEEDLESS
         assert dies_after(4, "aabc", *away) == NEEDLESS
 
+    def test_on_two_hosts_an_emptied_eject_station_counts_once_a_serving_station_could_hear_it(self) -> None:
+        def emptied(at: float, restarted: tuple[NodeId, ...], *more: Event, hosts: str = "aabb") -> Broken:
+            named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}
+            plan = Note(INDUCT, "plan_signed", {"hosts": named}, t=0)
+            restarts = (event for station in restarted for event in crashed(station, 60, 61))
+            down, up = crashed(EJECT, at, at + 1)
+            return refused(plan, replace(down, disk="empty"), up, *restarts, *more)
+
+        everybody = (INDUCT, *MIRRORS, STRANGER)
+        assert not emptied(59, everybody)
+        assert emptied(50, everybody) == emptied(59, (INDUCT,)) == NEEDLESS
+        assert emptied(59, everybody, hosts="aabc") == NEEDLESS
+        confirmations = (Note(station, "plan_confirmed", {"version": 1}, t=66) for station in everybody)
+        assert emptied(59, everybody, *confirmations) == NEEDLESS
+
     def test_on_two_hosts_a_new_station_waits_while_half_of_its_plans_eject_stations_are_away(self) -> None:
         def on(hosts: str, *more: Event) -> Broken:
             named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}

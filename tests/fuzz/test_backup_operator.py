@@ -12,7 +12,6 @@ from skerry.ledger.generation_proposer import Proposer
 from skerry_testbed.fuzz.backup_operator import restores_backups
 from skerry_testbed.fuzz.random_scenario import draw_case
 from tests.fuzz.test_site_operator import trial_of
-from tests.known_issues import expect, known_issue
 from tests.site_plan.test_planted_growth_bugs import the_wait_for_eject_stations_times_out
 
 ACTIONS = (
@@ -20,7 +19,6 @@ ACTIONS = (
     *(f"restore backups: {n} at once, with the {age} plan file" for n in (1, 2) for age in ("old", "new")),
     "restore a whole small site, with the old plan file",
 )
-SHOWS_BUG_71 = 240  # one of the fixed sample, which has a verdict of its own
 
 
 def restoring_seeds(many):
@@ -31,17 +29,9 @@ def restoring_seeds(many):
 def test_a_fixed_sample_passes_and_reaches_every_action():
     with Pool(4) as pool:
         trials = pool.map(trial_of, restoring_seeds(60), chunksize=1)
-    assert not [trial.seed for trial in trials if trial.failures and trial.seed != SHOWS_BUG_71]
+    assert not [trial.seed for trial in trials if trial.failures]
     reached = sum((Counter(trial.reached) for trial in trials), Counter())
     assert not [action for action in ACTIONS if not reached[f"site operator: {action}"]]
-
-
-@known_issue(71, "an eject station with an empty disk and its first plan file vouches for that plan")
-def test_a_first_station_is_restored_while_the_only_eject_station_is_on_an_empty_disk():
-    failures = trial_of(SHOWS_BUG_71).failures
-    known = ("(not final) at 98.516 s: P000000", "(lost) at 98.516 s: P000003")
-    assert all(any(one in failure.story for one in known) for failure in failures)
-    expect(not failures, [failure.story for failure in failures])
 
 
 def retired_members_stop_counting(patch):

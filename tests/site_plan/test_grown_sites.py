@@ -47,6 +47,9 @@ class GrowingSite(Site):
             self.machines[node].plan_file = self.plans[0]
         self.run(0.011)
 
+    def station(self):
+        return self.simulation.hosts[HOME].node
+
     def health(self):
         host = self.simulation.hosts[HOME]
         return host.node.requests.health(host.clock())
@@ -151,6 +154,58 @@ def test_a_restored_site_hears_of_its_growth_from_any_station_that_runs_before_i
     assert (answer := site.read("P")) is None or answer.code is not StatusCode.NOT_FOUND
     site.run(15)
     assert site.read("P").status.state == "cancelled"
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_an_eject_station_on_an_empty_disk_is_no_witness_for_a_restored_station(restarts):
+    site = GrowingSite(1)
+    site.grow()
+    site.save_and_cancel()
+    site.stop(*ADDED, for_s=40)
+    site.stop(HOME, for_s=10)
+    site.simulation.fleet.disks[HOME], site.machines[HOME].plan_file = site.backups[HOME], site.plans[0]
+    site.replace_with_a_spare(EJECT)
+    for _ in range(restarts):
+        site.run(2)
+        site.stop(EJECT, for_s=0.01)
+    site.run(11)
+    site.stop(HOME, for_s=0.01)
+    site.run(20)
+    assert site.read("P").code is StatusCode.UNAVAILABLE, "it went on alone"
+    site.run(20)
+    assert site.read("P").status.state == "cancelled"
+
+
+def test_an_eject_station_on_an_empty_disk_is_a_witness_once_a_station_that_serves_has_heard_it():
+    site = GrowingSite(1)
+    site.replace_with_a_spare(EJECT)
+    site.run(1)
+    site.stop(HOME, EJECT, for_s=0.01)
+    site.run(2)
+    assert site.health().ready and site.station().plan_confirmation.confirmed
+
+
+def test_a_lone_station_that_starts_beside_an_empty_eject_station_needs_an_operator_once():
+    site = GrowingSite(1)
+    site.stop(HOME, for_s=1)
+    site.replace_with_a_spare(EJECT)
+    site.run(20)
+    assert "or their disks are new" in site.health().detail
+    assert not site.station().plan_confirmation.confirmed, "it believes tokens that may have been revoked"
+    assert site.confirm_plan(site.plans[0].version) is StatusCode.OK
+    site.run(1)
+    site.stop(HOME, EJECT, for_s=0.01)
+    site.run(2)
+    assert site.health().ready
+
+
+def test_an_eject_station_whose_disk_is_from_an_earlier_release_is_a_witness():
+    """That disk has only a label and a plan, if the station has never unloaded a parcel."""
+    site = GrowingSite(1)
+    assert set(site.simulation.fleet.disks[EJECT].load()) == {"site/label", "site/plan"}
+    site.stop(HOME, EJECT, for_s=0.01)
+    site.run(2)
+    assert site.health().ready
 
 
 @known_issue(71, "every station that runs has gone back to an old plan")

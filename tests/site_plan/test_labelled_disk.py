@@ -4,7 +4,7 @@ import pytest
 
 from skerry.model.errors import MustStop
 from skerry.model.node_names import id_of
-from skerry.model.ports import DiskError
+from skerry.model.ports import DISK_NEW, DiskError
 from skerry.site_plan import LabelledDisk, choose_plan
 from tests.site_plan.sites import FIRST, signed
 
@@ -94,4 +94,4 @@ def test_no_entry_reaches_a_failing_disk_before_the_label_and_the_plan():
     table.failing = False
     disk.commit({"row": b"1"})
     reopened = LabelledDisk(table, FIRST.site, ME)
-    assert (reopened.plan, reopened.load()) == (SECOND, {"row": b"1"})
+    assert (reopened.plan, reopened.load()) == (SECOND, {"row": b"1", DISK_NEW: b""})

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from skerry.model.ledger_rows import UnloadPermits, join_permits
 from skerry.model.node_names import NOBODY, NodeId
-from skerry.model.ports import Disk, DiskError, Label, Recorder
+from skerry.model.ports import DISK_NEW, Disk, DiskError, Label, Recorder
 from skerry.net.backoff import Backoff
 
 ENTRIES_MAX = 4096
@@ -70,6 +70,7 @@ class ReceiptStore:
         self._incarnation = incarnation
         self._earlier_incarnations: tuple[int, ...] = ()
         self._recorded = False
+        self.disk_is_new = False
         self._unwritten: dict[str, bytes | None] = {}
         self._entries = {entry.label: entry for entry in self._load()}
         self.uncommitted = {
@@ -106,6 +107,12 @@ class ReceiptStore:
             self._recorded = True
             incarnations = (*self._earlier_incarnations, self._incarnation)[-_INCARNATIONS_KEPT:]
             self._unwritten[_INCARNATIONS_KEY] = msgpack.encode(incarnations)
+            self._write()
+
+    def on_vouched(self) -> None:
+        if self.disk_is_new:
+            self.disk_is_new = False
+            self._unwritten[DISK_NEW] = None
             self._write()
 
     def take(self, label: Label, robot: NodeId, now: float, *, taken_at: float | None) -> None:
@@ -208,6 +215,8 @@ class ReceiptStore:
             try:
                 if key == _INCARNATIONS_KEY:
                     self._earlier_incarnations = msgpack.decode(value, type=tuple[int, ...])
+                elif key == DISK_NEW:
+                    self.disk_is_new = True
                 else:
                     yield msgpack.decode(value, type=ReceiptEntry)
             except (DecodeError, UnicodeDecodeError):

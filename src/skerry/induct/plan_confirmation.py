@@ -6,6 +6,7 @@ is heard on the wire holds the same plan, and one with a newer plan gives that i
 
 Each other induct station in service is a witness, and a majority of the eject stations is one more. It takes
 as many as a vote on a plan does (`site_plan/plan_vote.py`), and never fewer than two on a site that has two.
+An eject station on a new disk is not heard until its plan has been vouched for (`ledger/witnesses.py`).
 """
 
 from collections.abc import Set
@@ -49,7 +50,7 @@ class PlanConfirmation:
             return None
         return (
             f"catching up: waiting for {in_words(self._unheard())} to confirm the plan. "
-            "If they can't be started, see 'Confirm a plan' in the runbook"
+            "If they can't be started, or their disks are new, see 'Confirm a plan' in the runbook"
         )
 
     def on_heard(self, station: NodeId) -> None:

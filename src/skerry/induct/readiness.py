@@ -81,8 +81,8 @@ class Readiness:
         if ejects := self._ledgers.awaited_to_start:
             return (
                 "on one or two hosts, most of the eject stations must confirm the plan: waiting for "
-                f"{in_words(ejects)}. Start them. If you can't, POST /v1/station/confirm-plan?version=N, "
-                "where N is the version of the site's newest plan"
+                f"{in_words(ejects)}. Start them. If you can't, or their disks are new, "
+                "POST /v1/station/confirm-plan?version=N, where N is the version of the site's newest plan"
             )
         if held is not self._own and not ledger.is_member:
             return f"catching up: the ledger of {name_of(ledger.owner)} is on its way here"

@@ -86,6 +86,11 @@ class LocalReplicas:
         return [] if self.own.recovered else self._env.plan_witnesses.awaited_to_start()
 
     @property
+    def can_vouch(self) -> bool:
+        """For its plan, to an eject station on a new disk. A new site has no other way to get witnesses."""
+        return self.own.recovered or self._nobody_knows_own_ledger()
+
+    @property
     def is_listening(self) -> bool:
         """For news of a later plan. Its ledgers recover meanwhile, but the station serves nobody."""
         now = self._env.wire.now
@@ -206,11 +211,14 @@ class LocalReplicas:
         self._greet_at = now + (_GREET_WHILE_WORKING_S if self.own.recovered and not many else _GREET_AGAIN_S)
 
     def _consider_founding(self) -> None:
-        if self.own.generation or self.awaited_to_start or len(self._awaited) > 1:
-            return
-        as_old = self._env.context.plan_port.inducts_as_old_as(self._env.me)
-        if not self._awaited or one_may_be_silent(self.placement.hosts, as_old, self._env.retired):
+        if self._nobody_knows_own_ledger() and not self.awaited_to_start:
             self.own.allow_founding()
+
+    def _nobody_knows_own_ledger(self) -> bool:
+        if self.own.generation or len(self._awaited) > 1:
+            return False
+        as_old = self._env.context.plan_port.inducts_as_old_as(self._env.me)
+        return not self._awaited or one_may_be_silent(self.placement.hosts, as_old, self._env.retired)
 
     def _open(self, owner: NodeId, stored: Mapping[str, bytes]) -> Replica:
         storage = self._storages[owner] = LedgerStorage(self._env.context.recorder, self._disk, stored, owner)

@@ -58,6 +58,9 @@ class PlanWitnesses:
     So such a station starts only once more than half of its plan's eject stations have been heard, and a
     ledger leaves such hosts only once half of every earlier plan's have. Whoever is heard holds the same
     plan. The two sets share an eject station, which gives an old station the newer plan instead of an answer.
+
+    An eject station on a new disk may have lost that plan. So it does not count as heard until an induct
+    station has vouched for the plan that it has now (`LocalReplicas.can_vouch`).
     """
 
     def __init__(self, context: NodeContext, wire: Wire, placement: Placement, retired: Set[NodeId]) -> None:

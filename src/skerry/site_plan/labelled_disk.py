@@ -10,8 +10,8 @@ from contextlib import suppress
 from msgspec import DecodeError, Struct, msgpack
 
 from skerry.model.errors import BadInput, MustStop
-from skerry.model.node_names import NodeId, name_of
-from skerry.model.ports import DISK_LOST, Disk, DiskError
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.ports import DISK_LOST, DISK_NEW, Disk, DiskError
 from skerry.site_plan.signed_plan import SignedPlan
 from skerry.site_plan.succession import check_acceptable, needs_restart
 
@@ -52,6 +52,8 @@ class LabelledDisk:
         self.ballots = [stored.get(key, b"") for key in _BALLOT_KEYS]
         if not stored:
             self._unwritten = {DISK_LOST: b""} if lost else {}
+            if kind_of(node) is Kind.EJECT and holds == "state":
+                self._unwritten[DISK_NEW] = b""
             self._write(_LABEL_KEY, msgpack.encode(label))
 
     def keep(self, plan: SignedPlan) -> None:

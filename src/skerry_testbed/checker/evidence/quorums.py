@@ -108,7 +108,8 @@ class Quorums:
 
     def _find_plan_checks(self, station: NodeId) -> list[Span]:
         """On one or two hosts, a station that starts waits until it has reached most of its plan's eject
-        stations, or an operator has confirmed that plan. A new plan meanwhile makes it ask again."""
+        stations, or an operator has confirmed that plan. A new plan meanwhile makes it ask again.
+        An eject station on a new disk counts only once its plan has been vouched for."""
         held = self._ejects_in_plan.get(station) or [(0.0, list(self._ejects))]
         crashes = (outage for outage in self._outages.of(station) if outage.kind == "crash")
         starts = [held[0][0], *(crash.end for crash in crashes)] if self._signed_plans else []
@@ -127,10 +128,30 @@ class Quorums:
         def end_of_wait(start: float) -> float:
             """The eject stations need not be there at the same time."""
             asks = [start, *(since for since, _ in held if since > start)]
-            unheard = {eject: [(t, _first_gap(away, t)) for t in asks] for eject, away in absences.items()}
+            waiting = [*waits, (start, math.inf)]
+            useless = {e: [*away, *self._unvouched(e, station, waiting)] for e, away in absences.items()}
+            unheard = {eject: [(t, _first_gap(away, t)) for t in asks] for eject, away in useless.items()}
             return _first_gap(_when(unconfirmed, unheard, changes), start)
 
-        return [(start, end) for start in starts if (end := end_of_wait(start)) > start]
+        waits: list[Span] = []
+        for start in starts:
+            if (end := end_of_wait(start)) > start:
+                waits.append((start, end))
+        return waits
+
+    def _unvouched(self, eject: NodeId, station: NodeId, waiting: list[Span]) -> list[Span]:
+        """From when an eject station lost its disk or was added, until it has had a moment with a station that
+        serves. That is this one unless it is `waiting`, or another that has not had to start since."""
+        held, outages = self._ejects_in_plan.get(station, []), self._outages
+        added = [t for (_, before), (t, after) in pairwise(held) if eject in set(after) - set(before)]
+        emptied = [outage.start for outage in outages.of(eject) if outage.disk != "kept"]  # old may be new
+
+        def chance(node: NodeId, since: float) -> float:
+            starts = (one.end for one in outages.of(node) if one.kind == "crash" and one.end > since)
+            waits = waiting if node == station else [(start, math.inf) for start in starts]
+            return _first_gap([*outages.away(eject, [node]), *outages.away(node), *waits], since)
+
+        return [(t, min(chance(node, t) for node in {station, *self._stations})) for t in (*added, *emptied)]
 
     @cached_property
     def _founding(self) -> Span:
