@@ -89,6 +89,58 @@ class TestOldDisks:
         assert site.ask(HOME, "accept_loss").code is StatusCode.OK
         assert site.submit("q") is StatusCode.SAVED
 
+    @pytest.mark.parametrize(("size", "grown"), [(1, 2), (1, 3), (2, 4), (3, 6)])
+    def test_they_say_lost_though_they_restart_just_as_the_last_is_written_off(
+        self, size: int, grown: int
+    ) -> None:
+        site = site_of(size, room_for=grown)
+        site.back_up()
+        grow(site, grown - size)
+        assert (site.submit("p"), site.ask(HOME, "cancel", "p").code) == (201, 200)
+        for station in site.inducts[size:]:
+            site.crash(station)
+        for station in site.inducts[:size]:
+            site.crash(station, "old", 0.1)
+        site.run(5)
+        for station in site.inducts[size:]:
+            assert retire(site, station, accept_loss=True).code is StatusCode.OK
+        for station in site.inducts[:size]:
+            site.restart(station)
+        site.run(10)
+        assert (code(site, HOME, "p"), site.get(HOME, "health").phase) == (503, "lost")
+
+    @pytest.mark.parametrize(("size", "grown"), [(2, 3), (2, 4), (3, 6)])
+    def test_they_say_lost_though_one_is_off_until_the_later_stations_are_written_off(
+        self, size: int, grown: int
+    ) -> None:
+        site = site_of(size, room_for=grown)
+        site.back_up()
+        site.plan.version = site.plan.hosts_since = 1
+        grow(site, grown - size)
+        assert (site.submit("p"), site.ask(HOME, "cancel", "p").code) == (201, 200)
+        for station in site.inducts[size:]:
+            site.crash(station)
+        for station in site.inducts[:size]:
+            site.crash(station, "old", 60 if station == HOME + 1 else 0.1)
+        site.run(5)
+        for station in site.inducts[size:]:
+            assert retire(site, station, accept_loss=True).code is StatusCode.OK
+        site.run(70)
+        assert (code(site, HOME, "p"), site.get(HOME, "health").phase) == (503, "lost")
+
+    @pytest.mark.parametrize("size", [2, 3, 4, 6])
+    def test_a_ledger_that_a_write_off_has_shrunk_is_not_taken_for_one(self, size: int) -> None:
+        """The site is stopped, and started with a plan that has changed the hosts."""
+        site = site_of(size, room_for=size)
+        site.crash(site.inducts[-1])
+        assert retire(site, site.inducts[-1], accept_loss=True).code is StatusCode.OK
+        site.run(10)
+        for station in site.inducts[:-1]:
+            site.crash(station, for_s=1)
+        site.plan.version = site.plan.hosts_since = 1
+        site.run(10)
+        assert site.submit("p") is StatusCode.SAVED
+
     @pytest.mark.parametrize("size", [3, 4])
     def test_a_proposal_for_a_generation_that_is_long_past_holds_up_no_recovery(self, size: int) -> None:
         """The old disks propose in vain, ever more patiently. Then all stations run, but only for 3 s."""

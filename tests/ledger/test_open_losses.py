@@ -1,16 +1,15 @@
 """The cases in which a saved task, or the answer that a client has had about it, can still be lost."""
 
-from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import HOME
+from skerry.model.tasks import StatusCode, TaskRequest
+from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.known_issues import expect, known_issue
-from tests.ledger.test_changed_sites import grow, retire, site_of
+from tests.ledger.test_changed_sites import cut
 from tests.ledger.test_salvage import (
     FAR,
     LEFT,
     NEAR,
     STALE,
     behind_a_cut,
-    cancelled_with_the_written_off,
     heal,
     read,
     write_off,
@@ -37,37 +36,27 @@ def test_a_task_that_was_refused_behind_a_cut_is_not_revived_by_a_mirror_that_re
     expect((state := read(site, LEFT, "refused")) == "NOT_FOUND", f"it reads {state}")
 
 
-@known_issue(263, "a ledger that was never marked as damaged takes nothing back")
-def test_a_task_that_a_new_disk_has_saved_with_three_written_off_stations_is_not_lost() -> None:
-    site = cancelled_with_the_written_off(FAR[:3])
-    site.start(LEFT)
-    site.parted.clear()
-    site.run(60)
-    expect((answer := site.ask(LEFT, "read", LEFT, "p")).code is not StatusCode.NOT_FOUND, answer)
+def disks_that_are_left(*, saved: bool) -> list[dict[str, bytes]]:
+    """`STALE` writes a row and goes off. The task is then either saved without it, or refused."""
+    site = FakeSite(6, robots=0, queue=1)
+    site.run(1)
+    cut(site, [LEFT])
+    lasting_cut = set(site.parted)
+    cut(site, FAR[:2])
+    site.send(HOME, "submit", TaskRequest("p", EJECT))
+    site.run(0.5)
+    site.crash(STALE)
+    site.parted = lasting_cut
+    if not saved:
+        site.restart(HOME, "empty")
+        site.run(5)
+        assert site.submit("other") is StatusCode.SAVED
+    assert site.submit("p") is (StatusCode.OK if saved else StatusCode(429))
+    for station in (*FAR, NEAR):
+        site.crash(station)
+    return [site.hardware[station].table for station in (STALE, LEFT)]
 
 
-@known_issue(285, "a pruned task that comes again without its outcome looks like one that was lost")
-def test_a_ledger_that_has_taken_all_back_does_not_say_lost_when_the_written_off_restart() -> None:
-    site = cancelled_with_the_written_off(FAR)
-    site.start(LEFT)
-    heal(site, LEFT)
-    site.run(site.config.retention_s + 60)
-    assert site.get(LEFT, "health").phase == "serving"
-    site.restart(STALE)
-    site.run(30)
-    expect((phase := site.get(LEFT, "health").phase) == "serving", f"it says {phase}")
-
-
-@known_issue(262, "only the proposer's memory says whom it was waiting for")
-def test_old_disks_say_lost_though_they_restart_just_as_the_later_stations_are_written_off() -> None:
-    site = site_of(1, room_for=2)
-    site.back_up()
-    grow(site, 1)
-    assert (site.submit("p"), site.ask(HOME, "cancel", "p").code) == (201, 200)
-    site.crash(HOME + 1)
-    site.crash(HOME, "old", 0.1)
-    site.run(5)
-    assert retire(site, HOME + 1, accept_loss=True).code is StatusCode.OK
-    site.restart(HOME)
-    site.run(10)
-    expect((state := read(site, HOME, "p")) != "NOT_FOUND", f"it reads {state}")
+def test_the_disks_that_are_left_in_bug_150_are_the_same_as_if_the_task_had_been_saved() -> None:
+    """So no rule can leave the refused task out, and take the saved one back."""
+    assert disks_that_are_left(saved=True) == disks_that_are_left(saved=False)

@@ -328,7 +328,7 @@ def test_a_ledger_that_has_begun_again_is_not_dropped_for_the_generation_of_a_la
     assert read(site, heir, "p") == "cancelled"
 
 
-def cancelled_with_the_written_off(far: list[int]) -> FakeSite:
+def cancelled_with_the_written_off(far: list[int], *, then_open: bool = False) -> FakeSite:
     """`LEFT` is in service. With a new disk it knows of no retirement, and works with them behind the cut."""
     site = FakeSite(6, robots=0, retention_s=90.0)
     cut(site, far)
@@ -341,6 +341,8 @@ def cancelled_with_the_written_off(far: list[int]) -> FakeSite:
     restart_in_turn(site, [LEFT])
     assert site.ask(LEFT, "submit", TaskRequest("p", EJECT)).code is StatusCode.SAVED
     assert site.ask(LEFT, "cancel", "p").code is StatusCode.OK
+    if then_open:
+        assert site.ask(LEFT, "submit", TaskRequest("open", EJECT)).code is StatusCode.SAVED
     site.run(2)
     site.crash(LEFT)
     return site
@@ -429,3 +431,87 @@ def test_a_task_that_is_taken_back_does_not_replace_one_that_has_been_saved_sinc
     heal(site, LEFT)
     assert site.ask(LEFT, "read", LEFT, "p").status == saved.status
     assert "p" in site.hardware[LEFT].belt
+
+
+def test_a_task_that_a_new_disk_has_saved_with_three_written_off_stations_is_not_lost() -> None:
+    site = cancelled_with_the_written_off(FAR[:3])
+    site.start(LEFT)
+    site.parted.clear()
+    site.run(60)
+    answer = site.ask(LEFT, "read", LEFT, "p")
+    assert answer.status and answer.status.state == "cancelled", answer
+    assert site.get(LEFT, "health").phase == "serving"
+
+
+def test_and_its_station_says_lost_if_the_three_have_restarted() -> None:
+    site = cancelled_with_the_written_off(FAR[:3])
+    for station in FAR[:3]:
+        site.crash(station, for_s=1)
+    site.start(LEFT)
+    site.parted.clear()
+    site.run(60)
+    assert (site.ask(LEFT, "read", LEFT, "p").code, site.get(LEFT, "health").phase) == (503, "lost")
+
+
+def three_written_off_with_an_unsaved_row() -> FakeSite:
+    site = FakeSite(6, robots=0)
+    site.run(1)
+    cut(site, FAR[:3])
+    assert site.submit("unsaved") is StatusCode.UNAVAILABLE
+    for station in FAR[:3]:
+        assert retire(site, station, NEAR, accept_loss=True).code is StatusCode.OK
+    site.run(10)
+    return site
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_task_that_a_written_off_station_has_saved_with_a_new_disk_is_not_lost(restarted: bool) -> None:
+    site = three_written_off_with_an_unsaved_row()
+    site.parted.clear()
+    cut(site, [*FAR[:3], LEFT])
+    site.restart(LEFT, "empty")
+    site.run(10)
+    assert site.submit("p") is StatusCode.SAVED
+    site.crash(LEFT, "empty", for_s=5)
+    for station in FAR[:3] if restarted else ():
+        site.crash(station, for_s=1)
+    site.parted.clear()
+    site.run(60)
+    assert read(site, NEAR, "p") == "undeliverable"
+
+
+def test_three_written_off_stations_that_have_not_gone_on_mark_no_ledger_and_add_no_task() -> None:
+    site = three_written_off_with_an_unsaved_row()
+    site.parted.clear()
+    site.run(60)
+    assert read(site, NEAR, "unsaved") == "NOT_FOUND"
+    assert not any(one.header.doubt_epoch for one in site.nodes[NEAR]._ledgers.replicas.values())
+
+
+@pytest.mark.parametrize("stale_was", ["running", "off"])
+def test_a_ledger_that_has_taken_all_back_does_not_say_lost_when_the_written_off_restart(
+    stale_was: str,
+) -> None:
+    site = cancelled_with_the_written_off(FAR)
+    if stale_was == "off":
+        site.crash(STALE)
+    site.start(LEFT)
+    heal(site, LEFT)
+    site.run(site.config.retention_s + 60)
+    assert site.get(LEFT, "health").phase == "serving"
+    if stale_was == "off":
+        site.restart(LEFT)
+        site.start(STALE)
+    else:
+        site.restart(STALE)
+    site.run(30)
+    assert site.get(LEFT, "health").phase == "serving"
+
+
+def test_it_does_say_lost_for_another_task_of_the_same_epoch() -> None:
+    site = cancelled_with_the_written_off(FAR, then_open=True)
+    site.start(LEFT)
+    site.parted.clear()
+    site.run(60)
+    assert site.ask(LEFT, "read", LEFT, "p").status.state == "cancelled"
+    assert site.get(LEFT, "health").phase == "lost"

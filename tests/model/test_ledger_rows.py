@@ -7,6 +7,7 @@ from msgspec import msgpack
 from skerry.ledger.state_transfer import in_batches
 from skerry.model.ledger_rows import (
     INCARNATIONS_MAX,
+    Abandonment,
     CarrierStatus,
     LedgerHeader,
     OutcomeKind,
@@ -94,7 +95,8 @@ def test_the_largest_messages_fit() -> None:
         1e9,
         1e9,
     )
-    header, ballot = LedgerHeader(count, big, count, count, count, big), Ballot(count, big)
+    header = LedgerHeader(count, big, count, count, count, big, count, Abandonment(big, big, count))
+    ballot = Ballot(count, big)
     version = DiskVersion(count, big)
     seen = dict.fromkeys(range(node, node + 10), version)
     smallest = Row("p", Terms(node), 1, b"")

@@ -20,6 +20,7 @@ REFUSALS_MAX = 65_536
 LATE_S = 600.0
 """No copy is taken to be later than this. If a younger refusal has to go, any barcode may be that one."""
 
+_PREFIX = "refusals/"
 _DIGEST_BYTES = 8
 _DIGESTS_A_PAGE = 64
 _ANY = bytes(_DIGEST_BYTES)  # stands for refusals that have been lost
@@ -32,7 +33,8 @@ class Refusals:
         self._ledger = ledger
         self._sequencer = sequencer
         self._pages = defaultdict[str, list[bytes]](list)
-        for row in sorted((ledger.rows[key] for key in ledger.index.pages), key=lambda row: row.serial):
+        rows = (ledger.rows[key] for key in ledger.index.pages if key.startswith(_PREFIX))
+        for row in sorted(rows, key=lambda row: row.serial):
             self._pages[row.task] = _digests_in(row.salt)
         self._page_of = {digest: page for page, digests in self._pages.items() for digest in digests}
         # The oldest first, each with when it may be forgotten.
@@ -84,7 +86,7 @@ class Refusals:
         self._write()
 
     def _add(self, digest: bytes) -> None:
-        pages = (f"refusals/{number}" for number in count())
+        pages = (f"{_PREFIX}{number}" for number in count())
         page = self._page_of[digest] = next(one for one in pages if len(self._pages[one]) < _DIGESTS_A_PAGE)
         self._pages[page].append(digest)
         self._unwritten[page] = None

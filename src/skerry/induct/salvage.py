@@ -8,9 +8,14 @@ A row on a disk may never have been committed, and may have been contradicted si
 only if it is certain: the station has seen it committed, or it is a delivery, which only a receipt causes.
 And the sequencer takes nothing that its own ledger contradicts. It hears the stations with the latest epoch
 first: a task from an earlier epoch that those lack was never saved, and may have been refused since.
+
+A ledger that went on without them, but with enough replicas to lack nothing, is not marked as damaged. Yet
+they can make up a quorum again with a station on a new disk, which knows of no write-off. Their ballot shows
+that, and the ledger is then marked after all.
 """
 
 from collections import deque
+from hashlib import blake2b
 from math import inf
 
 from msgspec.structs import replace
@@ -21,6 +26,7 @@ from skerry.ledger.generation_proposer import marked_damaged
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.placement import EVERYWHERE
 from skerry.ledger.replica import Replica
+from skerry.ledger.sequencer import Sequencer
 from skerry.ledger.state_transfer import in_batches
 from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import NodeId
@@ -29,6 +35,8 @@ from skerry.net.wire.messages import Salvage, Salvaged, Wire
 
 _RETRY_S = 0.5
 _GATHER_S = 5.0  # for the others behind a cut that has healed to learn that they are retired
+_DIGEST_BYTES = 8
+_PAGE_BYTES = 64 * _DIGEST_BYTES
 
 
 class SalvageSender:
@@ -63,7 +71,8 @@ def _batches_of(ledger: Replica) -> deque[Salvage]:
     header, tasks = ledger.header, [task for task, row in ledger.rows.items() if not row.is_page]
     rows = (_what_is_certain(ledger, task) for task in tasks)
     batches = (*in_batches(rows), ()) if tasks or header.epoch else ()
-    return deque(Salvage(ledger.owner, batch, 0 if header.gap_epoch else header.epoch) for batch in batches)
+    epoch = 0 if header.gap_epoch else header.epoch
+    return deque(Salvage(ledger.owner, batch, epoch, ledger.installed.number) for batch in batches)
 
 
 def _what_is_certain(ledger: Replica, task: str) -> Row:
@@ -84,18 +93,27 @@ class SalvageReceiver:
     def take_back(self, held: HeldLedger, sender: NodeId, batch: Salvage, now: float) -> bool:
         """Once the ledger has left the sender. True when all that it takes is committed.
 
-        It takes nothing unless it has been marked as damaged. Then it waits to hear that the sender is
-        written off, which may be news that has yet to come, since a batch that is answered is dropped.
+        It takes nothing unless it has been marked as damaged, or now has to be. Then it waits to hear that
+        the sender is written off, which may be news that has yet to come, since a batch that is answered is
+        dropped.
         """
         ledger = held.ledger
         if not (isinstance(held.role, Primary) and ledger.generation) or sender in ledger.generation.members:
             return False
-        if ledger.header.doubt_epoch:
-            if sender not in self._registry.written_off or not self._has_its_turn(sender, batch, now):
-                return False
-            _take(ledger, batch, held.role.sequencer.position)
-        is_committed = all(ledger.rows.get(row.task) == ledger.committed.get(row.task) for row in batch.rows)
-        return is_committed and ledger.header == ledger.committed_header
+        abandonment, sequencer = ledger.header.abandonment, held.role.sequencer
+        has_forked = abandonment.was_continued_by(batch.ballot_number)
+        if not (ledger.header.doubt_epoch or has_forked):
+            return _is_committed(ledger, batch)
+        if sender not in self._registry.written_off:
+            return False
+        if has_forked:
+            epoch = max(abandonment.epoch, 1)
+            gap_epoch = epoch if ledger.owner_is_retired else 0
+            ledger.write_header(LedgerHeader(doubt_epoch=epoch, gap_epoch=gap_epoch))
+        if not self._has_its_turn(sender, batch, now):
+            return False
+        _take(ledger, batch, sequencer.position)
+        return _is_committed(ledger, batch) and _note_as_taken(ledger, sequencer, batch)
 
     def _has_its_turn(self, sender: NodeId, batch: Salvage, now: float) -> bool:
         """A sender with a later epoch holds the others up until it has finished, or has fallen silent."""
@@ -104,6 +122,11 @@ class SalvageReceiver:
             return False
         self._latest[batch.owner] = batch.epoch, now
         return now >= self._first_heard_at.setdefault((batch.owner, sender), now) + _GATHER_S
+
+
+def _is_committed(ledger: Replica, batch: Salvage) -> bool:
+    is_committed = all(ledger.rows.get(row.task) == ledger.committed.get(row.task) for row in batch.rows)
+    return is_committed and ledger.header == ledger.committed_header
 
 
 def _take(ledger: Replica, batch: Salvage, position: int) -> None:
@@ -139,12 +162,42 @@ def _take_from_another_line(ledger: Replica, row: Row, epoch: int) -> None:
     An outcome proves that. An open row only suggests it, if it is from after the damage. But if this ledger
     has saved the same request, its own task stands.
     """
-    if (parts := parse_task(row.task)) and ledger.index.find(parts.barcode, parts.attempt):
+    if _row_of_same_request(ledger, row) or _was_taken(ledger, row):
         return
     if not row.open and row.end.kind is not OutcomeKind.INDUCT_RETIRED:
         ledger.write(row)
     elif epoch > ledger.header.doubt_epoch:
         ledger.write_header(marked_damaged(ledger.header, gap=True).join(LedgerHeader(doubt_epoch=epoch)))
+
+
+def _row_of_same_request(ledger: Replica, row: Row) -> Row | None:
+    parts = parse_task(row.task)
+    return ledger.rows.get(ledger.index.find(parts.barcode, parts.attempt) or "") if parts else None
+
+
+def _note_as_taken(ledger: Replica, sequencer: Sequencer, batch: Salvage) -> bool:
+    """The horizon doesn't show that a task was pruned if it is offered with a serial that is ahead. So the
+    ledger keeps the digests of such tasks on pages. True when those are committed."""
+    pages = []
+    for row in batch.rows:
+        known = _row_of_same_request(ledger, row)
+        if known and known.serial < row.serial and known.task in ledger.committed:
+            page, digest = _page_and_digest(row)
+            pages.append(page)
+            if not _was_taken(ledger, row):
+                digests = ledger.rows[page].salt if page in ledger.rows else b""
+                sequencer.write_page(page, (digests + digest)[-_PAGE_BYTES:])
+    return all(ledger.rows[page] == ledger.committed.get(page) for page in pages)
+
+
+def _was_taken(ledger: Replica, row: Row) -> bool:
+    page, digest = _page_and_digest(row)
+    return page in ledger.rows and digest in ledger.rows[page].salt
+
+
+def _page_and_digest(row: Row) -> tuple[str, bytes]:
+    digest = blake2b(row.task.encode(), digest_size=1 + _DIGEST_BYTES).digest()
+    return f"taken/{digest[0]}", digest[1:]
 
 
 def _corrects(row: Row, known: Row, *, owner_is_retired: bool) -> bool:

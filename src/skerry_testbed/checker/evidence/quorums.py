@@ -140,8 +140,8 @@ class Quorums:
         return waits
 
     def _unvouched(self, eject: NodeId, station: NodeId, waiting: list[Span]) -> list[Span]:
-        """From when an eject station lost its disk or was added, until it has had a moment with a station that
-        serves. That is this one unless it is `waiting`, or another that has not had to start since."""
+        """From when an eject station lost its disk or was added, until it has had a moment with a station
+        that serves. That is this one unless it is `waiting`, or another that has not started since."""
         held, outages = self._ejects_in_plan.get(station, []), self._outages
         added = [t for (_, before), (t, after) in pairwise(held) if eject in set(after) - set(before)]
         emptied = [outage.start for outage in outages.of(eject) if outage.disk != "kept"]  # old may be new
@@ -151,7 +151,8 @@ class Quorums:
             waits = waiting if node == station else [(start, math.inf) for start in starts]
             return _first_gap([*outages.away(eject, [node]), *outages.away(node), *waits], since)
 
-        return [(t, min(chance(node, t) for node in {station, *self._stations})) for t in (*added, *emptied)]
+        stations = {*self.nodes, *self._stations, station}
+        return [(t, min(chance(node, t) for node in stations)) for t in (*added, *emptied)]
 
     @cached_property
     def _founding(self) -> Span:
