@@ -27,6 +27,7 @@ from skerry_testbed.history import events
 from skerry_testbed.sim import Simulation
 
 _PATIENCE_S = 8.0
+_REGRET_S = 3.0  # an operator who has revoked a token tries to bring it back after so long
 _RETIRE_REPEATS = 25
 _LOSS = 0.1  # of the datagrams between an operator and a station
 
@@ -172,6 +173,8 @@ class CommandOperator(SiteOperator):
         else:
             self._folders[operator] = own
         self._note_release(chosen)
+        if newest.plan.tokens.keys() - chosen.plan.tokens.keys():  # by chance alone this would seldom follow
+            self._later(_REGRET_S, partial(self._run, operator, self._restore_token))
         behind = yield from rollout.spread(chosen, _PATIENCE_S)
         return "another came first" if chosen.digest != own.digest else "unfinished" if behind else "done"
 
