@@ -24,3 +24,13 @@ behind the cut and is held by that mirror alone. Leaving such rows out would los
 
 ## Attempt to break it
 The random stories of [6](06-stations-written-off-behind-a-cut.md) lost no saved task to the new order, but had no refusals. Without the wait of 5 s, two of the three cases of its test fail.
+
+## Why what is left can't be fixed
+Take two histories. In both, one replica is cut off, a mirror writes the row and goes off, and the other four are later written off and never return. In between:
+
+1. The other mirrors get the row, and the client is told that the task is saved.
+2. The station loses its disk, and the client gets 429.
+
+`test_the_disks_that_are_left_in_bug_150_are_the_same_as_if_the_task_had_been_saved` in `tests/ledger/test_open_losses.py` runs both, and finds the two disks that are left equal byte for byte. So any rule gives one answer in both.
+A 404 loses a saved task, a 503 for good leaves it with no outcome, and `unconfirmed` revives a refused one. Writing down on each mirror that a row is committed would not help, since this mirror went off before that.
+The last answer does the least harm, because the parcel is never picked up, and it stays. The bug stays in the known issues.

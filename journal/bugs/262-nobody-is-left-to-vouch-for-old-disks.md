@@ -1,4 +1,4 @@
-# 262. Old disks said 404 once all later stations were written off (partly fixed)
+# 262. Old disks said 404 once all later stations were written off
 
 ## How it showed
 A grown site's first stations were restored to before the growth, and waited for the others. An operator wrote those off. A saved task then read 404, and no station said `lost`.
@@ -19,5 +19,15 @@ A site that restarts to grow, and writes off all its new stations before they ha
 Nothing failed. The proposer keeps this in memory only, so by reading, a restart between the last write-off and the recovery that follows at once would hide it.
 
 ## Attempt to break it
-That restart does hide it, at all four sizes, if it comes within 10 ms of the last write-off. After 0.2 s it did at none. This is [open](../../README.md#known-issues), with a test in `tests/ledger/test_open_losses.py`.
+That restart does hide it, at all four sizes, if it comes within 10 ms of the last write-off. After 0.2 s it did at none.
 A rule with no memory was thought through and not built: a generation that is smaller than the written-off stations would have made it, and whose ballot knows of no write-off. It would fit every ledger that an earlier release has shrunk by a write-off.
+
+## Second fix
+The replica now keeps on its disk whom its recovery waits for, until it knows of a later generation.
+
+Reading showed another way to the same 404. If one of the first stations is off until the write-offs are done, no recovery ever gets as far as waiting. So the rule with no memory was built too, but only for a generation
+that is older than the plan's `hosts_since`, and whose members have all restarted. That spares the ledgers which an earlier release has shrunk. A plan of that release has no `hosts_since`, so for a growth that it made, only the note on the disk helps.
+
+**Tests.** The three after the first in `tests/ledger/test_changed_sites.py`. Two fail without the fix at every size, and the third shows that a ledger which has really shrunk raises no alarm.
+
+**Cost.** A new field in the replica's metadata. A shrunken ledger says `lost` though it lacks nothing if it has formed no generation since the write-off under this release, and all its members then restart with a plan that changes the hosts.

@@ -31,10 +31,20 @@ On one or two hosts, each start of an induct station takes 0.75 s at least.
 Listening before the recovery made a start on a lossy wire take over 2 s. About 2 such starts in 100 do so with no listening at all.
 A majority of the eject stations as witnesses, in bug 4, which leaves this case. An operator's confirmation at every start would shut it out, but then no small site would restart by itself. That was not built.
 
-## With an emptied eject station
-Fuzz seeds 240 and 300026787 restore the first induct station while the only eject station comes back with an empty disk and its first plan file. A saved task then reads 404, and a delivered one `picked_up`.
-Seed 240 is in the fixed sample of `tests/fuzz/test_backup_operator.py`. It came to tell this story when other fixes changed its history, and is now judged apart, as an expected failure.
-That makes the sample less strict, though the test was right and the system wrong. The same story, staged at 7669aca, goes wrong there too.
+## With an emptied eject station (fixed)
+Fuzz seeds 240 and 300026787 restored the first induct station while the only eject station came back with an empty disk and its first plan file. A saved task then read 404, and a delivered one `picked_up`.
+Seed 240 is in the fixed sample of `tests/fuzz/test_backup_operator.py`. For a while it was judged apart, as an expected failure, though the test was right. That has been undone.
 
-The argument above doesn't cover this case, since an eject station can tell that its disk is empty. **A fix is left to try:** it could be no witness until a station that serves has heard it.
-A small site would then need `confirm-plan` if most of its eject stations got new disks while its induct stations were off.
+**Fix.** The argument above doesn't cover this case, since an eject station can tell that its disk is empty. Such a disk gets a mark with its label, and the station's pings tell of the mark.
+It is no witness, of the site's size or of its API tokens, until an induct station has vouched for its plan. A disk of an earlier release has no mark, and so counts as before.
+A station vouches once it has recovered its ledger. It also does if nobody knows of its ledger, and then founds that only when most eject stations have dropped their marks. So a power cut in a site's first seconds needs no operator.
+
+**What is left.** If the first induct stations are emptied too, and have their first plan file, the site is just as at its first start, and the argument above holds.
+Likewise an emptied station vouches if the restored ones' backups are from before it first ran.
+
+**Tests.** The four before the expected failure in `tests/site_plan/test_grown_sites.py`. The first and third fail without the fix.
+
+**Cost.** A small site needs `confirm-plan`, once, if half of its eject stations got new disks or were added while no induct station served. That includes a stopped site that gets its second chute.
+The checker excuses a 503 during that wait, and `tests/checker/test_undeliverable.py` holds it to no more. A first start on one or two hosts takes one more round trip and one sync at the eject stations.
+
+The new messages changed the history of seed 298, which alone of 100 had caught a planted bug that revives a token. The fuzzer's operator now tries to bring back every token that it revokes, and 11 of the same 100 seeds catch it.
