@@ -43,6 +43,7 @@ A station vouches once it has recovered its ledger. It also does if nobody knows
 Likewise an emptied station vouches if the restored ones' backups are from before it first ran.
 
 **Tests.** The four before the expected failure in `tests/site_plan/test_grown_sites.py`. The first and third fail without the fix.
+A test in `tests/runtime/test_revoked_tokens.py` had let empty disks stand for old ones, and now runs the site first to make those.
 
 **Cost.** A small site needs `confirm-plan`, once, if half of its eject stations got new disks or were added while no induct station served. That includes a stopped site that gets its second chute.
 The checker excuses a 503 during that wait, and `tests/checker/test_undeliverable.py` holds it to no more. A first start on one or two hosts takes one more round trip and one sync at the eject stations.

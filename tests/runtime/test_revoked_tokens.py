@@ -77,6 +77,9 @@ def test_a_station_with_an_old_disk_and_an_equally_old_peer_takes_no_token(tmp_p
         with site.editing("site"):
             pass
         shutil.copy(site.folder / "site.plan", site.folder / "old.plan")
+        site.start(*site.urls, "eject-0")  # on an empty disk, the eject station would be no witness anyway
+        site.await_ready()
+        site.kill(*site.running)
         with site.editing("site") as config:
             del config["tokens"]["former"]
         for name in ("induct-0", "eject-0"):
