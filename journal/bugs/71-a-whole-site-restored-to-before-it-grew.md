@@ -46,6 +46,6 @@ Likewise an emptied station vouches if the restored ones' backups are from befor
 A test in `tests/runtime/test_revoked_tokens.py` had let empty disks stand for old ones, and now runs the site first to make those.
 
 **Cost.** A small site needs `confirm-plan`, once, if half of its eject stations got new disks or were added while no induct station served. That includes a stopped site that gets its second chute.
-The checker excuses a 503 during that wait, and `tests/checker/test_undeliverable.py` holds it to no more. A first start on one or two hosts takes one more round trip and one sync at the eject stations.
+The checker excuses a 503 during that wait, and `tests/checker/test_undeliverable.py` holds it to no more. At first it took a mirror that was waiting too for one that served, as seed 730357 showed with no late copies. A first start on one or two hosts takes one more round trip and one sync at the eject stations.
 
 The new messages changed the history of seed 298, which alone of 100 had caught a planted bug that revives a token. The fuzzer's operator now tries to bring back every token that it revokes, and 11 of the same 100 seeds catch it.

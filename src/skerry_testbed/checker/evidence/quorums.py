@@ -140,19 +140,27 @@ class Quorums:
         return waits
 
     def _unvouched(self, eject: NodeId, station: NodeId, waiting: list[Span]) -> list[Span]:
-        """From when an eject station lost its disk or was added, until it has had a moment with a station
-        that serves. That is this one unless it is `waiting`, or another that has not started since."""
-        held, outages = self._ejects_in_plan.get(station, []), self._outages
-        added = [t for (_, before), (t, after) in pairwise(held) if eject in set(after) - set(before)]
-        emptied = [outage.start for outage in outages.of(eject) if outage.disk != "kept"]  # old may be new
+        """From when an eject station was new, until it has had a moment with a station that serves.
+
+        That is this one unless it is `waiting`, or another that has not started since any was new.
+        """
+        outages, stations = self._outages, {*self.nodes, *self._stations, station}
+        first_s = min((t for one in self._ejects for t in self._new_at(one, stations)), default=math.inf)
 
         def chance(node: NodeId, since: float) -> float:
-            starts = (one.end for one in outages.of(node) if one.kind == "crash" and one.end > since)
+            starts = (one.end for one in outages.of(node) if one.kind == "crash" and one.end > first_s)
             waits = waiting if node == station else [(start, math.inf) for start in starts]
             return _first_gap([*outages.away(eject, [node]), *outages.away(node), *waits], since)
 
-        stations = {*self.nodes, *self._stations, station}
-        return [(t, min(chance(node, t) for node in stations)) for t in (*added, *emptied)]
+        return [(t, min(chance(node, t) for node in stations)) for t in self._new_at(eject, [station])]
+
+    def _new_at(self, eject: NodeId, stations: Iterable[NodeId]) -> Iterator[float]:
+        """When it came into their plans, or lost its disk. An old disk may be from when it was new."""
+        for station in stations:
+            for (_, before), (t, after) in pairwise(self._ejects_in_plan.get(station, [])):
+                if eject in after and eject not in before:
+                    yield t
+        yield from (outage.start for outage in self._outages.of(eject) if outage.disk != "kept")
 
     @cached_property
     def _founding(self) -> Span:
