@@ -108,7 +108,8 @@ class Quorums:
 
     def _find_plan_checks(self, station: NodeId) -> list[Span]:
         """On one or two hosts, a station that starts waits until it has reached most of its plan's eject
-        stations, or an operator has confirmed that plan. A new plan meanwhile makes it ask again."""
+        stations, or an operator has confirmed that plan. A new plan meanwhile makes it ask again.
+        An eject station on a new disk counts only once its plan has been vouched for."""
         held = self._ejects_in_plan.get(station) or [(0.0, list(self._ejects))]
         crashes = (outage for outage in self._outages.of(station) if outage.kind == "crash")
         starts = [held[0][0], *(crash.end for crash in crashes)] if self._signed_plans else []
@@ -127,10 +128,39 @@ class Quorums:
         def end_of_wait(start: float) -> float:
             """The eject stations need not be there at the same time."""
             asks = [start, *(since for since, _ in held if since > start)]
-            unheard = {eject: [(t, _first_gap(away, t)) for t in asks] for eject, away in absences.items()}
+            waiting = [*waits, (start, math.inf)]
+            useless = {e: [*away, *self._unvouched(e, station, waiting)] for e, away in absences.items()}
+            unheard = {eject: [(t, _first_gap(away, t)) for t in asks] for eject, away in useless.items()}
             return _first_gap(_when(unconfirmed, unheard, changes), start)
 
-        return [(start, end) for start in starts if (end := end_of_wait(start)) > start]
+        waits: list[Span] = []
+        for start in starts:
+            if (end := end_of_wait(start)) > start:
+                waits.append((start, end))
+        return waits
+
+    def _unvouched(self, eject: NodeId, station: NodeId, waiting: list[Span]) -> list[Span]:
+        """From when an eject station was new, until it has had a moment with a station that serves.
+
+        That is this one unless it is `waiting`, or another that has not started since any was new.
+        """
+        outages, stations = self._outages, {*self.nodes, *self._stations, station}
+        first_s = min((t for one in self._ejects for t in self._new_at(one, stations)), default=math.inf)
+
+        def chance(node: NodeId, since: float) -> float:
+            starts = (one.end for one in outages.of(node) if one.kind == "crash" and one.end > first_s)
+            waits = waiting if node == station else [(start, math.inf) for start in starts]
+            return _first_gap([*outages.away(eject, [node]), *outages.away(node), *waits], since)
+
+        return [(t, min(chance(node, t) for node in stations)) for t in self._new_at(eject, [station])]
+
+    def _new_at(self, eject: NodeId, stations: Iterable[NodeId]) -> Iterator[float]:
+        """When it came into their plans, or lost its disk. An old disk may be from when it was new."""
+        for station in stations:
+            for (_, before), (t, after) in pairwise(self._ejects_in_plan.get(station, [])):
+                if eject in after and eject not in before:
+                    yield t
+        yield from (outage.start for outage in self._outages.of(eject) if outage.disk != "kept")
 
     @cached_property
     def _founding(self) -> Span:
