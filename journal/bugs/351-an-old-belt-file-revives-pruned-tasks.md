@@ -12,6 +12,7 @@ The list holds each parcel's serial. A parcel with no row and a serial below the
 
 ## Test
 `test_an_old_belt_file_brings_no_pruned_task_back` in `tests/runtime/test_transfers_with_two_faults.py`, which was seen to fail without the fix. The testers' scripts pass too, but for one variant, which objects that the new task has gone from `waiting` to `delivered`, as it should. The test after it shows that a true gap is still noticed.
+`test_a_belt_file_from_before_the_oldest_row_gives_no_second_pickup` had asked for the revived `unconfirmed`. It now asks for 404, and still fails on a second pickup.
 
 ## Cost
 The `.belt` file has a new field, and the `Belt` port has `serial_of`. An entry of the earlier release has no serial, so it proves no gap in a ledger that has been pruned.

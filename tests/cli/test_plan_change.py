@@ -10,7 +10,7 @@ from skerry.model.node_names import Kind
 
 def find_task(answer):
     change = SiteChange(Mock())
-    change._rollout = Mock(answering=list)
+    change._rollout, change.running = Mock(answering=list), Mock()
     change._transport = Mock(
         inducts=[], insist_at_any=lambda _, __, path: answer(parse_qs(urlsplit(path).query))
     )

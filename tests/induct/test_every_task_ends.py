@@ -300,7 +300,7 @@ def test_a_parcel_that_is_taken_off_by_hand_does_not_block_its_belt() -> None:
 def test_a_parcel_that_comes_onto_the_belt_late_is_not_taken_for_picked_up() -> None:
     site = FakeSite()
     belt, late = site.hardware[HOME], []
-    belt.admit = late.append
+    belt.admit = lambda label, _serial=0: late.append(label)
     assert site.submit("p") is StatusCode.SAVED
     site.run(60)
     assert site.outcome("p") == "waiting"

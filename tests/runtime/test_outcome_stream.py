@@ -17,7 +17,7 @@ def test_a_stream_that_does_not_follow_is_finished_only_once_it_has_caught_up(la
     backend.runner.ask_for = AsyncMock(side_effect=answers)
 
     async def serve():
-        response = await outcome_stream.stream_outcomes(backend, follow=False)
+        response = await outcome_stream.stream_outcomes(backend, Mock(scope={}), follow=False)
         await response.stream_response(send)
 
     asyncio.run(serve())
