@@ -98,24 +98,29 @@ class DefaultAuctioneer:
         self._awards = context.random.getrandbits(32)
         self._start()
 
-    def _start(self, former: Gossip | None = None) -> None:
-        """Makes everything that holds a logical time, or is derived from the plan."""
+    def _start(self) -> None:
+        """Makes everything that holds a logical time."""
         context = self._context
-        self._basis = basis_of_bids(context, self._radio)
         self._table = ClaimTable(context.floor, context.recorder.view, context.me)
         self._admission = Admission(self._me, self._table, self._config.bidding)
         self._damping = Damping(self._config.bidding)
         self._adverts = Adverts(context.floor, context.random)
-        self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts, former)
+        self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
+        self._take_plan()
+
+    def _take_plan(self) -> None:
+        """Makes everything else that is derived from the plan."""
+        context = self._context
+        self._basis = basis_of_bids(context, self._radio)
         self._demand = DemandAdvertiser(context, self._adverts, self._gossip, self._config.rebalancing)
         self._standing_bids = StandingBids(context, self._table, self._config.bidding)
 
     def on_plan(self, now: float) -> None:
-        """On another floor the robots bid afresh, so it lists its parcels again, in its next epoch."""
+        """On another floor its parcels stay listed, and their claimants correct their bids."""
         if self._basis != basis_of_bids(self._context, self._radio):
-            self._start_again(now, self._gossip)
-            if self._opened:
-                self._table.epochs[self._me] = self._slots.epoch
+            self._adverts = Adverts(self._context.floor, self._context.random)
+            self._gossip.on_plan(self._adverts)
+            self._take_plan()
 
     def open(self, epoch: int, now: float) -> None:
         self._ledger_epoch, self._opening = epoch, True
@@ -225,9 +230,9 @@ class DefaultAuctioneer:
 
     # Epochs
 
-    def _start_again(self, now: float, former: Gossip | None = None) -> None:
+    def _start_again(self, now: float) -> None:
         self._table.clear()
-        self._start(former)
+        self._start()
         self._slots.give_up(until=now)
         self._started = now
 

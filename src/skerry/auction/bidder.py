@@ -35,14 +35,19 @@ class DefaultBidder:
         self._started = inf
         self._start()
 
-    def _start(self, former: Gossip | None = None) -> None:
-        """Makes everything that holds a logical time, or is derived from the plan."""
-        context, config = self._context, self._config
+    def _start(self) -> None:
+        """Makes everything that holds a logical time."""
+        context = self._context
+        self._table = ClaimTable(context.floor, context.recorder.view, context.me)
+        self._adverts = Adverts(context.floor, context.random)
+        self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
+        self._take_plan()
+
+    def _take_plan(self) -> None:
+        """Makes everything else that is derived from the plan."""
+        context, config, adverts, gossip = self._context, self._config, self._adverts, self._gossip
         self._basis = basis_of_bids(context, self._radio)
-        self._table = table = ClaimTable(context.floor, context.recorder.view, context.me)
-        self._adverts = adverts = Adverts(context.floor, context.random)
-        self._gossip = gossip = Gossip(context, self._radio, config.gossip, table, adverts, former)
-        self._bundle = Bundle(context, table, adverts, gossip, config.bidding)
+        self._bundle = Bundle(context, self._table, adverts, gossip, config.bidding)
         self._planner = Planner(context, self._bundle, adverts, gossip, config)
         self._review_s = self._renew_s = 0.0
         self._bid_s = inf
@@ -64,11 +69,13 @@ class DefaultBidder:
         return self._gossip.send(now, logical_now_s, min(self._bid_s, bundle.due_s))
 
     def on_plan(self, now: float) -> None:
-        """On another floor it bids afresh, as after a start, but drives on while it listens."""
+        """On another floor it plans afresh, as after a start, but keeps its claims and drives on."""
         if self._basis != basis_of_bids(self._context, self._radio):
             floor = self._context.floor
-            self._table.clear()
-            self._start(self._gossip)
+            self._adverts = Adverts(floor, self._context.random)
+            self._gossip.on_plan(self._adverts)
+            self._take_plan()
+            self._bundle.take_up_all()
             self._availability = None
             self.goal = self.goal if self.goal in floor.induct_ids else None
             self.charger = self.charger if self.charger in floor.chargers else None

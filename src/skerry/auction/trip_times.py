@@ -49,7 +49,7 @@ class Trips:
 
 
 def basis_of_bids(context: NodeContext, radio: Radio) -> tuple[object, ...]:
-    """What a plan can change under the auction. While this stays the same, its claims stay too."""
+    """What a plan can change under the auction. While this stays the same, a robot's plans stand."""
     return context.floor, context.equipment, context.handling_s, radio.kbit_s
 
 
