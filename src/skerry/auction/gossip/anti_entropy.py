@@ -30,6 +30,9 @@ _LATELY_S = 0.1
 _JAMMED_AFTER_S = 0.3
 _AT_ONCE_S = 0.02
 _AGAIN_S = 0.025
+_HASTY_SHARE = 0.25
+"""On a jammed air a whole crowd hears few senders. All its questions get only this much of the air."""
+_QUESTION_OVERHEAD_BYTES = 100
 _TRIES_IN_A_ROW = 12
 _FORGOTTEN_AFTER_S = 1.0
 
@@ -142,5 +145,7 @@ class AntiEntropy:
         rest_s = summary_bytes / (share * self._neighbours.bytes_s)
         self._rested_s = logical_now_s + max(self._naps.round_trip_s, rest_s)
         if difference.tries < _TRIES_IN_A_ROW and self._hears_few(logical_now_s):
+            turns_s = self._neighbours.turns_s(summary_bytes + _QUESTION_OVERHEAD_BYTES)
+            again_s = max(_AGAIN_S, turns_s / _HASTY_SHARE)
             # At a fixed interval, two nodes that ask the same neighbour would collide every time.
-            difference.ask_s = self._rested_s = logical_now_s + _AGAIN_S * (0.75 + self._random.random() / 2)
+            difference.ask_s = self._rested_s = logical_now_s + again_s * (0.75 + self._random.random() / 2)

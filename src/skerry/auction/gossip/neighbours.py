@@ -62,6 +62,10 @@ class Neighbours:
         """The node's share follows at its next hello."""
         self._airtime_bytes_s = kbit_s * 125 * self._config.airtime_share
 
+    def turns_s(self, frame_bytes: int) -> float:
+        """The air time in which every neighbour, quiet or not, could send one such frame."""
+        return self.count * frame_bytes / self._airtime_bytes_s
+
     def on_relay_heard(self, sender: NodeId, now: float) -> None:
         self._relays_heard[sender] = now
 

@@ -9,6 +9,7 @@ cdef class Opened:
     cdef readonly double sent_s
     cdef readonly bint greeting
     cdef readonly bytes payload
+    cdef public bint has_newer_key
 
 cdef class FrameMac:
     cdef public object _keyed

@@ -2,6 +2,9 @@
 
 The head holds the sender, its logical time in milliseconds, a serial number within that millisecond and a
 bit that marks a greeting. No sender uses a head twice, so the head also identifies the frame.
+
+Just after a change of key a frame has *two tags* of the same bytes, the former key's and then the new one's.
+A hearer checks whichever its own key makes, so no node accepts more than one key.
 """
 
 from functools import lru_cache
@@ -11,7 +14,7 @@ from hmac import compare_digest
 from skerry.model.node_names import NodeId
 
 _HEAD_BYTES = 8
-_TAG_BYTES = 8
+TAG_BYTES = _TAG_BYTES = 8
 OVERHEAD_BYTES = _HEAD_BYTES + _TAG_BYTES
 SERIAL_BITS = 6
 _STAMP_MASK = (1 << 47) - 1
@@ -21,7 +24,7 @@ _TIME_MASK, _TIME_SHIFT = _STAMP_MASK << 1, SERIAL_BITS + 1
 class Opened:
     """An authentic frame, taken apart."""
 
-    __slots__ = ("greeting", "head", "payload", "sender", "sent_s")
+    __slots__ = ("greeting", "has_newer_key", "head", "payload", "sender", "sent_s")
 
     def __init__(self, head: int, payload: bytes) -> None:
         self.head = head
@@ -29,6 +32,7 @@ class Opened:
         self.sent_s = ((self.head & _TIME_MASK) >> _TIME_SHIFT) / 1000
         self.greeting = self.head & 1 > 0
         self.payload = payload
+        self.has_newer_key = False
 
 
 class FrameMac:
@@ -38,9 +42,23 @@ class FrameMac:
     def close(self, sender: NodeId, stamp: int, payload: bytes, *, greeting: bool = False) -> bytes:
         """`stamp` is the logical time in milliseconds, shifted left by SERIAL_BITS, plus a serial number."""
         body = (sender << 48 | (stamp & _STAMP_MASK) << 1 | greeting).to_bytes(_HEAD_BYTES) + payload
+        return body + self._tag(body)
+
+    def with_former_tag(self, frame: bytes, former: "FrameMac") -> bytes:
+        body = frame[:-_TAG_BYTES]
+        return body + former._tag(body) + frame[-_TAG_BYTES:]
+
+    def open_two_tags(self, frame: bytes) -> Opened | None:
+        if (opened := self.open(frame[:-_TAG_BYTES])) is None:
+            return self.open(frame[: -2 * _TAG_BYTES] + frame[-_TAG_BYTES:])
+        opened.has_newer_key = True
+        return opened
+
+    def _tag(self, body: bytes) -> bytes:
         tag = self._keyed.copy()
         tag.update(body)
-        return body + tag.digest()
+        digest: bytes = tag.digest()
+        return digest
 
     def open(self, frame: bytes) -> Opened | None:
         if len(frame) < OVERHEAD_BYTES:

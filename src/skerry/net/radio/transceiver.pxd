@@ -7,13 +7,14 @@ cdef double LAST_TIME_S
 
 cdef class Transceiver:
     cdef public LogicalClock clock
-    cdef public object _radio, _count, _context, _random, _mac, _open, _key, _nonce
+    cdef public object _radio, _count, _context, _random, _mac, _open, _open_two_tags, _former_mac, _key, _nonce
     cdef public long long payload_bytes, _me, _mtu, _stamp
     cdef public bint _greeted, _asking
-    cdef public double _nonce_until, _greet_after, _greetings_paid_until, _forget_at_s
+    cdef public double _former_until, _nonce_until, _greet_after, _greetings_paid_until, _forget_at_s
     cdef public dict _to_echo
-    cdef public set _heads, _older_heads
+    cdef public set with_newer_key, _heads, _older_heads
 
+    cpdef follow_key(self, double now)
     cpdef send(self, bytes payload, double now)
     @cython.locals(frame=bytes, opened=Opened, head=object, sent_s=double)
     cpdef list receive(self, frames, double now)

@@ -16,10 +16,11 @@ from collections.abc import Sequence
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext, Radio
-from skerry.net.radio.frame_auth import OVERHEAD_BYTES, SERIAL_BITS, mac_for
+from skerry.net.radio.frame_auth import OVERHEAD_BYTES, SERIAL_BITS, TAG_BYTES, FrameMac, mac_for
 from skerry.net.radio.logical_clock import LAST_TIME_S, LogicalClock
 
 FRESH_S = 1.0
+TWO_TAGS_S = 30.0
 _GREETING_GAP_S = 0.02
 _GREETING_COST_S = 0.5
 _GREETINGS_IN_A_BURST = 16
@@ -37,12 +38,16 @@ class Transceiver:
     def __init__(self, context: NodeContext, radio: Radio) -> None:
         self.clock = LogicalClock()
         self.payload_bytes = radio.mtu - OVERHEAD_BYTES
+        self.with_newer_key: set[NodeId] = set()
+        """Those of the senders just received that can't hear this node, since it lacks their key."""
         self._me = context.me
         self._radio = radio
         self._mtu = radio.mtu
         self._count = context.recorder.count
         self._context = context
         self._take_key()
+        self._former_mac: FrameMac | None = None
+        self._former_until = 0.0
         self._stamp = 0
         self._random = context.random
         self._greeted = False
@@ -57,13 +62,23 @@ class Transceiver:
         self._forget_at_s = 0.0
 
     def _take_key(self) -> None:
-        """A new plan may change the key at any step. Doing this here spares every strategy the duty."""
         self._key = self._context.site_key
         self._mac = mac_for(self._key)
         self._open = self._context.memo(self._mac.open)
+        self._open_two_tags = self._context.memo(self._mac.open_two_tags)
+
+    def follow_key(self, now: float) -> None:
+        """A new plan may change the key at any step. Doing this here spares every strategy the duty."""
+        if self._key != self._context.site_key:
+            self._former_mac, self._former_until = self._mac, now + TWO_TAGS_S
+            self._take_key()
+            self.payload_bytes = self._mtu - OVERHEAD_BYTES - TAG_BYTES
+        elif self._former_mac is not None and now >= self._former_until:
+            self._former_mac, self.payload_bytes = None, self._mtu - OVERHEAD_BYTES
 
     def send(self, payload: bytes, now: float) -> None:
         """Until a neighbour has answered, a greeting goes out in the payload's place."""
+        self.follow_key(now)
         if self._greeted:
             nonces = (
                 self._nonces(self.payload_bytes - len(payload), now) if self._asking or self._to_echo else b""
@@ -75,15 +90,15 @@ class Transceiver:
                 self._greet(now)
 
     def receive(self, frames: Sequence[bytes], now: float) -> list[Heard]:
-        if self._key is not self._context.site_key:
-            self._take_key()
+        self.follow_key(now)
+        self.with_newer_key.clear()
         heard, greeted_by_some = [], False
         logical_now_s = self.clock.at(now)
         if logical_now_s >= self._forget_at_s:
             self._older_heads, self._heads = self._heads, set()
             self._forget_at_s = logical_now_s + FRESH_S
         for frame in frames:
-            opened = self._open(frame) if len(frame) <= self._mtu else None
+            opened = (self._open(frame) or self._open_two_tags(frame)) if len(frame) <= self._mtu else None
             if opened is None:
                 self._count("radio_oversized" if len(frame) > self._mtu else "radio_forged")
                 self._context.plan_port.on_unauthentic_frame(now)
@@ -110,6 +125,8 @@ class Transceiver:
                 self._count("radio_replayed")
             else:
                 self._heads.add(head)
+                if opened.has_newer_key:
+                    self.with_newer_key.add(sender)
                 heard.append((sender, payload, sent_s))
                 if sent_s > logical_now_s:
                     self.clock.catch_up(logical_now_s := sent_s, now)
@@ -162,7 +179,8 @@ class Transceiver:
         self._transmit(self._nonces(self.payload_bytes, now), now, greeting=True)
 
     def _transmit(self, payload: bytes, now: float, *, greeting: bool) -> None:
-        if self._key is not self._context.site_key:
-            self._take_key()
         self._stamp = max(self._stamp + 1, int(self.clock.at(now) * 1000) << SERIAL_BITS)
-        self._radio.send(self._mac.close(self._me, self._stamp, payload, greeting=greeting))
+        frame = self._mac.close(self._me, self._stamp, payload, greeting=greeting)
+        if self._former_mac is not None and len(frame) + TAG_BYTES <= self._mtu:
+            frame = self._mac.with_former_tag(frame, self._former_mac)
+        self._radio.send(frame)
