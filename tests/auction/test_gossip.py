@@ -10,6 +10,7 @@ from skerry.auction.gossip.anti_entropy import AntiEntropy
 from skerry.auction.gossip.config import GossipConfig
 from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import Neighbours
+from tests.auction.rig import INDUCT
 from tests.auction.test_radio_abuse import MAC, tape
 from tests.auction.test_stories import hall
 
@@ -77,6 +78,27 @@ def test_a_node_stops_asking_a_crowd_of_which_it_hears_nothing_more() -> None:
         anti_entropy.compare(neighbour, codec.Message(digest=neighbour), 100.0, to_me=False)
     asked = [ms for ms in range(2000) if anti_entropy.question(100, 100 + ms / 1000)[0] is not None]
     assert asked and max(asked) < 500
+
+
+def test_a_crowd_that_hears_few_senders_asks_within_a_quarter_of_a_slow_radio() -> None:
+    random = Random(1)
+    neighbours = Neighbours(0, CONFIG, 1000, random)
+    for neighbour in range(1, 61):
+        neighbours.on_hello(neighbour, bytes([1]), True, 100.0)
+    neighbours.hello(100, 100.0)
+    anti_entropy = AntiEntropy(RecordStore(), neighbours, Naps(CONFIG, random), CONFIG, random)
+    anti_entropy.compare(1, codec.Message(digest=1), 100.0, to_me=False)
+    asked = sum(anti_entropy.question(100, 100 + ms / 1000)[0] is not None for ms in range(1000))
+    assert 0 < 60 * asked * 100 < 1000 * 125 / 4
+
+
+def test_a_node_asks_nothing_of_a_neighbour_whose_key_it_lacks() -> None:
+    rig = hall(10)
+    rig.members[INDUCT].context.site_key = b"new key"
+    rig.offer("a")
+    opened = [opened for opened in map(MAC.open, tape(rig, 2)) if opened and not opened.greeting]
+    assert rig.view(0) == {"a": 0}
+    assert opened and not any(codec.decode(frame.payload).summary for frame in opened[2:])
 
 
 def questions(hellos: dict[int, bytes], seed: int) -> list[tuple[int, int]]:

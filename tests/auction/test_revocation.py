@@ -7,6 +7,7 @@ from skerry.auction.rebalancing.adverts import USUAL_RATE, RobotIntent, StationD
 from skerry.model.node_names import NOBODY
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
 from tests.auction.test_stories import hall
+from tests.known_issues import expect, known_issue
 
 HONEST, CAPTURED = 0, 1
 
@@ -100,6 +101,25 @@ def test_a_new_key_changes_no_honest_claim(halted: bool) -> None:
         rig.run(0.3)
     rig.run(20)
     assert claims and rig.agreed() == claims and rig.view_changes == changes
+
+
+def test_a_robot_that_lacks_the_new_key_still_learns_of_the_others_claims() -> None:
+    rig = hall(10, 190)
+    for node in (INDUCT, 0):
+        rig.members[node].context.site_key = b"new key"
+    rig.offer("a")
+    rig.run(1)
+    assert rig.agreed() == {"a": 0}
+
+
+@known_issue(330, "nobody who has the new key believes a bid that is made under the old")
+def test_the_nearest_robot_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it() -> None:
+    rig = hall(10, 190)
+    for node in (INDUCT, 1):
+        rig.members[node].context.site_key = b"new key"
+    rig.offer("a")
+    rig.run(2.5)
+    expect(rig.view(0) == rig.view(INDUCT), "it names itself, and the others name another")
 
 
 def test_parcels_of_stations_that_the_plan_lacks_are_relayed_draw_no_bid_and_end_with_the_key() -> None:

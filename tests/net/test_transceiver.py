@@ -6,6 +6,7 @@ import pytest
 from skerry.model.floor import parse_floor
 from skerry.model.ports import NodeContext
 from skerry.net.radio import Transceiver
+from skerry.net.radio.transceiver import TWO_TAGS_S
 
 FLOOR = parse_floor("type octile\nheight 1\nwidth 2\nmap\nES")
 
@@ -59,6 +60,17 @@ def test_a_new_key_counts_from_the_next_frame_and_needs_no_new_greeting() -> Non
     assert b.hear([a.say(b"revoked", 1.0)], 1.0) == []
     a.context.site_key = b"new"
     assert b.hear([a.say(b"trusted", 1.0)], 1.0) == [(1, b"trusted")]
+
+
+def test_a_node_that_lacks_the_new_key_hears_one_that_has_it_for_a_while_but_is_not_heard() -> None:
+    a, b = acquainted()
+    b.context.site_key = b"new"
+    frame = b.say(b"news", 1.0)
+    assert a.hear([frame, frame[:-8]], 1.0) == [(2, b"news")] and a.link.with_newer_key == {2}
+    assert b.hear([a.say(b"revoked", 1.0)], 1.0) == []
+    assert a.hear([b.say(bytes(b.link.payload_bytes), 2.0)], 2.0) and len(b.sent[-1]) == b.mtu
+    assert a.hear([b.say(b"late", 1.0 + TWO_TAGS_S)], 1.0 + TWO_TAGS_S) == []
+    assert b.link.payload_bytes == a.link.payload_bytes
 
 
 def test_a_frame_that_waited_out_a_pause_is_stale() -> None:

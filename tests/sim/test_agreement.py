@@ -18,7 +18,7 @@ from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.deployment import Deployment, Machine
 from skerry_testbed.world.scenario import FaultSpec
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.runtime.bench import ROOT
 from tests.world.floors import fleet_setup_of
 
@@ -105,7 +105,6 @@ def test_no_node_has_to_be_greeted_anew_on_a_new_floor():
     assert simulation.writer.history().counters["radio_unproven"] == unproven
 
 
-@known_issue(295, "on a new floor every node empties its table, and the questions jam the air")
 def test_a_crowd_on_a_slow_radio_agrees_just_after_a_plan_has_changed_its_floor():
     rows = [".E" * 6 + ".", *["." * 13] * 7, ".S" * 6 + "."]
     for seed in (1, 2, 3):
@@ -116,6 +115,18 @@ def test_a_crowd_on_a_slow_radio_agrees_just_after_a_plan_has_changed_its_floor(
         simulation.run_until(10)
         site.apply(site.draft)
         expect_agreement(simulation, 18)
+
+
+def test_a_crowd_on_a_slow_radio_agrees_on_parcels_that_are_listed_just_as_its_key_changes():
+    rows = [".E" * 6 + ".", *["." * 13] * 7, ".S" * 6 + "."]
+    for seed in (1, 2, 3):
+        toml = f"seed = {seed}\nfleet.robots = 60\nradio.kbit_s = 1000\nburst = [{{at_s = 5.05, tasks = 5}}]"
+        simulation = frozen_fleet(rows, toml)
+        site = KeyedSite(simulation)
+        simulation.start()
+        simulation.run_until(5)
+        site.apply(site.draft._replace(new_radio_key=True))
+        expect_agreement(simulation, 11)
 
 
 def test_the_fleet_agrees_while_a_plan_that_adds_stations_spreads():
@@ -141,7 +152,6 @@ def test_the_fleet_agrees_while_a_new_radio_key_spreads():
 
 
 @pytest.mark.full
-@known_issue(62, "a radio key travels inside the whole plan, which takes seconds to cross a large hall")
 def test_a_large_fleet_agrees_on_parcels_that_are_listed_just_as_a_new_radio_key_sets_out():
     toml = 'seed = 3\nfleet.robots = 330\nradio.mac = "csma"\nburst = [{at_s = 3.05, tasks = 40}]'
     simulation = frozen_fleet(rows_of("hallbrook.map"), toml)

@@ -70,6 +70,8 @@ class Node:
 
 
 class Radio:
+    kbit_s = FIRST.plan.settings.radio.kbit_s
+
     def __init__(self, frames):
         self.frames = frames
 
@@ -186,6 +188,22 @@ def test_a_crowd_does_not_answer_one_latecomer_all_at_once():
         return sent
 
     assert bytes_sent(FIRST) - bytes_sent(SECOND) < 10 * len(SECOND.data)
+
+
+def test_a_crowd_on_a_slow_radio_takes_turns_to_ask_for_a_plan_and_to_answer_another_key():
+    stamp = transfer.encode(transfer.stamp_of(SECOND, id_of("induct-0"), is_reply=False))
+    sent = Counter()
+    for node in nodes(*[("robot-0", FIRST)] * 60):
+        node.exchange.use_radio(radio := Radio(node.frames))
+        radio.kbit_s = 1000
+        node.exchange.on_neighbours(60)
+        for tick in range(100):
+            node.exchange.on_unauthentic_frame(tick / 100)
+            node.exchange.step(tick / 100, [stamp])
+            sent.update((type(transfer.decode(frame)), tick < 5) for frame in node.frames)
+            node.frames.clear()
+    assert sent[transfer.AskHolder, True] < 10
+    assert 60 < sent[transfer.AskHolder, False] < 3 * 60 and sent[transfer.PlanStamp, False] < 3 * 60
 
 
 def test_a_robot_in_an_aisle_that_is_closed_keeps_its_old_plan_until_it_is_out():

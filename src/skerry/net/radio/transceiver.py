@@ -10,6 +10,10 @@ A greeting has to be answered whatever its time, so a recorded one can't be told
 its own is therefore spent on a greeting only while a token bucket allows. But the bucket must not delay a
 merge. So nonces also ride on the end of every frame that leaves within FRESH_S, which mends their loss too.
 Replays cost each hearer at most two more frames a second, and 265 more bytes in each frame.
+
+A new key comes in a plan, which takes seconds to cross a hall. From the moment that a node has it, it accepts
+no other, since the former may be stolen. But for TWO_TAGS_S it tags its frames under both, so that the nodes
+which lack the plan still hear it. What those say meanwhile comes across with each of them that gets the plan.
 """
 
 from collections.abc import Sequence
@@ -21,6 +25,7 @@ from skerry.net.radio.logical_clock import LAST_TIME_S, LogicalClock
 
 FRESH_S = 1.0
 TWO_TAGS_S = 30.0
+"""Longer than a plan takes to reach a neighbour, even by the slower way (see `site_plan.exchange`)."""
 _GREETING_GAP_S = 0.02
 _GREETING_COST_S = 0.5
 _GREETINGS_IN_A_BURST = 16
@@ -68,7 +73,8 @@ class Transceiver:
         self._open_two_tags = self._context.memo(self._mac.open_two_tags)
 
     def follow_key(self, now: float) -> None:
-        """A new plan may change the key at any step. Doing this here spares every strategy the duty."""
+        """A new plan may change the key at any step, and with it `payload_bytes`. `send` and `receive` call
+        this themselves. A payload that leaves no room for a second tag goes without."""
         if self._key != self._context.site_key:
             self._former_mac, self._former_until = self._mac, now + TWO_TAGS_S
             self._take_key()
@@ -98,7 +104,7 @@ class Transceiver:
             self._older_heads, self._heads = self._heads, set()
             self._forget_at_s = logical_now_s + FRESH_S
         for frame in frames:
-            opened = (self._open(frame) or self._open_two_tags(frame)) if len(frame) <= self._mtu else None
+            opened = self._open(frame) or self._open_two_tags(frame) if len(frame) <= self._mtu else None
             if opened is None:
                 self._count("radio_oversized" if len(frame) > self._mtu else "radio_forged")
                 self._context.plan_port.on_unauthentic_frame(now)
