@@ -1,7 +1,5 @@
 # 295. A new floor jams a crowd's radio
 
-Narrowed, and still open.
-
 ## How it showed
 Fuzz seeds 341000060, 341000091, 341000115 and 341000268 broke promise 3 for 2.4 to 3 s, and the third broke promise 4 too. Each has 41 to 63 nodes in one group, at 1 Mbit/s.
 In each, a plan had changed the floor 0.7 to 2.1 s before the disagreement began. Just before the plan the nodes offered 18 to 87% of what one radio can hear, and just after it 230 to 420%.
@@ -19,14 +17,24 @@ The last keeps the jam going, as in [bug 60](60-a-crowd-jams-its-own-radio.md), 
 The plan's own stamps, requests and pieces, which gossip's shares don't count, then took up to 130% of the air among the sixty robots.
 
 ## Fix
-A node keeps its `Transceiver` and its `Neighbours` through the plan, which ends the first two. The four fuzz seeds pass. The third is left: the sixty robots break promise 3 in 4 seeds of 12.
+A first fix kept the `Transceiver` and the `Neighbours`, which left the third cause, and 4 seeds of 12 broken. Now a node keeps its whole `Gossip` and its table, and a station its epoch and its slots.
+Only the adverts and a robot's plans are made anew. The robot takes its claims into its new bundle, and corrects them as it would any bid. The records of a removed station go.
+
+With parcels listed at the very moment of the plan, the crowd still jammed in about one seed of six, and far more often if the plan changed the key. Two kinds of frame had no share of the air:
+- Every node that lacked the plan asked at once, so that many holders answered together. Requests and hurried stamps now wait a random part of the time in which all neighbours could send one in a tenth of the air.
+- On a jammed air every node hears few senders, and asked every 25 ms. All such questions of a neighbourhood now get a quarter of the air.
+
+The plan's share is now reckoned from the radio's own rate, as gossip's is. On a site that is the plan's rate. In simulations the plan said 6 Mbit/s whatever the radio had.
+
+RESULT
 
 ## Test
-`test_a_crowd_on_a_slow_radio_agrees_just_after_a_plan_has_changed_its_floor` in `tests/sim/test_agreement.py`, an expected failure.
-Beside it, `test_no_node_has_to_be_greeted_anew_on_a_new_floor` was seen to fail without the fix.
+`test_a_crowd_on_a_slow_radio_agrees_just_after_a_plan_has_changed_its_floor` in `tests/sim/test_agreement.py` was an expected failure. The test after it changes the key.
+`tests/auction/test_new_floor.py` holds that no view changes, and what becomes of added and removed stations. Each kind of turn has a test, in `tests/auction/test_gossip.py` and `tests/site_plan/test_exchange.py`.
 
 ## Cost
-None was seen.
+A plan spreads a little more slowly. At Hallbrook, 111 to 134 of 330 robots had it after a second (6 seeds), where 135 to 151 had before (4 seeds). After 8 s there was no clear difference.
+A bid that the new floor has made untrue stands until its robot's next review, about half a second later.
 
 ## What was tried and failed
 Each row adds to the one above it. The case is that of the sixty robots.
@@ -39,3 +47,6 @@ Each row adds to the one above it. The case is that of the sixty robots.
 | keep the last few senders too | 1 of 24, for over 7 s |
 
 The second rule alone left 6 of 6 broken. So did asking at the usual pace with over 24 neighbours. The second also changes every merge, and was not tried on a large fleet.
+
+Those rows are from before the tables were kept. Afterwards, having all who lack the plan ask the holder with the highest number broke 10 seeds of 32.
+With the questions paced and the requests not, a change of key broke 3 seeds of 32. With the requests paced and the questions not, it broke 9 of 10, though the plan's share was then reckoned from the wrong rate.

@@ -20,9 +20,20 @@ A new kind of frame. A node that is asked may use a tenth of the air, and 0.15 s
 ## What was tried and failed
 Accepting both keys for a while was passed over, since a revoked robot would be heard for that long. Sending 64 pieces a step instead of 16 gained little. In that trial series, one Hallbrook seed of four broke promise 3 by 0.7 s at 16, so the margin there is thin.
 
-## What is still open
+## The second fix
 A plan of 39 kB still takes seconds to cross Hallbrook. With 330 parked robots and 40 parcels listed at the very moment of the change, promise 3 broke in 4 seeds of 4, for 2.3 to 7.2 s, and promise 4 in two.
-A full fix has to pass the key from neighbour to neighbour without the plan, which needs a key for each pair of robots and a signed list of who may have it. That was not built.
+
+Now, for 30 s after a node has got a new key, its frames carry two tags, one under each key. It still accepts only the new key, so a revoked robot is shut out as soon as before.
+The nodes that lack the plan thus hear all that the others say. What they say themselves comes across with each of them that gets the plan, since a node keeps its table.
+They ask no questions of a neighbour that has the newer key, which would not hear them.
+
+That site now keeps both promises in 14 runs of 14, with the parcels listed 0.05, 1.5 or 3 s after the change. Six of them were made before the last small change, to the plan's share of the air, which is the same on that radio.
+The test, `test_a_large_fleet_agrees_on_parcels_that_are_listed_just_as_a_new_radio_key_sets_out`, was an expected failure. Each rule also has a small test, seen to fail without it.
+
+It costs 8 bytes a frame for those 30 s. A frame that fails its tag is hashed three times, and a forger has three chances where it had one. 600 robots were not measured.
+
+Two tags alone made sixty robots at 1 Mbit/s jam their radio in 4 seeds of 6, since both sides now bid and ask. The turns of [bug 295](295-a-new-floor-jams-a-crowds-radio.md) ended that.
+What is left is [bug 330](330-a-bid-under-the-old-key.md).
 
 ## Attempt to break it
 The new request let a stranger [stop every node](253-a-long-stamp-stops-every-node.md) and [fill the air](254-a-crowd-answers-a-stranger.md), and could [name the wrong pieces](256-a-request-names-another-plans-pieces.md). The slower way [could fill the air too](257-a-whole-crowd-insists.md). With 330 parked robots, some still lacked the plan after 11 s in one seed of three.
