@@ -272,6 +272,15 @@ def test_a_dead_robots_lease_ends_in_time_though_it_passes_through_islands_with_
     assert not any(rig.view(node) for node in (INDUCT, *islands))
 
 
+def test_a_jump_sends_no_robot_from_its_parcel_to_look_at_a_station_that_it_has_not_heard() -> None:
+    rig = hall(90, halted=False)
+    jump(rig, INDUCT, 1e6)
+    rig.run(1)
+    rig.offer("a")
+    rig.run(10)
+    assert rig.members[0].participant.goal == INDUCT and rig.agreed() == {"a": 0}
+
+
 def test_word_of_a_jump_goes_with_the_claims_over_the_dock_link() -> None:
     rig = hall(50, 60)
     rig.split({INDUCT, 0})

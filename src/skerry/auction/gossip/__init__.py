@@ -36,6 +36,9 @@ class AdvertStore(Protocol):
 
     def expire(self, logical_now_s: float) -> None: ...
 
+    def on_jump(self, jump_s: float, logical_now_s: float) -> None:
+        """The logical clock has jumped, though no time has passed."""
+
     def forget(self, logical_now_s: float) -> None:
         """Stops believing all that has been heard so far."""
 

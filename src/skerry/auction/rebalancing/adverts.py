@@ -134,6 +134,11 @@ class Adverts:
     def start_listening(self, logical_now_s: float) -> None:
         self.listening_since_s = logical_now_s
 
+    def on_jump(self, jump_s: float, logical_now_s: float) -> None:
+        """A long jump would make every station seem long silent, and send the robot to look at each."""
+        if jump_s > self.site_wide_s:
+            self.start_listening(logical_now_s)
+
     def inbound(self, target: Target) -> Mapping[NodeId, RobotIntent]:
         """All intents that name a dock or a charger. Some robots may have come and gone since."""
         return self._inbound.get(target, {})
