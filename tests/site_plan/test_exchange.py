@@ -206,6 +206,18 @@ def test_a_crowd_on_a_slow_radio_takes_turns_to_ask_for_a_plan_and_to_answer_ano
     assert 60 < sent[transfer.AskHolder, False] < 3 * 60 and sent[transfer.PlanStamp, False] < 3 * 60
 
 
+def test_a_node_asks_to_be_woken_to_repeat_a_request_and_to_announce_a_new_plan():
+    behind, ahead = nodes(("robot-0", FIRST), ("induct-0", SECOND))
+    behind.exchange.step(0.0, [ahead.exchange.stamp])
+    assert 0 < behind.exchange.due_at < 0.1
+    ahead.exchange.step(0.0, behind.frames)
+    behind.exchange.step(0.01, ahead.frames)
+    behind.adopt()
+    assert behind.plan == SECOND and behind.exchange.due_at == 0.01
+    behind.exchange.step(0.01, [])
+    assert behind.exchange.due_at == float("inf")
+
+
 def test_a_robot_in_an_aisle_that_is_closed_keeps_its_old_plan_until_it_is_out():
     closing = signed(FIRST, rows=("E..@@...S", "........."))
     fleet = _, robot = nodes(("induct-0", closing), ("robot-0", FIRST))

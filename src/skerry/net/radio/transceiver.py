@@ -133,6 +133,7 @@ class Transceiver:
                 self._heads.add(head)
                 if opened.has_newer_key:
                     self.with_newer_key.add(sender)
+                    self._context.plan_port.on_unauthentic_frame(now)
                 heard.append((sender, payload, sent_s))
                 if sent_s > logical_now_s:
                     self.clock.catch_up(logical_now_s := sent_s, now)
