@@ -26,14 +26,17 @@ With parcels listed at the very moment of the plan, the crowd still jammed in ab
 
 The plan's share is now reckoned from the radio's own rate, as gossip's is. On a site that is the plan's rate. In simulations the plan said 6 Mbit/s whatever the radio had.
 
-RESULT
+The storm of frames had also kept nodes awake. Without it a plan took 1.5 s to reach thirty robots instead of 0.5 s, since a request waited for the node's next beacon, and the test of bug 215 failed.
+So the exchange now says when it is due (`PlanPort.due_at`), and the first stamp of a new plan wakes the neighbours. It takes 0.5 s again (means of 24 seeds).
+
+The sixty robots now keep both promises in 8 seeds of 8 in each of four cases: a new chute with parcels a second later or at once, a removed station, and a new key with parcels at once.
 
 ## Test
 `test_a_crowd_on_a_slow_radio_agrees_just_after_a_plan_has_changed_its_floor` in `tests/sim/test_agreement.py` was an expected failure. The test after it changes the key.
-`tests/auction/test_new_floor.py` holds that no view changes, and what becomes of added and removed stations. Each kind of turn has a test, in `tests/auction/test_gossip.py` and `tests/site_plan/test_exchange.py`.
+`tests/auction/test_new_floor.py` holds that no view changes, and what becomes of added and removed stations. Each kind of turn, and the waking, has a test, in `tests/auction/test_gossip.py` and `tests/site_plan/test_exchange.py`.
 
 ## Cost
-A plan spreads a little more slowly. At Hallbrook, 111 to 134 of 330 robots had it after a second (6 seeds), where 135 to 151 had before (4 seeds). After 8 s there was no clear difference.
+In a crowd of sixty at 1 Mbit/s a request waits up to 0.6 s, and a hurried question about 0.3 s. At Hallbrook a plan spreads no more slowly than before.
 A bid that the new floor has made untrue stands until its robot's next review, about half a second later.
 
 ## What was tried and failed
