@@ -18,8 +18,17 @@ We took the third: a station near its last epoch moves the clock to 5 s before t
 That costs a cold start of the auction. A robot that was out of earshot brings the old epoch back and causes another. It is tested on four nodes only.
 
 The second bug suggested an experiment: 500 fuzz seeds in which each new logical clock starts 0, 10^3, 10^6 or 10^8 s ahead. With the fix, all passed.
-Of 1,500 more, none crashed or gave a wrong answer, but four failed, and they are open. Three ran out of time with parcels waiting: two on the shortest batteries, and one whose only robot
+Of 1,500 more, none crashed or gave a wrong answer, but four failed. Three ran out of time with parcels waiting: two on the shortest batteries, and one whose only robot
 slowed from 26 s a parcel to 53. In the fourth, at 30% loss, a station disagreed with its group for 2.5 s. The last two pass with ordinary clocks. The fuzzer should draw such clocks itself.
+
+Those four were traced later, as far as that could be done: neither their seeds nor the draws of their clocks had been written down. The experiment was repeated on the first seeds that have a 100 s battery, one robot or 30% loss.
+At commit a69540c5, none of over 800 failed in any of those ways. One, seed 829, failed in another, by an `unconfirmed`, and was not traced.
+
+| failure | what was found |
+| --- | --- |
+| the slow robot | Seed 3127 showed a like slowdown, whose cause was still there. It is [bug 331](bugs/331-a-jump-makes-every-station-seem-silent.md), and is fixed. |
+| the disagreement of 2.5 s | Not reproduced. It needed clocks far apart, which fits [bug 63](bugs/63-a-jump-of-the-clock-ends-every-lease.md), fixed since, but that is a guess. With that fix, 145 seeds with 30% loss and such clocks passed. |
+| the two on the shortest batteries | Not reproduced. The charging had been mended at about that time (see the last row below). With the code of today, 97 seeds with such batteries and clocks passed. |
 
 A wrong guess: the test of a replayed greeting first allowed 1.75 times the quiet traffic, and measured 1.85. It now holds the greetings to the ration that the transceiver states,
 and the total to twice the quiet traffic. Without the ration there are twelve times as many greetings as allowed.

@@ -15,4 +15,4 @@ A node with the new key believes nothing under the old one, which a revoked robo
 ## What was considered
 Neither of these was built.
 - Accepting the old key for a while would end it, but a revoked robot could forge bids for that long. The threat model says that it can't.
-- A robot could make no bid while it hears a newer key. But anybody can add 8 bytes to a frame, which then looks like one with two tags. So a stranger could stop the bidding.
+- A robot could make no bid while it hears a newer key. That would narrow it, but the claims that it already holds would still lapse among the others and not in its own view.

@@ -32,6 +32,9 @@ The test, `test_a_large_fleet_agrees_on_parcels_that_are_listed_just_as_a_new_ra
 
 It costs 8 bytes a frame for those 30 s. A frame that fails its tag is hashed three times, and a forger has three chances where it had one. 600 robots were not measured.
 
+At first both tags were ordinary ones, and the intruder's test showed that 8 bytes added to any frame then passed for the other tag. Each is now made in its own way.
+A node that lacks the new key can't check the last 8 bytes, and uses nothing of them.
+
 Two tags alone made sixty robots at 1 Mbit/s jam their radio in 4 seeds of 6, since both sides now bid and ask. The turns of [bug 295](295-a-new-floor-jams-a-crowds-radio.md) ended that.
 What is left is [bug 330](330-a-bid-under-the-old-key.md).
 

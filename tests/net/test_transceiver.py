@@ -73,6 +73,12 @@ def test_a_node_that_lacks_the_new_key_hears_one_that_has_it_for_a_while_but_is_
     assert b.link.payload_bytes == a.link.payload_bytes
 
 
+def test_no_bytes_that_are_added_to_a_frame_pass_for_a_second_tag() -> None:
+    a, b = acquainted()
+    frame = a.say(b"news", 1.0)
+    assert b.hear([frame + bytes(8), frame[:-8] + bytes(8) + frame[-8:]], 1.0) == []
+
+
 def test_a_frame_that_waited_out_a_pause_is_stale() -> None:
     a, b = acquainted()
     assert b.hear([a.say(b"old", 1.0)], 16.0) == []

@@ -12,7 +12,7 @@ cdef class Opened:
     cdef public bint has_newer_key
 
 cdef class FrameMac:
-    cdef public object _keyed
+    cdef public object _key, _keyed
 
     @cython.locals(data=cython.p_char, tag_at=Py_ssize_t)
     cpdef open(self, bytes frame)
