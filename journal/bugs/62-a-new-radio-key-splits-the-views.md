@@ -28,7 +28,7 @@ The nodes that lack the plan thus hear all that the others say. What they say th
 They ask no questions of a neighbour that has the newer key, which would not hear them.
 
 That site then kept both promises in 14 runs of 14, with the parcels listed 0.05, 1.5 or 3 s after the change. Three seeds were run again once the exchange woke its node (see bug 295), and kept them too.
-The test, `test_a_large_fleet_agrees_on_parcels_that_are_listed_just_as_a_new_radio_key_sets_out`, was an expected failure. Both rules also have small tests, which were seen to fail before.
+The test, `test_a_large_fleet_agrees_on_parcels_that_are_listed_just_as_a_new_radio_key_sets_out`, was an expected failure. It now runs for 4 s longer, since promise 4 could not be judged in so short a run. Both rules also have small tests, which were seen to fail before.
 
 It costs 8 bytes a frame for those 30 s. A frame that fails its tag is hashed three times, and a forger has three chances where it had one. 600 robots were not measured.
 

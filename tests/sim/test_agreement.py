@@ -159,7 +159,7 @@ def test_a_large_fleet_agrees_on_parcels_that_are_listed_just_as_a_new_radio_key
     simulation.start()
     simulation.run_until(3)
     site.apply(site.draft._replace(new_radio_key=True))
-    expect_agreement(simulation, 7)
+    expect_agreement(simulation, 11)
 
 
 @pytest.mark.full
