@@ -17,3 +17,6 @@ Such a break puts a line in the station's log.
 
 ## What was tried and failed
 Breaking every stream off logged an error for each follower of a revoked token.
+
+## Attempt to break it
+A second tester read it, and ran the first tester's script again. Nothing was found.

@@ -17,3 +17,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A second tester read it, and ran the first tester's script again. Nothing was found.

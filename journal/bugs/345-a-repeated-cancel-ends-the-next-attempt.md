@@ -7,13 +7,13 @@ The tester of clients and connectors found it, on real processes. A cancel's ans
 Each call read anew which attempt was the newest.
 
 ## Fix
-The client remembers the attempt of a change that ended `Unknown`, until a repeat of it is answered. A command can't remember, so it prints the options with which to repeat it.
+The client remembers the attempt of a change that ended `Unknown`, until a repeat of it is answered. If a newer attempt has come meanwhile, it raises `BadInput` and asks for `attempt=`. A command can't remember, so it prints the options with which to repeat it.
 
 ## Test
-`test_a_repeated_change_stays_with_the_attempt_that_its_first_try_meant` in `tests/client/test_unknown_writes.py`, which was seen to fail without the fix. The tester's script passes too.
+`test_a_change_that_may_be_a_repeat_does_not_guess_between_two_attempts` in `tests/client/test_unknown_writes.py`, which was seen to fail without the fix. The tester's script passes too.
 
 ## Cost
-A program that never repeats such a call, and later makes the same call for a newer attempt, gets the answer about the older one. The returned task says which, and `attempt=` avoids it.
+Such a call has to name its attempt.
 
 ## What was tried and failed
-Nothing.
+The first fix kept to the older attempt. A second tester then had a program that never repeated the call, and later meant the newer one: `cancel` returned, and the parcel was delivered. The client can't tell the two apart.

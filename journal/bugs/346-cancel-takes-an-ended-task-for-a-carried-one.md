@@ -17,3 +17,6 @@ Such a command needs `--induct` and `--attempt`.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A second tester read it, and ran the first tester's script again. Nothing was found.

@@ -17,3 +17,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A second tester sent about 24,000 split, pipelined and upgrading requests, and 30,000 mutated ones, to a real station. Nothing was found.

@@ -19,3 +19,7 @@ The `.belt` file has a new field, and the `Belt` port has `serial_of`. An entry 
 
 ## What was tried and failed
 Nothing was run. Adopting nothing once a ledger has been pruned would have hidden a true gap on every site that is over an hour old.
+
+## Attempt to break it
+A second tester made six restores with reused barcodes on real sites, some from backups taken in a lift. All passed. An entry of the earlier release never got a serial, though, and so hid a later loss beyond the bound.
+It now gets one at the first start that finds its row. If the rows are lost before that start, nothing tells the entry from a pruned task's.

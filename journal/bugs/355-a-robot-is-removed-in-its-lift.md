@@ -17,3 +17,6 @@ A robot that only claims a parcel can't be removed either, until it is drained. 
 
 ## What was tried and failed
 Letting such a task read `claimed` would name a crashed robot beyond its lease, against promise 5.
+
+## Attempt to break it
+A second tester attacked it on real sites, and found nothing. By reading, a robot that is not drained can still be loaded between the review and the plan's arrival. Two tries missed that moment.

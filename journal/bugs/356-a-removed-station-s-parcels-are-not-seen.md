@@ -17,3 +17,6 @@ A removed station's ledger that has a gap stands in the way of removals until it
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A second tester attacked it on real sites, and found nothing. By reading, a robot that is not drained can still be loaded between the review and the plan's arrival. Two tries missed that moment.

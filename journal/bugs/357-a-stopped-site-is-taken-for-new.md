@@ -17,3 +17,6 @@ A new site needs that flag for such a change, and for each later one until it st
 
 ## What was tried and failed
 Nothing was run. Asking for the flag at every change would take the guess away altogether, but every new site's first edit would need it.
+
+## Attempt to break it
+A second tester renamed a station and kept its key, which passed for taking nothing away. A node that leaves now counts, whatever becomes of its key.

@@ -17,3 +17,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Testers then showed that `plan apply` retired a station without asking its API at all. Both commands now take one path (`test_a_change_of_plan_retires_no_station_whose_api_answers`).

@@ -17,3 +17,6 @@ On such a plan a mistyped `start` is no longer refused, since a plan doesn't tel
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A second tester read it, and ran the first tester's script again. Nothing was found.

@@ -17,3 +17,6 @@ Such a restart takes 50 ms longer.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A second tester sent about 8,000 requests across six such changes. Four were dropped and four were refused a connection, in the restart itself.

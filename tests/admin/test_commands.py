@@ -340,6 +340,11 @@ def test_a_stopped_site_whose_disks_are_elsewhere_is_not_taken_for_one_that_neve
     status, said = site.run("plan", "apply", "--yes")
     assert (status, "--accept never-started" in said, site.folder.plan().version) == (1, True, 2)
     assert [site.run("plan", "apply", "--yes", "--accept", "site-stopped")[0] for _ in range(2)] == [3, 3]
-    site.run("plan", "remove", "induct-2")
+    site.edit("site.toml", "[nodes.induct-2]", "[nodes.induct-3]")  # its key stays in the plan
     assert site.run("plan", "apply", "--yes", "--accept", "site-stopped")[0] == 1
-    assert site.run("plan", "apply", "--yes", "--accept", "never-started")[0] == 0
+    site.edit("site.toml", "[nodes.induct-3]", "[nodes.induct-2]")
+    site.run("plan", "remove", "induct-2")
+    statuses = [
+        site.run("plan", "apply", "--yes", "--accept", one)[0] for one in ("site-stopped", "never-started")
+    ]
+    assert statuses == [1, 0]

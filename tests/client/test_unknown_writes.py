@@ -1,16 +1,19 @@
 """What the client reports while a try of a write may still be on its way. The stations are scripted."""
 
 import json
+from unittest.mock import Mock
 
 import httpx
 import pytest
 from click.testing import CliRunner
 
 from skerry.cli import skerry
+from skerry.cli.plan_change import SiteChange
 from skerry.client import Client, Refused, Unknown, outcome_stream
 from skerry.client.api import ANY_REMOVED
 from skerry.client.outcome_stream import ledger_outcomes
 from skerry.model.errors import BadInput
+from skerry.model.node_names import id_of
 from skerry.model.tasks import NOT_SAVED_SO_FAR, STAMP_HEADER
 
 LOST, DOWN = httpx.ReadTimeout("timed out"), httpx.ConnectError("refused")
@@ -134,13 +137,9 @@ def test_a_station_that_is_removed_while_a_stream_waits_at_another_does_not_end_
 @pytest.mark.parametrize(
     "answer",
     [
-        500,
-        502,
-        504,
-        408,
-        307,
-        202,
-        *(httpx.Response(429, json={key: "a gateway's limit"}) for key in ("message", "detail")),
+        *(httpx.Response(status, json={"detail": "no"}) for status in (500, 502, 504, 408, 307, 202, 429)),
+        httpx.Response(429, json={"message": "a gateway's limit"}),
+        httpx.Response(429, json={"message": "a gateway's limit"}, headers={STAMP_HEADER: "passed on"}),
     ],
 )
 def test_only_a_station_s_own_refusal_says_that_nothing_changed(hub, answers, answer, tmp_path):
@@ -156,7 +155,7 @@ def task(induct, state, attempt=1):
     return {**names, "state": state, "attempt": attempt, "saved_at": f"2027-01-01T00:00:0{induct[-1]}Z"}
 
 
-def test_a_repeated_change_stays_with_the_attempt_that_its_first_try_meant(hub, answers, tmp_path):
+def test_a_change_that_may_be_a_repeat_does_not_guess_between_two_attempts(hub, answers, tmp_path):
     newest, cancelled, is_lost = 1, [], True
 
     def own(request):
@@ -171,7 +170,9 @@ def test_a_repeated_change_stays_with_the_attempt_that_its_first_try_meant(hub, 
     with pytest.raises(Unknown):
         hub.cancel("P", "induct-0")
     newest, is_lost = 2, False
-    assert (hub.cancel("P", "induct-0").attempt, set(cancelled)) == (1, {1})
+    with pytest.raises(BadInput, match="say which"):
+        hub.cancel("P", "induct-0")
+    assert (hub.cancel("P", "induct-0", attempt=1).attempt, set(cancelled)) == (1, {1})
     assert hub.cancel("P", "induct-0").attempt == 2
 
 
@@ -216,3 +217,28 @@ def test_a_station_that_refuses_the_token_is_not_retired_as_dead(hub, answers):
     answers |= {"induct-0": 200, "induct-3": 401}
     with pytest.raises(Refused, match="induct-3 may be alive"):
         hub.retire("induct-3")
+
+
+@pytest.mark.parametrize(("replicas", "are_all"), [(3, False), (4, True)])
+def test_three_silent_stations_may_hold_a_whole_ledger_if_ledgers_are_that_small(
+    answers, tmp_path, replicas, are_all
+):
+    list_stations(tmp_path, *range(6))
+    for name in ("induct-0", "induct-1", "induct-2"):
+        answers[name] = station(name, (name, [f"induct-{number}" for number in range(replicas)]))
+    assert Client(tmp_path).transport.held_ledgers().are_all == are_all
+
+
+def test_a_request_that_is_too_large_to_be_read_is_refused_though_it_has_no_stamp(hub, answers):
+    answers["induct-0"] = httpx.Response(413, json={"detail": "too large"})
+    with pytest.raises(Refused, match="413"):
+        hub.submit("P", "induct-0", "eject-0")
+
+
+def test_a_change_of_plan_retires_no_station_whose_api_answers(hub, answers, capsys):
+    answers |= {"induct-0": 200, "induct-3": station("induct-3")}
+    change = SiteChange(Mock())
+    change._transport, change._rollout = hub.transport, Mock(answering=lambda: [id_of("induct-0")])
+    with pytest.raises(SystemExit):
+        change._retire("induct-3")
+    assert "induct-3 is alive" in capsys.readouterr().err

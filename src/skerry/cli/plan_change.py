@@ -207,7 +207,7 @@ class SiteChange:
         return ""
 
     def _retire(self, station: str) -> None:
-        reply = self._transport.insist_at_any(self._answering(), "POST", f"/v1/nodes/{station}/retire")
+        reply = self._transport.retire(station, self._answering())
         if reply.unknown:
             why = f"{station} may have been retired, and the plan was not changed: {reply.detail}"
             _fail(UNFINISHED, why)

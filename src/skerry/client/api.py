@@ -157,20 +157,7 @@ class Client:
         others = [name for name in self.inducts if name != induct]
         if kind_of(id_of(induct)) is not Kind.INDUCT or not others:
             raise BadInput(f"{induct}: expected an induct station of a site that has another")
-        # The others know only that it is silent on the wire. One that runs would go on handing out parcels.
-        own = self.transport.ask(induct, "GET", "/v1/station") if induct in self.inducts else None
-        path = f"/v1/nodes/{induct}/retire"
-        if own and own.phase not in ("", "retired") and own.body["name"] == induct:
-            detail = (
-                f"{induct} is alive, for its API answers: drain it, or switch it off. If an earlier request "
-                "to retire it got no clear answer, that one may yet take effect"
-            )
-            return self.transport.unless_in_doubt(Reply.problem(409, detail), others, path)
-        if own and own.status == HTTPStatus.UNAUTHORIZED:  # it may be working beyond a cut, on an older plan
-            detail = f"{induct} may be alive, for its API answers: {own.detail}"
-            return self.transport.unless_in_doubt(Reply.problem(own.status, detail), others, path)
-        query = "?accept_loss=true" if accept_loss else ""
-        return self.transport.insist_at_any(others, "POST", path + query)
+        return self.transport.retire(induct, others, accept_loss=accept_loss)
 
     def floor(self) -> FloorPlan:
         return self.transport.insist_at_any(self.inducts, "GET", "/v1/floor").as_type(FloorPlan)
@@ -196,13 +183,17 @@ class Client:
     ) -> Task:
         """A write names its attempt, or a repeat of it might find a newer one than its first try did."""
         call = (barcode, induct, action, *body.values())
-        meant = attempt or self._attempts_in_doubt.get(call)
-        meant = meant or self.task(barcode, induct, among=[induct]).attempt
+        meant = attempt or self.task(barcode, induct, among=[induct]).attempt
+        if not attempt and (first := self._attempts_in_doubt.get(call, meant)) != meant:
+            raise BadInput(
+                f"{barcode}: this call for attempt {first} had no clear answer, and attempt {meant} has come "
+                "since: say which you mean with attempt="
+            )
         reply = self.transport.insist(induct, method, task_path(barcode, meant, action), body or None)
-        if reply.unknown and not attempt:
-            self._attempts_in_doubt[call] = meant
-        elif not reply.unknown and self._attempts_in_doubt.get(call) == meant:
+        if not reply.unknown:
             self._attempts_in_doubt.pop(call, None)
+        elif not attempt:
+            self._attempts_in_doubt[call] = meant
         return reply.as_type(Task)
 
     def _read(self, induct: str, path: str, among: Among, *, is_search: bool = False) -> Reply:

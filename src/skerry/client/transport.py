@@ -50,12 +50,18 @@ _PAUSE_S = 0.5
 _OVERTIME_S = 15.0  # once its patience has ended, a call goes on to further stations for so long
 _STALE_TRIES = 4  # a second try fails only if another write about the same thing has come between
 _AT_ONCE = 64
-_FEWEST_HOLDERS = 4  # of a ledger, unless all stations hold it
+_SURE_HOLDERS = 4  # of a ledger with more replicas, so many know of it
 _POSITION_FRESH_S = 30.0  # an older one would needlessly shorten the time in which a repeat can be saved
 _NETWORK_ERRORS = (httpx.HTTPError, httpx.InvalidURL, OSError, ValueError)
 _NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 # These are answered before the station's logic sees the request, so they say nothing of an earlier try.
-_TURNED_AWAY = (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN, HTTPStatus.MISDIRECTED_REQUEST)
+_TURNED_AWAY = (
+    HTTPStatus.UNAUTHORIZED,
+    HTTPStatus.FORBIDDEN,
+    HTTPStatus.REQUEST_ENTITY_TOO_LARGE,
+    HTTPStatus.MISDIRECTED_REQUEST,
+    HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+)
 # A 412 or a 421 changes nothing, but an earlier try of the same request may have.
 _NOTHING_CHANGED = (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.MISDIRECTED_REQUEST)
 # Only these say that a request was refused. After any other, such as a gateway's 504, it may have been done.
@@ -227,6 +233,21 @@ class Transport:
 
         return self.patiently(attempt)
 
+    def retire(self, induct: str, others: Sequence[str], *, accept_loss: bool = False) -> Reply:
+        """The others know only that it is silent on the wire. If it ran, it would go on loading robots."""
+        own = self.ask(induct, "GET", "/v1/station") if induct in self.inducts else None
+        path = f"/v1/nodes/{induct}/retire"
+        if own and own.phase not in ("", "retired") and own.body["name"] == induct:
+            detail = (
+                f"{induct} is alive, for its API answers: drain it, or switch it off. If an earlier request "
+                "to retire it got no clear answer, that one may yet take effect"
+            )
+            return self.unless_in_doubt(Reply.problem(409, detail), others, path)
+        if own and own.status == HTTPStatus.UNAUTHORIZED:  # it may be working beyond a cut, on an older plan
+            detail = f"{induct} may be alive, for its API answers: {own.detail}"
+            return self.unless_in_doubt(Reply.problem(own.status, detail), others, path)
+        return self.insist_at_any(others, "POST", path + "?accept_loss=true" * accept_loss)
+
     def unless_in_doubt(self, refusal: Reply, inducts: Sequence[str], subject: str) -> Reply:
         """The refusal, or "unknown" if an earlier write about the subject is in doubt at one of these."""
         doubtful = [induct for induct in inducts if (induct, subject) in self._in_doubt]
@@ -325,10 +346,12 @@ class Transport:
         """A station that was removed is no longer among `inducts`, but its tasks go on."""
         replies = self.each(lambda station: self.ask(station, "GET", "/v1/station", None, _SURVEY_S), among)
         stations = [reply.as_type(Station) for reply in replies.values() if reply.ok]
-        witnesses = sum(station.phase in ("serving", "lost") for station in stations)
+        witnesses = [station for station in stations if station.phase in ("serving", "lost")]
+        # A site's ledgers are all of one size, which goes by its hosts and not by its stations.
+        size = min((len(ledger.replicas) for one in witnesses for ledger in one.ledgers), default=1)
         return HeldLedgers(
             sorted({ledger.induct for station in stations for ledger in station.ledgers}),
-            are_all=witnesses > 0 and len(self.inducts) - witnesses < _FEWEST_HOLDERS,
+            are_all=len(self.inducts) - len(witnesses) < min(size, _SURE_HOLDERS),
         )
 
     def candidates(self, induct: str, among: Sequence[str] | None = None) -> list[str]:
@@ -421,7 +444,8 @@ def _reply_of(answer: httpx.Response) -> Reply:
     """A station explains each error, and stamps each refusal. Nothing else can speak for it."""
     reply = Reply(answer.status_code, body := msgspec.json.decode(answer.read()))
     is_explained = isinstance(body, dict) and "detail" in body
-    if reply.ok or (is_explained and (reply.unknown or STAMP_HEADER in answer.headers)):
+    settles_nothing = reply.unknown or reply.status in _TURNED_AWAY
+    if reply.ok or (is_explained and (settles_nothing or STAMP_HEADER in answer.headers)):
         return reply
     return Reply.problem(NO_ANSWER, f"an answer with status {reply.status} is not a Skerry station's")
 
