@@ -402,7 +402,7 @@ def test_a_task_ends_though_its_held_loading_is_resumed_in_vain_for_ever() -> No
 def test_a_parcel_that_an_emergency_stop_keeps_from_its_belt_is_waited_for() -> None:
     site = FakeSite(give_up_s=28.0)
     belt, vehicle, late = site.hardware[HOME], site.vehicles[0], []
-    belt.admit, vehicle.halted = late.append, True
+    belt.admit, vehicle.halted = lambda label, _serial=0: late.append(label), True
     vehicle.report()
     site.run(3)
     assert site.submit("p") is StatusCode.SAVED
