@@ -9,9 +9,10 @@ cdef class Opened:
     cdef readonly double sent_s
     cdef readonly bint greeting
     cdef readonly bytes payload
+    cdef public bint has_newer_key
 
 cdef class FrameMac:
-    cdef public object _keyed
+    cdef public object _key, _keyed
 
     @cython.locals(data=cython.p_char, tag_at=Py_ssize_t)
     cpdef open(self, bytes frame)
