@@ -13,7 +13,7 @@ The exemption is gone.
 `test_a_bench_vehicle_on_an_old_file_picks_no_parcel_again` in `tests/runtime/test_held_loadings.py`. The tester's script shows one pick.
 
 ## Cost
-A `bench` robot that is killed between its `Held` and the `Go` leaves that task `unconfirmed`, as promise 1 allows. That is normally a few milliseconds. A cut no longer widens it beyond 3 s (350), but a crash of the station does.
+A `bench` robot that is killed between its `Held` and the `Go` leaves that task `unconfirmed`, as promise 1 allows ([382](382-a-bench-robot-killed-before-its-pick.md)). That is normally a few milliseconds. A cut no longer widens it beyond 3 s (350), but a crash of the station does.
 
 ## What was tried and failed
 Nothing. Writing `begun` into the belt's file would not cover a lost `Begun`.

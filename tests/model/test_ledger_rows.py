@@ -99,6 +99,7 @@ def test_the_largest_messages_fit() -> None:
         1e9,
         1e9,
         (Vote(count, Times(1e9, 1e9)),) * 8,
+        count,
     )
     header = LedgerHeader(count, big, count, count, count, big, count, Abandonment(big, big, count))
     ballot = Ballot(count, big)

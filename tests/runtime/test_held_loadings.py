@@ -171,6 +171,15 @@ def test_a_bench_vehicle_on_an_old_file_picks_no_parcel_again(monkeypatch, stati
     assert (site.follow("P", for_s=60), vehicle.lifted) == (["unconfirmed"], set())
 
 
+@known_issue(382, "a sound file looks just like one from before a pick whose `Begun` was lost")
+def test_one_that_is_killed_just_before_its_pick_and_keeps_its_file_delivers_the_parcel(monkeypatch):
+    monkeypatch.setattr(transfer_site, "ChassisVehicle", partial(ChassisVehicle, bench=True))
+    site = Site(monkeypatch, sensor=False, robots=1)
+    site.once(HOME, "before Go", lambda site: site.kill(site.robot, for_s=2))
+    site.submit("P")
+    expect(site.follow("P", for_s=60) == ["delivered"], "the parcel was given up on the belt")
+
+
 @pytest.mark.parametrize(("inducts", "cut"), [(1, 1), (2, 1), (3, 1), (6, 1), (6, 3)])
 def test_a_cable_that_is_pulled_during_a_lift_gives_no_parcel_up(monkeypatch, inducts, cut):
     """Bug 353."""
