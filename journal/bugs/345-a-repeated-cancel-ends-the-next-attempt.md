@@ -10,7 +10,7 @@ Each call read anew which attempt was the newest.
 The client remembers the attempt of a change that ended `Unknown`, until a repeat of it is answered. If a newer attempt has come meanwhile, it raises `BadInput` and asks for `attempt=`. A command can't remember, so it prints the options with which to repeat it.
 
 ## Test
-`test_a_change_that_may_be_a_repeat_does_not_guess_between_two_attempts` in `tests/client/test_unknown_writes.py`, which was seen to fail without the fix. The tester's script passes too.
+`test_a_change_that_may_be_a_repeat_does_not_guess_between_two_attempts` in `tests/client/test_unknown_writes.py`, which was seen to fail without the fix. Both testers' scripts now end with that `BadInput`, and change no parcel.
 
 ## Cost
 Such a call has to name its attempt.

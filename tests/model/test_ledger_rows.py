@@ -3,6 +3,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from skerry.ledger.state_transfer import in_batches
 from skerry.model.delivery_times import Times, Vote, join_votes
@@ -121,3 +122,10 @@ def test_the_largest_messages_fit() -> None:
 def test_a_delivery_wins_a_join_with_every_other_outcome() -> None:
     delivered = RowOutcome(OutcomeKind.DELIVERED)
     assert {RowOutcome(kind).join(delivered) for kind in OutcomeKind} == {delivered}
+
+
+def test_a_permit_that_comes_after_the_outcome_does_not_move_where_the_carrier_was_last_seen() -> None:
+    """Bug 372."""
+    row = Row("p", Terms(Kind.EJECT), 1, b"")
+    permitted, lost = replace(row, permits=((1, 1),)), replace(row, end=RowOutcome(OutcomeKind.CARRIER_LOST))
+    assert permitted.seen_at_eject and not lost.join(permitted).seen_at_eject

@@ -4,8 +4,9 @@ Any replica may record a delivery, and it may lack a time: the station may not h
 pickup, and a carrier's report has no time of the drop. Another replica may have that time, and bring it at
 any moment. No join can tell which of two such rows a client has been shown, so the replicas vote.
 
-A delivery that is committed with both times, and no vote, needs none. For any other, each replica casts the
-next vote whenever it learns of a committed value of the row in which the times are not decided.
+A delivery that is committed with both times and its cursor, and no vote, needs none: no join replaces those.
+For any other, each replica casts the next vote whenever it learns of a committed value of the row in which
+the times are not decided.
 
     round 0   only marks the row, so every committed value with a vote has all times that were told without
     round 1   a replica votes for the times that the marked row has
@@ -48,9 +49,9 @@ def leading(votes: Votes, recorded: Times) -> Times:
     return votes[-1].times if votes and votes[-1].round else recorded
 
 
-def is_decided(votes: Votes, recorded: Times) -> bool:
+def is_decided(votes: Votes, recorded: Times, cursor: int) -> bool:
     if not votes:
-        return all(recorded)
+        return all(recorded) and cursor > 0
     return len(votes) == 2 and 0 < votes[0].round < votes[1].round
 
 
