@@ -9,6 +9,7 @@ from skerry.model.floor import Floor
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, FakeSite
 from tests.induct.fakes import DiskFate, Point, PowerCut
+from tests.known_issues import expect, known_issue
 
 
 def loaded(**settings: int) -> FakeSite:
@@ -199,6 +200,69 @@ def test_an_unload_permit_that_was_left_unused_casts_no_doubt() -> None:
     site.restart(EJECT)
     site.run(290)
     assert site.outcome("p") == "carrier_lost"
+
+
+def waiting_for_a_ledger_that_cannot_commit() -> FakeSite:
+    site = loaded()
+    site.cut.add(SECOND)
+    site.run(20)
+    assert site.nodes[EJECT]._visits and not site.delivered
+    return site
+
+
+@pytest.mark.parametrize("restarts", [3, 6])
+def test_nor_do_requests_that_many_incarnations_made_while_the_ledger_could_not_commit(restarts: int) -> None:
+    """Bug 363, as are the next three."""
+    site = waiting_for_a_ledger_that_cannot_commit()
+    for _ in range(restarts):
+        site.restart(EJECT)
+        site.run(12)
+    site.crash(0)
+    site.run(5)
+    site.cut.clear()
+    site.run(400)
+    assert site.outcome("p") == "carrier_lost"
+
+
+@pytest.mark.parametrize(("disk", "outcome"), [("kept", "carrier_lost"), ("empty", "unconfirmed")])
+def test_nor_does_one_that_was_long_unanswered_when_station_and_carrier_lost_power(
+    disk: DiskFate, outcome: str
+) -> None:
+    site = waiting_for_a_ledger_that_cannot_commit()
+    site.crash(0)
+    site.restart(EJECT, disk)
+    site.cut.clear()
+    site.run(400)
+    assert site.outcome("p") == outcome
+
+
+def test_a_request_that_was_recorded_as_unused_does_not_hide_the_unloading_that_follows() -> None:
+    site = waiting_for_a_ledger_that_cannot_commit()
+    cut_power_at(site, "after chute")
+    site.cut.clear()
+    site.run(400)
+    assert (site.delivered, site.outcome("p")) == (["p"], "unconfirmed")
+
+
+def test_a_ledger_whose_permits_are_always_late_still_has_its_parcels_unloaded() -> None:
+    site = loaded()
+    site.fate = lambda point: 2.5 if point.to == EJECT and point.node in site.inducts else 0.0
+    site.run(40)
+    assert site.outcome("p") == "delivered"
+
+
+@known_issue(390, "a row lists only four incarnations")
+def test_unused_permits_of_four_incarnations_cast_no_doubt() -> None:
+    site = loaded()
+    site.hardware[EJECT].busy_until = math.inf
+    site.run(15)
+    for _ in range(3):
+        site.restart(EJECT)
+        site.run(5)
+    site.crash(0)
+    site.run(400)
+    assert not site.delivered
+    expect(site.outcome("p") == "carrier_lost", site.outcome("p"))
 
 
 def test_a_late_receipt_corrects_unconfirmed_and_is_streamed_again() -> None:

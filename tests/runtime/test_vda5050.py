@@ -155,6 +155,40 @@ def test_one_that_reports_no_loads_until_its_first_pick_is_not_sent_to_drop_noth
         assert (carrier.hear(), carrier.decks[-1]) == ([], None)
 
 
+def picking():
+    """A vehicle that says nothing of `loads` until it has one, in its first pick."""
+    carrier = Carrier(Deck(), load_sensor=True)
+    carrier.hear()
+    carrier.vehicle._begin(Deck(PARCEL, PICK, PICK.cell))
+    order_id = carrier.hear()[-1]
+    carrier.hear(orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "RUNNING"}])
+    return carrier, order_id
+
+
+def test_one_that_restarts_empty_in_a_pick_is_told_to_pick_again():
+    """Bug 359, as are the next two."""
+    carrier, _ = picking()
+    carrier.pilot.on_lost()
+    orders = carrier.hear()
+    assert orders and orders[-1].startswith("pick-7-")
+    carrier.hear(orderId=orders[-1], loads=[{}])
+    assert (carrier.decks[-1], read_deck(carrier.memory).lift) == (PARCEL, None)
+
+
+def test_one_that_gives_its_first_pick_up_is_empty():
+    carrier, order_id = picking()
+    for _ in range(20):
+        orders = carrier.hear(orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "FAILED"}])
+        order_id = orders[-1] if orders else order_id
+    assert (carrier.decks[-1], read_deck(carrier.memory).lift) == (None, None)
+
+
+@pytest.mark.parametrize("deck", [Deck(), Deck(UNKNOWN_PARCEL, last_lift="7")], ids=["lost", "from the bug"])
+def test_one_that_knows_a_lift_and_has_picked_nothing_is_empty_whatever_its_file_says(deck):
+    carrier = Carrier(deck, load_sensor=True)
+    assert (carrier.hear(orderId="to-0-1.7"), carrier.decks[-1]) == ([], None)
+
+
 def test_one_with_a_sensor_takes_up_no_hold_from_before_it_forgot_them():
     """Bug 234. It may have picked that parcel up and delivered it, unheard by a station that is cut off."""
     first = Carrier(Deck())
