@@ -8,6 +8,7 @@ from skerry.ledger.state_transfer import in_batches
 from skerry.model.delivery_times import Times, Vote, join_votes
 from skerry.model.ledger_rows import (
     INCARNATIONS_MAX,
+    Abandonment,
     CarrierStatus,
     LedgerHeader,
     OutcomeKind,
@@ -99,7 +100,8 @@ def test_the_largest_messages_fit() -> None:
         1e9,
         (Vote(count, Times(1e9, 1e9)),) * 8,
     )
-    header, ballot = LedgerHeader(count, big, count, count, count, big), Ballot(count, big)
+    header = LedgerHeader(count, big, count, count, count, big, count, Abandonment(big, big, count))
+    ballot = Ballot(count, big)
     version = DiskVersion(count, big)
     seen = dict.fromkeys(range(node, node + 10), version)
     smallest = Row("p", Terms(node), 1, b"")
