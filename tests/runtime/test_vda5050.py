@@ -178,7 +178,9 @@ def test_one_that_restarts_empty_in_a_pick_is_told_to_pick_again():
 def test_one_that_gives_its_first_pick_up_is_empty():
     carrier, order_id = picking()
     for _ in range(20):
-        orders = carrier.hear(orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "FAILED"}])
+        orders = carrier.hear(
+            orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "FAILED"}]
+        )
         order_id = orders[-1] if orders else order_id
     assert (carrier.decks[-1], read_deck(carrier.memory).lift) == (None, None)
 
