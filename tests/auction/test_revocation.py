@@ -71,6 +71,12 @@ def test_nothing_that_was_forged_for_a_station_that_is_down_draws_a_robot_there(
     rig.run(20)
     assert honest.goal == INDUCT and rig.agreed() == {}
     assert honest._adverts.demands[OTHER_INDUCT].rate == USUAL_RATE
+    for member in rig.members.values():  # nor after a later plan, which keeps the claims (bug 418)
+        member.context.handling_s += 1
+        member.participant.on_plan(member.now)
+    rig.place(HONEST, 90, halted=False)
+    rig.run(20)
+    assert honest.goal == INDUCT and rig.agreed() == {}
 
 
 def test_under_a_new_key_each_node_holds_only_what_was_said_under_it() -> None:

@@ -121,6 +121,12 @@ def test_a_retired_station_is_a_problem_only_while_tasks_may_be_missing_from_its
     assert [text.endswith("accept the loss at induct-0") for text in texts(True)] == [True]
 
 
+def test_so_is_one_that_has_been_removed():
+    ledgers = (Ledger(induct="induct-1", replicas=("induct-0",), has_gap=True),)
+    heir = Station(name="induct-0", phase="serving", ready=True, queue=16, ledgers=ledgers)
+    assert [problem.node for problem in problems_of([heir], [], [])] == ["induct-1"]
+
+
 def test_a_drain_hides_no_other_trouble_of_its_station():
     def kinds(phase, detail):
         station = Station(name="induct-0", phase=phase, drained=True, detail=f"{detail}; no mirror")

@@ -14,7 +14,7 @@ from skerry.client.api import ANY_REMOVED
 from skerry.client.outcome_stream import ledger_outcomes
 from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of
-from skerry.model.tasks import NOT_SAVED_SO_FAR, STAMP_HEADER
+from skerry.model.tasks import CAUGHT_UP, NOT_SAVED_SO_FAR, STAMP_HEADER
 
 LOST, DOWN = httpx.ReadTimeout("timed out"), httpx.ConnectError("refused")
 
@@ -128,7 +128,7 @@ def test_a_station_that_is_removed_while_a_stream_waits_at_another_does_not_end_
         hub.reload()
         return LOST
 
-    answers |= {"induct-0": slow, "induct-2": httpx.Response(200, text="")}
+    answers |= {"induct-0": slow, "induct-2": httpx.Response(200, text=CAUGHT_UP)}
     assert list(ledger_outcomes(hub.transport, "induct-0", 0, follow=False)) == []
     with pytest.raises(BadInput, match="no such induct station"):
         hub.submit("P", "induct-1", "eject-0")
@@ -199,7 +199,7 @@ def test_a_removed_station_is_not_missed_because_its_holders_were_silent_for_a_m
         if request.url.path != "/v1/outcomes":
             return 404
         event = f"id: 1\ndata: {json.dumps(task('induct-3', 'delivered'))}\n\n"
-        return httpx.Response(200, text=event if request.url.params["induct"] == "induct-3" else "")
+        return httpx.Response(200, text=event * (request.url.params["induct"] == "induct-3") + CAUGHT_UP)
 
     monkeypatch.setattr(outcome_stream, "_RELOAD_S", 0.01)
     list_stations(tmp_path, 0)
@@ -242,3 +242,9 @@ def test_a_change_of_plan_retires_no_station_whose_api_answers(hub, answers, cap
     with pytest.raises(SystemExit):
         change._retire("induct-3")
     assert "induct-3 is alive" in capsys.readouterr().err
+
+
+def test_a_stream_that_a_proxy_has_finished_is_not_taken_for_whole(hub, answers):
+    answers["induct-0"] = httpx.Response(200, text="retry: 1000\n\n")
+    with pytest.raises(Unknown, match="before it had caught up"):
+        list(ledger_outcomes(hub.transport, "induct-0", 0, follow=False))

@@ -132,6 +132,35 @@ def test_a_flooded_ledger_refuses_sooner_than_forget_a_fresh_outcome() -> None:
     assert site.submit("more") is StatusCode.SAVED
 
 
+def test_nor_does_it_forget_one_because_it_has_restarted() -> None:
+    site = FakeSite(robots=0, rows_max=10)
+    for number in range(10):
+        site.submit(f"p{number}")
+        site.ask(HOME, "cancel", f"p{number}")
+    site.restart(HOME)
+    site.run(40)
+    assert site.outcome("p0") == "cancelled"
+
+
+def test_a_barcode_never_reads_as_an_older_attempt_because_its_newest_was_pruned() -> None:
+    site = FakeSite(robots=0, retention_s=20.0)
+    for attempt in (1, 2):
+        assert site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=attempt)).code is StatusCode.SAVED
+    site.ask(HOME, "cancel", "p")
+    read = []
+    for second in range(140):
+        if second == 60:
+            assert site.ask(HOME, "cancel", "p", attempt=1).code is StatusCode.OK
+        if second % 20 == 0:
+            site.submit(f"q{second}")
+            site.ask(HOME, "cancel", f"q{second}")
+        site.run(1)
+        status = site.ask(HOME, "read", HOME, "p").status
+        read.append(status and status.task_request.attempt)
+    assert list(dict.fromkeys(read)) == [2, None]
+    assert site.ask(HOME, "read", HOME, "q0").code is StatusCode.NOT_FOUND
+
+
 def test_a_full_ledger_whose_station_keeps_restarting_goes_on_taking_tasks() -> None:
     site = FakeSite(robots=0, rows_max=20)
     for number in range(40):

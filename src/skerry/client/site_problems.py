@@ -106,13 +106,13 @@ def _of_station(station: Station) -> Iterator[Problem]:
 
 
 def _of_retired_ledgers(stations: Sequence[Station]) -> Iterator[Problem]:
-    """A station in service says itself that its ledger has lost tasks. A retired one can't."""
-    retired = {station.name for station in stations if station.phase == "retired"}
+    """A station in service says itself that its ledger has lost tasks. A retired or removed one can't."""
+    in_service = {station.name for station in stations if station.phase != "retired"}
     holders = {
         ledger.induct: station.name
         for station in stations
         for ledger in station.ledgers
-        if ledger.has_gap and ledger.induct in retired and station.name not in retired
+        if ledger.has_gap and ledger.induct not in in_service and station.name in in_service
     }
     for name, holder in holders.items():
         remedy = f"check them, then accept the loss at {holder}"

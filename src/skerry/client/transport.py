@@ -30,6 +30,7 @@ from skerry.api_schema import Station
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.task_id import NEWEST
 from skerry.model.tasks import (
+    CAUGHT_UP,
     MAY_BE_FORGOTTEN,
     NO_STAMP,
     NOT_SAVED_SO_FAR,
@@ -373,7 +374,8 @@ class Transport:
         """
         pool, url = self._route(station, path)
         headers = self._headers(station) | {"Last-Event-ID": str(after)}
-        timeout = httpx.Timeout(_ATTEMPT_S, read=_ATTEMPT_S if "follow=false" in path else _STREAM_SILENCE_S)
+        follows, is_caught_up = "follow=false" not in path, False
+        timeout = httpx.Timeout(_ATTEMPT_S, read=_STREAM_SILENCE_S if follows else _ATTEMPT_S)
         try:
             with pool.stream("GET", url, headers=headers, timeout=timeout) as answer:
                 if not answer.is_success:
@@ -381,12 +383,15 @@ class Transport:
                 fields: dict[str, str] = {}
                 for line in answer.iter_lines():
                     if line:
+                        is_caught_up = line == CAUGHT_UP
                         name, _, fields[name] = line.partition(": ")
                     else:
                         yield (int(fields["id"]), fields["data"].encode()) if "id" in fields else None
                         fields = {}
         except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
             raise Unknown(_no_answer(station, error).detail) from None
+        if not (follows or is_caught_up):
+            raise Unknown(f"the stream of {station} ended before it had caught up")
 
     def each(self, call: Callable[[str], T], inducts: Iterable[str] | None = None) -> dict[str, T]:
         """Calls a function for every station at the same time, so that silent ones delay it only once."""

@@ -52,6 +52,15 @@ class TaskIndex:
         """The task of each attempt, lowest first. Of two rows for one attempt, the later one counts."""
         return {use.attempt: use.task for use in self._uses.get(barcode, ())}
 
+    def earlier_than(self, task: str) -> list[str]:
+        """The lower attempts of a task's barcode."""
+        parts = parse_task(task)
+        return (
+            [use.task for use in self._uses.get(parts.barcode, ()) if use.attempt < parts.attempt]
+            if parts
+            else []
+        )
+
     def find(self, barcode: str, attempt: int = NEWEST) -> str | None:
         uses = reversed(self._uses.get(barcode, ()))
         return next((use.task for use in uses if attempt in (NEWEST, use.attempt)), None)

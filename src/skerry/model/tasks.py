@@ -29,6 +29,9 @@ BARE = "missing"
 NOT_SAVED_SO_FAR = "no such task so far, but its station has not agreed, and may yet save one"
 """The detail of a mirror's 503 for a task that its ledger doesn't have."""
 
+CAUGHT_UP = ": caught up"
+"""The last line of a stream that does not follow. A proxy can make one that broke off look finished."""
+
 MAY_BE_FORGOTTEN = (
     "the first try was so long ago that its task may have ended and been forgotten. If the parcel still "
     "waits, submit the next attempt"

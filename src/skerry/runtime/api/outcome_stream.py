@@ -19,7 +19,7 @@ from starlette.types import Send
 
 from skerry.model.node_names import NodeId
 from skerry.model.requests import OutcomeListing
-from skerry.model.tasks import StatusCode
+from skerry.model.tasks import CAUGHT_UP, StatusCode
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import require
 from skerry.runtime.api.middleware import ENDLESS
@@ -67,6 +67,7 @@ async def _events(
             task = msgspec.json.encode(backend.task_of(outcome.status)).decode()
             yield f"id: {cursor}\nevent: outcome\ndata: {task}\n\n"
         if not (batch.outcomes or follow):
+            yield f"{CAUGHT_UP}\n\n"
             return
         if backend.now() - spoke_at > _KEEP_ALIVE_S:
             spoke_at = backend.now()
