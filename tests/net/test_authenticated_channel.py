@@ -12,7 +12,7 @@ from msgspec.msgpack import Decoder
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import WIRE_MTU, NodeContext
-from skerry.net.authenticated_channel import BODY_BYTES, Channel
+from skerry.net.authenticated_channel import BODY_BYTES, FORMAT, Channel
 
 _incarnations = Random(0)
 
@@ -154,12 +154,16 @@ def test_a_forgotten_peer_is_challenged_again_and_its_old_packets_stay_dead() ->
     assert len(b.channel) == 2
 
 
-def test_a_message_in_another_format_is_dropped_and_named_once(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("other", [1, FORMAT + 1])
+def test_a_message_in_another_format_is_dropped_and_named_once(
+    monkeypatch: pytest.MonkeyPatch, other: int
+) -> None:
+    """Format 1 is that of commit 17072dd, whose nodes give wrong answers together with these (bug 362)."""
     a, b = End(1), End(2)
     b.event = Mock()
     talk(a, b, "one")
     with monkeypatch.context() as patch:
-        patch.setattr("skerry.net.authenticated_channel.FORMAT", 2)
+        patch.setattr("skerry.net.authenticated_channel.FORMAT", other)
         packets = [a.packet(b, "two"), a.packet(b, "three")]
     for packet in packets:
         b.hear(packet)

@@ -1,4 +1,5 @@
 from collections import Counter
+from hashlib import blake2b
 from random import Random
 
 import pytest
@@ -124,3 +125,12 @@ def test_forged_truncated_and_oversized_frames_are_counted() -> None:
     bad = [End(1, key=b"other").say(b"", 1.0), frame[:-1], b"", frame.replace(b"true", b"fake"), bytes(201)]
     assert b.hear(bad, 1.0) == []
     assert (b.counts["radio_forged"], b.counts["radio_oversized"]) == (4, 1)
+
+
+def test_a_frame_of_the_earlier_release_is_not_heard() -> None:
+    """Bug 362. Its robots can't be loaded here, so they must not claim parcels either."""
+    a, b = acquainted()
+    body = (frame := a.say(b"bid", 0.1))[:-8]
+    earlier_key = blake2b(b"site", person=b"skerry radio").digest()
+    assert b.hear([body + blake2b(body, key=earlier_key, digest_size=8).digest()], 0.1) == []
+    assert b.hear([frame], 0.1) == [(1, b"bid")]

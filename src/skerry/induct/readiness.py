@@ -138,9 +138,8 @@ class Readiness:
         return [] if held.overdue_tracker is None or self.retired else held.overdue_tracker.open_rows()
 
     def _in_step(self, ledger: Replica) -> list[NodeId]:
-        """A new disk has to catch up with the retirements too, before the next is replaced."""
-        echoes = self._registry.echoes()
-        return [peer for peer in ledger.peers_in_step if echoes.get(peer, True)]
+        """A new disk has to catch up with the drains and retirements too, before the next is replaced."""
+        return [peer for peer in ledger.peers_in_step if self._registry.is_in_step(peer)]
 
     def _protection(self, ledger: Replica) -> tuple[Protection, str]:
         """And what is lacking, in words."""

@@ -10,6 +10,7 @@ from hmac import compare_digest
 
 from skerry.model.node_names import NodeId
 
+_FORMAT = b"skerry radio 2"  # it goes into the key, so nodes of different formats don't hear each other
 _HEAD_BYTES = 8
 _TAG_BYTES = 8
 OVERHEAD_BYTES = _HEAD_BYTES + _TAG_BYTES
@@ -33,7 +34,7 @@ class Opened:
 
 class FrameMac:
     def __init__(self, site_key: bytes) -> None:
-        self._keyed = blake2b(key=blake2b(site_key, person=b"skerry radio").digest(), digest_size=_TAG_BYTES)
+        self._keyed = blake2b(key=blake2b(site_key, person=_FORMAT).digest(), digest_size=_TAG_BYTES)
 
     def close(self, sender: NodeId, stamp: int, payload: bytes, *, greeting: bool = False) -> bytes:
         """`stamp` is the logical time in milliseconds, shifted left by SERIAL_BITS, plus a serial number."""

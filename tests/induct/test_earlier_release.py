@@ -1,0 +1,53 @@
+"""Bug 361. The release of commit 17072dd handed a parcel over without naming its carrier in the row first."""
+
+from contextlib import suppress
+
+from msgspec import ValidationError, msgpack
+
+from skerry.model.ledger_rows import Row
+from skerry.model.tasks import StatusCode
+from tests.induct.fake_site import FIRST, HOME, FakeSite
+
+EARLIER_FIELDS = 18
+
+
+def upgraded_after_a_pickup_that_no_row_shows() -> FakeSite:
+    """The station is down and has lost its disk, and its mirrors have restarted."""
+    site = FakeSite(6, late=[0])
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(2)
+    for mirror in site.inducts[1:]:
+        site.crash(mirror)
+    site.start(0)
+    site.run(10, until=lambda: site.handovers)
+    assert site.handovers
+    site.crash(HOME, "empty")
+    for mirror in site.inducts[1:]:
+        table = site.hardware[mirror].table
+        for key, value in table.items():
+            with suppress(ValidationError):
+                assert not msgpack.decode(value, type=Row).picked
+                table[key] = msgpack.encode(msgpack.decode(value)[:EARLIER_FIELDS])
+        start_with_a_belt_that_holds_loadings(site, mirror)
+    return site
+
+
+def start_with_a_belt_that_holds_loadings(site: FakeSite, station: int) -> None:
+    site.start(station)
+    site.nodes[station]._context.belts_hold_loadings = True
+
+
+def test_its_parcel_is_not_taken_to_be_on_the_belt() -> None:
+    site = upgraded_after_a_pickup_that_no_row_shows()
+    start_with_a_belt_that_holds_loadings(site, HOME)
+    site.run(3)
+    assert site.outcome("p") == "picked_up"
+    assert site.ask(HOME, "cancel", "p").code is StatusCode.CONFLICT
+    site.run(60)
+    assert site.outcome("p") == "delivered"
+
+
+def test_a_mirror_permits_the_unloading_of_its_parcel() -> None:
+    site = upgraded_after_a_pickup_that_no_row_shows()
+    site.run(60)
+    assert (site.outcome("p", FIRST), site.rejected) == ("delivered", [])
