@@ -300,7 +300,7 @@ def test_a_parcel_that_is_taken_off_by_hand_does_not_block_its_belt() -> None:
 def test_a_parcel_that_comes_onto_the_belt_late_is_not_taken_for_picked_up() -> None:
     site = FakeSite()
     belt, late = site.hardware[HOME], []
-    belt.admit = late.append
+    belt.admit = lambda label, _serial=0: late.append(label)
     assert site.submit("p") is StatusCode.SAVED
     site.run(60)
     assert site.outcome("p") == "waiting"
@@ -359,20 +359,33 @@ def test_an_old_disk_brings_back_no_wait_that_a_pickup_has_renewed() -> None:
     assert (site.outcome("p"), site.outcome("q")) == ("picked_up", "waiting")
 
 
-@pytest.mark.parametrize("inducts", [3, pytest.param(1, marks=known_issue(242, "its own row may be old"))])
+@pytest.mark.parametrize("inducts", [3, 1])
 def test_a_parcel_that_a_scan_misses_at_a_restart_is_not_taken_for_picked_up(inducts: int) -> None:
     """Where belts hold their loadings, a parcel whose row has no carrier can't have been loaded."""
     site = FakeSite(inducts, late=[0])
     belt = site.hardware[HOME]
     assert site.submit("p") is StatusCode.SAVED
     belt.scan = list
+    site.belts_hold_loadings = True
     site.crash(HOME)
     site.start(HOME)
-    site.nodes[HOME]._context.belts_hold_loadings = True
     site.run(30)
-    expect(site.outcome("p") == "waiting", site.outcome("p"))
+    assert site.outcome("p") == "waiting"
     del belt.scan
     site.start(0)
+    site.run(60)
+    assert site.outcome("p") == "delivered"
+
+
+def test_a_lone_station_on_an_old_disk_learns_of_a_pickup_from_its_belts_record() -> None:
+    site = FakeSite(inducts=1, late=[0])
+    assert site.submit("p") is StatusCode.SAVED
+    site.back_up(HOME)
+    site.start(0)
+    site.run(5)
+    site.belts_hold_loadings = True
+    site.restart(HOME, "old")
+    assert site.outcome("p") == "picked_up"
     site.run(60)
     assert site.outcome("p") == "delivered"
 
@@ -418,6 +431,21 @@ def test_nor_does_a_stop_that_catches_no_robot_at_a_dock_use_up_the_hour(in_rang
     vehicle.report()
     site.run(60)
     expect(site.outcome("p") == "delivered", site.outcome("p"))
+
+
+@pytest.mark.parametrize(("stop_s", "outcome"), [(600, "waiting"), (60, "no_robot")])
+def test_nor_does_a_stop_that_only_another_station_hears_of(stop_s: int, outcome: str) -> None:
+    site = FakeSite(late=[0], no_robot_s=200.0, standstill_max_s=600.0)
+    vehicle = site.vehicles[0]
+    vehicle.cell, vehicle.halted = 10, True
+    site.start(0)
+    site.bidders[0].goal = None
+    vehicle.stop()
+    assert site.submit("p") is StatusCode.SAVED
+    for at_s in range(0, 600, 6):
+        site.run(6)
+        site.auctioneers[HOME + 1].reports += [site.bidders[0].reported] * (at_s < stop_s)
+    assert site.outcome("p") == outcome
 
 
 @pytest.mark.parametrize(("lifts_s", "outcome"), [(3 * 63, "delivered"), (600, "carrier_lost")])
@@ -470,7 +498,6 @@ def test_a_task_ends_though_its_station_keeps_restarting_in_loadings_that_come_t
     assert site.outcome("p") == "no_robot"
 
 
-@known_issue(300, "it tries to write only once, when the parcel is in doubt")
 @pytest.mark.parametrize(("verb", "change"), [("prioritise", 5), ("redirect", OTHER_EJECT)])
 def test_a_change_in_a_loading_that_comes_to_nothing_is_made_once_the_parcel_is_back(
     verb: str, change: int
@@ -484,4 +511,4 @@ def test_a_change_in_a_loading_that_comes_to_nothing_is_made_once_the_parcel_is_
     site.pause(0)
     first = site.ask(HOME, verb, "p", change)
     assert site.ask(HOME, verb, "p", change).code is StatusCode.OK
-    expect(first.code is StatusCode.OK, first.detail)
+    assert first.code is StatusCode.OK, first.detail
