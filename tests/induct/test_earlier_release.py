@@ -1,12 +1,13 @@
-"""Bug 361. The release of commit 17072dd handed a parcel over without naming its carrier in the row first."""
+"""What the release of commit 17072dd leaves on the disks. It named no carrier before a loading (bug 361)."""
 
 from contextlib import suppress
 
 from msgspec import ValidationError, msgpack
 
-from skerry.model.ledger_rows import Row
+from skerry.model.ledger_rows import Row, ServiceMode, ServiceState
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, FakeSite
+from tests.known_issues import expect, known_issue
 
 EARLIER_FIELDS = 18
 
@@ -51,3 +52,15 @@ def test_a_mirror_permits_the_unloading_of_its_parcel() -> None:
     site = upgraded_after_a_pickup_that_no_row_shows()
     site.run(60)
     assert (site.outcome("p", FIRST), site.rejected) == ("delivered", [])
+
+
+@known_issue(386, "its disk would be the same if the undoing had come first")
+def test_an_undoing_that_it_acknowledged_by_itself_outranks_an_earlier_drain() -> None:
+    site = FakeSite(6)
+    site.run(1)
+    site.crash(last := site.inducts[-1])  # to the others, a station of the earlier release is silent
+    assert site.ask(HOME, "drain_robot", 0, True).code is StatusCode.OK
+    site.hardware[last].commit({"notice/0": msgpack.encode(ServiceState(0, 1, ServiceMode.IN_SERVICE))})
+    site.start(last)
+    site.run(5)
+    expect(site.nodes[last].drained_robots() == [], "the robot is still drained")
