@@ -30,6 +30,7 @@ READY, WELCOME, LEAVING, ASK_TOKEN, GRANT, ARRIVED, HOLD = 1, 2, 3, 4, 5, 6, 7
 DROPPED, RECEIPT_COMMITTED, REJECTED, ASK_OUTCOME = 9, 10, 13, 14
 
 _HEADER = struct.Struct("<HHBBQQQ")  # sender, addressee, format, kind, incarnation, ticket, counter
+_FORMAT = 2
 _MESSAGE, _CHALLENGE = 0, 1
 _TAG_BYTES = 16
 _INTERLOCK = b"interlock"
@@ -53,7 +54,7 @@ def read_grant(datagram: bytes) -> dict[str, str] | None:
     sender, addressee, version, kind, *_ = _HEADER.unpack_from(datagram)
     body = datagram[_HEADER.size : -_TAG_BYTES]
     is_to_a_robot = addressee < _FIRST_ID["induct"] <= sender
-    if not (is_to_a_robot and (version, kind) == (1, _MESSAGE) and body[:2] == bytes([0x93, GRANT])):
+    if not (is_to_a_robot and (version, kind) == (_FORMAT, _MESSAGE) and body[:2] == bytes([0x93, GRANT])):
         return None
     _, uid, token = msgpack.decode(body)
     return {"robot": f"robot-{addressee}", "uid": uid, "token": token}
@@ -96,7 +97,9 @@ class CapturedRobot:
         """A message that is lost, or earns only a challenge, is for the caller to repeat."""
         with self._lock:
             ticket, counter = self._tickets.get(station, 0), next(self._counter)
-            signed = _HEADER.pack(self._me, id_of(station), 1, _MESSAGE, self._incarnation, ticket, counter)
+            signed = _HEADER.pack(
+                self._me, id_of(station), _FORMAT, _MESSAGE, self._incarnation, ticket, counter
+            )
             signed += msgpack.encode(message)
             tag = blake2b(signed, key=self._keys["dock", station], digest_size=_TAG_BYTES).digest()
             with suppress(OSError):

@@ -75,8 +75,9 @@ def test_nothing_that_was_forged_for_a_station_that_is_down_draws_a_robot_there(
         member.context.handling_s += 1
         member.participant.on_plan(member.now)
     rig.place(HONEST, 90, halted=False)
-    rig.run(20)
-    assert honest.goal == INDUCT and rig.agreed() == {}
+    for _ in range(20):
+        rig.run(1)
+        assert rig.view(HONEST) == {}
 
 
 def test_under_a_new_key_each_node_holds_only_what_was_said_under_it() -> None:
