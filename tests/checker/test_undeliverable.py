@@ -344,6 +344,38 @@ def test_a_retirement_that_has_to_be_refused_does_not_spare_a_restart_that_mirro
     assert refused(*asked, half_moved, Retire(mirror, accept_loss=True, t=80)) == NEEDLESS
 
 
+def test_nor_does_one_that_is_refused_for_a_ledger_that_has_not_been_founded() -> None:
+    """Bug 310. A third station is added and cut off, and the two replicas of the first ledger restart."""
+    second, third = MIRRORS[:2]
+
+    def signed(t: float, *stations: NodeId) -> Note:
+        names = list(map(name_of, stations))
+        mirrors_of = {name: [other for other in names if other != name] for name in names}
+        return Note(INDUCT, "plan_signed", {"hosts": {n: n for n in names}, "mirrors_of": mirrors_of}, t=t)
+
+    def held(t: float, *replicas: NodeId) -> Note:
+        fields = {"induct": name_of(replicas[0]), "groups": [list(map(name_of, replicas))]}
+        return Note(replicas[0], "replicas", fields, t=t)
+
+    def grown(*more: Event) -> Broken:
+        plans = (
+            Note(INDUCT, "replanned", {}, t=0),
+            signed(0, INDUCT, second),
+            signed(40, INDUCT, *MIRRORS[:2]),
+        )
+        founded = held(1, INDUCT, second), held(1, second, INDUCT)
+        cut = Fault(1, "wire_cut", [third], t=40), FaultEnd(1, t=900), Retire(third, t=70)
+        mirrors_of = {INDUCT: (second, third), second: (third, INDUCT), third: (INDUCT, second)}
+        return refused(*plans, *founded, *cut, *more, setup=replace(FOUR_STATIONS, mirrors_of=mirrors_of))
+
+    restarts = *crashed(INDUCT, 60, 61), *crashed(second, 60, 61)
+    assert not grown(*restarts)
+    assert grown() == NEEDLESS
+    assert grown(*restarts, Retired(third, t=80)) == NEEDLESS
+    assert grown(*restarts, Retire(third, accept_loss=True, t=80)) == NEEDLESS
+    assert grown(*restarts, signed(50, INDUCT, *MIRRORS)) == NEEDLESS  # four replicas can spare one
+
+
 class TestFiveReplicas:
     A, B, C, D, E = range(INDUCT + 1, INDUCT + 6)
     SETUP = replace(FOUR_STATIONS, rows=["EEEEEES"], mirrors_of={INDUCT: (A, B, C, D)})

@@ -10,6 +10,7 @@ from skerry.model.node_names import NodeId
 from skerry.model.requests import Protection
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse
 from tests.induct.fake_site import EJECT, HOME, FakeSite
+from tests.induct.fakes import DiskFate
 from tests.ledger.test_generations import all_take_tasks, code, protections, replicas, restart_all
 
 
@@ -188,6 +189,31 @@ class TestOldDisks:
             site.restart(station, "empty")
             site.run(3)
         old_disks_wait_and_then_catch_up(site, [HOME], site.inducts[1:6])
+
+
+@pytest.mark.parametrize("disks", ["kept", "old"])
+def test_two_replicas_that_restart_wait_for_a_third_station_that_is_cut_off(disks: DiskFate) -> None:
+    """Bug 310. They can't tell whether their ledger never reached it, or has saved a task there."""
+    site, third = site_of(2, room_for=3), HOME + 2
+    site.back_up()
+    if disks == "kept":
+        site.cut.add(third)
+    grow(site, 1)
+    if disks == "old":
+        assert site.submit("p") is StatusCode.SAVED
+        site.cut.add(third)
+    for station in site.inducts[:2]:
+        site.crash(station, disks, 0.1)
+    site.run(30)
+    assert (code(site, HOME, "p"), site.submit("q")) == (StatusCode.UNAVAILABLE,) * 2
+    refusal = retire(site, third)
+    assert refusal.code is StatusCode.CONFLICT and "the ledger of induct-2 has 2 of its 3" in refusal.detail
+    site.cut.clear()
+    site.run(3)
+    if disks == "old":  # two lost disks of three may stop new tasks until an operator comes
+        assert (site.outcome("p"), site.get(HOME, "health").phase) == ("waiting", "lost")
+    else:
+        assert code(site, HOME, "p") is StatusCode.NOT_FOUND and all_take_tasks(site, "r")
 
 
 @pytest.mark.parametrize(("replaced", "dead"), [((2, 5), 3), ((3, 5), 4), ((2, 4), 5)])

@@ -11,7 +11,7 @@ site's plan has changed, a ledger that has had time to grow to its planned size 
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from functools import cache, cached_property, partial
+from functools import cache, cached_property
 from itertools import pairwise
 
 from skerry.model.node_names import NodeId, name_of
@@ -51,7 +51,7 @@ class Quorums:
         self._retired_s = {node: event.t + _RETIRING_S for node, event in evidence.retired.items()}
         write_offs = (event for event in evidence.history.of(events.Retire) if event.accept_loss)
         self._written_off_s = {event.node: event.t + _RETIRING_S for event in write_offs}
-        self._all_moves = evidence.replicas.values()
+        self._moves_of, self._all_moves = evidence.replicas, evidence.replicas.values()
         moves = evidence.replicas.get(induct, ())
         self._generations: list[Generation] = [(-math.inf, [self._planned]), *moves]
         if not evidence.replanned:
@@ -59,7 +59,7 @@ class Quorums:
         self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
         self._signed_plans, self._ejects = evidence.plans, evidence.floor.eject_ids if evidence.floor else ()
         self._ejects_in_plan, self._confirmations = evidence.ejects_in_plan, evidence.plan_confirmations
-        self._mirrors_at = partial(evidence.planned_mirrors, induct)
+        self._mirrors_of = evidence.planned_mirrors
         self._checking_plan = cache(self._find_plan_checks)
         self._catching_up = cache(self._find_catching_up)
         groups = [group for _, generation in self._generations for group in generation]
@@ -181,7 +181,7 @@ class Quorums:
             silent = (away & hosts.keys()) - self._granted(t - _RETIRING_S)
             cannot_ask = own in away or (bool(first) and own not in hosts)
             # Any station may have taken a retired one's place.
-            is_mirror = bool(granted) or not silent.isdisjoint(self._mirrors_at(t))
+            is_mirror = bool(granted) or not silent.isdisjoint(self._mirrors_of(own, t))
             one_is_spared = all(map(_are_enough, (as_old, left))) and (
                 _are_enough(in_service) or not is_mirror
             )
@@ -199,18 +199,28 @@ class Quorums:
                 return False
             missed = {node for node in retired if self._written_off_s.get(node, math.inf) > t}
             stranded = any(len(set(group) - missed) < TO_COMMIT[len(group)] for group in groups)
-            refused = (missed - self._granted(t)) & self._indispensable(t)
+            asked = missed - self._granted(t)
+            refused = asked and asked & self._indispensable(t)
             return stranded or bool(gone - (retired - refused))
 
         changes = [t for moves in (self._generations, *self._all_moves) for t, _ in moves]
         changes += [*self._retired_s.values(), *self._written_off_s.values(), *self._granted_s.values()]
+        changes += [t for t, _ in self._signed_plans]
         return _when(short, {node: out(node) for node in {*self.nodes, *self._stations}}, changes)
 
     def _indispensable(self, t: float) -> set[NodeId]:
         """Some ledger can't commit without them, so their retirement is refused unless a loss is accepted."""
         latest = (next((to for since, to in reversed(moves) if since <= t), []) for moves in self._all_moves)
-        groups = (group for generation in latest for group in generation)
+        groups = [*(group for generation in latest for group in generation), *self._unfounded(t)]
         return {node for group in groups if TO_COMMIT[len(group)] == len(group) for node in group}
+
+    def _unfounded(self, t: float) -> Iterator[tuple[NodeId, ...]]:
+        """A ledger that has not been founded yet is taken to be where the last signed plan puts it."""
+        for owner in next((hosts for since, hosts in reversed(self._signed_plans) if since <= t), {}):
+            if not any(since <= t for since, _ in self._moves_of.get(owner, ())):
+                mirrors = self._mirrors_of(owner, t)
+                if mirrors and self._granted(t).isdisjoint({owner, *mirrors}):
+                    yield owner, *mirrors
 
     def _outgrown(self, replicas: tuple[NodeId, ...], gone: set[NodeId]) -> bool:
         """They bear fewer lost disks than the plan's ledgers do, or are scattered over those."""
