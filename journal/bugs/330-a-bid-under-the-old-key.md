@@ -1,6 +1,6 @@
 # 330. A bid under the old key is not believed
 
-Open. It is what the fix of [bug 62](62-a-new-radio-key-splits-the-views.md) leaves.
+Narrowed, and still open. It is what the fix of [bug 62](62-a-new-radio-key-splits-the-views.md) leaves.
 
 ## How it showed
 It was found by reasoning, and shown in a story: the robot that is nearest to a parcel lacks the new radio key, bids, and names itself, while the others name another. That lasts until it gets the plan.
@@ -9,10 +9,32 @@ It did not show in 14 runs with 330 robots, where some robots lacked the plan fo
 ## Cause
 A node with the new key believes nothing under the old one, which a revoked robot holds too.
 
-## Test
-`test_the_nearest_robot_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it` in `tests/auction/test_revocation.py`, an expected failure.
+## What was mended
+A robot makes no new bid at a station that it has heard under a newer key in the last 3 s (`auction/bidding/bundle.py`). It bids as soon as it has the key.
 
-## What was considered
-Neither of these was built.
-- Accepting the old key for a while would end it, but a revoked robot could forge bids for that long. The threat model says that it can't.
-- A robot could make no bid while it hears a newer key. That would narrow it, but the claims that it already holds would still lapse among the others and not in its own view.
+Eight robots and a station were run 60 times in the auction's test rig, with two parcels listed just after the change, and two robots that got the key late. These runs had a disagreement of over 2 s:
+
+| the key is late by | before | after |
+| --- | --- | --- |
+| 4 s | 24 | 0 |
+| 12 s | 36 | 17 |
+
+With 330 parked robots at Hallbrook, the longest disagreement fell in 4 seeds of 12 and was the same in the others. The worst went from 1.40 s to 1.34 s. With 30 robots its mean over 20 seeds went from 0.20 s to 0.16 s. Neither fleet broke a promise before or after.
+
+## What is left
+- A claim that the robot already holds lapses among the others, and not in its own view. Nor do they believe it if it changes or withdraws that claim.
+- A robot that is out of the station's range still bids.
+- The parcels that a station lists while it lacks the key itself are not seen by those that have it.
+
+## Test
+In `tests/auction/test_revocation.py`, `test_the_nearest_robot_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it` was the expected failure, and now passes.
+`test_a_robot_that_holds_a_claim_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it` is expected to fail.
+
+## Cost
+None was measured. The station would not have believed such a bid, and it named a claimant as soon as before. While its best choice waits, the robot bids at no other station either.
+
+## What was tried and failed
+At first a robot made no bid while it heard any neighbour under a newer key. That did as well in the table. But a station that lacked the key too then named no claimant until the key came, which took up to 11.8 s instead of 0.3 s.
+`test_a_robot_bids_at_once_at_a_station_that_lacks_the_new_key_too` holds that case.
+
+Accepting the old key for a while would end the bug, and was not built. A revoked robot could forge bids for that long, and the threat model says that it can't.

@@ -112,14 +112,40 @@ def test_a_robot_that_lacks_the_new_key_still_learns_of_the_others_claims() -> N
     assert rig.agreed() == {"a": 0}
 
 
-@known_issue(330, "nobody who has the new key believes a bid that is made under the old")
 def test_the_nearest_robot_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it() -> None:
     rig = hall(10, 190)
     for node in (INDUCT, 1):
         rig.members[node].context.site_key = b"new key"
     rig.offer("a")
     rig.run(2.5)
-    expect(rig.view(0) == rig.view(INDUCT), "it names itself, and the others name another")
+    assert rig.view(0) == rig.view(INDUCT), "it names itself, and the others name another"
+    rig.members[0].context.site_key = b"new key"
+    rig.run(1)
+    assert rig.agreed() == {"a": 0}
+
+
+def test_a_robot_bids_at_once_at_a_station_that_lacks_the_new_key_too() -> None:
+    rig = hall(10, 190)
+    rig.members[1].context.site_key = b"new key"
+    rig.run(1)
+    rig.offer("a")
+    rig.run(0.2)
+    assert rig.view(INDUCT) == {"a": 0}
+
+
+@known_issue(330, "nobody who has the new key believes a lease that is renewed under the old")
+def test_a_robot_that_holds_a_claim_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it() -> None:
+    rig = hall(10, 190)
+    rig.offer("a")
+    rig.run(1)
+    assert rig.agreed() == {"a": 0}
+    for node in (INDUCT, 1):
+        rig.members[node].context.site_key = b"new key"
+    differed_s = 0.0
+    for _ in range(200):
+        rig.run(0.1)
+        differed_s = differed_s + 0.1 if rig.view(0) != rig.view(INDUCT) else 0.0
+        expect(differed_s <= 2, "it names itself, and the others name another")
 
 
 def test_parcels_of_stations_that_the_plan_lacks_are_relayed_draw_no_bid_and_end_with_the_key() -> None:
