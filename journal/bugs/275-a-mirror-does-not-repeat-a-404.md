@@ -26,3 +26,14 @@ A mirror holds and hears the same in those cases as when the station is dead, so
 
 A fix would need two new steps, which were not built. The station would commit a withdrawal of its denial before it writes a row for that barcode. And a mirror would commit a mark that makes the station's stamps stale, and then look for a withdrawal, before it answers.
 That puts one more commit before a submission that follows a refusal.
+
+## Why that protocol was not built
+It was weighed again against the code, and is neither small nor certain.
+
+- The mark and the withdrawal are ordered only if they are in one row, since only the committed values of one row form a chain. Refusals are digests on pages of 64, which the sequencer alone writes, a whole page at a time.
+  So it needs a new kind of row that mirrors write too, with its own join, bound and pruning, and a case in the Spin models.
+- A stamp is judged in the station's memory, once, as its request arrives (`induct/request_stamps.py`). A mirror's mark may be committed after that, so the request would have to be judged again after the withdrawal. Stamps would also have to be ordered against marks, across the station's restarts.
+- A refusal is also forgotten by age, by count and when disks are lost. Each of those would have to count as a withdrawal.
+- It would mend only the reads of barcodes that the station has denied before. Any other barcode would still get 503.
+
+A slip in any of these gives a 404 for a task that is then saved. The 503 is never wrong, and ends when the station is back or retired.
