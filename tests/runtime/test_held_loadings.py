@@ -3,6 +3,7 @@
 from functools import partial
 from itertools import permutations
 from math import inf
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from skerry.model.ledger_rows import Row, Terms
 from skerry.model.node_names import NOBODY
 from skerry.model.tasks import StatusCode
 from skerry.runtime.drivers.interlock import Ask, Go
+from skerry.runtime.drivers.transfer_stand import StandBelt
 from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle
 from tests.induct.fake_site import EJECT, FIRST
 from tests.induct.fakes import HOME
@@ -229,3 +231,85 @@ def test_a_robot_that_is_drained_while_its_station_is_down_is_not_loaded(monkeyp
     drain(site, 0)
     site.run(40)
     expect(not site.vehicles[0].lifted, "a drained robot has picked a parcel up")
+
+
+@pytest.mark.parametrize("belt_disk", ["works", "is full"])
+@pytest.mark.parametrize("listed", ["as held", "as waiting"])
+def test_a_lone_station_on_files_from_before_a_call_off_orders_no_second_pickup(
+    monkeypatch, listed, belt_disk
+):
+    """Bug 425. The first robot still has its hold, and the second remembers the pick."""
+    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    site.submit("P")
+    site.back_up(HOME)
+    table, disk = site.belt_memory.table, site.hardware[HOME]
+    site.once(HOME, "Held", lambda site: setattr(disk, "failing", "unwritten"))
+    site.start(0)
+    site.run(10, until=lambda: site.when is None)
+    table = site.belt_memory.table if listed == "as held" else table
+    site.run(4)
+    site.crash(0)
+    disk.failing = ""
+    site.start(1)
+    assert site.follow("P") == ["delivered"]
+    site.start(0)
+    site.run(5)
+    site.belt_memory.table = table
+    if belt_disk == "is full":
+        site.fail(site.belt_memory, "unwritten")
+    site.restart(HOME, "old")
+    site.crash(1)
+    site.run(60)
+    assert not site.vehicles[0].lifted and site.read("P") in ("delivered", "unconfirmed")
+
+
+def test_a_captured_robot_cannot_take_a_loading_from_the_robot_that_has_made_it():
+    """Bug 425. It knows its hold for a parcel whose loading was called off."""
+    stand = Mock(roll_call=dict, hold=lambda task, robot, loading: b"%d" % robot)
+    stand.loading_hold = lambda task, robot: b"%d" % robot
+    belt = StandBelt(stand, memory := Memory())
+    belt.admit(LABEL)
+    assert belt.hand_over(LABEL.task, 1, "")
+    stand.roll_call = lambda: {0: (b"0",), 1: (b"1",), 2: (b"2",)}
+    assert StandBelt(stand, memory).in_doubt() == {LABEL: 1}
+
+
+@pytest.mark.parametrize("news", ["comes first", "comes late"])
+def test_a_robot_that_is_drained_during_a_longer_hold_is_not_loaded(monkeypatch, news):
+    """Bug 426. The ledger may commit after a cut before the drain has spread to the station."""
+    site = Site(monkeypatch, inducts=6, late=[0, 1])
+    site.submit("P")
+    ledger = site.nodes[HOME]._own.ledger
+    ledger.write(replace(ledger.rows[task_of(site)], call_offs=4))
+    site.run(1)
+    site.once(HOME, "Held", lambda site: site.cut.add(HOME))
+    site.start(0)
+    site.run(10, until=lambda: site.when is None)
+    drain(site, 0)
+    site.run(10)
+    if news == "comes late":
+        monkeypatch.setattr(site.nodes[HOME]._registry, "on_service_states", lambda *_: None)
+    site.cut.clear()
+    site.run(10)
+    site.start(1)
+    assert (site.follow("P"), site.vehicles[0].lifted) == (["delivered"], set())
+
+
+@pytest.mark.parametrize("disk", ["kept", "old", "empty"])
+@pytest.mark.parametrize("fate", ["is drained", "is switched off"])
+def test_an_old_belt_file_revives_no_loading_whose_call_off_is_committed(monkeypatch, fate, disk):
+    """Bug 427."""
+    site = cut_as_a_robot_agrees(monkeypatch)
+    site.run(1)
+    site.back_up(HOME)
+    table = site.belt_memory.table
+    site.run(4)
+    BEFALLS[fate](site)
+    site.run(5)
+    site.cut.clear()
+    site.run(10)
+    site.belt_memory.table = table
+    site.restart(HOME, disk)
+    site.run(10)
+    site.start(1)
+    assert (site.follow("P", for_s=60), site.vehicles[0].lifted) == (["delivered"], set())

@@ -55,6 +55,10 @@ class RobotDrains:
     def voters(self) -> set[NodeId]:
         return self._placement.hosts.keys() - self._registry.retired
 
+    def is_drained(self, robot: NodeId) -> bool:
+        """As far as this station knows."""
+        return self._registry.about(robot).service is not ServiceMode.IN_SERVICE
+
     def write(self, robot: NodeId, drained: bool) -> Iterator[None]:
         """The state has to be settled first. If another write gets in between the posts, this never ends."""
         service = ServiceMode.DRAINED if drained else ServiceMode.IN_SERVICE
