@@ -13,7 +13,7 @@ A replica lists a request in the row when it is asked, and that commits after th
 
 (b) The eject station *withdraws* a request that has had no answer for 1.6 s: it records that it will never use that permit. It goes on asking, and when the answer comes it asks for another under a new number.
 That number is committed before the parcel moves, and no record covers it, so a crash in the unloading is still `unconfirmed`. The rule for `carrier_lost` has not changed.
-If a ledger's last permit came late, its next request is not withdrawn. Otherwise a slow ledger would have nothing unloaded.
+The new request is waited for longer. Otherwise a slow ledger would have nothing unloaded. See [430](430-one-slow-permit-turned-withdrawal-off.md).
 
 ## Test
 In `tests/induct/test_overdue.py`, `test_nor_do_requests_that_many_incarnations_made_while_the_ledger_could_not_commit` and the test after it fail without the fix.
@@ -23,7 +23,7 @@ The next two hold its limits: no false `carrier_lost`, and a slow ledger. Both o
 An unloading whose permit takes over 1.6 s needs one more commit of the ledger, and one more sync at the eject station. No message or file has changed.
 
 ## What can't be fixed
-Station and carrier can still stop together while a request is out: in its first 1.6 s, or for longer on a ledger that was late before, or while the station holds the permit.
+Station and carrier can still stop together while a request is out: in its first 1.6 s, or for longer if it follows one that was withdrawn, or while the station holds the permit.
 The row then lists the request, and the station's disk says nothing of it. If instead the station had taken the parcel, and then come back with a copy of that disk, every row and disk would be the same.
 So `carrier_lost` could be false, whatever the station had written beforehand. This is promise 1's crash in the act of taking the parcel, and the act begins with the request. The 1.6 s could be shorter, but not nothing.
 

@@ -251,6 +251,24 @@ def test_a_ledger_whose_permits_are_always_late_still_has_its_parcels_unloaded()
     assert site.outcome("p") == "delivered"
 
 
+def test_a_late_permit_for_an_earlier_parcel_leaves_no_later_request_standing() -> None:
+    """Bug 430."""
+    site = loaded()
+    site.fate = lambda point: 2.5 if point.to == EJECT and point.node in site.inducts else 0.0
+    site.run(40)
+    site.fate = lambda point: 0.0
+    site.submit("q")
+    site.run(60, until=lambda: site.outcome("q") == "picked_up")
+    site.cut.add(SECOND)
+    site.run(20)
+    assert site.nodes[EJECT]._visits and site.delivered == ["p"]
+    site.crash(0)
+    site.restart(EJECT)
+    site.cut.clear()
+    site.run(400)
+    assert site.outcome("q") == "carrier_lost"
+
+
 @known_issue(390, "a row lists only four incarnations")
 def test_unused_permits_of_four_incarnations_cast_no_doubt() -> None:
     site = loaded()
