@@ -154,21 +154,67 @@ def stall_before_the_drop(site):
     return site.vehicles[0].memory.table
 
 
-def test_a_parcel_that_has_had_a_permit_is_kept_for_its_chute(monkeypatch):
+def test_a_permit_does_not_keep_a_robot_at_a_dead_chute(monkeypatch):
+    """Bugs 368 and 369. Its wait has nothing to do with pruning, which a restart or a write-off puts off."""
+    site = Site(monkeypatch)
+    stall_before_the_drop(site)
+    site.crash(EJECT)
+    assert (site.follow("P", for_s=250), site.places["P"]) == (["unconfirmed"], "reject")
+
+
+@pytest.mark.parametrize("back", [0, 1], ids=["agreed", "not yet agreed"])
+def test_an_order_from_before_the_reject_unloads_nothing(monkeypatch, back):
     """The order needs no new permit, so it would unload a rejected parcel that an old file brings back."""
     site = Site(monkeypatch)
     agreed = stall_before_the_drop(site)
-    assert (site.follow("P", for_s=400), site.places["P"]) == (["unconfirmed"], 0)
-    site.restore(agreed)
+    old = site.vehicles[0].memory.earlier[-1] if back else agreed
+    assert (site.follow("P", for_s=250), site.places["P"]) == (["unconfirmed"], "reject")
+    site.restore(old)
+    site.run(10)
     site.resume(EJECT)
+    assert site.follow("P", for_s=60) == ["unconfirmed"]
+    site.submit("Q")
+    assert site.follow("Q") == ["delivered"]
+
+
+def test_nor_does_a_station_that_was_paused_as_it_was_about_to_use_its_permit(monkeypatch):
+    site = Site(monkeypatch)
+
+    def pause_within_the_step(site):
+        old = site.vehicles[0].memory.table
+        site.pause(EJECT)
+        assert (site.follow("P", for_s=250), site.places["P"]) == (["unconfirmed"], "reject")
+        site.restore(old)
+        site.run(10)
+        site.at(site.now, partial(site.resume, EJECT))
+
+    site.once(EJECT, "before Ask", pause_within_the_step)
+    site.submit("P")
+    site.run(30, until=lambda: site.when is None)
+    assert site.follow("P", for_s=60) == ["unconfirmed"]
+
+
+def test_a_true_receipt_that_comes_after_the_void_corrects_the_outcome(monkeypatch):
+    """The chute has stored the receipt, and is away. An old file has the robot reject what it has dropped."""
+    site = Site(monkeypatch)
+    site.once(EJECT, "Begun", lambda site: site.cut.add(EJECT))
+    old = site.deck_after(3)
+    site.run(30, until=lambda: site.places["P"] == "eject-0")
+    site.run(0.3)
+    site.crash(EJECT)
+    site.restore(old)
+    assert site.follow("P", for_s=250) == ["unconfirmed"]
+    assert read_deck(site.vehicles[0].memory).label is None
+    site.cut.clear()
+    site.start(EJECT)
     assert site.follow("P") == ["delivered"]
 
 
-def test_but_only_until_its_task_is_pruned(monkeypatch):
-    site = Site(monkeypatch, retention_s=60.0)
-    stall_before_the_drop(site)
-    site.run(400)
-    assert site.places["P"] == "reject"
+def test_a_robot_that_restarts_after_it_has_agreed_is_unloaded_under_a_new_permit(monkeypatch):
+    site = Site(monkeypatch)
+    site.once(EJECT, "before Go", lambda site: site.kill(0, for_s=2))
+    site.submit("P")
+    assert site.follow("P", for_s=20) == ["delivered"]
 
 
 @pytest.mark.parametrize("moment", ["before Go", "Begun", "lifted"])

@@ -73,6 +73,7 @@ class Arrived(_Message, frozen=True, tag=6):
     status: bytes = b""  # as in `Ready`
     battery_low: bool = False  # if it waited much longer, it could no longer reach a charger
     away_s: float = 0.0  # it is about to leave with `AskOutcome`, and will be back within this time
+    unproven: bool = False  # it may have rejected the parcel before its restart, so no earlier permit counts
 
 
 class Hold(_Message, frozen=True, tag=7):
@@ -106,7 +107,7 @@ class Rejected(_Message, frozen=True, tag=13):
 
 class AskOutcome(_Message, frozen=True, tag=14):
     label: Label
-    final: bool = False  # `unconfirmed` counts as an end only if no receipt can correct it
+    final: bool = False  # `unconfirmed` counts as an end only once this robot can get no further permit
 
 
 class Outcome(_Message, frozen=True, tag=15):

@@ -4,7 +4,7 @@ A station that is cut from the wire gets no unload permit. It can't tell whether
 or is only waiting for a split to heal. So the robot drives to an induct station, asks, and comes back. It
 uses the reject lane only if the task has an outcome. Otherwise it waits again, then asks the next station.
 A vehicle that may forget a reject makes these trips from a silent eject station too, and counts only an
-outcome that no later unloading can correct.
+outcome after which it can get no further permit.
 
 It first tells the eject station for how long it will be away. That station reports it as waiting meanwhile,
 so that a ledger that is back in touch does not take it for lost.
