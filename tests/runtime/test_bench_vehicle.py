@@ -171,7 +171,10 @@ def test_an_order_from_before_the_reject_unloads_nothing(monkeypatch, back):
     assert (site.follow("P", for_s=250), site.places["P"]) == (["unconfirmed"], "reject")
     site.restore(old)
     site.run(10)
+    site.cut.add(EJECT)  # so that it can't turn the robot away first
     site.resume(EJECT)
+    site.run(10)
+    site.cut.clear()
     assert site.follow("P", for_s=60) == ["unconfirmed"]
     site.submit("Q")
     assert site.follow("Q") == ["delivered"]
