@@ -29,6 +29,8 @@ Two tests of 179 expect other outcomes now: `unconfirmed` for a parcel that is r
 The audit's stories `carrier-restarts-late`, `carrier-restarts-in-a-split`, `clocks-jump`, `old-deck-after-reject`, `deck-forgets` and `random-records` broke no promise with seed 1.
 
 ## Cost
+The wait after a permit caused [368](368-a-dead-chute-holds-the-bench-fleet.md) and [369](369-a-dead-chute-holds-a-bench-robot-for-ever.md). Their fix has replaced it, and the drop under an old order too.
+
 A bench robot at a dead chute is kept until the ledger has given the chute up, and for a trip to an induct station and back. If the parcel has had a permit, it is kept for up to `retention_s` longer. While no ledger answers, it keeps its parcel.
 `AskOutcome` has one more field, and the deck's file one less.
 

@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from skerry.model.tasks import StatusCode
 from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, read_deck
 from tests.induct.fake_site import EJECT
 from tests.induct.fakes import HOME
@@ -155,11 +156,24 @@ def stall_before_the_drop(site):
 
 
 def test_a_permit_does_not_keep_a_robot_at_a_dead_chute(monkeypatch):
-    """Bugs 368 and 369. Its wait has nothing to do with pruning, which a restart or a write-off puts off."""
+    """Bug 368. Its wait has nothing to do with pruning, which every restart of the station puts off."""
     site = Site(monkeypatch)
     stall_before_the_drop(site)
     site.crash(EJECT)
     assert (site.follow("P", for_s=250), site.places["P"]) == (["unconfirmed"], "reject")
+
+
+def test_nor_after_its_ledger_has_been_written_off(monkeypatch):
+    """Bug 369. Such a ledger is never pruned."""
+    site = Site(monkeypatch, retention_s=20.0)
+    stall_before_the_drop(site)
+    *dead, last = site.inducts
+    for node in (EJECT, *dead):
+        site.crash(node)
+    site.run(8)
+    for node in dead:
+        assert site.ask(last, "retire", node, accept_loss=True).code is StatusCode.OK
+    assert (site.follow("P", for_s=400, at=last), site.places["P"]) == (["unconfirmed"], "reject")
 
 
 @pytest.mark.parametrize("back", [0, 1], ids=["agreed", "not yet agreed"])
