@@ -15,11 +15,13 @@ A rejected parcel comes back only with a restart. So a bench robot that has rest
 - Its `Arrived` says so. The eject station then begins a new visit, even if it has an unloading in doubt. It keeps that doubt meanwhile, so the earlier permit never counts as unused.
 - The vehicle refuses the first `Ask` after its restart. A station that was paused within a step may send that with an old permit, and has ended the old visit before it asks again.
 
-The wait is now the ledger's for a silent chute, and at most one patience and one trip more. A restart of the robot begins its patience again, as for any vehicle.
+The wait is now the ledger's for a silent chute, and one patience and one trip more, and as much again for each trip to a station that is down. A restart of the robot begins its patience again, as for any vehicle.
 
 ## Test
 In `tests/runtime/test_bench_vehicle.py`, the six from `test_a_permit_does_not_keep_a_robot_at_a_dead_chute` on. The first five fail without the fix, and each of the four rules has a test that fails without that rule alone.
 They replace two tests that demanded the long wait. What those guarded against, a false `delivered` under an old order, is held by `test_an_order_from_before_the_reject_unloads_nothing`.
+
+The tester's script passes: the parcel for the sound chute is delivered 85 s after it is saved. 580 random stories on virtual time, with old files, pauses, crashes and cuts, gave no false outcome and held no robot.
 
 ## Cost
 `Arrived` has one more field. A bench robot that restarts between its agreement and the drop needs a ledger that can commit. If its task has been voided meanwhile, it rejects the parcel, like any late carrier.
