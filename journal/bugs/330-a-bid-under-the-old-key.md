@@ -38,3 +38,6 @@ At first a robot made no bid while it heard any neighbour under a newer key. Tha
 `test_a_robot_bids_at_once_at_a_station_that_lacks_the_new_key_too` holds that case.
 
 Accepting the old key for a while would end the bug, and was not built. A revoked robot could forge bids for that long, and the threat model says that it can't.
+
+## A test that changed with it
+`test_a_node_asks_nothing_of_a_neighbour_whose_key_it_lacks` in `tests/auction/test_gossip.py` relied on such a bid to make two tables differ. It now makes that bid by hand. Its assertions are the same, and it still fails if the node asks.

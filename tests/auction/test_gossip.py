@@ -4,6 +4,8 @@ from random import Random
 
 import pytest
 
+from skerry.auction.consensus.claim import bid_key_of
+from skerry.auction.consensus.leases import first_lease
 from skerry.auction.consensus.records import RecordStore
 from skerry.auction.gossip import codec
 from skerry.auction.gossip.anti_entropy import AntiEntropy
@@ -93,9 +95,17 @@ def test_a_crowd_that_hears_few_senders_asks_within_a_quarter_of_a_slow_radio() 
 
 
 def test_a_node_asks_nothing_of_a_neighbour_whose_key_it_lacks() -> None:
+    """Their tables differ by a bid. The robot would hold that back, so it is made for it."""
     rig = hall(10)
     rig.members[INDUCT].context.site_key = b"new key"
     rig.offer("a")
+    rig.run(0.1)
+    robot = rig.members[0]
+    gossip, (claim,) = robot.participant._gossip, robot.participant._table.listings[INDUCT].in_order()
+    now_s = gossip.clock.at(robot.now)
+    gossip.publish(
+        claim.claimed(0, bid_key_of(5, now_s, halted=True), first_lease(now_s, halted=True)), now_s
+    )
     opened = [opened for opened in map(MAC.open, tape(rig, 2)) if opened and not opened.greeting]
     assert rig.view(0) == {"a": 0}
     assert opened and not any(codec.decode(frame.payload).summary for frame in opened[2:])
