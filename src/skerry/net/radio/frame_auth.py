@@ -14,6 +14,7 @@ from hmac import compare_digest
 
 from skerry.model.node_names import NodeId
 
+_FORMAT = b"skerry radio 2"  # it goes into the key, so nodes of different formats don't hear each other
 _HEAD_BYTES = 8
 TAG_BYTES = _TAG_BYTES = 8
 OVERHEAD_BYTES = _HEAD_BYTES + _TAG_BYTES
@@ -39,7 +40,7 @@ class Opened:
 
 class FrameMac:
     def __init__(self, site_key: bytes) -> None:
-        self._key = blake2b(site_key, person=b"skerry radio").digest()
+        self._key = blake2b(site_key, person=_FORMAT).digest()
         self._keyed = blake2b(key=self._key, digest_size=_TAG_BYTES)
 
     def close(self, sender: NodeId, stamp: int, payload: bytes, *, greeting: bool = False) -> bytes:
