@@ -13,7 +13,7 @@ The station that ends the task writes down where the carrier was seen, and an ou
 `test_a_permit_that_comes_after_the_outcome_does_not_move_where_the_carrier_was_last_seen` in `tests/model/test_ledger_rows.py`, which was seen to fail without the fix. The tester's script passes too.
 
 ## Cost
-An outcome of the earlier release whose carrier was known at the chute only by a permit shows the belt after the upgrade.
+Rows of the earlier release go by their permits as before ([428](428-an-upgrade-moves-last-seen.md)).
 
 ## What was tried and failed
 Nothing.

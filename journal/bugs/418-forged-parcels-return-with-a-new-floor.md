@@ -7,7 +7,7 @@ A tester who attacked the fix of 295 found it, on real processes. They were list
 Since that fix the claims outlast a new floor, but the time of the last change of key went with the adverts.
 
 ## Fix
-A rank that lies in the future is no sign that a station has been heard lately.
+No robot bids for a listing that has a rank in the future.
 
 ## Test
 The end of `test_nothing_that_was_forged_for_a_station_that_is_down_draws_a_robot_there` in `tests/auction/test_revocation.py`, which was seen to fail without the fix. The tester's script passes too.
@@ -17,3 +17,4 @@ None.
 
 ## What was tried and failed
 Keeping the time of the change of key through a plan. A robot's restart loses it too.
+Only doubting such a rank as a sign of life left the robots that had gone to look at the silent station: they still bid.

@@ -97,6 +97,8 @@ class Selection:
             if induct != bound and not self._in_touch(induct):
                 continue
             parcels = listing.in_order()
+            if parcels[-1].rank > (self._now_s + self._config.stale_s) * TENTHS:
+                continue  # it is forged, and its station is not there to overrule it
             if unclaimed := [claim for claim in parcels if claim.robot == NOBODY]:
                 return self._in_turn(parcels, unclaimed, cost_s, first=first)
             if self._trading and (choice := self._outbid(parcels, cost_s)):
@@ -122,8 +124,7 @@ class Selection:
             return True
         if heard_s < self._adverts.forgotten_s:
             return False  # its listing may be forged, and a station that is down can't overrule that
-        newest_s = self._table.listings[induct].in_order()[-1].rank / TENTHS
-        return since_s < newest_s < self._now_s + self._config.stale_s  # a rank far ahead is forged
+        return self._table.listings[induct].in_order()[-1].rank > since_s * TENTHS
 
     def _in_turn(self, parcels: list[Claim], unclaimed: list[Claim], cost_s: float, *, first: bool) -> Choice:
         served = {claim.robot for claim in parcels}
