@@ -25,6 +25,8 @@ _LONGEST_BACKOFF_S = 2.0
 _RESTART_GRACE_S = 2.0
 """When a halt ends it ends for many, so a halted claim gets this long to say that it moves again."""
 
+_RANK_AHEAD_MAX_S = 60.0  # of the logical clock
+
 
 class Choice(NamedTuple):
     claim: Claim
@@ -97,7 +99,7 @@ class Selection:
             if induct != bound and not self._in_touch(induct):
                 continue
             parcels = listing.in_order()
-            if parcels[-1].rank > (self._now_s + self._config.stale_s) * TENTHS:
+            if parcels[-1].rank > (self._now_s + _RANK_AHEAD_MAX_S) * TENTHS:
                 continue  # it is forged, and its station is not there to overrule it
             if unclaimed := [claim for claim in parcels if claim.robot == NOBODY]:
                 return self._in_turn(parcels, unclaimed, cost_s, first=first)
