@@ -8,7 +8,7 @@ Only robots at docks told of a stop, and a missing parcel's wait ignored stops.
 
 ## Fix
 In part. A robot's status report by radio now tells of a stop too, but only for the waits on the belt. A missing parcel's wait stands still during a stop.
-A station that has had such reports for a minute passes them on to the other induct stations.
+A station passes such reports on to the other induct stations. At first it waited a minute with that, and fuzz seed 6100105 then counted a stop of 45 s that only another station had heard of.
 
 It is still open where no station that is on the wire hears anything, and there no fix is possible. Take two sites that are alike until every robot is out of range. At one the robots are then stopped for 70 minutes, and at the other they are gone for good.
 Their stations get the same messages, and so act alike. Promise 1 has the second end its parcels `no_robot` after an hour, so the first does too. Only a new input, such as a wire from the emergency stop itself, could tell them apart.

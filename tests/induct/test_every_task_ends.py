@@ -445,6 +445,8 @@ def test_nor_does_a_stop_that_only_another_station_hears_of(stop_s: int, outcome
     for at_s in range(0, 600, 6):
         site.run(6)
         site.auctioneers[HOME + 1].reports += [site.bidders[0].reported] * (at_s < stop_s)
+        if at_s == 222:
+            assert site.outcome("p") == "waiting"
     assert site.outcome("p") == outcome
 
 

@@ -5,7 +5,7 @@ A station that has a robot on its own dock that can drive ignores them, since th
 Being wrong costs only time: parcels are given up on later, by `InductConfig.standstill_max_s` at most.
 
 A halted robot that is at no dock is heard only by the stations that its status reports reach. They tell the
-others of a stop that lasts. Such reports put off only the waits of parcels on belts.
+others. Such reports put off only the waits of parcels on belts.
 """
 
 from math import inf
@@ -17,7 +17,6 @@ from skerry.net.wire.messages import FleetHalted, StopReported, Wire
 
 _TELL_EVERY_S = 4.0
 _VALID_S = 6.0
-_LASTING_S = 60.0
 _PASS_ON_S = 10.0
 
 
@@ -29,7 +28,6 @@ class HaltDetector:
         self._context = context
         self._told_at = -inf  # by this station or to it, so that about one station speaks for all
         self._moving_at = -inf
-        self._reported_since = inf  # in status reports that have reached this station
         self._reported_elsewhere_at = self._passed_on_at = -inf
 
     def holds(self, now: float) -> bool:
@@ -52,8 +50,7 @@ class HaltDetector:
     def share_reports(self, reported_at: float, now: float) -> bool:
         """Given the last report of a stop that has reached this station, says whether any has a fresh one."""
         is_fresh = now < reported_at + SILENT_AFTER_S
-        self._reported_since = min(self._reported_since, reported_at) if is_fresh else inf
-        if reported_at >= self._reported_since + _LASTING_S and now >= self._passed_on_at + _PASS_ON_S:
+        if is_fresh and now >= self._passed_on_at + _PASS_ON_S:
             self._passed_on_at = now
             self._tell_all(StopReported(now - reported_at))
         return is_fresh or now < self._reported_elsewhere_at + SILENT_AFTER_S
