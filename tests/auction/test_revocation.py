@@ -118,6 +118,19 @@ def test_a_robot_that_lacks_the_new_key_still_learns_of_the_others_claims() -> N
     assert rig.agreed() == {"a": 0}
 
 
+@known_issue(420, "a frame has a tag under only the last key before the newest")
+def test_so_does_a_robot_that_lacks_two_new_keys() -> None:
+    rig = hall(10, 190)
+    for key in (b"new key", b"newer key"):
+        for node in (INDUCT, 0):
+            rig.members[node].context.site_key = key
+        rig.run(0.5)
+    rig.offer("a")
+    rig.run(2.5)
+    assert rig.view(INDUCT) == {"a": 0}
+    expect(rig.view(1) == rig.view(INDUCT), "it has not heard of the claim")
+
+
 @known_issue(330, "nobody who has the new key believes a bid that is made under the old")
 def test_the_nearest_robot_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it() -> None:
     rig = hall(10, 190)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from skerry.model.ledger_rows import Row, Terms
 from skerry.model.node_names import NOBODY
 from skerry.model.tasks import StatusCode
-from skerry.runtime.drivers.interlock import Ask, Go
+from skerry.runtime.drivers.interlock import HOLD_S, Ask, Go
 from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle
 from tests.induct.fake_site import EJECT, FIRST
 from tests.induct.fakes import HOME
@@ -229,3 +229,20 @@ def test_a_robot_that_is_drained_while_its_station_is_down_is_not_loaded(monkeyp
     drain(site, 0)
     site.run(40)
     expect(not site.vehicles[0].lifted, "a drained robot has picked a parcel up")
+
+
+@known_issue(417, "only the vehicle's word says that it has not lifted the parcel, so no other may fetch it")
+def test_a_parcel_is_not_given_up_while_its_robot_waits_at_a_chute_with_another(monkeypatch):
+    site = Site(monkeypatch, late=[1], standstill_max_s=20.0)
+    site.robot_config.eject_patience_s = 300.0
+    site.once(HOME, "before Go", lambda site: site.silence(HOLD_S + 1))
+    site.submit("P")
+    site.run(HOLD_S + 0.9)
+    stand = site.hardware[HOME].driver._stand
+    stand._ordered[next(iter(stand._ordered))].due = site.now + 3  # so that Q is first
+    site.submit("Q")
+    site.crash(EJECT, for_s=70)
+    site.run(10)
+    assert site.places["Q"] == 0 and site.read("P") == "waiting"
+    site.start(1)
+    expect(site.follow("P") == ["delivered"], "the parcel was given up on the belt")

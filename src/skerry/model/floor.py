@@ -152,6 +152,13 @@ class Floor:
         others = (int(one) for one in np.flatnonzero(self.reachable) if one not in self._station_at)
         return min(others, key=self.field(cell).__getitem__, default=cell)
 
+    def nearest_plain_cell(self, cell: Cell, among: NDArray[np.bool_]) -> Cell | None:
+        """The nearest of these cells that has no station or charger, if a robot can drive to any."""
+        steps = np.where(among, self.field(cell), UNREACHABLE)
+        steps[[*self._station_at, *self.chargers]] = UNREACHABLE
+        nearest = int(steps.argmin())
+        return None if steps[nearest] == UNREACHABLE else nearest
+
     def _flood(self, goal: Cell) -> Field:
         return count_steps(self.free, [self.xy(goal)]).ravel()
 
