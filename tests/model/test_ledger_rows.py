@@ -9,7 +9,6 @@ from skerry.ledger.state_transfer import in_batches
 from skerry.model.delivery_times import Times, Vote, join_votes
 from skerry.model.ledger_rows import (
     INCARNATIONS_MAX,
-    Abandonment,
     CarrierStatus,
     LedgerHeader,
     OutcomeKind,
@@ -101,7 +100,7 @@ def test_the_largest_messages_fit() -> None:
         1e9,
         (Vote(count, Times(1e9, 1e9)),) * 8,
     )
-    header = LedgerHeader(count, big, count, count, count, big, count, Abandonment(big, big, count))
+    header = LedgerHeader(count, big, count, count, count, big, count)
     ballot = Ballot(count, big)
     version = DiskVersion(count, big)
     seen = dict.fromkeys(range(node, node + 10), version)

@@ -11,7 +11,7 @@ first: a task from an earlier epoch that those lack was never saved, and may hav
 
 A ledger that went on without them, but with enough replicas to lack nothing, is not marked as damaged. Yet
 they can make up a quorum again with a station on a new disk, which knows of no write-off. Their ballot shows
-that, and the ledger is then marked after all.
+that (`ledger/forks.py`), and the ledger is then marked after all.
 """
 
 from collections import deque
@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from skerry.induct.ledger_roles import HeldLedger, Primary
 from skerry.induct.service_registry import ServiceRegistry
+from skerry.ledger.forks import Abandonment
 from skerry.ledger.generation_proposer import marked_damaged
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.placement import EVERYWHERE
@@ -100,20 +101,20 @@ class SalvageReceiver:
         ledger = held.ledger
         if not (isinstance(held.role, Primary) and ledger.generation) or sender in ledger.generation.members:
             return False
-        abandonment, sequencer = ledger.header.abandonment, held.role.sequencer
-        has_forked = abandonment.was_continued_by(batch.ballot_number)
-        if not (ledger.header.doubt_epoch or has_forked):
+        forks = (one for one in ledger.abandonments if one.was_continued_by(batch.ballot_number))
+        fork, sequencer = next(forks, None), held.role.sequencer
+        if not (ledger.header.doubt_epoch or fork):
             return _is_committed(ledger, batch)
         if sender not in self._registry.written_off:
             return False
-        if has_forked:
-            epoch = max(abandonment.epoch, 1)
-            gap_epoch = epoch if ledger.owner_is_retired else 0
+        if fork:
+            epoch = max(fork.epoch, 1)
+            gap_epoch = 0 if fork.kept_owner else epoch
             ledger.write_header(LedgerHeader(doubt_epoch=epoch, gap_epoch=gap_epoch))
         if not self._has_its_turn(sender, batch, now):
             return False
-        _take(ledger, batch, sequencer.position)
-        return _is_committed(ledger, batch) and _note_as_taken(ledger, sequencer, batch)
+        _take(ledger, batch, sequencer.position, fork)
+        return _is_committed(ledger, batch) and _note_as_taken(ledger, sequencer, batch, fork)
 
     def _has_its_turn(self, sender: NodeId, batch: Salvage, now: float) -> bool:
         """A sender with a later epoch holds the others up until it has finished, or has fallen silent."""
@@ -129,20 +130,25 @@ def _is_committed(ledger: Replica, batch: Salvage) -> bool:
     return is_committed and ledger.header == ledger.committed_header
 
 
-def _take(ledger: Replica, batch: Salvage, position: int) -> None:
+def _take(ledger: Replica, batch: Salvage, position: int, fork: Abandonment | None) -> None:
     """An outcome replaces none but `unconfirmed`, and gets a new cursor, so that the stream tells of it."""
     is_retired, header = ledger.owner_is_retired, ledger.header
     for row in batch.rows:
-        known = ledger.rows.get(row.task)
+        known, epoch = ledger.rows.get(row.task), row.serial >> EPOCH_SHIFT
+        # An owner that was retired only after the fork may have saved tasks on both sides of it.
+        is_from_another_line = not is_retired or bool(fork and fork.kept_owner and fork.precedes(row))
+        # This ledger's horizon says nothing of the numbers that the other side has given since.
+        is_passed = row.serial < header.horizon
+        may_be_pruned = is_passed and not (fork and fork.precedes(row))
         # Pruning a row that is ahead of a living owner's numbers would shut out its new tasks.
-        serial = row.serial if is_retired else min(row.serial, position)
+        is_ahead = is_from_another_line and row.serial > position
+        serial = position if is_ahead or (is_passed and known is None) else row.serial
         unnumbered = replace(row, serial=serial, end=row.end._replace(cursor=0), renewed=0)
-        if known is None and is_retired and _may_be_missing(row, header):
-            # This copy may lack facts too, so a task that is still open is to end `unconfirmed`.
-            ledger.write_header(LedgerHeader(doubt_epoch=row.serial >> EPOCH_SHIFT))
-            ledger.write(unnumbered)
-        elif known is None and not is_retired and row.serial >= header.horizon:
-            _take_from_another_line(ledger, unnumbered, row.serial >> EPOCH_SHIFT)
+        if known is None and not may_be_pruned:
+            if is_from_another_line:
+                _take_from_another_line(ledger, unnumbered, epoch)
+            elif _may_be_missing(row, header):
+                _take_in_doubt(ledger, unnumbered)
         elif known and _corrects(row, known, owner_is_retired=is_retired):
             ledger.write(unnumbered)
     if not batch.rows and is_retired and header.gap_epoch:  # the gap is filled up to the sender's epoch
@@ -150,22 +156,31 @@ def _take(ledger: Replica, batch: Salvage, position: int) -> None:
         ledger.write_header(LedgerHeader(gap_epoch=batch.epoch, accepted_epoch=accepted))
 
 
+def _take_in_doubt(ledger: Replica, row: Row) -> None:
+    """This copy may lack facts too, so a task that is still open is to end `unconfirmed`."""
+    ledger.write_header(LedgerHeader(doubt_epoch=row.serial >> EPOCH_SHIFT))
+    ledger.write(row)
+
+
 def _may_be_missing(row: Row, header: LedgerHeader) -> bool:
     """An epoch begins with all that was committed before it. So a row from before the epoch of the gap was
     never saved, and its task may have been refused since."""
-    return 0 < header.gap_epoch <= row.serial >> EPOCH_SHIFT and row.serial >= header.horizon
+    return 0 < header.gap_epoch <= row.serial >> EPOCH_SHIFT
 
 
 def _take_from_another_line(ledger: Replica, row: Row, epoch: int) -> None:
     """An owner that has lost its disk doesn't know who is written off, and may have saved tasks with them.
 
-    An outcome proves that. An open row only suggests it, if it is from after the damage. But if this ledger
-    has saved the same request, its own task stands.
+    An outcome proves that. An open row only suggests it, if it is from after the damage, and is taken only
+    once the owner is retired and can hand nothing over. But if this ledger has saved the same request, its
+    own task stands.
     """
     if _row_of_same_request(ledger, row) or _was_taken(ledger, row):
         return
     if not row.open and row.end.kind is not OutcomeKind.INDUCT_RETIRED:
         ledger.write(row)
+    elif ledger.owner_is_retired:
+        _take_in_doubt(ledger, row)
     elif epoch > ledger.header.doubt_epoch:
         ledger.write_header(marked_damaged(ledger.header, gap=True).join(LedgerHeader(doubt_epoch=epoch)))
 
@@ -175,13 +190,14 @@ def _row_of_same_request(ledger: Replica, row: Row) -> Row | None:
     return ledger.rows.get(ledger.index.find(parts.barcode, parts.attempt) or "") if parts else None
 
 
-def _note_as_taken(ledger: Replica, sequencer: Sequencer, batch: Salvage) -> bool:
-    """The horizon doesn't show that a task was pruned if it is offered with a serial that is ahead. So the
-    ledger keeps the digests of such tasks on pages. True when those are committed."""
+def _note_as_taken(ledger: Replica, sequencer: Sequencer, batch: Salvage, fork: Abandonment | None) -> bool:
+    """The horizon doesn't show that a task was pruned if it is offered with a serial that is ahead, or from
+    after a fork. So the ledger keeps the digests of such tasks on pages. True when those are committed."""
     pages = []
     for row in batch.rows:
         known = _row_of_same_request(ledger, row)
-        if known and known.serial < row.serial and known.task in ledger.committed:
+        is_since_fork = fork is not None and fork.precedes(row)
+        if known and (known.serial < row.serial or is_since_fork) and known.task in ledger.committed:
             page, digest = _page_and_digest(row)
             pages.append(page)
             if not _was_taken(ledger, row):

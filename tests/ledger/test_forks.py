@@ -1,0 +1,164 @@
+"""Three stations of six are written off behind a cut, and a station with a new disk goes on with them there.
+
+Before the cut heals, the plan changes, or more stations are written off.
+"""
+
+import pytest
+
+from skerry.model.tasks import StatusCode, TaskRequest
+from tests.induct.fake_site import EJECT, HOME, FakeSite
+from tests.ledger.test_changed_sites import cut, retire, site_of
+from tests.ledger.test_saved_retirements import losing_service_states
+
+FAR, NEAR, LEFT = [HOME, HOME + 1, HOME + 2], [HOME + 3, HOME + 4], HOME + 5
+
+
+def write_off(site: FakeSite, stations: list[int]) -> None:
+    for station in stations:
+        assert retire(site, station, NEAR[0], accept_loss=True).code is StatusCode.OK
+    site.run(10)
+
+
+def three_written_off(stations: int = 6, **config: float) -> FakeSite:
+    site = site_of(stations, room_for=max(stations, 9), **config)
+    cut(site, FAR)
+    write_off(site, FAR)
+    return site
+
+
+def save(site: FakeSite, owner: int, barcode: str, *, cancel: bool = True) -> None:
+    assert site.ask(owner, "submit", TaskRequest(barcode, EJECT)).code is StatusCode.SAVED
+    if cancel:
+        assert site.ask(owner, "cancel", barcode).code is StatusCode.OK
+    site.run(2)
+
+
+def fork(site: FakeSite, *, plan: str = "the same") -> None:
+    """`LEFT` gets its new disk. The stations in service have had no chance to form a generation since."""
+    site.crash(LEFT, "empty")
+    site.parted.clear()
+    cut(site, [*FAR, LEFT])
+    site.plan.version += plan != "the same"
+    site.plan.hosts_since += plan == "other hosts"
+    site.start(LEFT)
+    site.run(10)
+
+
+def heal(site: FakeSite) -> None:
+    site.parted.clear()
+    site.run(60)
+
+
+def read(site: FakeSite, owner: int, barcode: str) -> str:
+    answer = site.ask(NEAR[0], "read", owner, barcode)
+    return answer.status.state.value if answer.status else answer.code.name
+
+
+def phases(site: FakeSite, stations: list[int]) -> set[str]:
+    return {site.get(station, "health").phase for station in stations}
+
+
+@pytest.mark.parametrize("plan", ["the same", "another floor", "other hosts"])
+@pytest.mark.parametrize("then", ["nothing", "a new disk", "restarts", "news comes late"])
+def test_neither_side_loses_a_task_under_any_plan(plan: str, then: str) -> None:
+    site = three_written_off()
+    save(site, NEAR[0], "near")
+    save(site, LEFT, "before")
+    fork(site, plan=plan)
+    save(site, LEFT, "far")
+    if then == "a new disk":
+        site.crash(LEFT, "empty", for_s=5)
+    for station in NEAR if then in ("restarts", "news comes late") else ():
+        site.restart(station)
+    if then == "news comes late":
+        site.parted.clear()
+        with losing_service_states():
+            site.restart(LEFT)
+            site.run(5)
+    heal(site)
+    told = read(site, NEAR[0], "near"), read(site, LEFT, "before"), read(site, LEFT, "far")
+    assert told == ("cancelled",) * 3
+    assert phases(site, [*NEAR, LEFT]) == {"serving"}
+
+
+def test_nor_where_the_ledgers_have_moved_to_other_stations() -> None:
+    site = three_written_off(9)
+    fork(site, plan="another floor")
+    save(site, NEAR[0], "near")
+    save(site, HOME + 8, "moved")
+    for station in site.inducts[3:]:
+        site.restart(station)
+    heal(site)
+    assert (read(site, NEAR[0], "near"), read(site, HOME + 8, "moved")) == ("cancelled",) * 2
+    assert phases(site, site.inducts[3:]) == {"serving"}
+
+
+@pytest.mark.parametrize("plan", ["the same", "other hosts"])
+@pytest.mark.parametrize("also", [[], [NEAR[1]]])
+def test_what_the_new_disk_saved_is_taken_back_though_its_station_is_written_off_too(
+    plan: str, also: list[int]
+) -> None:
+    site = three_written_off()
+    for station in NEAR[:1] * 3:
+        site.restart(station)
+        site.run(3)
+    fork(site, plan=plan)
+    save(site, LEFT, "cancelled")
+    save(site, LEFT, "open", cancel=False)
+    for station in also:
+        site.crash(station)
+    write_off(site, [LEFT, *also])
+    heal(site)
+    assert (read(site, LEFT, "cancelled"), read(site, LEFT, "open")) == ("cancelled", "undeliverable")
+    assert phases(site, NEAR[:1]) == {"serving"}
+    if not also:
+        assert read(site, LEFT, "other") == "NOT_FOUND"
+
+
+def test_a_task_of_that_station_does_not_replace_one_that_it_saved_on_this_side() -> None:
+    site = three_written_off()
+    save(site, LEFT, "p")
+    saved = site.ask(NEAR[0], "read", LEFT, "p").status
+    fork(site)
+    save(site, LEFT, "p", cancel=False)
+    write_off(site, [LEFT])
+    heal(site)
+    assert site.ask(NEAR[0], "read", LEFT, "p").status == saved
+
+
+@pytest.mark.parametrize("written_off", [False, True])
+def test_a_task_is_taken_back_once_though_this_side_has_pruned_later_numbers(written_off: bool) -> None:
+    site = three_written_off(retention_s=90.0)
+    fork(site)
+    save(site, LEFT, "far")
+    site.crash(LEFT, "empty")
+    site.parted.clear()
+    cut(site, FAR)
+    for _ in range(3):
+        site.restart(LEFT)
+        site.run(10)
+    save(site, LEFT, "near")
+    site.run(150)
+    assert read(site, LEFT, "near") == "NOT_FOUND"
+    if written_off:
+        site.crash(LEFT)
+        write_off(site, [LEFT])
+    heal(site)
+    assert read(site, LEFT, "far") == "cancelled"
+    site.run(150)
+    site.restart(HOME)
+    site.run(30)
+    assert read(site, LEFT, "far") == "NOT_FOUND"
+
+
+@pytest.mark.parametrize("plan_changes", [False, True])
+def test_two_write_offs_without_a_fork_mark_no_ledger(plan_changes: bool) -> None:
+    site = three_written_off()
+    site.plan.version += plan_changes
+    site.restart(LEFT, "empty")
+    site.run(10)
+    save(site, LEFT, "p")
+    cut(site, [LEFT])
+    write_off(site, [LEFT])
+    heal(site)
+    assert not any(one.header.doubt_epoch for one in site.nodes[NEAR[0]]._ledgers.replicas.values())
