@@ -7,7 +7,7 @@ import pytest
 
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
-from tests.ledger.test_changed_sites import cut, retire, site_of
+from tests.ledger.test_changed_sites import cut, grow, retire, site_of
 from tests.ledger.test_saved_retirements import losing_service_states
 
 FAR, NEAR, LEFT = [HOME, HOME + 1, HOME + 2], [HOME + 3, HOME + 4], HOME + 5
@@ -162,3 +162,26 @@ def test_two_write_offs_without_a_fork_mark_no_ledger(plan_changes: bool) -> Non
     write_off(site, [LEFT])
     heal(site)
     assert not any(one.header.doubt_epoch for one in site.nodes[NEAR[0]]._ledgers.replicas.values())
+
+
+def test_a_write_off_at_a_station_with_an_old_plan_does_not_outrank_the_ledger_of_the_grown_site() -> None:
+    site = site_of(3, room_for=8)
+    site.back_up()
+    small = site.config
+    site.plan.version = site.plan.hosts_since = 1
+    grow(site, 5)
+    save(site, HOME, "p")
+    for station in FAR:
+        site.crash(station, "old")
+    cut(site, [HOME])
+    grown, site.config = site.config, small
+    site.plan.version = site.plan.hosts_since = 0
+    site.start(HOME)
+    for station in FAR[1:]:
+        assert retire(site, station, HOME, accept_loss=True).code is StatusCode.OK
+    site.run(10)
+    site.config = grown
+    site.plan.version = site.plan.hosts_since = 1
+    site.restart(HOME)
+    heal(site)
+    assert read(site, HOME, "p") == "cancelled"
