@@ -17,7 +17,7 @@ Each write-off that a proposer knows of moves its ballot into a higher range of 
 Ballots jump. No format changes.
 
 ## What was tried and failed
-Nothing failed. By reading, the far side still outranks the near one if it has a later plan or knows of as many write-offs, or if the ledger has used up a whole range under one plan. None of these was tried.
+Nothing failed. By reading, the far side still outranks the near one if it has a later plan or knows of as many write-offs, or if the ledger has used up a whole range under one plan. None of these was tried. The first became [bug 375](375-a-later-plan-lifts-a-fork.md).
 `generations.pml` could not have found this, since its written-off stations are switched off.
 
 ## Attempt to break it

@@ -32,4 +32,6 @@ That also mends a case that nobody had listed: the *owner* is among the three, a
 
 **Cost.** New fields in the header and in `Salvage`. A written-off station's key can mark any ledger that has abandoned a generation, but no other. A cut in the middle of a change of generation can look the same, and mark a ledger that lacks nothing.
 
-**What is left** is [bug 6](06-stations-written-off-behind-a-cut.md): until the cut heals, the other side knows nothing of such a task, and says 404. The header notes only the latest abandonment, as it does only the latest gap.
+**What is left** is [bug 6](06-stations-written-off-behind-a-cut.md): until the cut heals, the other side knows nothing of such a task, and says 404.
+
+A tester then broke this fix with a later plan ([375](375-a-later-plan-lifts-a-fork.md)) and a second write-off ([376](376-a-second-write-off-hides-a-fork.md)). The note has moved from the header to a page.

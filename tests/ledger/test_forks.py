@@ -59,7 +59,7 @@ def phases(site: FakeSite, stations: list[int]) -> set[str]:
 
 
 @pytest.mark.parametrize("plan", ["the same", "another floor", "other hosts"])
-@pytest.mark.parametrize("then", ["nothing", "a new disk", "restarts", "news comes late"])
+@pytest.mark.parametrize("then", ["nothing", "a new disk", "restarts", "late news", "restarts, late news"])
 def test_neither_side_loses_a_task_under_any_plan(plan: str, then: str) -> None:
     site = three_written_off()
     save(site, NEAR[0], "near")
@@ -68,13 +68,14 @@ def test_neither_side_loses_a_task_under_any_plan(plan: str, then: str) -> None:
     save(site, LEFT, "far")
     if then == "a new disk":
         site.crash(LEFT, "empty", for_s=5)
-    for station in NEAR if then in ("restarts", "news comes late") else ():
+    for station in NEAR if "restarts" in then else ():
         site.restart(station)
-    if then == "news comes late":
+    if "late news" in then:  # `LEFT` hears of the other side's generation before it hears of the write-offs
         site.parted.clear()
         with losing_service_states():
-            site.restart(LEFT)
-            site.run(5)
+            for _ in range(2):
+                site.restart(LEFT)
+                site.run(5)
     heal(site)
     told = read(site, NEAR[0], "near"), read(site, LEFT, "before"), read(site, LEFT, "far")
     assert told == ("cancelled",) * 3
@@ -182,6 +183,7 @@ def test_a_write_off_at_a_station_with_an_old_plan_does_not_outrank_the_ledger_o
     site.run(10)
     site.config = grown
     site.plan.version = site.plan.hosts_since = 1
-    site.restart(HOME)
+    for station in (HOME, *site.inducts[3:]):
+        site.restart(station)
     heal(site)
     assert read(site, HOME, "p") == "cancelled"
