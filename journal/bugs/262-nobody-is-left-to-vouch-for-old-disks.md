@@ -31,3 +31,4 @@ that is older than the plan's `hosts_since`, and whose members have all restarte
 **Tests.** The three after the first in `tests/ledger/test_changed_sites.py`. Two fail without the fix at every size, and the third shows that a ledger which has really shrunk raises no alarm.
 
 **Cost.** A new field in the replica's metadata. A shrunken ledger says `lost` though it lacks nothing if it has formed no generation since the write-off under this release, and all its members then restart with a plan that changes the hosts.
+That was [bug 374](374-lost-after-a-change-of-hosts.md), and is fixed.

@@ -39,13 +39,13 @@ Seed 240 is in the fixed sample of `tests/fuzz/test_backup_operator.py`. For a w
 It is no witness, of the site's size or of its API tokens, until an induct station has vouched for its plan. A disk of an earlier release has no mark, and so counts as before.
 A station vouches once it has recovered its ledger. It also does if nobody knows of its ledger, and then founds that only when most eject stations have dropped their marks. So a power cut in a site's first seconds needs no operator.
 
-**What is left.** If the first induct stations are emptied too, and have their first plan file, the site is just as at its first start, and the argument above holds.
+**What is left.** If the first induct stations are emptied too, and have their first plan file, the site is just as at its first start, and the argument above holds. So it does if they are emptied and the eject stations are restored.
 Likewise an emptied station vouches if the restored ones' backups are from before it first ran.
 
 **Tests.** The four before the expected failure in `tests/site_plan/test_grown_sites.py`. The first and third fail without the fix.
 A test in `tests/runtime/test_revoked_tokens.py` had let empty disks stand for old ones, and now runs the site first to make those.
 
-**Cost.** A small site needs `confirm-plan`, once, if half of its eject stations got new disks or were added while no induct station served. That includes a stopped site that gets its second chute.
+**Cost.** A small site needs `confirm-plan`, once, if half of its eject stations got new disks or were added while no induct station served. That included a stopped site that got its second chute, and was [bug 373](373-a-small-site-waits-for-ever.md), which has narrowed this cost.
 The checker excuses a 503 during that wait, and `tests/checker/test_undeliverable.py` holds it to no more. At first it took a mirror that was waiting too for one that served, as seed 730357 showed with no late copies. A first start on one or two hosts takes one more round trip and one sync at the eject stations.
 
 The new messages changed the history of seed 298, which alone of 100 had caught a planted bug that revives a token. The fuzzer's operator now tries to bring back every token that it revokes, and 11 of the same 100 seeds catch it.

@@ -7,7 +7,7 @@ import shutil
 from functools import partial
 from random import Random
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 import tomlkit
@@ -275,6 +275,17 @@ def test_a_token_s_revocation_is_not_done_while_a_station_could_believe_the_old_
         assert (status, f"may work until {silent} " in said) == (3, True)
     del station.hear
     assert site.run("plan", "apply", "--yes")[0] == 0
+
+
+def test_on_one_host_a_revocation_is_not_done_while_one_eject_station_of_two_lacks_it(site):
+    """The other may come back with an empty disk, and a restored induct station then goes by this one."""
+    site.run("plan", "add", "eject", "--at", "1", "1")
+    wires = {int(member.wire.partition(":")[2]) for member in site.members.values()}
+    sock = wire_client.socket.socket()
+    with patch.object(sock, "sendto", lambda data, to: to[1] in wires and site.sendto(data, to)):
+        assert site.run("plan", "apply", "--yes")[0] == 0
+        status, said = site.revoke()
+    assert (status, "may work until eject-1 " in said) == (3, True)
 
 
 def test_a_robot_s_revocation_is_not_done_while_an_induct_station_could_load_it(site):

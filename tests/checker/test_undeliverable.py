@@ -25,6 +25,7 @@ from skerry_testbed.history.events import (
     Submit,
     Up,
 )
+from skerry_testbed.world.scenario import DiskFate
 from tests.checker.story import EJECT, FOUR_STATIONS, INDUCT, Story
 
 MIRRORS, STRANGER = (INDUCT + 1, INDUCT + 2, INDUCT + 3), INDUCT + 4
@@ -302,6 +303,30 @@ class TestCannotSave:
         assert emptied(59, everybody, hosts="aabc") == NEEDLESS
         confirmations = (Note(station, "plan_confirmed", {"version": 1}, t=66) for station in everybody)
         assert emptied(59, everybody, *confirmations) == NEEDLESS
+
+    def test_on_two_hosts_new_eject_disks_excuse_only_a_wait_that_a_station_has_to_make(self) -> None:
+        def after_a_power_cut(ejects: int, disks: list[DiskFate], *more: Event) -> Broken:
+            named = {name_of(INDUCT + number): host for number, host in enumerate("aabb")}
+            plan = Note(INDUCT, "plan_signed", {"hosts": named}, t=0)
+            setup = replace(FOUR_STATIONS, rows=["EEEE" + "S" * ejects])
+            cut = [event for station in (INDUCT, *MIRRORS, STRANGER) for event in crashed(station, 60, 61)]
+            cut += [event for n, disk in enumerate(disks) for event in crashed(EJECT + n, 59, 60, disk)]
+            return refused(plan, *cut, *more, setup=setup)
+
+        def added_to(first: int, ejects: int) -> list[Event]:
+            return [
+                Note(station, "plan_held", {"ejects": [name_of(EJECT + n) for n in range(count)]}, t=t)
+                for station in (INDUCT, *MIRRORS, STRANGER)
+                for t, count in ((0, first), (61, ejects))
+            ]
+
+        assert after_a_power_cut(1, ["old"]) == NEEDLESS
+        assert not after_a_power_cut(1, ["old"], Note(EJECT, "disk_is_new", {}, t=60))
+        assert after_a_power_cut(2, ["empty"]) == NEEDLESS
+        assert not after_a_power_cut(2, ["empty"], *crashed(EJECT + 1, 50, 900))
+        assert not after_a_power_cut(2, ["empty"] * 2) and not after_a_power_cut(3, ["empty"] * 2)
+        assert after_a_power_cut(4, [], *added_to(1, 4)) == NEEDLESS
+        assert not after_a_power_cut(4, ["empty"], *added_to(1, 4))
 
     def test_on_two_hosts_a_new_station_waits_while_half_of_its_plans_eject_stations_are_away(self) -> None:
         def on(hosts: str, *more: Event) -> Broken:

@@ -1,10 +1,13 @@
 """Old disks from before a site changed, and retirements by an operator who sees only part of it."""
 
 from functools import partial
+from unittest.mock import patch
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
+from skerry.ledger.generation_proposer import Proposer
 from skerry.model.ledger_rows import ServiceMode
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Protection
@@ -34,6 +37,13 @@ def retire(site: FakeSite, station: NodeId, at: NodeId = HOME, *, accept_loss: b
 
 def cut(site: FakeSite, far: list[NodeId]) -> None:
     site.parted |= {frozenset((one, other)) for one in far for other in site.inducts if other not in far}
+
+
+def as_an_earlier_release_wrote(key: str, value: bytes) -> bytes:
+    if not key.removesuffix("/").isdecimal():
+        return value
+    metadata = msgpack.decode(value)
+    return msgpack.encode({field: metadata[field] for field in metadata.keys() - {"write_offs_served"}})
 
 
 def old_disks_wait_and_then_catch_up(site: FakeSite, old: list[NodeId], ahead: list[NodeId]) -> None:
@@ -140,6 +150,62 @@ class TestOldDisks:
         site.plan.version = site.plan.hosts_since = 1
         site.run(10)
         assert site.submit("p") is StatusCode.SAVED
+
+    @pytest.mark.parametrize("story", ["two on one host", "it never ran", "it was retired first"])
+    def test_nor_is_one_that_has_served_since_a_write_off_which_formed_no_generation(
+        self, story: str
+    ) -> None:
+        first = [HOME, HOME + 1, HOME + 2]
+        if story == "it never ran":
+            site = site_of(3, room_for=4)
+            site.inducts.append(HOME + 3)
+            site.replan("abcd")
+            for station in first:
+                site.restart(station)
+                site.run(5)
+        else:
+            site = FakeSite(5, robots=0, hosts="abcdd") if story == "two on one host" else FakeSite(4, 0)
+            site.run(5)
+        for station in site.inducts[3:]:
+            site.crash(station)
+        for station in site.inducts[3:]:
+            for accept_loss in (False, True) if story == "it was retired first" else (True,):
+                assert retire(site, station, accept_loss=accept_loss).code is StatusCode.OK
+                site.run(10)
+        assert site.submit("p") is StatusCode.SAVED
+        for station in first:
+            site.crash(station, for_s=1)
+        site.plan.version = site.plan.hosts_since = 1
+        site.run(10)
+        assert (site.submit("q"), site.counts["ledger_damaged"]) == (StatusCode.SAVED, 0)
+
+    @pytest.mark.parametrize("restored", [False, True])
+    def test_on_disks_of_an_earlier_release_only_a_write_off_that_is_news_counts(
+        self, restored: bool
+    ) -> None:
+        """That release's ballots and disks don't say which write-offs a ledger has served with."""
+        with patch.object(Proposer, "_lowest_number", return_value=0):
+            site = site_of(2 if restored else 3, room_for=3)
+            if not restored:
+                site.crash(HOME + 2)
+                assert retire(site, HOME + 2, accept_loss=True).code is StatusCode.OK
+                site.run(10)
+        site.back_up()
+        for hardware in site.hardware.values():
+            hardware.backup = {key: as_an_earlier_release_wrote(key, v) for key, v in hardware.backup.items()}
+        site.plan.version = site.plan.hosts_since = 1
+        if restored:
+            grow(site, 1)
+            assert site.submit("p") is StatusCode.SAVED
+            site.crash(HOME + 2)
+        site.crash(HOME, "old", 0.1)
+        site.crash(HOME + 1, "old", 30)
+        site.run(5)
+        if restored:
+            assert retire(site, HOME + 2, accept_loss=True).code is StatusCode.OK
+            site.restart(HOME)
+        site.run(40)
+        assert site.get(HOME, "health").phase == ("lost" if restored else "serving")
 
     @pytest.mark.parametrize("size", [3, 4])
     def test_a_proposal_for_a_generation_that_is_long_past_holds_up_no_recovery(self, size: int) -> None:

@@ -1,7 +1,10 @@
 """A site grows from one host, and its first station comes back with the plan file from before that."""
 
+from unittest.mock import Mock, patch
+
 import pytest
 
+from skerry.model.ports import DISK_NEW
 from skerry.model.requests import Protection
 from skerry.model.tasks import StatusCode
 from skerry_testbed.world.scenario import FaultSpec
@@ -81,10 +84,10 @@ def test_an_old_disk_waits_for_the_eject_stations_however_long_they_are_silent()
 
 def test_one_eject_station_of_two_that_has_the_old_plan_too_is_no_proof():
     site = GrowingSite(2)
-    site.stop(EJECT, for_s=20)
-    site.grow(unknown_to=[EJECT])
+    site.grow()
     site.save_and_cancel()
     site.stop(OTHER_EJECT, *ADDED, for_s=40)
+    site.restore(EJECT)
     site.replace_with_a_spare(HOME)
     site.run(25)
     assert site.deployment.plan_of(EJECT) == site.plans[0]
@@ -105,11 +108,9 @@ def test_eject_stations_beyond_the_32nd_are_asked_and_count():
     assert not site.health().ready
 
 
-@pytest.mark.parametrize("added_with_it", [(), ("eject-1", "eject-2")])
-def test_a_ledger_stays_until_half_of_the_earlier_eject_stations_know_of_the_growth(
-    added_with_it,
-):
-    site = GrowingSite(1 + len(added_with_it), *added_with_it)
+@pytest.mark.parametrize(("ejects", "added_with_it"), [(1, ()), (2, ()), (3, ("eject-1", "eject-2"))])
+def test_a_ledger_stays_until_most_of_the_earlier_eject_stations_know_of_the_growth(ejects, added_with_it):
+    site = GrowingSite(ejects, *added_with_it)
     site.stop(EJECT, for_s=20)
     site.grow(unknown_to=[EJECT])
     health = site.health()
@@ -194,6 +195,103 @@ def test_a_lone_station_that_starts_beside_an_empty_eject_station_needs_an_opera
     assert not site.station().plan_confirmation.confirmed, "it believes tokens that may have been revoked"
     assert site.confirm_plan(site.plans[0].version) is StatusCode.OK
     site.run(1)
+    site.stop(HOME, EJECT, for_s=0.01)
+    site.run(2)
+    assert site.health().ready
+
+
+def test_a_small_site_serves_after_a_power_cut_that_empties_one_eject_station_of_two():
+    site = GrowingSite(2)
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+    site.stop(HOME, EJECT, for_s=1)
+    site.replace_with_a_spare(OTHER_EJECT)
+    site.run(4)
+    assert site.read("P").code is StatusCode.OK and site.station().plan_confirmation.confirmed
+
+
+@pytest.mark.parametrize("added", [["eject-1"], ["eject-1", "eject-2", "eject-3"]])
+def test_a_small_site_serves_after_eject_stations_were_added_while_it_was_stopped(added):
+    site = GrowingSite(1 + len(added), *added)
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+    site.stop(HOME, EJECT, for_s=1)
+    site.apply("induct-1", "induct-2")
+    site.run(5)
+    assert site.read("P").code is StatusCode.OK and site.station().plan_confirmation.confirmed
+
+
+def test_an_emptied_eject_station_of_two_hides_no_growth_while_the_other_is_off():
+    site = GrowingSite(2)
+    site.grow()
+    site.save_and_cancel()
+    site.stop(EJECT, *ADDED, for_s=40)
+    site.stop(HOME, for_s=1)
+    site.simulation.fleet.disks[HOME], site.machines[HOME].plan_file = site.backups[HOME], site.plans[0]
+    site.replace_with_a_spare(OTHER_EJECT)
+    site.run(25)
+    assert site.read("P").code is StatusCode.UNAVAILABLE, "it went on alone"
+    site.run(25)
+    assert site.read("P").status.state == "cancelled"
+
+
+def test_two_emptied_eject_stations_of_three_hide_no_growth_that_the_third_missed():
+    site = GrowingSite(3)
+    site.stop(EJECT, for_s=20)
+    site.grow(unknown_to=[EJECT])
+    site.save_and_cancel()
+    site.stop(*ADDED, for_s=40)
+    site.stop(HOME, for_s=1)
+    site.simulation.fleet.disks[HOME], site.machines[HOME].plan_file = site.backups[HOME], site.plans[0]
+    for eject in site.ejects[1:]:
+        site.replace_with_a_spare(eject)
+    site.run(25)
+    assert site.read("P").code is StatusCode.UNAVAILABLE, "it went on alone"
+    site.run(25)
+    assert site.read("P").status.state == "cancelled"
+
+
+def back_on_the_second_plan(*, grew_again):
+    """A site has grown from one host to two. Its first station is restored to before that, and its eject
+    station is emptied. If it `grew_again`, the second station is restored too, and the later ones are off."""
+    later = [f"induct-{number}" for number in range(2, 6)]
+    site = Site("E" + "." * 40 + "EEEEE.S", "induct-1", *later, toml="radio.range_m = 0.5")
+    simulation, disks = site.simulation, site.simulation.fleet.disks
+    simulation.inject(FaultSpec(kind="crash"), [0])
+    backups = {HOME: disks[HOME].copy(HOME)}
+    site.apply(*later)
+    site.run(10)
+    if grew_again:
+        backups[HOME + 1] = disks[HOME + 1].copy(HOME + 1)
+        site.apply()
+        site.run(15)
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+    simulation.inject(FaultSpec(kind="crash"), [HOME + number for number in range(2, 6)])
+    simulation.inject(FaultSpec(kind="crash", for_s=1), [HOME, HOME + 1])
+    for (node, backup), plan in zip(backups.items(), site.plans, strict=False):
+        disks[node], site.machines[node].plan_file = backup, plan
+    site.replace_with_a_spare(EJECT)
+    site.run(20)
+    assert {site.deployment.plan_of(node).version for node in (HOME, HOME + 1, EJECT)} == {2}
+    return site
+
+
+def test_two_restored_stations_that_agree_on_a_plan_do_not_vouch_for_it():
+    assert back_on_the_second_plan(grew_again=True).read("P").code is StatusCode.UNAVAILABLE
+
+
+@known_issue(373, "its nodes can't tell it from the story before this one")
+def test_a_small_site_serves_after_a_power_cut_that_empties_its_only_eject_station():
+    answer = back_on_the_second_plan(grew_again=False).read("P")
+    expect(answer.code is StatusCode.OK, answer.detail)
+
+
+def test_a_vouch_that_the_disk_refused_is_written_once_the_disk_works():
+    site = GrowingSite(1)
+    site.replace_with_a_spare(EJECT)
+    disk = site.simulation.fleet.disks[EJECT]
+    with patch.object(disk, "_failpoints", Mock(**{"commit.return_value": "failed"})):
+        site.run(2)
+    assert DISK_NEW in disk.load()
+    site.run(2)
     site.stop(HOME, EJECT, for_s=0.01)
     site.run(2)
     assert site.health().ready

@@ -95,3 +95,12 @@ def test_no_entry_reaches_a_failing_disk_before_the_label_and_the_plan():
     disk.commit({"row": b"1"})
     reopened = LabelledDisk(table, FIRST.site, ME)
     assert (reopened.plan, reopened.load()) == (SECOND, {"row": b"1", DISK_NEW: b""})
+
+
+def test_a_mark_that_has_not_reached_a_failing_disk_can_be_deleted():
+    table = Table()
+    table.failing = True
+    disk = LabelledDisk(table, FIRST.site, ME)
+    table.failing = False
+    disk.commit({DISK_NEW: None})
+    assert table.get(DISK_NEW) is None

@@ -26,6 +26,7 @@ REPORTS_A_ROBOT = 4  # a robot remembers no more drops than this
 _UNDECIDED_KEPT_S = 3600.0  # longer than a ledger waits for a carrier, even through an emergency stop
 _FIRST_RETRY_S = 0.15
 _LAST_RETRY_S = 5.0
+_WRITE_VOUCH_AGAIN_S = 0.5
 _INCARNATIONS_KEY = "lives"
 _INCARNATIONS_KEPT = 8
 _EVERY_REQUEST = 1 << 62
@@ -71,6 +72,7 @@ class ReceiptStore:
         self._earlier_incarnations: tuple[int, ...] = ()
         self._recorded = False
         self.disk_is_new = False
+        self._write_vouch_at = -inf
         self._unwritten: dict[str, bytes | None] = {}
         self._entries = {entry.label: entry for entry in self._load()}
         self.uncommitted = {
@@ -173,7 +175,20 @@ class ReceiptStore:
             pruned = True
         if pruned and not self._expiry:  # otherwise a later write takes the deletions along
             self._write()
-        return min([prune_at, *(uncommitted.due for uncommitted in self.uncommitted.values())])
+        return min(
+            [
+                prune_at,
+                self._write_vouch_again(now),
+                *(uncommitted.due for uncommitted in self.uncommitted.values()),
+            ]
+        )
+
+    def _write_vouch_again(self, now: float) -> float:
+        """If the disk has refused it, the station would be no witness after its next start."""
+        if DISK_NEW in self._unwritten and now >= self._write_vouch_at:
+            self._write_vouch_at = now + _WRITE_VOUCH_AGAIN_S
+            self._write()
+        return self._write_vouch_at if DISK_NEW in self._unwritten else inf
 
     def _reports(self) -> dict[Label, NodeId]:
         return {label: one.robot for label, one in self.uncommitted.items() if self[label].reported_by_robot}
@@ -217,6 +232,7 @@ class ReceiptStore:
                     self._earlier_incarnations = msgpack.decode(value, type=tuple[int, ...])
                 elif key == DISK_NEW:
                     self.disk_is_new = True
+                    self._recorder.event("disk_is_new")
                 else:
                     yield msgpack.decode(value, type=ReceiptEntry)
             except (DecodeError, UnicodeDecodeError):

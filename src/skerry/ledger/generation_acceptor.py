@@ -69,7 +69,13 @@ class Acceptor:
     def promise(self, sender: NodeId, prepare: wired.Prepare, *, recovered: bool) -> None:
         disk = self._storage.metadata
         status = ReplicaStatus(
-            disk.generation, disk.installed, disk.first_promise, recovered, disk.version, self._storage.seen
+            disk.generation,
+            disk.installed,
+            disk.first_promise,
+            recovered,
+            disk.version,
+            self._storage.seen,
+            disk.write_offs_served or 0,
         )
         self._send(sender, wired.Promise(self._owner, prepare.ballot, prepare.confirming, status))
 

@@ -126,15 +126,23 @@ class LocalReplicas:
         if not stations <= self._env.written_off:
             self._env.written_off.update(stations)
             for replica in self._replicas.values():
-                replica.on_retired()
+                replica.on_written_off()
+
+    def note_write_offs_on_disk(self) -> None:
+        """Call it at the start, once `write_off` has been given those that the disk knows of."""
+        for storage in self._storages.values():
+            metadata = storage.metadata
+            if metadata.write_offs_served is None and metadata.installed != NO_BALLOT:
+                storage.serve_with(len(self._env.written_off))  # an earlier release kept no such note
+                storage.flush()
 
     def on_salvage(self, sender: NodeId, owner: NodeId) -> None:
         """A former replica offers its rows. If the ledger has none left in service, it has to begin again."""
         if self._env.inherits(owner, former := Generation(NO_BALLOT, (sender,))):
             (self._replicas.get(owner) or self._open(owner, {})).allow_inheriting(former)
 
-    def on_heard(self, station: NodeId) -> None:
-        if self._env.plan_witnesses.on_heard(station):
+    def on_heard(self, station: NodeId, *, disk_is_new: bool) -> None:
+        if self._env.plan_witnesses.on_heard(station, disk_is_new=disk_is_new):
             self._consider_founding()
 
     def confirm_plan(self) -> None:

@@ -15,7 +15,7 @@
 A station that lacks the evidence waits for it, however long that takes, and says for whom.
 """
 
-from collections.abc import Collection, Mapping, Set
+from collections.abc import Collection, Iterable, Mapping, Set
 from itertools import islice
 
 from skerry.ledger.placement import ENOUGH_REPLICAS, Hosts, Placement
@@ -51,16 +51,23 @@ def witnesses_among(
     return statuses.keys() - (empty | lost_disks(generation, statuses)).difference(planned)
 
 
+def ejects_by_plan(ejects: Collection[NodeId], counts: Iterable[int]) -> list[set[NodeId]]:
+    """For each plan that had named so many eject stations, those that are left, if any is."""
+    groups = ({eject for eject in ejects if number_of(eject) < count} for count in counts)  # numbered in turn
+    return [group for group in groups if group]
+
+
 class PlanWitnesses:
     """The eject stations, as witnesses that this station's plan is not from before the site grew.
 
     On one or two hosts, all the disks and plan files may be from that time, and nothing on them shows it.
     So such a station starts only once more than half of its plan's eject stations have been heard, and a
-    ledger leaves such hosts only once half of every earlier plan's have. Whoever is heard holds the same
-    plan. The two sets share an eject station, which gives an old station the newer plan instead of an answer.
+    ledger leaves such hosts only once more than half of every earlier plan's have. Whoever is heard holds the
+    same plan. The sets share an eject station, which gives an old station the newer plan and no answer.
 
-    An eject station on a new disk may have lost that plan. So it does not count as heard until an induct
-    station has vouched for the plan that it has now (`LocalReplicas.can_vouch`).
+    An eject station on a new disk may have lost that plan. So it is no witness until an induct station has
+    vouched for the plan that it has now (`LocalReplicas.can_vouch`). A start also needs witnesses that make
+    up half of the eject stations of its plan, or of any earlier one. One of them would know of a growth.
     """
 
     def __init__(self, context: NodeContext, wire: Wire, placement: Placement, retired: Set[NodeId]) -> None:
@@ -72,14 +79,19 @@ class PlanWitnesses:
         self.on_plan()
 
     def on_plan(self) -> None:
-        self._unheard = dict.fromkeys(self._context.floor.eject_ids)  # the next to be asked first
+        self._unheard = dict.fromkeys(self._context.floor.eject_ids)  # as witnesses; the next to ask is first
+        self._on_new_disks: set[NodeId] = set()  # they have answered, but not as witnesses
         self.confirmed_by_operator = False
 
-    def on_heard(self, node: NodeId) -> bool:
-        """True if that is news."""
-        is_news = node in self._unheard
-        self._unheard.pop(node, None)
-        return is_news
+    def on_heard(self, node: NodeId, *, disk_is_new: bool) -> bool:
+        """True if it had not been heard as a witness."""
+        if node not in self._unheard:
+            return False
+        if disk_is_new:
+            self._on_new_disks.add(node)
+        else:
+            del self._unheard[node]
+        return True
 
     def ask(self) -> None:
         for eject in list(islice(self._unheard, _PINGS_AT_ONCE)):
@@ -93,8 +105,12 @@ class PlanWitnesses:
         return self._listen_until
 
     def awaited_to_start(self) -> list[NodeId]:
-        too_few_heard = 2 * len(self._unheard) >= len(self._context.floor.eject_ids)
-        return sorted(self._unheard) if too_few_heard and self._are_needed() else []
+        if not (self._unheard and self._are_needed()):
+            return []
+        ejects, unheard = set(self._context.floor.eject_ids), self._unheard.keys()
+        most_answer = 2 * len(unheard - self._on_new_disks) < len(ejects)
+        half_know = any(2 * len(unheard & group) <= len(group) for group in (ejects, *self._earlier_ejects()))
+        return [] if most_answer and half_know else sorted(unheard)
 
     def awaited_to_move(self, current: Collection[NodeId], wanted: Collection[NodeId]) -> list[NodeId]:
         """Replicas that share a host may be from such a site too, if the growth has moved some of them."""
@@ -102,11 +118,13 @@ class PlanWitnesses:
         is_spread = len(hosts) > LOST_DISKS_BORNE and len(set(hosts)) == len(hosts)
         if is_spread or set(wanted) <= set(current):
             return []
-        for count in self._context.plan_port.earlier_eject_counts:  # stations are numbered in turn
-            ejects = [eject for eject in self._context.floor.eject_ids if number_of(eject) < count]
-            if 2 * len(unheard := self._unheard.keys() & ejects) > len(ejects):
+        for ejects in self._earlier_ejects():
+            if 2 * len(unheard := self._unheard.keys() & ejects) >= len(ejects):
                 return sorted(unheard)
         return []
+
+    def _earlier_ejects(self) -> list[set[NodeId]]:
+        return ejects_by_plan(self._context.floor.eject_ids, self._context.plan_port.earlier_eject_counts)
 
     def _are_needed(self) -> bool:
         if self.confirmed_by_operator or not self._context.plan_port.can_change:

@@ -72,7 +72,7 @@ class LabelledDisk:
         return {key: value for key, value in stored.items() if key not in own}
 
     def commit(self, changes: Mapping[str, bytes | None]) -> None:
-        self._disk.commit({**changes, **self._unwritten} if self._unwritten else changes)
+        self._disk.commit({**self._unwritten, **changes} if self._unwritten else changes)
         self._unwritten = {}
 
     def is_writable(self) -> bool:

@@ -55,6 +55,7 @@ class ReplicaStatus(Struct, frozen=True, array_like=True):
     recovered: bool  # it has installed a generation since it started, so its disk is certainly not old
     version: DiskVersion
     seen: dict[NodeId, DiskVersion]  # of the other replicas
+    write_offs_served: int = 0  # how many it knew of when it last worked in a generation
 
 
 Position = tuple[int, int]

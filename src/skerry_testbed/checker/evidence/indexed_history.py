@@ -107,6 +107,15 @@ class Evidence:
         return times
 
     @cached_property
+    def starts_on_new_disks(self) -> dict[NodeId, list[float]]:
+        """For each eject station, when it started on a disk whose plan had not been vouched for."""
+        times: dict[NodeId, list[float]] = {}
+        for note in self.history.of(Note):
+            if note.what == "disk_is_new":
+                times.setdefault(note.node, []).append(note.t)
+        return times
+
+    @cached_property
     def replanned(self) -> bool:
         """An operator has changed the site's stations or hosts, so they are not those of the setup."""
         return any(note.what == "replanned" for note in self.history.of(Note))

@@ -59,6 +59,7 @@ class Quorums:
         self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
         self._signed_plans, self._ejects = evidence.plans, evidence.floor.eject_ids if evidence.floor else ()
         self._ejects_in_plan, self._confirmations = evidence.ejects_in_plan, evidence.plan_confirmations
+        self._starts_on_new_disks = evidence.starts_on_new_disks
         self._mirrors_at = partial(evidence.planned_mirrors, induct)
         self._checking_plan = cache(self._find_plan_checks)
         self._catching_up = cache(self._find_catching_up)
@@ -109,17 +110,26 @@ class Quorums:
     def _find_plan_checks(self, station: NodeId) -> list[Span]:
         """On one or two hosts, a station that starts waits until it has reached most of its plan's eject
         stations, or an operator has confirmed that plan. A new plan meanwhile makes it ask again.
-        An eject station on a new disk counts only once its plan has been vouched for."""
+        Half of the eject stations of that plan, or of an earlier one, must also have been vouched for."""
         held = self._ejects_in_plan.get(station) or [(0.0, list(self._ejects))]
         crashes = (outage for outage in self._outages.of(station) if outage.kind == "crash")
         starts = [held[0][0], *(crash.end for crash in crashes)] if self._signed_plans else []
 
-        def unconfirmed(t: float, away: set[NodeId]) -> bool:
+        def asked(t: float) -> list[NodeId]:
+            """The eject stations whose word it needs, if it needs any."""
             hosts = next((hosts for since, hosts in reversed(self._signed_plans) if since <= t), {})
             since, ejects = next((plan for plan in reversed(held) if plan[0] <= t), held[0])
             few_hosts = len({hosts[node] for node in hosts.keys() - self._granted(t)}) < _HOSTS_KEPT_APART
-            confirmed = any(since <= at <= t for at in confirmations)
-            return few_hosts and not confirmed and 2 * len(away.intersection(ejects)) >= len(ejects)
+            return ejects if few_hosts and not any(since <= at <= t for at in confirmations) else []
+
+        def too_few_answer(t: float, silent: set[NodeId]) -> bool:
+            return bool(ejects := asked(t)) and 2 * len(silent.intersection(ejects)) >= len(ejects)
+
+        def too_few_know(t: float, useless: set[NodeId]) -> bool:
+            plans = (plan for its in self._ejects_in_plan.values() for plan in its)
+            ejects, lasts = asked(t), {max(earlier) for since, earlier in plans if since <= t}
+            groups = [set(ejects), *({eject for eject in ejects if eject <= last} for last in lasts)]
+            return bool(ejects) and all(2 * len(group & useless) > len(group) for group in groups if group)
 
         confirmations = self._confirmations.get(station, [])
         absences = {eject: self._outages.away(eject, [station]) for eject in self._ejects if starts}
@@ -130,8 +140,11 @@ class Quorums:
             asks = [start, *(since for since, _ in held if since > start)]
             waiting = [*waits, (start, math.inf)]
             useless = {e: [*away, *self._unvouched(e, station, waiting)] for e, away in absences.items()}
-            unheard = {eject: [(t, _first_gap(away, t)) for t in asks] for eject, away in useless.items()}
-            return _first_gap(_when(unconfirmed, unheard, changes), start)
+            hindered: list[Span] = []
+            for too_few, spans in ((too_few_answer, absences), (too_few_know, useless)):
+                unheard = {eject: [(t, _first_gap(away, t)) for t in asks] for eject, away in spans.items()}
+                hindered += _when(too_few, unheard, changes)
+            return _first_gap(hindered, start)
 
         waits: list[Span] = []
         for start in starts:
@@ -155,12 +168,16 @@ class Quorums:
         return [(t, min(chance(node, t) for node in stations)) for t in self._new_at(eject, [station])]
 
     def _new_at(self, eject: NodeId, stations: Iterable[NodeId]) -> Iterator[float]:
-        """When it came into their plans, or lost its disk. An old disk may be from when it was new."""
+        """When it came into their plans, or lost its disk. An old disk counts only if the station says that
+        it is from when it was new."""
         for station in stations:
             for (_, before), (t, after) in pairwise(self._ejects_in_plan.get(station, [])):
                 if eject in after and eject not in before:
                     yield t
-        yield from (outage.start for outage in self._outages.of(eject) if outage.disk != "kept")
+        outages = self._outages.of(eject)
+        yield from (outage.start for outage in outages if outage.disk == "empty")
+        restored_s = min((outage.start for outage in outages if outage.disk == "old"), default=math.inf)
+        yield from (t for t in self._starts_on_new_disks.get(eject, []) if t >= restored_s)
 
     @cached_property
     def _founding(self) -> Span:
