@@ -9,7 +9,6 @@ from skerry.ledger.state_transfer import in_batches
 from skerry.model.delivery_times import Times, Vote, join_votes
 from skerry.model.ledger_rows import (
     INCARNATIONS_MAX,
-    Abandonment,
     CarrierStatus,
     LedgerHeader,
     OutcomeKind,
@@ -102,7 +101,7 @@ def test_the_largest_messages_fit() -> None:
         (Vote(count, Times(1e9, 1e9)),) * 8,
         count,
     )
-    header = LedgerHeader(count, big, count, count, count, big, count, Abandonment(big, big, count))
+    header = LedgerHeader(count, big, count, count, count, big, count)
     ballot = Ballot(count, big)
     version = DiskVersion(count, big)
     seen = dict.fromkeys(range(node, node + 10), version)
@@ -127,6 +126,7 @@ def test_a_delivery_wins_a_join_with_every_other_outcome() -> None:
 
 def test_a_permit_that_comes_after_the_outcome_does_not_move_where_the_carrier_was_last_seen() -> None:
     """Bug 372."""
-    row = Row("p", Terms(Kind.EJECT), 1, b"")
+    row = Row("p", Terms(Kind.EJECT), 1, b"", names_carrier_first=True)
     permitted, lost = replace(row, permits=((1, 1),)), replace(row, end=RowOutcome(OutcomeKind.CARRIER_LOST))
     assert permitted.seen_at_eject and not lost.join(permitted).seen_at_eject
+    assert replace(lost.join(permitted), names_carrier_first=False).seen_at_eject  # as it was told, bug 428
