@@ -51,15 +51,16 @@ def test_robots_return_to_a_station_to_which_made_up_robots_were_on_their_way() 
     assert honest.goal == INDUCT, "the robot beside it is bound for a station 190 m away"
 
 
-def test_nothing_that_was_forged_for_a_station_that_is_down_draws_a_robot_there() -> None:
-    """Its parcel has a rank that would pass for fresh for a day."""
+@pytest.mark.parametrize("ahead_s", [86_400, 40])
+def test_nothing_that_was_forged_for_a_station_that_is_down_draws_a_robot_there(ahead_s: int) -> None:
+    """Its parcel has a rank that would pass for fresh for a day, or at a time of the forger's choosing."""
     rig = hall(90, 50, halted=False)
     rig.run(2)
     honest, captured = rig.members[HONEST].participant, rig.members[CAPTURED]
     gossip = captured.participant._gossip
     now_s = gossip.clock.at(captured.now)
     gossip.advertise(StationDemand(OTHER_INDUCT, now_s, 1.0, -100, 255).pack(), now_s)
-    forged = Claim(OTHER_INDUCT, 0, 1, 1, eject=EJECT, rank=int(now_s + 86_400) * TENTHS)
+    forged = Claim(OTHER_INDUCT, 0, 1, 1, eject=EJECT, rank=int(now_s + ahead_s) * TENTHS)
     rig.tasks[forged.task_key] = "made up"
     gossip.publish(forged, now_s)
     rig.run(5)
@@ -132,7 +133,6 @@ def test_so_does_a_robot_that_lacks_two_new_keys() -> None:
     expect(rig.view(1) == rig.view(INDUCT), "it has not heard of the claim")
 
 
-@known_issue(330, "nobody who has the new key believes a bid that is made under the old")
 def test_the_nearest_robot_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it() -> None:
     rig = hall(10, 190)
     for node in (INDUCT, 1):

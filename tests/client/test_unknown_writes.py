@@ -248,3 +248,10 @@ def test_a_stream_that_a_proxy_has_finished_is_not_taken_for_whole(hub, answers)
     answers["induct-0"] = httpx.Response(200, text="retry: 1000\n\n")
     with pytest.raises(Unknown, match="before it had caught up"):
         list(ledger_outcomes(hub.transport, "induct-0", 0, follow=False))
+
+
+def test_a_refused_read_says_nothing_of_a_change_that_is_being_repeated(hub, answers):
+    found = httpx.Response(200, json=task("induct-0", "waiting"))
+    for answers["induct-0"] in (lambda request: found if request.method == "GET" else LOST, 401):
+        with pytest.raises(Unknown):
+            hub.cancel("P", "induct-0")

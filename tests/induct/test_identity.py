@@ -161,6 +161,19 @@ def test_a_barcode_never_reads_as_an_older_attempt_because_its_newest_was_pruned
     assert site.ask(HOME, "read", HOME, "q0").code is StatusCode.NOT_FOUND
 
 
+def test_pruning_keeps_up_though_a_barcode_s_attempts_keep_ending_out_of_order() -> None:
+    site = FakeSite(robots=0, retention_s=10.0)
+    for first in range(1, 120, 2):
+        for attempt in (first, first + 1):
+            site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=attempt))
+        for attempt in (first + 1, first):
+            assert site.ask(HOME, "cancel", "p", attempt=attempt).code is StatusCode.OK
+        site.submit(f"q{first}")
+        site.ask(HOME, "cancel", f"q{first}")
+        site.run(2)
+    assert site.nodes[HOME]._own.ledger.task_count <= 36
+
+
 def test_a_full_ledger_whose_station_keeps_restarting_goes_on_taking_tasks() -> None:
     site = FakeSite(robots=0, rows_max=20)
     for number in range(40):

@@ -72,7 +72,7 @@ class DefaultBidder:
         """On another floor it plans afresh, as after a start, but keeps its claims and drives on."""
         if self._basis != basis_of_bids(self._context, self._radio):
             floor = self._context.floor
-            self._adverts = Adverts(floor, self._context.random)
+            self._adverts = self._adverts.for_floor(floor, self._context.random)
             self._gossip.on_plan(self._adverts)
             self._take_plan()
             self._bundle.take_up_all()

@@ -14,7 +14,7 @@ from urllib.parse import urlencode
 from skerry.api_schema import FloorPlan, Task, TaskAndEarlier, TaskPage
 from skerry.client.outcome_stream import Outcome, hub_outcomes
 from skerry.client.status_poller import HubStatus, StatusPoller
-from skerry.client.transport import Reply, Transport, task_path
+from skerry.client.transport import Refused, Reply, Transport, Unknown, task_path
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.task_id import NEWEST
@@ -183,7 +183,12 @@ class Client:
     ) -> Task:
         """A write names its attempt, or a repeat of it might find a newer one than its first try did."""
         call = (barcode, induct, action, *body.values())
-        meant = attempt or self.task(barcode, induct, among=[induct]).attempt
+        try:
+            meant = attempt or self.task(barcode, induct, among=[induct]).attempt
+        except Refused as refusal:
+            if call in self._attempts_in_doubt:
+                raise Unknown(f"an earlier try may have taken effect, though {refusal.detail}") from None
+            raise
         if not attempt and (first := self._attempts_in_doubt.get(call, meant)) != meant:
             raise BadInput(
                 f"{barcode}: this call for attempt {first} had no clear answer, and attempt {meant} has come "

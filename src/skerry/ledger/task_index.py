@@ -52,14 +52,11 @@ class TaskIndex:
         """The task of each attempt, lowest first. Of two rows for one attempt, the later one counts."""
         return {use.attempt: use.task for use in self._uses.get(barcode, ())}
 
-    def earlier_than(self, task: str) -> list[str]:
-        """The lower attempts of a task's barcode."""
-        parts = parse_task(task)
-        return (
-            [use.task for use in self._uses.get(parts.barcode, ()) if use.attempt < parts.attempt]
-            if parts
-            else []
-        )
+    def other_attempts(self, task: str) -> tuple[list[str], list[str]]:
+        """The tasks of its barcode that come before it, and those that come after it, lowest first."""
+        tasks = [use.task for use in self._uses.get(barcode_of(task), ())]
+        place = tasks.index(task) if task in tasks else len(tasks)
+        return tasks[:place], tasks[place + 1 :]
 
     def find(self, barcode: str, attempt: int = NEWEST) -> str | None:
         uses = reversed(self._uses.get(barcode, ()))

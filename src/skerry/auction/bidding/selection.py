@@ -126,7 +126,8 @@ class Selection:
             return True
         if heard_s < self._adverts.forgotten_s:
             return False  # its listing may be forged, and a station that is down can't overrule that
-        return self._table.listings[induct].in_order()[-1].rank > since_s * TENTHS
+        newest_s = self._table.listings[induct].in_order()[-1].rank / TENTHS
+        return abs(newest_s - self._now_s) < self._config.stale_s
 
     def _in_turn(self, parcels: list[Claim], unclaimed: list[Claim], cost_s: float, *, first: bool) -> Choice:
         served = {claim.robot for claim in parcels}

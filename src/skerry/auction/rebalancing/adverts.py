@@ -131,6 +131,12 @@ class Adverts:
         self._first_heard_s = 0.0
         self._carrying = 0.0
 
+    def for_floor(self, floor: Floor, random: Random) -> "Adverts":
+        """Empty ones for a new plan. What was listed before the last `forget` is still not believed."""
+        adverts = Adverts(floor, random)
+        adverts.forgotten_s = self.forgotten_s
+        return adverts
+
     def start_listening(self, logical_now_s: float) -> None:
         self.listening_since_s = logical_now_s
 
